@@ -1,0 +1,53 @@
+//! The view of its own keys that one state machine gets.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+
+use bytes::Bytes;
+
+/// The disk failed, or returned what was never written. The replica cannot be trusted after this.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("the state store failed: {0}")]
+pub struct Fault(pub String);
+
+/// Keys and their values, in key order.
+pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), Fault>> + 'a>;
+
+/// One state machine's keys. Writes are visible at once, and reach the disk later, together with
+/// the index of the log entry that made them.
+pub trait State {
+    /// The value at `key`.
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault>;
+
+    /// Every key from `from` up to, but not including, `to`. Empty unless `from < to`.
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_>;
+
+    /// Sets the value at `key`.
+    fn put(&mut self, key: Bytes, value: Bytes);
+
+    /// Removes `key`, if it is there.
+    fn delete(&mut self, key: Bytes);
+}
+
+/// A state that is kept nowhere but in memory.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct MemoryState(BTreeMap<Bytes, Bytes>);
+
+impl State for MemoryState {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        let range = self.0.range::<[u8], _>((Included(from), Excluded(to.max(from))));
+        Box::new(range.map(|(key, value)| Ok((key.clone(), value.clone()))))
+    }
+
+    fn put(&mut self, key: Bytes, value: Bytes) {
+        self.0.insert(key, value);
+    }
+
+    fn delete(&mut self, key: Bytes) {
+        self.0.remove(&key);
+    }
+}
