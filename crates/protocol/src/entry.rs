@@ -1,0 +1,164 @@
+//! What a name can lead to.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, DirId, FileId, RegionId, Time, VolumeId};
+
+/// The largest file that lives in its entry. Listings read past these bytes, so it is small.
+pub const MAX_INLINE_BYTES: usize = 1024;
+
+/// The longest target of a symbolic link.
+pub const MAX_SYMLINK_BYTES: usize = 4095;
+
+/// The most spans in one file.
+pub const MAX_SPANS: usize = 1 << 16;
+
+/// An entry repeats its file's spans if there are at most this many, so that one lookup opens it.
+pub const MAX_REPEATED_SPANS: usize = 4;
+
+/// What a name leads to.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// A directory. Its attributes are on its own shard, in a [`Directory`].
+    Directory(DirId),
+    /// Anything else.
+    File(File),
+}
+
+/// A directory's attributes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    /// Its owner and permissions.
+    pub access: Access,
+    /// Its times.
+    pub times: Times,
+    /// When it or its entries last changed.
+    pub ctime: Time,
+    /// How many of its entries are directories.
+    pub subdirectories: u32,
+}
+
+/// The times that a user may set, in nanoseconds since 1970.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Times {
+    /// The time of modification.
+    pub mtime_ns: i64,
+    /// The time of access, if one was ever set. Reading does not move it.
+    pub atime_ns: Option<i64>,
+}
+
+/// A saved file, symbolic link or special file. It has exactly one entry, which holds this.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    /// Its id, which it keeps wherever it moves.
+    pub id: FileId,
+    /// Its owner and permissions.
+    pub access: Access,
+    /// Its times.
+    pub times: Times,
+    /// What it holds, which never changes.
+    pub contents: Contents,
+}
+
+/// What a file holds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contents {
+    /// Few enough bytes to live here.
+    Inline {
+        /// The bytes.
+        bytes: Bytes,
+        /// Their CRC32C, computed by the writer.
+        crc: u32,
+    },
+    /// Bytes on storage nodes.
+    Stored(Stored),
+    /// The target of a symbolic link.
+    Symlink(Bytes),
+    /// A node that means something only to a kernel.
+    Special(Special),
+}
+
+/// What an entry knows of bytes that are on storage nodes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    /// The length of the file.
+    pub size: u64,
+    /// The whole layout of a short file. That of a long one is only in its record, at its home.
+    pub layout: Option<Layout>,
+}
+
+/// Where a file's bytes are. It never changes, not even when blocks are rebuilt on other disks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The region that the file was written in.
+    pub origin: RegionId,
+    /// The CRC32C of the whole file.
+    pub crc: u32,
+    /// Its spans, in order.
+    pub spans: Vec<Span>,
+}
+
+impl Layout {
+    /// The length of the file.
+    pub fn size(&self) -> u64 {
+        self.spans.iter().map(|span| u64::from(span.len)).sum()
+    }
+}
+
+/// A stretch of a file that is coded into one block on each disk of a volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// The volume.
+    pub volume: VolumeId,
+    /// How many of the file's bytes it holds.
+    pub len: u32,
+    /// Their CRC32C.
+    pub crc: u32,
+}
+
+/// A pipe, socket or device node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Special {
+    /// A named pipe.
+    Fifo,
+    /// A Unix socket.
+    Socket,
+    /// A character device, with its number.
+    CharDevice(u32),
+    /// A block device, with its number.
+    BlockDevice(u32),
+}
+
+/// The type of an entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// A directory.
+    Directory,
+    /// A regular file.
+    File,
+    /// A symbolic link.
+    Symlink,
+    /// Anything else.
+    Special(Special),
+}
+
+impl Contents {
+    /// The type of the file.
+    pub fn kind(&self) -> Kind {
+        match self {
+            Contents::Inline { .. } | Contents::Stored(_) => Kind::File,
+            Contents::Symlink(_) => Kind::Symlink,
+            Contents::Special(special) => Kind::Special(*special),
+        }
+    }
+
+    /// The size that `stat` reports.
+    pub fn size(&self) -> u64 {
+        match self {
+            Contents::Inline { bytes, .. } | Contents::Symlink(bytes) => bytes.len() as u64,
+            Contents::Stored(stored) => stored.size,
+            Contents::Special(_) => 0,
+        }
+    }
+}

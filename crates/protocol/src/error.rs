@@ -1,0 +1,92 @@
+//! The two ways not to get what was asked for: a definite no, and no answer.
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// A definite no. It is an answer like any other: it has a time, and a repeated request gets it again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum No {
+    #[error("no such file or directory")]
+    NotFound,
+    #[error("already exists")]
+    Exists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("directory not empty")]
+    NotEmpty,
+    #[error("cannot move a directory into itself")]
+    IntoItself,
+    #[error("permission denied")]
+    AccessDenied,
+    #[error("operation not permitted")]
+    NotPermitted,
+    #[error("name too long")]
+    NameTooLong,
+    #[error("a name cannot be empty, `.` or `..`, or contain NUL or `/`")]
+    BadName,
+    #[error("invalid argument")]
+    Invalid,
+    #[error("too many levels of symbolic links")]
+    SymlinkLoop,
+    #[error("file too large")]
+    TooLarge,
+    #[error("no space left")]
+    NoSpace,
+    #[error("that time is before the retention period")]
+    Pruned,
+    #[error("the file was left open for too long, and its contents were given up")]
+    Fenced,
+    /// Only for clients, which resolve the path again.
+    #[error("a directory on the path has moved")]
+    StalePath,
+    /// Only for clients, which ask the coordinator instead.
+    #[error("only the coordinator can move a directory")]
+    NeedsCoordinator,
+}
+
+/// Why a call got no answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Failure {
+    #[error("the node cannot be reached")]
+    Unreachable,
+    #[error("the request may have been taken, but no answer came")]
+    Lost,
+    #[error("the request is too old for its outcome to be known")]
+    Expired,
+    #[error("the node is overloaded")]
+    Busy,
+    #[error("the node does not lead that group")]
+    NotLeader { hint: Option<NodeId> },
+    #[error("the node holds no replica of that group")]
+    NotHere,
+    #[error("the node has not caught up")]
+    Behind,
+    #[error("the primary region cannot be reached")]
+    PrimaryUnreachable,
+    #[error("the credential does not allow that")]
+    Forbidden,
+    #[error("no secure connection: {0}")]
+    Untrusted(String),
+    #[error("malformed message: {0}")]
+    Malformed(String),
+}
+
+impl Failure {
+    /// Whether a write that failed this way may still take effect, or have done so.
+    pub fn may_have_applied(&self) -> bool {
+        matches!(self, Failure::Lost | Failure::Expired)
+    }
+
+    /// Whether the same call can succeed later, or at another node.
+    pub fn is_transient(&self) -> bool {
+        !matches!(
+            self,
+            Failure::Expired | Failure::Forbidden | Failure::Untrusted(_) | Failure::Malformed(_)
+        )
+    }
+}

@@ -1,0 +1,209 @@
+//! Every kind of id, each its own type.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($(#[$field:meta])* $raw:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name($(#[$field])* pub $raw);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{}({self})", stringify!($name))
+            }
+        }
+    };
+}
+
+id! {
+    /// A cluster. Drawn at random when it is founded.
+    ClusterId(u64), "{:016x}"
+}
+id! {
+    /// A region: its position in the cluster map.
+    RegionId(u8), "{}"
+}
+id! {
+    /// A server process. Never zero, and never reused.
+    NodeId(u32), "{}"
+}
+id! {
+    /// A shard of the directory tree.
+    ShardId(u16), "{}"
+}
+id! {
+    /// A directory. Never reused, and drawn at random: a user who may not search a directory cannot
+    /// guess the ids of those below it.
+    DirId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
+}
+id! {
+    /// A transaction: the index of the entry that began it in the coordinator's log.
+    TxnId(u64), "{}"
+}
+id! {
+    /// One life of one client. Drawn at random.
+    ClientId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
+}
+id! {
+    /// An ordered list of disks in each region.
+    VolumeId(u32), "{}"
+}
+id! {
+    /// One life of one disk. Drawn at random when it is found empty.
+    DiskId(u64), "{:016x}"
+}
+
+impl RegionId {
+    /// The region whose metadata nodes vote.
+    pub const PRIMARY: RegionId = RegionId(0);
+}
+
+impl DirId {
+    /// The root directory.
+    pub const ROOT: DirId = DirId(0);
+}
+
+/// How many shards a cluster has. Fixed when it is founded.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u16", into = "u16")]
+pub struct ShardCount(u16);
+
+impl ShardCount {
+    /// The most shards that a cluster can have.
+    pub const MAX: u16 = 4096;
+
+    /// The shard that holds `dir` and its entries.
+    pub fn of(self, dir: DirId) -> ShardId {
+        ShardId((dir.0 % u64::from(self.0)) as u16)
+    }
+
+    /// Whether there is such a shard.
+    pub fn contains(self, shard: ShardId) -> bool {
+        shard.0 < self.0
+    }
+
+    /// Every shard.
+    pub fn all(self) -> impl ExactSizeIterator<Item = ShardId> + Clone {
+        (0..self.0).map(ShardId)
+    }
+
+    /// Every group: the shards, the coordinator and the registry.
+    pub fn groups(self) -> impl Iterator<Item = GroupId> + Clone {
+        self.all().map(GroupId::Shard).chain([GroupId::Coordinator, GroupId::Registry])
+    }
+}
+
+impl TryFrom<u16> for ShardCount {
+    type Error = String;
+    fn try_from(count: u16) -> Result<Self, String> {
+        match count {
+            1..=Self::MAX => Ok(ShardCount(count)),
+            _ => Err(format!("a cluster has 1 to {} shards, not {count}", Self::MAX)),
+        }
+    }
+}
+
+impl From<ShardCount> for u16 {
+    fn from(count: ShardCount) -> u16 {
+        count.0
+    }
+}
+
+/// One replicated state machine.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum GroupId {
+    /// Holds some of the directories.
+    Shard(ShardId),
+    /// Decides what involves several shards.
+    Coordinator,
+    /// Knows the nodes and the volumes.
+    Registry,
+}
+
+impl GroupId {
+    /// A small number for each group, without gaps, for keys and tables.
+    pub fn number(self) -> u32 {
+        match self {
+            GroupId::Coordinator => 0,
+            GroupId::Registry => 1,
+            GroupId::Shard(shard) => u32::from(shard.0) + 2,
+        }
+    }
+
+    /// The inverse of [`GroupId::number`].
+    pub fn from_number(number: u32) -> Option<GroupId> {
+        match number {
+            0 => Some(GroupId::Coordinator),
+            1 => Some(GroupId::Registry),
+            _ => Some(GroupId::Shard(ShardId((number - 2).try_into().ok()?))),
+        }
+    }
+}
+
+impl From<ShardId> for GroupId {
+    fn from(shard: ShardId) -> GroupId {
+        GroupId::Shard(shard)
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            GroupId::Shard(shard) => write!(f, "shard {shard}"),
+            GroupId::Coordinator => f.write_str("the coordinator"),
+            GroupId::Registry => f.write_str("the registry"),
+        }
+    }
+}
+
+/// A file, minted by its writer and never reused: its birth in seconds of cluster time (six bytes),
+/// its home shard (two) and eight random bytes. Ids sort by birth.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId(pub [u8; 16]);
+
+impl FileId {
+    /// Mints an id at cluster time `now`.
+    pub fn new(home: ShardId, now: Time, random: u64) -> FileId {
+        let born_s = u128::from(now.since(Time::ZERO).as_secs());
+        FileId((born_s << 80 | u128::from(home.0) << 64 | u128::from(random)).to_be_bytes())
+    }
+
+    /// The shard that keeps the file's record, and alone decides that its blocks may be erased.
+    pub fn home(self) -> ShardId {
+        ShardId((u128::from_be_bytes(self.0) >> 64) as u16)
+    }
+
+    /// When the writer created the file, to the second.
+    pub fn born(self) -> Time {
+        Time::ZERO + Duration::from_secs((u128::from_be_bytes(self.0) >> 80) as u64)
+    }
+
+    /// The random part, which makes a good inode number.
+    pub fn random(self) -> u64 {
+        u128::from_be_bytes(self.0) as u64
+    }
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl fmt::Debug for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "FileId({self})")
+    }
+}

@@ -1,0 +1,137 @@
+//! The cluster map: which nodes there are, and which of them hold which groups.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, GroupId, NodeId, RegionId, ShardCount};
+
+/// The shape of a cluster. The registry keeps it; everyone else caches it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// Rises by one with each change. The map that a cluster is founded with has version 1.
+    pub version: u64,
+    /// How many shards there are.
+    pub shards: ShardCount,
+    /// How long removed and replaced files are kept.
+    pub retention: Duration,
+    /// The regions, the primary first.
+    pub regions: Vec<Region>,
+    /// Every node.
+    pub nodes: BTreeMap<NodeId, Node>,
+}
+
+/// One region.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Region {
+    /// What people call it.
+    pub name: String,
+    /// Its metadata nodes, in replica sets. The members of a set all hold the same groups.
+    pub sets: Vec<Vec<NodeId>>,
+}
+
+/// One server process.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// What people call it.
+    pub name: String,
+    /// Where it is.
+    pub region: RegionId,
+    /// What it does.
+    pub kind: NodeKind,
+    /// The host and port that it is reached at.
+    pub address: String,
+}
+
+/// The two kinds of server.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeKind {
+    /// Holds replicas of groups.
+    Meta,
+    /// Holds blocks.
+    Storage,
+}
+
+impl ClusterMap {
+    /// The retention period of a new cluster.
+    pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+
+    /// Every region's id.
+    pub fn region_ids(&self) -> impl Iterator<Item = RegionId> + Clone + use<> {
+        (0..self.regions.len()).map(|index| RegionId(index as u8))
+    }
+
+    /// The region called `name`.
+    pub fn region_named(&self, name: &str) -> Option<RegionId> {
+        self.region_ids().find(|id| self.regions[usize::from(id.0)].name == name)
+    }
+
+    /// The replica sets of `region`.
+    pub fn sets(&self, region: RegionId) -> &[Vec<NodeId>] {
+        self.regions.get(usize::from(region.0)).map_or(&[], |region| &region.sets)
+    }
+
+    /// The nodes of `region` that hold `group`: its voters in the primary, learners elsewhere.
+    ///
+    /// The coordinator and the registry share the first set with shard 0. So whenever a majority of
+    /// each shard survives, a majority of each of them does too.
+    pub fn replicas(&self, group: GroupId, region: RegionId) -> &[NodeId] {
+        let sets = self.sets(region);
+        let index = match group {
+            GroupId::Shard(shard) => usize::from(shard.0) % sets.len().max(1),
+            GroupId::Coordinator | GroupId::Registry => 0,
+        };
+        sets.get(index).map_or(&[], Vec::as_slice)
+    }
+
+    /// The nodes of one kind in `region`.
+    pub fn nodes_in(
+        &self,
+        region: RegionId,
+        kind: NodeKind,
+    ) -> impl Iterator<Item = (NodeId, &Node)> {
+        let all = self.nodes.iter().map(|(&id, node)| (id, node));
+        all.filter(move |(_, node)| node.region == region && node.kind == kind)
+    }
+
+    /// Says what is wrong with the map, if anything is.
+    pub fn validate(&self) -> Result<(), String> {
+        if !(1..=usize::from(u8::MAX)).contains(&self.regions.len()) {
+            return Err("a cluster has 1 to 255 regions".into());
+        }
+        if self.nodes.contains_key(&NodeId(0)) {
+            return Err("node ids start at 1".into());
+        }
+        let names = self.nodes.values().map(|node| &node.name);
+        if names.collect::<crate::HashSet<_>>().len() != self.nodes.len() {
+            return Err("two nodes have the same name".into());
+        }
+        let lost = |node: &&Node| usize::from(node.region.0) >= self.regions.len();
+        if let Some(node) = self.nodes.values().find(lost) {
+            return Err(format!("node {} is in no region", node.name));
+        }
+        self.region_ids().try_for_each(|region| self.validate_sets(region))
+    }
+
+    fn validate_sets(&self, id: RegionId) -> Result<(), String> {
+        let Region { name, sets } = &self.regions[usize::from(id.0)];
+        if sets.is_empty() || sets.iter().any(Vec::is_empty) {
+            return Err(format!("region {name} needs metadata nodes in each replica set"));
+        }
+        if sets.len() > self.shards.all().len() {
+            return Err(format!("region {name} has more replica sets than there are shards"));
+        }
+        let mut unplaced: Vec<_> = self.nodes_in(id, NodeKind::Meta).map(|(id, _)| id).collect();
+        for member in sets.iter().flatten() {
+            let position = unplaced.iter().position(|node| node == member).ok_or_else(|| {
+                format!("node {member} is in two replica sets, or is no metadata node of {name}")
+            })?;
+            unplaced.swap_remove(position);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! Names, and how a request says which directory it means.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{DirId, No, Time};
+
+/// The longest name.
+pub const MAX_NAME_BYTES: usize = 255;
+
+/// The most directories on one path. Deeper ones are reached relative to a directory.
+pub const MAX_DEPTH: usize = 2048;
+
+/// One component of a path: 1 to 255 bytes without NUL or `/`, and neither `.` nor `..`.
+/// Decoding checks that too.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "Bytes")]
+pub struct Name(Bytes);
+
+impl Name {
+    /// Checks and copies `bytes`.
+    pub fn new(bytes: impl AsRef<[u8]>) -> Result<Name, No> {
+        Bytes::copy_from_slice(bytes.as_ref()).try_into()
+    }
+
+    /// The name as it was given.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl TryFrom<Bytes> for Name {
+    type Error = No;
+    fn try_from(bytes: Bytes) -> Result<Name, No> {
+        match &bytes[..] {
+            name if name.len() > MAX_NAME_BYTES => Err(No::NameTooLong),
+            b"" | b"." | b".." => Err(No::BadName),
+            name if name.iter().any(|&byte| byte == 0 || byte == b'/') => Err(No::BadName),
+            _ => Ok(Name(bytes)),
+        }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&String::from_utf8_lossy(&self.0))
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{}\"", self.0.escape_ascii())
+    }
+}
+
+/// A directory, and what the client relied on to find it.
+///
+/// The server checks, in the same step as the operation, that nothing in `via` has been moved,
+/// removed or closed to searching since `at`. If something has, it answers [`No::StalePath`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resolved {
+    /// The directory.
+    pub id: DirId,
+    /// The directories on its path, from below the root down to and including itself.
+    /// Empty for the root, and for a directory that is meant wherever it may be by now.
+    pub via: Vec<DirId>,
+    /// A time at which that path led there.
+    pub at: Time,
+}
+
+impl Resolved {
+    /// The directory `id` wherever it is, like an open descriptor.
+    pub fn handle(id: DirId) -> Resolved {
+        Resolved { id, via: Vec::new(), at: Time::ZERO }
+    }
+
+    /// Every directory whose position or permissions were relied on.
+    pub fn relied_on(&self) -> impl Iterator<Item = DirId> {
+        self.via.first().map(|_| DirId::ROOT).into_iter().chain(self.via.iter().copied())
+    }
+
+    /// The answer if the directory no longer exists: its path may lead to a new one.
+    pub fn gone(&self) -> No {
+        if self.via.is_empty() { No::NotFound } else { No::StalePath }
+    }
+}
+
+/// A name in a directory.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The directory.
+    pub dir: Resolved,
+    /// The name in it.
+    pub name: Name,
+}

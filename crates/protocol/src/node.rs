@@ -1,0 +1,87 @@
+//! Calls about the cluster as a whole, which any metadata node answers.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterMap, GroupId, NodeId, Time, call};
+
+/// Asks for what a client needs to begin, or to find its way again.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The version of the map that the caller has, or zero.
+    pub map_version: u64,
+}
+call!(Hello => Welcome);
+
+/// The reply to [`Hello`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// The map, if the node has a newer one.
+    pub map: Option<ClusterMap>,
+    /// The node's clock, from which a client reckons cluster time. It is not a time seen.
+    pub clock: Time,
+    /// Outside the primary, the tide mark as the node knows it. A new client starts as if it had
+    /// seen the highest of these among a majority of one replica set: that covers every write that
+    /// was answered in its region before.
+    pub mark: Time,
+    /// The leaders that the node knows of.
+    pub leaders: Vec<(GroupId, NodeId)>,
+}
+
+/// Asks for a time at which to read several directories as one snapshot. In the primary it covers
+/// everything that was answered before the call; elsewhere it is the tide mark.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Instant {
+    /// The highest time that the client has seen.
+    pub seen: Time,
+}
+call!(Instant => Time);
+
+/// Waits until this region shows everything that the primary had at the call, and returns that time.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatchUp;
+call!(CatchUp => Time);
+
+/// Asks a node how it is.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status;
+call!(Status => NodeStatus);
+
+/// The reply to [`Status`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node's clock.
+    pub clock: Time,
+    /// The version of its map.
+    pub map_version: u64,
+    /// Each region's tide mark, as far as the node has heard. The primary's is the clock.
+    pub marks: Vec<Time>,
+    /// Its replicas.
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// The state of one replica.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// Of which group.
+    pub group: GroupId,
+    /// The leader that it knows of.
+    pub leader: Option<NodeId>,
+    /// Its Raft term. Of two replicas that name different leaders, the later term is right.
+    pub term: u64,
+    /// The voters that it knows of.
+    pub voters: Vec<NodeId>,
+    /// Whether it is known to have forgotten nothing.
+    pub proven: bool,
+    /// Its log time.
+    pub time: Time,
+    /// A shard's intents, or the coordinator's open transactions.
+    pub pending: u32,
+    /// For each region, the bytes of this shard's files that have yet to be copied there.
+    pub backlog_bytes: Vec<u64>,
+}
+
+/// Replaces the map, if this one's version is the next. It is routed like a
+/// [`Mutate`](crate::write::Mutate), to the registry. The reply says why not.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetMap(pub ClusterMap);
+call!(SetMap => Result<(), String>);

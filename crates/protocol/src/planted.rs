@@ -1,0 +1,48 @@
+//! Bugs that can be switched on to prove that the simulator finds them.
+//!
+//! Without the `planted` feature, which only the simulator's own tests turn on, [`is`] is a constant
+//! and the bugs are not compiled.
+
+/// A mistake that a system like this could really make.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Bug {
+    /// A log entry is acknowledged before it is on the disk.
+    AnswerBeforeFsync,
+    /// A node that may have an old disk votes at once.
+    VoteWhileUnproven,
+    /// A replica answers a read without confirming that it is up to date.
+    ReadWithoutConfirming,
+    /// A repeated request is run again.
+    ForgetOutcomes,
+    /// A read does not wait for the intent on its name.
+    ReadPastIntent,
+    /// A prepare that arrives after its settle is accepted.
+    AcceptLatePrepare,
+    /// A cached path is trusted after a directory on it has moved.
+    TrustStalePath,
+    /// Safe time runs past a pending intent.
+    MarkPastIntent,
+}
+
+#[cfg(feature = "planted")]
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Plants `bug`, or none, in everything that runs on this thread.
+#[cfg(feature = "planted")]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+/// Whether `bug` is planted.
+#[cfg(feature = "planted")]
+pub fn is(bug: Bug) -> bool {
+    PLANTED.get() == Some(bug)
+}
+
+/// Whether `bug` is planted.
+#[cfg(not(feature = "planted"))]
+pub const fn is(_: Bug) -> bool {
+    false
+}

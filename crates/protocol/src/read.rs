@@ -1,0 +1,167 @@
+//! Calls that read the tree. Any replica in the client's region answers them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Access, DirId, Directory, Entry, FileId, Kind, Layout, Name, No, Resolved, Time, Timed, Times,
+    User, call,
+};
+
+/// The answer to a read. The path that the request relied on was still good at its time, so the
+/// client may cache it, and a directory found below it, as of then.
+pub type Answer<T> = Timed<Result<T, No>>;
+
+/// Which state of the tree a read wants.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum When {
+    /// The newest that the region has: linearizable in the primary, at the tide mark elsewhere.
+    Latest {
+        /// The highest time in any answer that the client has had. It never goes back before that.
+        seen: Time,
+    },
+    /// The state at exactly this time. A path must not have been resolved later than that.
+    At(Time),
+}
+
+/// What all reads of a directory have in common. They go to that directory's shard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    /// Who asks.
+    pub user: User,
+    /// As of when.
+    pub when: When,
+    /// In which directory.
+    pub dir: Resolved,
+}
+
+/// Asks a replica of the coordinator for the directories along a path from the root.
+///
+/// The reply is as many of them as it can vouch for at the reply's time, which may be a little in
+/// the past. It never says that a name is missing: only a [`Lookup`] of the next name can.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resolve {
+    /// Who asks. The walk stops at a directory that they may not search.
+    pub user: User,
+    /// The reply's time is no later than what this means.
+    pub when: When,
+    /// The path.
+    pub names: Vec<Name>,
+}
+call!(Resolve => Timed<Vec<DirId>>);
+
+/// Reads one entry.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lookup {
+    /// Where.
+    pub scope: Scope,
+    /// Its name.
+    pub name: Name,
+}
+call!(Lookup => Answer<Found>);
+
+/// An entry, as it is from some time on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    /// When it was saved, moved here or last changed: a file's ctime.
+    pub since: Time,
+    /// The entry.
+    pub entry: Entry,
+}
+
+/// Reads a directory's own attributes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatDir {
+    /// The directory.
+    pub scope: Scope,
+}
+call!(StatDir => Answer<Directory>);
+
+/// Reads one page of a directory. For a snapshot, ask for each further page by
+/// [`Resolved::handle`], at the time of the first page's answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct List {
+    /// The directory.
+    pub scope: Scope,
+    /// The last name of the previous page.
+    pub after: Option<Name>,
+    /// The most entries wanted. No page has more than [`List::MAX_LIMIT`].
+    pub limit: u32,
+}
+call!(List => Answer<Page>);
+
+impl List {
+    /// The most entries on a page.
+    pub const MAX_LIMIT: u32 = 1000;
+}
+
+/// Entries of a directory, in the order of their names' bytes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// The entries.
+    pub entries: Vec<(Name, Listed)>,
+    /// Whether others follow.
+    pub more: bool,
+}
+
+/// An entry without its contents.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Listed {
+    /// A directory.
+    Directory(DirId),
+    /// Anything else.
+    File(FileStat),
+}
+
+/// A file's attributes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileStat {
+    /// Its id.
+    pub id: FileId,
+    /// Its type.
+    pub kind: Kind,
+    /// Its length.
+    pub size: u64,
+    /// Its owner and permissions.
+    pub access: Access,
+    /// Its times.
+    pub times: Times,
+    /// When it was saved, moved or last changed.
+    pub ctime: Time,
+}
+
+impl From<&Found> for Listed {
+    fn from(found: &Found) -> Listed {
+        match &found.entry {
+            Entry::Directory(dir) => Listed::Directory(*dir),
+            Entry::File(file) => Listed::File(FileStat {
+                id: file.id,
+                kind: file.contents.kind(),
+                size: file.contents.size(),
+                access: file.access,
+                times: file.times,
+                ctime: found.since,
+            }),
+        }
+    }
+}
+
+/// Finds what was last removed or replaced under a name, and can still be restored.
+/// The reply's inner time is when that happened.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastRemoved {
+    /// Where. A directory that is itself removed can be named by its handle.
+    pub scope: Scope,
+    /// The name.
+    pub name: Name,
+}
+call!(LastRemoved => Answer<Timed<Entry>>);
+
+/// Reads a long file's layout from its record, at its home shard. To know the id is to be allowed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetLayout {
+    /// The file.
+    pub file: FileId,
+    /// The time of the answer in which the client found it, or a later one.
+    pub seen: Time,
+}
+call!(GetLayout => Result<Layout, No>);

@@ -1,0 +1,107 @@
+//! What the coordinator and the shards say to each other.
+//!
+//! A prepare never says no. It locks, and reports what it found; the coordinator decides once it has
+//! all the facts, and they are all still true.
+
+use serde::{Deserialize, Serialize};
+
+use crate::write::{Change, Removed};
+use crate::{Access, DirId, Entry, File, FileId, Layout, Name, ShardId, Time, TxnId, call};
+
+/// Everything that the coordinator has for one shard at the moment. It becomes one log entry.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Steps {
+    /// The shard.
+    pub shard: ShardId,
+    /// Every transaction below this is settled everywhere, so a prepare for one is a stray.
+    pub floor: TxnId,
+    /// Applied first, since they free what the prepares may need.
+    pub settles: Vec<Settle>,
+    /// Applied second.
+    pub prepares: Vec<Prepare>,
+}
+call!(Steps => Vec<Vote>);
+
+/// Asks a shard to log an intent.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prepare {
+    /// For which transaction.
+    pub txn: TxnId,
+    /// What the intent locks.
+    pub locks: Vec<Lock>,
+}
+
+/// Something that an operation needs to stay as it is.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lock {
+    /// One name in a directory.
+    Name(DirId, Name),
+    /// A whole directory, which is about to be made, removed or given other permissions.
+    Directory(DirId),
+    /// A removed version, so that it is not purged.
+    Removed(Removed),
+    /// A new file's id, so that it is not fenced.
+    Record(FileId),
+    /// Every path through a directory. Taken on all shards.
+    PathsThrough(DirId),
+}
+
+/// What a shard found under a [`Lock`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    /// The name leads here.
+    Entry(DirId, Name, Entry),
+    /// The directory has entries.
+    NotEmpty(DirId),
+    /// The removed version still owns this file.
+    Restorable(File),
+    /// The id was saved before, or is fenced.
+    Spent(FileId),
+}
+
+/// A shard's word that it holds an intent. A prepare that must wait, or is a stray, gets none.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    /// For which transaction.
+    pub txn: TxnId,
+    /// The shard's log time when it logged the intent. The commit time will be later.
+    pub time: Time,
+    /// What it found.
+    pub facts: Vec<Fact>,
+}
+
+/// Tells a shard the decision.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settle {
+    /// Of which transaction.
+    pub txn: TxnId,
+    /// The commit time.
+    pub time: Time,
+    /// This shard's part. Empty if the answer was no.
+    pub effects: Vec<Effect>,
+}
+
+/// One change to one shard. It cannot fail.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    /// Sets an entry. One that was there goes into the history, which then owns it.
+    Put(DirId, Name, Entry),
+    /// Sets the entry of the same file with other attributes.
+    Amend(DirId, Name, Entry),
+    /// Ends an entry. The history owns it.
+    Remove(DirId, Name),
+    /// Ends an entry that lives on under another name.
+    MoveOut(DirId, Name),
+    /// Takes a file back from the history.
+    Reclaim(Removed),
+    /// Writes a file's record at its home.
+    Record(FileId, Layout),
+    /// Makes an empty directory.
+    MakeDir(DirId, Access),
+    /// Sets a directory's permissions, and the times in the change.
+    ChangeDir(DirId, Access, Change),
+    /// Removes an empty directory.
+    RemoveDir(DirId),
+    /// Makes every cached path through a directory stale. Applied on all shards.
+    BreakPaths(DirId),
+}
