@@ -94,9 +94,19 @@ methods! {
     40 Chores: Node,
     41 Upkeep: Node,
     42 Fates: Admin,
+    50 Fetch: Reader,
 
     // The registry: 60 to 79.
     60 SetMap: Admin,
+    61 GetVolumes: Reader,
+    62 OpenVolumes: Writer,
+    63 Health: Reader,
+    64 Heartbeat: Node,
+    65 VolumeChanges: Admin,
+    66 ListDisks: Admin,
+    67 Drain: Admin,
+    68 Succeed: Node,
+    69 Release: Node,
 
     // Storage nodes: 80 and up.
 }

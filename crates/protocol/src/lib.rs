@@ -7,15 +7,18 @@ mod call;
 pub mod codec;
 mod entry;
 mod error;
+pub mod fetch;
 mod ids;
 mod map;
 mod name;
 pub mod node;
 pub mod planted;
 pub mod read;
+pub mod registry;
 mod time;
 pub mod txn;
 pub mod upkeep;
+pub mod volume;
 pub mod write;
 
 pub use access::{Access, Role, User};

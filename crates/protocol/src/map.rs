@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::registry::Care;
 use crate::{ClusterId, GroupId, NodeId, RegionId, ShardCount};
 
 /// The shape of a cluster. The registry keeps it; everyone else caches it.
@@ -18,6 +19,8 @@ pub struct ClusterMap {
     pub shards: ShardCount,
     /// How long removed and replaced files are kept.
     pub retention: Duration,
+    /// When disks are given up and blocks are checked.
+    pub care: Care,
     /// The regions, the primary first.
     pub regions: Vec<Region>,
     /// Every node.

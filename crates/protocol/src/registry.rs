@@ -1,0 +1,153 @@
+//! What storage nodes and operators say to the registry about disks.
+//!
+//! [`Drain`], [`Succeed`] and [`Release`] are logged, and routed like a
+//! [`Mutate`](crate::write::Mutate). Any replica answers the others from what it has.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::volume::{DiskAt, Epoch, Volume};
+use crate::{DiskId, NodeId, RegionId, VolumeId, call};
+
+/// How patient a cluster is with its disks and its writers. It is part of the cluster map.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Care {
+    /// How long a disk may be silent before it is rebuilt on others. It should outlast a reboot.
+    pub repair_grace: Duration,
+    /// How long a file may stay open before it is fenced and its blocks are erased.
+    pub abandon_after: Duration,
+    /// How often every block is read and checked.
+    pub scrub_period: Duration,
+}
+
+impl Care {
+    /// For a cluster in production.
+    pub const DEFAULT: Care = Care {
+        repair_grace: Duration::from_secs(15 * 60),
+        abandon_after: Duration::from_secs(24 * 60 * 60),
+        scrub_period: Duration::from_secs(14 * 24 * 60 * 60),
+    };
+
+    /// For a cluster on one machine.
+    pub const DEV: Care = Care {
+        repair_grace: Duration::from_secs(10),
+        abandon_after: Duration::from_secs(60 * 60),
+        scrub_period: Duration::from_secs(5 * 60),
+    };
+}
+
+/// A storage node's heartbeat, which it sends to every replica of the registry in every region.
+/// None is logged, and a new leader has heard as much as the old one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The node.
+    pub node: NodeId,
+    /// Those of its disks that work.
+    pub disks: Vec<DiskReport>,
+}
+call!(Heartbeat => ());
+
+impl Heartbeat {
+    /// How often it is sent.
+    pub const PERIOD: Duration = Duration::from_millis(500);
+    /// The most disks in one node.
+    pub const MAX_DISKS: usize = 1024;
+}
+
+/// What a node says of one of its disks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// The disk.
+    pub id: DiskId,
+    /// Its size.
+    pub capacity_bytes: u64,
+    /// How much of that is used.
+    pub used_bytes: u64,
+    /// Whether it has compared its blocks with its peers' since it booted.
+    pub checked: bool,
+}
+
+/// Follows the table of volumes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeChanges {
+    /// The [`Changes::version`] that the caller has reached, at any replica, or zero.
+    pub after: u64,
+}
+call!(VolumeChanges => Changes);
+
+impl VolumeChanges {
+    /// The most volumes in a reply. If it has fewer, the caller has caught up.
+    pub const LIMIT: usize = 1024;
+}
+
+/// The reply to [`VolumeChanges`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// Volumes that were opened or changed, in the order of their last change.
+    pub volumes: Vec<Volume>,
+    /// Where to go on from.
+    pub version: u64,
+    /// The storage nodes, of any region, that the replica has not heard lately.
+    pub silent: Vec<NodeId>,
+}
+
+/// Lists the disks of a region.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListDisks(pub RegionId);
+call!(ListDisks => Vec<DiskStatus>);
+
+/// One disk, as one replica of the registry sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    /// The disk.
+    pub at: DiskAt,
+    /// Its size.
+    pub capacity_bytes: u64,
+    /// How much of that was used when it was last heard.
+    pub used_bytes: u64,
+    /// How long it has been silent, not counting times when most of its region was.
+    pub silence: Duration,
+    /// Whether it is being emptied.
+    pub draining: bool,
+    /// How many volumes involve it. At zero, a draining disk can be switched off.
+    pub volumes: u32,
+}
+
+/// Starts or stops moving all volumes off some disks. The reply says why not.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drain {
+    /// The disks.
+    pub disks: Vec<DiskId>,
+    /// Whether to start.
+    pub draining: bool,
+}
+call!(Drain => Result<(), String>);
+
+/// Says that a successor holds every block that was acknowledged before `epoch`, and can be listed.
+/// The reply is whether it now is.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succeed {
+    /// The volume.
+    pub volume: VolumeId,
+    /// The successor's region.
+    pub region: RegionId,
+    /// The epoch that was enforced before the blocks were listed.
+    pub epoch: Epoch,
+    /// The successor.
+    pub disk: DiskId,
+}
+call!(Succeed => bool);
+
+/// Asks the registry to decide, in its log, which of these volumes have no more use for a disk.
+/// Only that answer allows erasing what the disk still holds of them: a replica may be behind.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// The disk's region.
+    pub region: RegionId,
+    /// The disk.
+    pub disk: DiskId,
+    /// The volumes.
+    pub volumes: Vec<VolumeId>,
+}
+call!(Release => Vec<VolumeId>);

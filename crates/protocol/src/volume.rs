@@ -1,0 +1,202 @@
+//! Volumes, and the calls that readers and writers make about them.
+//!
+//! Any replica of the registry answers these from what it has, and never waits for the primary. A
+//! stale answer is harmless: a disk refuses a write under an old epoch, and a block is checksummed.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskId, NodeId, RegionId, VolumeId, call};
+
+/// How a span is coded into blocks. Any [`data`](Geometry::data) of them give the span back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Geometry {
+    /// Three copies, for small files.
+    Copies,
+    /// Reed-Solomon 4+2, for small clusters.
+    Narrow,
+    /// Reed-Solomon 10+4.
+    Wide,
+}
+
+impl Geometry {
+    /// Every geometry, the narrowest first.
+    pub const ALL: [Geometry; 3] = [Geometry::Copies, Geometry::Narrow, Geometry::Wide];
+
+    /// How many blocks hold the span's own bytes. They come first.
+    pub const fn data(self) -> usize {
+        match self {
+            Geometry::Copies => 1,
+            Geometry::Narrow => 4,
+            Geometry::Wide => 10,
+        }
+    }
+
+    /// How many blocks may be lost.
+    pub const fn parity(self) -> usize {
+        match self {
+            Geometry::Copies | Geometry::Narrow => 2,
+            Geometry::Wide => 4,
+        }
+    }
+
+    /// How many blocks there are, each on a machine of its own.
+    pub const fn width(self) -> usize {
+        self.data() + self.parity()
+    }
+}
+
+impl fmt::Display for Geometry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}+{}", self.data(), self.parity())
+    }
+}
+
+/// The version of one [`Site`]. It starts at 1, and rises whenever the site's disks change.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u32);
+
+impl Epoch {
+    /// The epoch after this one.
+    pub fn next(self) -> Epoch {
+        Epoch(self.0 + 1)
+    }
+}
+
+/// A disk, and the node through which it is reached.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskAt {
+    /// The node.
+    pub node: NodeId,
+    /// The disk.
+    pub disk: DiskId,
+}
+
+/// An ordered list of disks in each region. A span names its volume, and nothing else about where
+/// it is, so blocks can be moved without touching any file.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Volume {
+    /// Its id. Ids count up from zero without gaps, and a volume is never removed.
+    pub id: VolumeId,
+    /// How its spans are coded, which never changes.
+    pub geometry: Geometry,
+    /// Its disks. A region that is cut off or short of machines gets its site later.
+    pub sites: BTreeMap<RegionId, Site>,
+}
+
+/// The disks of one volume in one region, all on different machines.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    /// All blocks of a span must be acknowledged under one epoch.
+    pub epoch: Epoch,
+    /// Block `i` of every span is on `disks[i]`.
+    pub disks: Vec<DiskAt>,
+    /// The disks that are being filled to take the place of some of those. Readers can ignore them,
+    /// and so can writers, who are never given a site that has any.
+    pub successors: Vec<Successor>,
+}
+
+/// A disk that will be listed in place of another once it holds all of that one's blocks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    /// The place in [`Site::disks`].
+    pub index: u8,
+    /// The disk.
+    pub at: DiskAt,
+    /// Whether the disk that it replaces is given up for dead, and not merely relieved.
+    pub rebuilds: bool,
+}
+
+impl Site {
+    /// Every disk that should hold a block of each span, successors too, with that block's index.
+    pub fn holders(&self) -> impl Iterator<Item = (usize, DiskAt)> + Clone {
+        let successors = self.successors.iter().map(|next| (usize::from(next.index), next.at));
+        self.disks.iter().copied().enumerate().chain(successors)
+    }
+
+    /// The successor to the disk at `index`.
+    pub fn successor(&self, index: usize) -> Option<&Successor> {
+        self.successors.iter().find(|next| usize::from(next.index) == index)
+    }
+
+    /// Whether `disk` is listed, or is a successor.
+    pub fn involves(&self, disk: DiskId) -> bool {
+        self.holders().any(|(_, at)| at.disk == disk)
+    }
+}
+
+/// Reads the volumes whose ids share a page with `around`, with their sites in `region` only.
+/// One that is missing from the reply has not reached this replica yet.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetVolumes {
+    /// The region.
+    pub region: RegionId,
+    /// Any volume on the page.
+    pub around: VolumeId,
+}
+call!(GetVolumes => Vec<Volume>);
+
+impl GetVolumes {
+    /// Page `n` holds the ids from `n` times this.
+    pub const PAGE: u32 = 256;
+}
+
+/// Asks for a random sample of the volumes that a writer in `region` can use now: those whose
+/// disks there all answer and have room. A writer keeps it for some seconds, for all its files.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenVolumes {
+    /// The region.
+    pub region: RegionId,
+    /// Nodes that have just failed the writer. The registry takes a moment longer to notice.
+    pub avoid_nodes: Vec<NodeId>,
+    /// Disks that have just failed it, or were full.
+    pub avoid_disks: Vec<DiskId>,
+}
+call!(OpenVolumes => Opening);
+
+impl OpenVolumes {
+    /// The most volumes of each geometry in a reply.
+    pub const SAMPLE: usize = 128;
+    /// The most nodes, and the most disks, that can be avoided. Further ones are ignored.
+    pub const MAX_AVOIDED: usize = 256;
+}
+
+/// The reply to [`OpenVolumes`]. Each volume has its site in the writer's region only.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// Volumes of [`Geometry::Copies`].
+    pub copies: Vec<Volume>,
+    /// Volumes of the widest code that has any open. With too few machines alive for any code there
+    /// are none, and large files go into copies too.
+    pub coded: Vec<Volume>,
+    /// Whether a list is empty because disks are full. Otherwise it is worth asking again soon.
+    pub full: bool,
+}
+
+/// Asks how the storage of each region is. The reply has one element for each region.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health;
+call!(Health => Vec<RegionHealth>);
+
+/// The storage of one region, as one replica of the registry sees it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionHealth {
+    /// Whether every storage node has been heard, and has its share of volumes: files can be written.
+    pub ready: bool,
+    /// How many disks answer.
+    pub disks: u32,
+    /// Their size, parity included.
+    pub capacity_bytes: u64,
+    /// How much of that is used.
+    pub used_bytes: u64,
+    /// How many bytes of large files fit in what is left.
+    pub available_bytes: u64,
+    /// How many volumes have a site here.
+    pub volumes: u32,
+    /// How many of those list a disk that is silent, or has not checked its blocks since it booted.
+    pub degraded_volumes: u32,
+    /// How many have a successor being filled: for repair, rebalancing or draining.
+    pub moving_volumes: u32,
+}
