@@ -1,5 +1,8 @@
 //! Who is asking, and who owns what.
 
+use std::fmt;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -59,6 +62,42 @@ impl Role {
                     && own.is_in(user.gid)
                     && user.groups.iter().all(|&gid| own.is_in(gid))
             }
+        }
+    }
+}
+
+/// As written in a credential: `node:7`, `admin`, `host`, or `user:` or `read-only:` followed by
+/// the uid, the gid and any other groups, as in `user:1000:100:4:27`.
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (name, user) = match self {
+            Role::Node(id) => return write!(f, "node:{id}"),
+            Role::Admin => return f.write_str("admin"),
+            Role::Host => return f.write_str("host"),
+            Role::User(user) => ("user", user),
+            Role::ReadOnly(user) => ("read-only", user),
+        };
+        write!(f, "{name}:{}:{}", user.uid, user.gid)?;
+        user.groups.iter().try_for_each(|gid| write!(f, ":{gid}"))
+    }
+}
+
+impl FromStr for Role {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Role, Self::Err> {
+        let mut parts = text.split(':');
+        let name = parts.next();
+        let ids: Result<Vec<u32>, _> = parts.map(str::parse).collect();
+        let user = |&uid, &gid, groups: &[u32]| User { uid, gid, groups: groups.to_vec() };
+        match (name, ids.as_deref()) {
+            (Some("node"), Ok(&[id])) => Ok(Role::Node(NodeId(id))),
+            (Some("admin"), Ok([])) => Ok(Role::Admin),
+            (Some("host"), Ok([])) => Ok(Role::Host),
+            (Some("user"), Ok([uid, gid, more @ ..])) => Ok(Role::User(user(uid, gid, more))),
+            (Some("read-only"), Ok([uid, gid, more @ ..])) => {
+                Ok(Role::ReadOnly(user(uid, gid, more)))
+            }
+            _ => Err("a role is admin, host, user:UID:GID, read-only:UID:GID or node:ID"),
         }
     }
 }

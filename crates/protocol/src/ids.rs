@@ -65,6 +65,13 @@ id! {
     DiskId(u64), "{:016x}"
 }
 
+impl std::str::FromStr for ClusterId {
+    type Err = std::num::ParseIntError;
+    fn from_str(hex: &str) -> Result<ClusterId, Self::Err> {
+        u64::from_str_radix(hex, 16).map(ClusterId)
+    }
+}
+
 impl RegionId {
     /// The region whose metadata nodes vote.
     pub const PRIMARY: RegionId = RegionId(0);
