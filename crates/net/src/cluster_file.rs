@@ -1,0 +1,146 @@
+//! The file that tells a process how to reach a cluster, and who it is there.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{ClusterId, Role};
+
+use crate::tls::Identity;
+
+/// Where to dial in place of an address, as behind a NAT or through a proxy.
+pub type Routes = BTreeMap<String, String>;
+
+/// The contents of `cluster.toml`. It holds a private key, so it is a secret.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    /// The cluster's id.
+    #[serde(with = "as_text")]
+    pub id: ClusterId,
+    /// The certificate of the cluster's authority, in PEM.
+    pub authority: String,
+    /// This process's certificate and private key, in PEM.
+    pub credential: String,
+    /// The regions. A client that names none uses the first.
+    pub regions: Vec<RegionEntry>,
+    /// Addresses that this process reaches by way of others.
+    #[serde(default, skip_serializing_if = "Routes::is_empty")]
+    pub routes: Routes,
+}
+
+/// Where a client of one region starts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RegionEntry {
+    /// The region's name.
+    pub name: String,
+    /// The addresses of its metadata nodes, as `host:port`.
+    pub metadata: Vec<String>,
+}
+
+/// A mistake in configuration.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// A file cannot be read or understood.
+    #[error("{}: {problem}", path.display())]
+    File {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        problem: String,
+    },
+    /// A key's value is wrong.
+    #[error("`{key}`: {problem}")]
+    Key {
+        /// The key.
+        key: &'static str,
+        /// What is wrong with its value.
+        problem: String,
+    },
+}
+
+impl ConfigError {
+    /// Blames the value of `key`.
+    pub fn key(key: &'static str, problem: impl ToString) -> ConfigError {
+        ConfigError::Key { key, problem: problem.to_string() }
+    }
+
+    /// Blames the file at `path`.
+    pub fn file(path: &Path, problem: impl ToString) -> ConfigError {
+        ConfigError::File { path: path.to_owned(), problem: problem.to_string() }
+    }
+}
+
+/// Reads any TOML file, with errors that name the file and show the bad line.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text = std::fs::read_to_string(path).map_err(|error| ConfigError::file(path, error))?;
+    toml::from_str(&text).map_err(|error| ConfigError::file(path, error.to_string().trim_end()))
+}
+
+impl ClusterFile {
+    /// Reads and checks a cluster file.
+    pub fn load(path: &Path) -> Result<ClusterFile, ConfigError> {
+        let file: ClusterFile = read_toml(path)?;
+        file.check().map_err(|error| ConfigError::file(path, error))?;
+        Ok(file)
+    }
+
+    /// The role that the credential proves.
+    pub fn role(&self) -> Result<Role, ConfigError> {
+        Ok(Identity::new(self)?.role)
+    }
+
+    /// The region of that name, or else the first.
+    pub fn region(&self, name: Option<&str>) -> Result<&RegionEntry, ConfigError> {
+        let found = self.regions.iter().find(|region| name.is_none_or(|name| name == region.name));
+        found.ok_or_else(|| {
+            let known: Vec<_> = self.regions.iter().map(|region| region.name.as_str()).collect();
+            let wanted = name.map_or(String::new(), |name| format!(" `{name}`"));
+            ConfigError::key("regions", format!("no region{wanted} among {known:?}"))
+        })
+    }
+
+    fn check(&self) -> Result<(), ConfigError> {
+        self.role()?;
+        self.region(None)?;
+        for region in &self.regions {
+            if region.metadata.is_empty() {
+                return Err(ConfigError::key("metadata", format!("`{}` has none", region.name)));
+            }
+            region.metadata.iter().try_for_each(|address| check_address("metadata", address))?;
+        }
+        let mut routed = self.routes.iter().flat_map(|(from, to)| [from, to]);
+        routed.try_for_each(|address| check_address("routes", address))
+    }
+}
+
+/// Checks that the value of `key` has the form `host:port`.
+pub fn check_address(key: &'static str, address: &str) -> Result<(), ConfigError> {
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
+        _ => Err(ConfigError::key(key, format!("`{address}` is not of the form host:port"))),
+    }
+}
+
+/// Writes a value as people see it, where the wire has it as a number.
+mod as_text {
+    use std::fmt::Display;
+    use std::str::FromStr;
+
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &impl Display, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(value)
+    }
+
+    pub fn deserialize<'de, D, T>(from: D) -> Result<T, D::Error>
+    where
+        D: Deserializer<'de>,
+        T: FromStr<Err: Display>,
+    {
+        String::deserialize(from)?.parse().map_err(D::Error::custom)
+    }
+}

@@ -1,0 +1,93 @@
+//! The handle through which servers and clients reach their machine.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use tidewater_protocol::Time;
+use tokio::sync::oneshot;
+
+use crate::tls::RealPlatform;
+use crate::{ClusterFile, ConfigError, Platform};
+
+/// The machine that this code runs on, real or simulated. Cheap to clone.
+#[derive(Clone)]
+pub struct Env(Arc<dyn Platform>);
+
+impl Env {
+    /// Runs on the given platform.
+    pub fn new(platform: Arc<dyn Platform>) -> Env {
+        Env(platform)
+    }
+
+    /// Runs on the current tokio runtime and real sockets, with the file's credential and routes.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime. The handle itself can then be used from any thread.
+    pub fn real(file: &ClusterFile) -> Result<Env, ConfigError> {
+        Ok(Env(Arc::new(RealPlatform::new(file)?)))
+    }
+
+    /// Runs a task until it ends by itself.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(Box::pin(task));
+    }
+
+    /// Runs a task until it ends or its handle is dropped.
+    pub fn spawn_owned<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (mut result, handle) = oneshot::channel();
+        // Left unboxed, the task's state would be stored twice in the block below.
+        let task = Box::pin(task);
+        self.spawn(async move {
+            tokio::select! {
+                biased;
+                () = result.closed() => {}
+                value = task => drop(result.send(value)),
+            }
+        });
+        Task(Some(handle))
+    }
+
+    /// Starts work that may block. It runs to its end even if the handle is dropped.
+    pub fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Task<T> {
+        let (result, handle) = oneshot::channel();
+        self.0.spawn_blocking(Box::new(move || drop(result.send(work()))));
+        Task(Some(handle))
+    }
+
+    /// This machine's wall clock, which may jump either way.
+    pub fn wall_time(&self) -> Time {
+        self.0.wall_time()
+    }
+
+    /// A uniformly random number.
+    pub fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    pub(crate) fn platform(&self) -> &dyn Platform {
+        &*self.0
+    }
+}
+
+/// A running task. Await it for its result.
+#[must_use = "dropping the handle ends the task or discards its result"]
+pub struct Task<T = ()>(Option<oneshot::Receiver<T>>);
+
+impl<T> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        let Some(handle) = &mut self.0 else { return Poll::Pending };
+        let result = std::task::ready!(Pin::new(handle).poll(context));
+        self.0 = None;
+        // A task vanishes only with its whole process, which is about to take the waiter too.
+        result.map_or(Poll::Pending, Poll::Ready)
+    }
+}

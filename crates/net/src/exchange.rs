@@ -1,0 +1,136 @@
+//! Moves frames both ways over one connection, for dialers and servers alike.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::pin;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use futures::future::poll_fn;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+
+use crate::{Frame, FrameReceiver, FrameSender};
+
+/// A batch ends once it is this large. What stays in the outbox can still be withdrawn.
+const BATCH_BYTES: usize = 256 << 10;
+
+/// An emptied outbox keeps room for this many frames, so that idle connections stay small.
+const IDLE_CAPACITY_FRAMES: usize = 16;
+
+/// A connection is closed if the other end takes this long to read one batch.
+const SLOW_READER_LIMIT: Duration = Duration::from_secs(60);
+
+/// Frames that wait to be sent. Its users bound it, each in their own way.
+#[derive(Default)]
+pub struct Outbox(Mutex<Queue>);
+
+#[derive(Default)]
+struct Queue {
+    frames: VecDeque<Frame>,
+    bytes: usize,
+    writer: Option<Waker>,
+}
+
+impl Outbox {
+    pub fn push(&self, frame: Frame) {
+        let mut queue = self.0.lock();
+        queue.bytes += frame.size_bytes();
+        queue.frames.push_back(frame);
+        let writer = queue.writer.take();
+        drop(queue);
+        if let Some(writer) = writer {
+            writer.wake();
+        }
+    }
+
+    /// Whether it holds at least that many frames, or that many bytes.
+    pub fn holds(&self, frames: usize, bytes: usize) -> bool {
+        let queue = self.0.lock();
+        queue.frames.len() >= frames || queue.bytes >= bytes
+    }
+
+    /// Takes a frame back if it has not been sent. Frames must have been pushed in order of id.
+    pub fn withdraw(&self, id: u64) {
+        let mut queue = self.0.lock();
+        let position = queue.frames.binary_search_by_key(&id, |frame| frame.id);
+        if let Some(frame) = position.ok().and_then(|position| queue.frames.remove(position)) {
+            queue.bytes -= frame.size_bytes();
+        }
+    }
+
+    /// Takes back every frame that has not been sent.
+    pub fn withdraw_all(&self) -> VecDeque<Frame> {
+        let mut queue = self.0.lock();
+        queue.bytes = 0;
+        std::mem::take(&mut queue.frames)
+    }
+
+    fn poll_batch(&self, writer: &Waker) -> Poll<Vec<Frame>> {
+        let mut queue = self.0.lock();
+        if queue.frames.is_empty() {
+            queue.writer = Some(writer.clone());
+            return Poll::Pending;
+        }
+        let (mut count, mut bytes) = (0, 0);
+        while count < queue.frames.len() && bytes < BATCH_BYTES {
+            bytes += queue.frames[count].size_bytes();
+            count += 1;
+        }
+        queue.bytes -= bytes;
+        let batch = queue.frames.drain(..count).collect();
+        if queue.frames.is_empty() {
+            queue.frames.shrink_to(IDLE_CAPACITY_FRAMES);
+        }
+        Poll::Ready(batch)
+    }
+}
+
+/// Sends what is in the outbox and hands what arrives to `deliver`, until the connection fails.
+/// Nothing is read unless `may_read` agrees, and only sending may make it change its mind.
+pub async fn exchange(
+    sender: Box<dyn FrameSender>,
+    receiver: Box<dyn FrameReceiver>,
+    outbox: &Outbox,
+    may_read: impl Fn() -> bool,
+    mut deliver: impl FnMut(Vec<Frame>),
+) -> io::Error {
+    let mut sending = pin!(send_forever(sender, outbox));
+    let mut batches = pin!(stream::unfold(receiver, |mut receiver| async move {
+        Some((receiver.receive().await, receiver))
+    }));
+    poll_fn(|context| {
+        loop {
+            let mut starved = false;
+            if may_read() {
+                match batches.poll_next_unpin(context) {
+                    Poll::Ready(Some(Ok(frames))) => {
+                        // Sending comes next, so the answers need not wake this task again.
+                        outbox.0.lock().writer = None;
+                        deliver(frames);
+                    }
+                    Poll::Ready(Some(Err(error))) => return Poll::Ready(error),
+                    Poll::Ready(None) | Poll::Pending => starved = true,
+                }
+            }
+            if let Poll::Ready(error) = sending.as_mut().poll(context) {
+                return Poll::Ready(error);
+            }
+            if starved || !may_read() {
+                return Poll::Pending;
+            }
+        }
+    })
+    .await
+}
+
+async fn send_forever(mut sender: Box<dyn FrameSender>, outbox: &Outbox) -> io::Error {
+    loop {
+        let batch = poll_fn(|context| outbox.poll_batch(context.waker())).await;
+        match tokio::time::timeout(SLOW_READER_LIMIT, sender.send(batch)).await {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => return error,
+            Err(_) => return io::Error::new(io::ErrorKind::TimedOut, "it has stopped reading"),
+        }
+    }
+}

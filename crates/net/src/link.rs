@@ -1,0 +1,275 @@
+//! One lazily made connection to one server, and the calls that are open on it.
+//!
+//! A link rests until it is used. Then it dials, and calls queue meanwhile. If dialing fails or the
+//! server falls silent, the link is *down*: calls fail at once while it dials in the background,
+//! for as long as anyone keeps trying it. After that it forgets, and rests again.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tidewater_protocol::{Failure, HashMap, NodeId, Role};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::exchange::{Outbox, exchange};
+use crate::{Connection, Env, Frame, FrameKind};
+
+/// How often a server is pinged while it owes an answer or a notice is unconfirmed.
+pub const PING_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A server is silent after this many intervals without a sign of life. Counting intervals instead
+/// of time means that a pause of this process is not blamed on the server.
+const SILENT_INTERVALS: u32 = 10;
+
+/// Calls wait this long for a first connection.
+const DIAL_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A dial is abandoned after this long.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A dial that began while the network was cut may never end, so another one starts beside it.
+const DIAL_OVERLAP: Duration = Duration::from_secs(1);
+
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+
+/// A link that is down rests once nobody has tried it for this long.
+const FORGET_AFTER: Duration = Duration::from_secs(3);
+
+/// The most calls that can be open on one connection.
+pub const MAX_OPEN_CALLS: usize = 16_384;
+
+/// Notices are dropped while this much is waiting to be sent.
+const MAX_QUEUED_FRAMES: usize = 2 * MAX_OPEN_CALLS;
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+
+/// The frame that answers a call, or why none will come.
+pub type Answer = Result<Frame, Failure>;
+
+pub struct Link {
+    env: Env,
+    address: Arc<str>,
+    expected: Option<NodeId>,
+    state: Mutex<State>,
+    /// Pushed to only under the lock on `state`, so its frames are in order of id.
+    outbox: Outbox,
+    used: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    last_id: u64,
+    calls: HashMap<u64, oneshot::Sender<Answer>>,
+    down: Option<Down>,
+    /// When the oldest thing was sent that no sign of life has followed.
+    silent_since: Option<Instant>,
+    /// Whether there was a sign of life in this ping interval.
+    heard: bool,
+}
+
+struct Down {
+    failure: Failure,
+    last_tried: Instant,
+}
+
+impl State {
+    fn is_waiting(&self) -> bool {
+        self.silent_since.is_some() || !self.calls.is_empty()
+    }
+}
+
+impl Link {
+    pub fn new(env: Env, address: Arc<str>, expected: Option<NodeId>) -> Link {
+        let (state, outbox, used) = Default::default();
+        Link { env, address, expected, state, outbox, used }
+    }
+
+    /// Queues a call, and returns its id and where its answer will arrive.
+    pub fn call(&self, frame: Frame) -> Result<(u64, oneshot::Receiver<Answer>), Failure> {
+        let (sender, answer) = oneshot::channel();
+        let mut state = self.state.lock();
+        if state.calls.len() >= MAX_OPEN_CALLS {
+            return Err(Failure::Busy);
+        }
+        let id = self.queue(&mut state, frame)?;
+        state.calls.insert(id, sender);
+        Ok((id, answer))
+    }
+
+    /// Queues a notice, unless the link is down or backed up.
+    pub fn notify(&self, frame: Frame) -> bool {
+        !self.is_backed_up() && self.queue(&mut self.state.lock(), frame).is_ok()
+    }
+
+    /// Frees the slot of a call that nobody waits for any more.
+    pub fn abandon(&self, id: u64) {
+        self.state.lock().calls.remove(&id);
+        self.outbox.withdraw(id);
+    }
+
+    pub fn silence(&self) -> Duration {
+        self.state.lock().silent_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    fn is_backed_up(&self) -> bool {
+        self.outbox.holds(MAX_QUEUED_FRAMES, MAX_QUEUED_BYTES)
+    }
+
+    fn queue(&self, state: &mut State, mut frame: Frame) -> Result<u64, Failure> {
+        if let Some(down) = &mut state.down {
+            down.last_tried = Instant::now();
+            return Err(down.failure.clone());
+        }
+        if !state.is_waiting() {
+            self.used.notify_one();
+        }
+        state.silent_since.get_or_insert_with(Instant::now);
+        state.last_id += 1;
+        frame.id = state.last_id;
+        self.outbox.push(frame);
+        Ok(state.last_id)
+    }
+
+    /// Connects whenever the link is in use. Never returns.
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            self.until_waiting().await;
+            if let Some(connection) = self.connect().await {
+                self.converse(connection).await;
+            }
+        }
+    }
+
+    async fn until_waiting(&self) {
+        while !self.state.lock().is_waiting() {
+            self.used.notified().await;
+        }
+    }
+
+    /// Dials until there is a connection, or nobody wants one any more.
+    async fn connect(&self) -> Option<Connection> {
+        let mut dials = FuturesUnordered::new();
+        let mut next_dial = pin!(sleep(DIAL_OVERLAP));
+        let mut patience = pin!(sleep(DIAL_PATIENCE));
+        let mut backoff = MIN_BACKOFF;
+        dials.push(self.dial());
+        loop {
+            let is_down = self.state.lock().down.is_some();
+            tokio::select! {
+                biased;
+                Some(result) = dials.next() => match result {
+                    Ok(connection) => return Some(connection),
+                    Err(failure) => {
+                        self.fail_calls(Some(failure));
+                        let jitter = backoff * (self.env.random() % 256) as u32 / 512;
+                        next_dial.as_mut().reset(Instant::now() + backoff - jitter);
+                        backoff = MAX_BACKOFF.min(backoff * 2);
+                    }
+                },
+                () = &mut patience, if !is_down => self.fail_calls(Some(Failure::Unreachable)),
+                () = &mut next_dial => {
+                    if self.forget_if_unwanted() {
+                        return None;
+                    }
+                    dials.push(self.dial());
+                    next_dial.as_mut().reset(Instant::now() + DIAL_OVERLAP);
+                }
+            }
+        }
+    }
+
+    async fn dial(&self) -> Result<Connection, Failure> {
+        let dial = timeout(DIAL_TIMEOUT, self.env.platform().connect(&self.address));
+        let connection = dial.await.map_err(|_| Failure::Unreachable)??;
+        match connection.role {
+            Role::Node(id) if self.expected.is_none_or(|expected| expected == id) => Ok(connection),
+            // The address has passed to another node, and the caller's map will catch up.
+            ref role => {
+                tracing::debug!(address = %self.address, ?role, ?self.expected, "wrong node");
+                Err(Failure::Unreachable)
+            }
+        }
+    }
+
+    fn forget_if_unwanted(&self) -> bool {
+        let mut state = self.state.lock();
+        let forgotten = state.down.take_if(|down| down.last_tried.elapsed() >= FORGET_AFTER);
+        if forgotten.is_some() {
+            state.silent_since = None;
+        }
+        forgotten.is_some()
+    }
+
+    async fn converse(&self, Connection { sender, receiver, .. }: Connection) {
+        {
+            let mut state = self.state.lock();
+            state.down = None;
+            state.silent_since = None;
+        }
+        // The connection is gone before any call fails, so that an unsent call stays unsent.
+        let down = tokio::select! {
+            biased;
+            error = exchange(sender, receiver, &self.outbox, || true, |batch| self.deliver(batch)) => {
+                tracing::debug!(address = %self.address, %error, "connection closed");
+                None
+            }
+            () = self.until_silent() => {
+                tracing::debug!(address = %self.address, "peer fell silent");
+                Some(Failure::Unreachable)
+            }
+        };
+        self.fail_calls(down);
+    }
+
+    fn deliver(&self, frames: Vec<Frame>) {
+        let mut state = self.state.lock();
+        state.silent_since = None;
+        state.heard = true;
+        let answers: Vec<_> = frames
+            .into_iter()
+            .filter(|frame| matches!(frame.kind, FrameKind::Reply | FrameKind::Failure))
+            .filter_map(|frame| Some((state.calls.remove(&frame.id)?, frame)))
+            .collect();
+        drop(state);
+        for (caller, frame) in answers {
+            drop(caller.send(Ok(frame)));
+        }
+    }
+
+    /// Pings the server while anything is outstanding, and returns if it stops answering.
+    async fn until_silent(&self) {
+        let mut missed = 0;
+        while missed < SILENT_INTERVALS {
+            self.until_waiting().await;
+            sleep(PING_INTERVAL).await;
+            let mut state = self.state.lock();
+            missed = if std::mem::take(&mut state.heard) { 0 } else { missed + 1 };
+            if state.is_waiting() && !self.is_backed_up() {
+                drop(self.queue(&mut state, Frame::empty(FrameKind::Ping, 0)));
+            }
+        }
+    }
+
+    /// Fails every open call. With a failure the link goes down, and without one it rests.
+    fn fail_calls(&self, down: Option<Failure>) {
+        let mut state = self.state.lock();
+        let unsent = down.clone().unwrap_or(Failure::Unreachable);
+        for frame in self.outbox.withdraw_all() {
+            if let Some(caller) = state.calls.remove(&frame.id) {
+                drop(caller.send(Err(unsent.clone())));
+            }
+        }
+        for (_, caller) in std::mem::take(&mut state.calls) {
+            drop(caller.send(Err(Failure::Lost)));
+        }
+        let last_tried = state.down.as_ref().map_or_else(Instant::now, |down| down.last_tried);
+        state.down = down.map(|failure| Down { failure, last_tried });
+        if state.down.is_none() {
+            state.silent_since = None;
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Calling other processes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use parking_lot::{Mutex, RwLock};
+use tidewater_protocol::{Call, Failure, HashMap, NodeId, codec};
+
+use crate::link::{Link, PING_INTERVAL};
+use crate::{Env, Frame, FrameKind, Task};
+
+/// A pool of connections, each made when it is first used. Clones share the pool.
+#[derive(Clone)]
+pub struct Peers {
+    env: Env,
+    by_address: Arc<RwLock<HashMap<String, Vec<Peer>>>>,
+}
+
+impl Peers {
+    /// An empty pool.
+    pub fn new(env: Env) -> Peers {
+        Peers { env, by_address: Arc::default() }
+    }
+
+    /// Whichever node of this cluster listens at `address`.
+    pub fn at(&self, address: &str) -> Peer {
+        self.get(address, None)
+    }
+
+    /// The node `id`. It is unreachable while another node listens at `address`.
+    pub fn node(&self, id: NodeId, address: &str) -> Peer {
+        self.get(address, Some(id))
+    }
+
+    fn get(&self, address: &str, expected: Option<NodeId>) -> Peer {
+        let find = |peers: &Vec<Peer>| peers.iter().find(|p| p.lanes.expected == expected).cloned();
+        if let Some(peer) = self.by_address.read().get(address).and_then(find) {
+            return peer;
+        }
+        let mut by_address = self.by_address.write();
+        let peers = by_address.entry(address.to_owned()).or_default();
+        find(peers).unwrap_or_else(|| {
+            let (env, links) = (self.env.clone(), Mutex::default());
+            let peer = Arc::new(Lanes { env, address: address.into(), expected, links }).lane(0);
+            peers.push(peer.clone());
+            peer
+        })
+    }
+}
+
+/// The connections to one server. They close when this is dropped.
+struct Lanes {
+    env: Env,
+    address: Arc<str>,
+    expected: Option<NodeId>,
+    links: Mutex<BTreeMap<u8, (Arc<Link>, Task)>>,
+}
+
+impl Lanes {
+    fn lane(self: &Arc<Self>, lane: u8) -> Peer {
+        let mut links = self.links.lock();
+        let (link, _) = links.entry(lane).or_insert_with(|| {
+            let link = Arc::new(Link::new(self.env.clone(), self.address.clone(), self.expected));
+            (link.clone(), self.env.spawn_owned(link.run()))
+        });
+        Peer { lanes: self.clone(), link: link.clone() }
+    }
+}
+
+/// One connection to one server, on which calls are pipelined. Cheap to clone.
+#[derive(Clone)]
+pub struct Peer {
+    lanes: Arc<Lanes>,
+    link: Arc<Link>,
+}
+
+impl Peer {
+    /// A separate connection to the same server, so that bulk bytes do not delay small calls, or
+    /// so that a copy can use several streams. [`Peers`] hands out lane 0.
+    pub fn lane(&self, lane: u8) -> Peer {
+        self.lanes.lane(lane)
+    }
+
+    /// The address that is dialed.
+    pub fn address(&self) -> &str {
+        &self.lanes.address
+    }
+
+    /// Queues a call at once, and returns a future for its reply. Dropping that frees its slot.
+    ///
+    /// Besides the server's own failures there are [`Failure::Unreachable`], [`Failure::Busy`] and
+    /// [`Failure::Untrusted`], after which the call certainly did not run, and [`Failure::Lost`],
+    /// after which it may have. A server that is silent for two seconds fails its calls, but one
+    /// that is alive may take any time to answer.
+    pub fn call<C: Call>(
+        &self,
+        call: &C,
+    ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + use<C> {
+        self.call_with(call, Bytes::new()).map_ok(|(reply, _)| reply)
+    }
+
+    /// Like [`Peer::call`], with raw bytes beside the call and beside the reply.
+    pub fn call_with<C: Call>(
+        &self,
+        call: &C,
+        payload: Bytes,
+    ) -> impl Future<Output = Result<(C::Reply, Bytes), Failure>> + Send + use<C> {
+        let opened = frame(FrameKind::Call, call, payload)
+            .and_then(|frame| self.link.call(frame))
+            .map(|(id, answer)| (Slot { peer: self.clone(), id: Some(id) }, answer));
+        async move {
+            let (slot, answer) = opened?;
+            let answer = answer.await;
+            slot.answered();
+            let frame = answer.map_err(|_| Failure::Lost)??;
+            // An answer that cannot be read says nothing about whether the call ran.
+            if frame.kind == FrameKind::Failure {
+                return Err(codec::decode(&frame.message).unwrap_or(Failure::Lost));
+            }
+            Ok((codec::decode(&frame.message).map_err(|_| Failure::Lost)?, frame.payload))
+        }
+    }
+
+    /// Sends a message that gets no answer. Those that arrive on one connection do so in order.
+    ///
+    /// Returns false if it was dropped because the server is down or the queue is full.
+    pub fn notify<C: Call>(&self, notice: &C) -> bool {
+        self.notify_with(notice, Bytes::new())
+    }
+
+    /// Like [`Peer::notify`], with raw bytes beside the notice.
+    pub fn notify_with<C: Call>(&self, notice: &C, payload: Bytes) -> bool {
+        frame(FrameKind::Notice, notice, payload).is_ok_and(|frame| self.link.notify(frame))
+    }
+
+    /// How long this connection has waited for a sign of life. Zero if nothing is outstanding.
+    ///
+    /// For a live server that is at most a round trip, however slow its handlers are. If only
+    /// notices are sent, it can be 200 ms more.
+    pub fn silence(&self) -> Duration {
+        self.link.silence()
+    }
+
+    /// Waits until [`Peer::silence`] reaches `limit`. Racing a call against this gives up on a
+    /// paused server early without giving up on a slow one.
+    pub async fn until_silent(&self, limit: Duration) {
+        while let Some(left) = limit.checked_sub(self.silence()).filter(|left| !left.is_zero()) {
+            tokio::time::sleep(left.min(PING_INTERVAL)).await;
+        }
+    }
+}
+
+fn frame<C: Call>(kind: FrameKind, call: &C, payload: Bytes) -> Result<Frame, Failure> {
+    let message = Bytes::from(codec::encode(call));
+    Frame::check_size(message.len(), payload.len())?;
+    Ok(Frame { kind, method: C::METHOD as u8, id: 0, message, payload })
+}
+
+/// An open call's place on its connection, which it also keeps from closing.
+struct Slot {
+    peer: Peer,
+    id: Option<u64>,
+}
+
+impl Slot {
+    fn answered(mut self) {
+        self.id = None;
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.peer.link.abandon(id);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! What a machine, real or simulated, has to provide.
+
+use std::io;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tidewater_protocol::{Failure, Role, Time};
+
+/// The largest encoded call or reply.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+/// The largest raw payload: a block of 16 MiB, and room for its checksums.
+pub const MAX_PAYLOAD_BYTES: usize = 17 << 20;
+
+/// Tasks, wall time, randomness and connections. Monotonic time is `tokio::time`.
+///
+/// A platform has one credential, which it presents on every connection.
+pub trait Platform: Send + Sync + 'static {
+    /// Runs a task until it ends or the process does.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Runs work that may block, away from the threads that run tasks.
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// This machine's wall clock, which may jump either way.
+    fn wall_time(&self) -> Time;
+
+    /// A uniformly random number.
+    fn random(&self) -> u64;
+
+    /// Takes connections at `address` until the listener is dropped.
+    fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+
+    /// Connects to a node of this cluster. This may take forever, so the caller sets a timeout.
+    ///
+    /// It fails with [`Failure::Untrusted`] if trying again is pointless, and otherwise with
+    /// [`Failure::Unreachable`].
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Connection, Failure>>;
+}
+
+/// A source of authenticated connections.
+pub trait Listener: Send {
+    /// The address that it is bound to.
+    fn address(&self) -> String;
+
+    /// Waits for the next connection.
+    fn accept(&mut self) -> BoxFuture<'_, Connection>;
+}
+
+/// A two-way stream of frames. Dropping both halves closes it.
+pub struct Connection {
+    /// What the other end has proven itself to be.
+    pub role: Role,
+    /// The half that carries frames to the other end.
+    pub sender: Box<dyn FrameSender>,
+    /// The half that carries frames from the other end.
+    pub receiver: Box<dyn FrameReceiver>,
+}
+
+/// The sending half of a [`Connection`].
+pub trait FrameSender: Send {
+    /// Sends the frames in order, waiting while the other end is slow to read.
+    fn send(&mut self, frames: Vec<Frame>) -> BoxFuture<'_, io::Result<()>>;
+}
+
+/// The receiving half of a [`Connection`].
+pub trait FrameReceiver: Send {
+    /// Waits for frames. A closed connection is an error.
+    ///
+    /// An empty batch says that a long frame is on its way, so the other end is alive.
+    fn receive(&mut self) -> BoxFuture<'_, io::Result<Vec<Frame>>>;
+}
+
+/// The unit that a connection carries.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    /// What the frame is for.
+    pub kind: FrameKind,
+    /// The method of a call or a notice, as on the wire.
+    pub method: u8,
+    /// Pairs an answer with its call. A dialer never uses one twice.
+    pub id: u64,
+    /// The encoded call, reply or failure.
+    pub message: Bytes,
+    /// Raw bytes that travel beside the message.
+    pub payload: Bytes,
+}
+
+/// What a [`Frame`] is for. The numbers are those on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameKind {
+    /// From the dialer: asks for a `Reply` or a `Failure`.
+    Call = 1,
+    /// From the dialer: asks for nothing.
+    Notice = 2,
+    /// From the dialer: asks for a `Pong`.
+    Ping = 3,
+    /// From the server: a call succeeded.
+    Reply = 4,
+    /// From the server: a call failed.
+    Failure = 5,
+    /// From the server: a sign of life.
+    Pong = 6,
+}
+
+impl Frame {
+    /// A frame with no method, message or payload.
+    pub(crate) fn empty(kind: FrameKind, id: u64) -> Frame {
+        Frame { kind, method: 0, id, message: Bytes::new(), payload: Bytes::new() }
+    }
+
+    /// The bytes in its message and its payload.
+    pub fn size_bytes(&self) -> usize {
+        self.message.len() + self.payload.len()
+    }
+
+    /// Refuses sizes that the other end would close the connection for.
+    pub(crate) fn check_size(message_bytes: usize, payload_bytes: usize) -> Result<(), Failure> {
+        if message_bytes > MAX_MESSAGE_BYTES || payload_bytes > MAX_PAYLOAD_BYTES {
+            return Err(Failure::Malformed(format!(
+                "a message of {message_bytes} bytes with a payload of {payload_bytes} is too large"
+            )));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! Which handler answers which method.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use futures::future::BoxFuture;
+use tidewater_protocol::{Call, Failure, Method, Role, codec};
+
+use crate::Frame;
+
+/// What a handler gets besides the call itself.
+pub struct Context {
+    /// What the caller has proven itself to be. The method allows it.
+    pub role: Arc<Role>,
+    /// The raw bytes that came beside the call, if any.
+    pub payload: Bytes,
+}
+
+/// A running handler. It yields the encoded reply and the reply's payload.
+pub(crate) type Handling = BoxFuture<'static, Result<(Bytes, Bytes), Failure>>;
+
+type Handler<T> = Box<dyn Fn(Context, &[u8]) -> Result<T, Failure> + Send + Sync>;
+
+/// The handlers of one server.
+///
+/// Each handler gets a clone of the `state` that it was added with, so a method such as
+/// `async fn stat(self: Arc<Self>, _: Context, call: Stat) -> Result<Attributes, Failure>` is added
+/// by `router.on(&node, Node::stat)`.
+///
+/// A handler runs on its connection's task until it first waits, so it must not block. It runs to
+/// its end even if the caller goes away, so it must bound its own waits.
+#[derive(Default)]
+pub struct Router {
+    calls: Table<Handling>,
+    notices: Table<()>,
+}
+
+impl Router {
+    /// A router with no handlers.
+    pub fn new() -> Router {
+        Router::default()
+    }
+
+    /// Answers calls of type `C`.
+    pub fn on<C, S, F>(
+        &mut self,
+        state: &S,
+        handler: impl Fn(S, Context, C) -> F + Send + Sync + 'static,
+    ) -> &mut Router
+    where
+        C: Call,
+        S: Clone + Send + Sync + 'static,
+        F: Future<Output = Result<C::Reply, Failure>> + Send + 'static,
+    {
+        self.on_with(state, move |state, context, call| {
+            handler(state, context, call).map_ok(|reply| (reply, Bytes::new()))
+        })
+    }
+
+    /// Answers calls of type `C` with raw bytes beside the reply.
+    ///
+    /// A server that holds too many unsent bytes turns such a reply into [`Failure::Busy`], so only
+    /// calls that change nothing should return a payload.
+    pub fn on_with<C, S, F>(
+        &mut self,
+        state: &S,
+        handler: impl Fn(S, Context, C) -> F + Send + Sync + 'static,
+    ) -> &mut Router
+    where
+        C: Call,
+        S: Clone + Send + Sync + 'static,
+        F: Future<Output = Result<(C::Reply, Bytes), Failure>> + Send + 'static,
+    {
+        let state = state.clone();
+        self.calls.insert(move |context, call: C| -> Handling {
+            let handling = handler(state.clone(), context, call);
+            Box::pin(handling.map_ok(|(reply, payload)| (codec::encode(&reply).into(), payload)))
+        });
+        self
+    }
+
+    /// Takes notices of type `C`, in the order in which each connection carried them.
+    pub fn on_notice<C: Call>(
+        &mut self,
+        handler: impl Fn(Context, C) + Send + Sync + 'static,
+    ) -> &mut Router {
+        self.notices.insert(handler);
+        self
+    }
+
+    pub(crate) fn call(&self, role: &Arc<Role>, frame: Frame) -> Result<Handling, Failure> {
+        self.calls.dispatch(role, frame)
+    }
+
+    pub(crate) fn notice(&self, role: &Arc<Role>, frame: Frame) -> Result<(), Failure> {
+        self.notices.dispatch(role, frame)
+    }
+}
+
+/// Handlers by their method's number.
+struct Table<T>(Vec<Option<(Method, Handler<T>)>>);
+
+impl<T> Default for Table<T> {
+    fn default() -> Self {
+        Table((0..=u8::MAX).map(|_| None).collect())
+    }
+}
+
+impl<T> Table<T> {
+    fn insert<C: Call>(&mut self, handler: impl Fn(Context, C) -> T + Send + Sync + 'static) {
+        let handler: Handler<T> = Box::new(move |context, message| match codec::decode(message) {
+            Ok(call) => Ok(handler(context, call)),
+            Err(error) => Err(Failure::Malformed(format!("{:?}: {error}", C::METHOD))),
+        });
+        let replaced = self.0[C::METHOD as usize].replace((C::METHOD, handler));
+        assert!(replaced.is_none(), "two handlers for {:?}", C::METHOD);
+    }
+
+    fn dispatch(&self, role: &Arc<Role>, frame: Frame) -> Result<T, Failure> {
+        let Some((method, handler)) = &self.0[usize::from(frame.method)] else {
+            return Err(Failure::Malformed(format!("this node has no method {}", frame.method)));
+        };
+        // This comes first, so that a client's bytes never reach the decoders meant for nodes.
+        if !method.allows(role) {
+            return Err(Failure::Forbidden);
+        }
+        handler(Context { role: role.clone(), payload: frame.payload }, &frame.message)
+    }
+}

@@ -1,0 +1,136 @@
+//! The handshake, in which both ends prove their cluster and role and agree on the wire version.
+
+use std::io;
+use std::sync::Arc;
+
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig};
+use tidewater_protocol::{ClusterId, Role};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::authority::{NODE_NAME, role_in};
+use super::socket::Socket;
+use crate::{ClusterFile, ConfigError};
+
+/// The version of the frames and of the messages in them, agreed by ALPN.
+const WIRE_VERSION: &[u8] = b"tidewater/1";
+
+/// In TLS 1.3 a dialer finishes before the server has judged its certificate. It waits for this
+/// byte, so that a refused credential is not mistaken for a call lost on the way.
+const WELCOME: u8 = b'~';
+
+/// How much is encrypted before it is written to the socket.
+const WRITE_BYTES: usize = 256 << 10;
+
+pub type Stream = TlsStream<Socket>;
+
+/// A process's credential, and the authority that it trusts.
+pub struct Identity {
+    pub role: Role,
+    cluster: ClusterId,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Identity {
+    pub fn new(file: &ClusterFile) -> Result<Identity, ConfigError> {
+        let roots = roots(&file.authority).map_err(|error| ConfigError::key("authority", error))?;
+        Identity::trusting(roots, file).map_err(|error| ConfigError::key("credential", error))
+    }
+
+    fn trusting(roots: Arc<RootCertStore>, file: &ClusterFile) -> anyhow::Result<Identity> {
+        let certificate = CertificateDer::from_pem_slice(file.credential.as_bytes())?;
+        let key = PrivateKeyDer::from_pem_slice(file.credential.as_bytes())?;
+        let Some(role) = role_in(file.id, &certificate) else {
+            anyhow::bail!("it was not issued for cluster {}", file.id);
+        };
+        let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        #[allow(deprecated, reason = "only because ring has no post-quantum key exchange")]
+        let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        client.alpn_protocols = vec![WIRE_VERSION.to_vec()];
+        client.resumption = rustls::client::Resumption::disabled();
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier.build()?)
+            .with_single_cert(vec![certificate], key)?;
+        server.alpn_protocols = vec![WIRE_VERSION.to_vec()];
+        server.send_tls13_tickets = 0;
+
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Ok(Identity { role, cluster: file.id, connector, acceptor })
+    }
+
+    /// The dialer's side of the handshake.
+    pub async fn connect(&self, tcp: TcpStream) -> io::Result<(Stream, Role)> {
+        let name = ServerName::try_from(NODE_NAME).map_err(io::Error::other)?;
+        let mut stream = self.connector.connect(name, Socket::new(tcp)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
+        let role = self.role_of(stream.get_ref().1)?;
+        stream.read_u8().await?;
+        Ok((stream.into(), role))
+    }
+
+    /// The server's side of the handshake.
+    pub async fn accept(&self, tcp: TcpStream) -> io::Result<(Stream, Role)> {
+        let mut stream = self.acceptor.accept(Socket::new(tcp)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
+        let role = self.role_of(stream.get_ref().1)?;
+        stream.write_u8(WELCOME).await?;
+        stream.flush().await?;
+        Ok((stream.into(), role))
+    }
+
+    fn role_of(&self, peer: &rustls::CommonState) -> io::Result<Role> {
+        if peer.alpn_protocol() != Some(WIRE_VERSION) {
+            return Err(io::Error::other(rustls::Error::NoApplicationProtocol));
+        }
+        let certificate = peer.peer_certificates().and_then(<[_]>::first);
+        certificate.and_then(|certificate| role_in(self.cluster, certificate)).ok_or_else(|| {
+            io::Error::other(rustls::Error::from(CertificateError::ApplicationVerificationFailure))
+        })
+    }
+}
+
+fn roots(authority: &str) -> anyhow::Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(authority.as_bytes())?)?;
+    Ok(Arc::new(roots))
+}
+
+/// If a handshake failed for a reason that trying again cannot mend, says what the server did.
+pub fn explain_distrust(error: &io::Error) -> Option<String> {
+    use AlertDescription as Alert;
+    use rustls::Error::{AlertReceived, InvalidCertificate, NoApplicationProtocol};
+
+    Some(match error.get_ref()?.downcast_ref::<rustls::Error>()? {
+        InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature) => {
+            "belongs to another cluster: its certificate is from another authority".into()
+        }
+        InvalidCertificate(problem) => format!("has a bad certificate: {problem}"),
+        AlertReceived(Alert::CertificateExpired) => "refused our credential: it has expired".into(),
+        AlertReceived(Alert::UnknownCA | Alert::DecryptError) => {
+            "refused our credential: it is from another authority".into()
+        }
+        AlertReceived(
+            alert @ (Alert::BadCertificate
+            | Alert::CertificateUnknown
+            | Alert::UnsupportedCertificate),
+        ) => format!("refused our credential: {alert:?}"),
+        AlertReceived(Alert::NoApplicationProtocol) | NoApplicationProtocol => {
+            format!("does not speak wire version {}", WIRE_VERSION.escape_ascii())
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,120 @@
+//! Turns whatever connects to a port into authenticated connections.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tidewater_protocol::Role;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::{AbortHandle, JoinSet};
+
+use super::{Identity, framing};
+use crate::{Connection, Listener};
+
+const BACKLOG: u32 = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Beyond this many handshakes the oldest is dropped, so that idle strangers keep nobody out.
+const MAX_HANDSHAKES: usize = 1024;
+
+/// How long to wait after `accept` fails, as when there are no file descriptors left.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// The memory for long frames that are still arriving: this much for nodes, and again for clients.
+const ARRIVING_BYTES: usize = 1 << 30;
+
+pub struct TlsListener {
+    tcp: TcpListener,
+    address: SocketAddr,
+    greeter: Arc<Greeter>,
+    handshakes: JoinSet<Option<Connection>>,
+    oldest_first: VecDeque<AbortHandle>,
+}
+
+struct Greeter {
+    identity: Arc<Identity>,
+    room_for_nodes: Arc<Semaphore>,
+    room_for_clients: Arc<Semaphore>,
+}
+
+impl TlsListener {
+    pub fn bind(address: &str, identity: Arc<Identity>) -> io::Result<TlsListener> {
+        let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let tcp = socket.listen(BACKLOG)?;
+        let room = || Arc::new(Semaphore::new(ARRIVING_BYTES));
+        Ok(TlsListener {
+            address: tcp.local_addr()?,
+            tcp,
+            greeter: Arc::new(Greeter {
+                identity,
+                room_for_nodes: room(),
+                room_for_clients: room(),
+            }),
+            handshakes: JoinSet::new(),
+            oldest_first: VecDeque::new(),
+        })
+    }
+
+    fn start_handshake(&mut self, tcp: TcpStream, from: SocketAddr) {
+        if self.oldest_first.len() == MAX_HANDSHAKES {
+            self.oldest_first.retain(|handshake| !handshake.is_finished());
+        }
+        if self.oldest_first.len() == MAX_HANDSHAKES
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            oldest.abort();
+        }
+        let greeter = self.greeter.clone();
+        self.oldest_first.push_back(self.handshakes.spawn(async move {
+            let greeted = greeter.greet(tcp).await;
+            greeted.inspect_err(|error| tracing::debug!(%from, %error, "handshake failed")).ok()
+        }));
+    }
+}
+
+impl Greeter {
+    async fn greet(&self, tcp: TcpStream) -> io::Result<Connection> {
+        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.identity.accept(tcp));
+        let (stream, role) = Box::pin(handshake).await??;
+        let room = match role {
+            Role::Node(_) => &self.room_for_nodes,
+            _ => &self.room_for_clients,
+        };
+        Ok(framing::connection(stream, role, Some(room.clone())))
+    }
+}
+
+impl Listener for TlsListener {
+    fn address(&self) -> String {
+        self.address.to_string()
+    }
+
+    fn accept(&mut self) -> BoxFuture<'_, Connection> {
+        Box::pin(async move {
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(handshake) = self.handshakes.join_next() => {
+                        if let Ok(Some(connection)) = handshake {
+                            return connection;
+                        }
+                    }
+                    accepted = self.tcp.accept() => match accepted {
+                        Ok((tcp, from)) => self.start_handshake(tcp, from),
+                        Err(error) => {
+                            tracing::warn!(%error, "cannot accept a connection");
+                            tokio::time::sleep(ACCEPT_PAUSE).await;
+                        }
+                    },
+                }
+            }
+        })
+    }
+}

@@ -1,0 +1,76 @@
+//! The real platform: tokio's tasks, the system's clock, and frames over TLS over TCP.
+
+mod authority;
+mod framing;
+mod identity;
+mod listener;
+mod socket;
+
+use std::io;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::future::BoxFuture;
+use tidewater_protocol::{Failure, Time};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+
+pub use authority::Authority;
+pub use identity::Identity;
+
+use crate::{ClusterFile, ConfigError, Connection, Listener, Platform, Routes};
+
+pub struct RealPlatform {
+    runtime: Handle,
+    identity: Arc<Identity>,
+    routes: Routes,
+}
+
+impl RealPlatform {
+    pub fn new(file: &ClusterFile) -> Result<RealPlatform, ConfigError> {
+        let identity = Arc::new(Identity::new(file)?);
+        Ok(RealPlatform { runtime: Handle::current(), identity, routes: file.routes.clone() })
+    }
+
+    async fn dial(&self, address: &str) -> io::Result<Connection> {
+        let routed = self.routes.get(address).map_or(address, String::as_str);
+        let (stream, role) = self.identity.connect(TcpStream::connect(routed).await?).await?;
+        Ok(framing::connection(stream, role, None))
+    }
+}
+
+impl Platform for RealPlatform {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.runtime.spawn(task);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.runtime.spawn_blocking(work);
+    }
+
+    fn wall_time(&self) -> Time {
+        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Time::ZERO + since_epoch
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let _inside = self.runtime.enter();
+        Ok(Box::new(listener::TlsListener::bind(address, self.identity.clone())?))
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Connection, Failure>> {
+        Box::pin(async move {
+            self.dial(address).await.map_err(|error| {
+                tracing::debug!(address, %error, "cannot connect");
+                match identity::explain_distrust(&error) {
+                    Some(reason) => Failure::Untrusted(format!("{address} {reason}")),
+                    None => Failure::Unreachable,
+                }
+            })
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! A TCP stream that reads ahead.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+const MIN_READ_BYTES: usize = 4 << 10;
+const MAX_READ_BYTES: usize = 256 << 10;
+
+/// Idle connections are not pinged, so it is left to the kernel to notice a machine that is gone.
+const KEEPALIVE: Duration = Duration::from_secs(120);
+
+/// rustls asks for 4 KiB at a time, which would be a system call each. This reads as much as the
+/// traffic warrants, and holds no buffer while there is none.
+pub struct Socket {
+    tcp: TcpStream,
+    buffer: Vec<u8>,
+    consumed: usize,
+    next_read_bytes: usize,
+}
+
+impl Socket {
+    pub fn new(tcp: TcpStream) -> io::Result<Socket> {
+        tcp.set_nodelay(true)?;
+        SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+        Ok(Socket { tcp, buffer: Vec::new(), consumed: 0, next_read_bytes: MIN_READ_BYTES })
+    }
+
+    fn poll_refill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.consumed = 0;
+        let mut buffer = std::mem::take(&mut self.buffer);
+        ready!(self.tcp.poll_read_ready(context))?;
+        buffer.clear();
+        buffer.reserve(self.next_read_bytes);
+        let tcp = Pin::new(&mut self.tcp);
+        let read_bytes = ready!(tokio_util::io::poll_read_buf(tcp, context, &mut buffer))?;
+        self.next_read_bytes = (4 * read_bytes).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
+        self.buffer = buffer;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.consumed == self.buffer.len() {
+            ready!(self.poll_refill(context))?;
+        }
+        let bytes = into.remaining().min(self.buffer.len() - self.consumed);
+        into.put_slice(&self.buffer[self.consumed..][..bytes]);
+        self.consumed += bytes;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.tcp).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.tcp).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_shutdown(context)
+    }
+}
