@@ -109,6 +109,14 @@ methods! {
     69 Release: Node,
 
     // Storage nodes: 80 and up.
+    80 WriteBlock: Writer,
+    81 ReadBlock: Reader,
+    82 FetchBlock: Reader,
+    83 ReportDamage: Reader,
+    84 ReplaceBlock: Node,
+    85 EnforceEpoch: Node,
+    86 ListBlocks: Node,
+    87 EraseBlocks: Node,
 }
 
 impl Method {

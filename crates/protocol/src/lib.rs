@@ -3,6 +3,7 @@
 //! Nothing here does any work. [`Method`] lists every call there is, and who may make it.
 
 mod access;
+pub mod block;
 mod call;
 pub mod codec;
 mod entry;

@@ -1,0 +1,224 @@
+//! Blocks, and the calls that storage nodes answer about them.
+//!
+//! A span is cut into equal, contiguous data blocks, the last padded with zeros, and parity blocks of
+//! the same length follow. A block is checksummed in pages. In a call, the checksums are in the
+//! message and the bytes are the payload, so that bytes are never copied to be sent.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::volume::{Epoch, Geometry};
+use crate::{DiskId, FileId, RegionId, Span, VolumeId, call};
+
+/// How many bytes one checksum covers. The last page of a block may be shorter.
+pub const PAGE_BYTES: usize = 4096;
+
+/// The longest span.
+pub const MAX_SPAN_BYTES: usize = 64_000_000;
+
+/// The longest block.
+pub const MAX_BLOCK_BYTES: usize = 16 << 20;
+
+/// One span of one file, as coded in one volume. It says all that is needed to read, check and
+/// rebuild the span, so repair needs nothing but the listings of disks, even for an unsaved file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SpanId {
+    /// The volume.
+    pub volume: VolumeId,
+    /// The file. Its id cannot be guessed, and to know it is to be allowed to read.
+    pub file: FileId,
+    /// Its place among the spans of the file.
+    pub number: u32,
+    /// The volume's geometry.
+    pub geometry: Geometry,
+    /// How many of the file's bytes it holds.
+    pub len: u32,
+    /// Their CRC32C.
+    pub crc: u32,
+}
+
+impl SpanId {
+    /// The span at place `number` in a file's layout, whose volume has that geometry.
+    pub fn new(file: FileId, number: usize, span: Span, geometry: Geometry) -> SpanId {
+        let Span { volume, len, crc } = span;
+        SpanId { volume, file, number: number as u32, geometry, len, crc }
+    }
+
+    /// What a layout says of it.
+    pub fn span(self) -> Span {
+        Span { volume: self.volume, len: self.len, crc: self.crc }
+    }
+
+    /// The block on the disk at `index` in its volume.
+    pub fn block(self, index: usize) -> BlockId {
+        BlockId { span: self, index: index as u8 }
+    }
+
+    /// The length of each of its blocks.
+    pub fn block_bytes(self) -> usize {
+        (self.len as usize).div_ceil(self.geometry.data())
+    }
+
+    /// All the pages of any one of its blocks.
+    pub fn pages(self) -> Range<u32> {
+        0..self.block_bytes().div_ceil(PAGE_BYTES) as u32
+    }
+
+    /// Whether its length is one that a span of its geometry can have.
+    pub fn is_valid(self) -> bool {
+        (1..=MAX_SPAN_BYTES).contains(&(self.len as usize)) && self.block_bytes() <= MAX_BLOCK_BYTES
+    }
+}
+
+/// One block. It has the same id and the same bytes in every region.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId {
+    /// Of which span.
+    pub span: SpanId,
+    /// The place of its disk in the volume.
+    pub index: u8,
+}
+
+impl BlockId {
+    /// Whether there can be such a block.
+    pub fn is_valid(self) -> bool {
+        self.span.is_valid() && usize::from(self.index) < self.span.geometry.width()
+    }
+}
+
+/// Why a storage node did not do what it was asked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("the node has no such disk")]
+    NoSuchDisk,
+    #[error("the disk is failing")]
+    Broken,
+    #[error("the disk is full")]
+    Full,
+    #[error("the volume has a later epoch")]
+    StaleEpoch,
+    #[error("the block is there already, with other bytes")]
+    Conflict,
+    #[error("the block is not there")]
+    Missing,
+    #[error("the bytes do not match their checksums")]
+    Damaged,
+    #[error("there can be no such block, or no such pages in it")]
+    Invalid,
+    #[error("the span is still on its way from another region")]
+    Pending,
+}
+
+/// Stores the payload as a block, and answers once that is durable. A repeat is harmless.
+///
+/// Any epoch is accepted that is not below the one the disk enforces. It is only compared, never
+/// stored, so a writer that makes one up endangers nothing but its own file.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteBlock {
+    /// Where.
+    pub disk: DiskId,
+    /// The epoch of the list in which the writer found that disk.
+    pub epoch: Epoch,
+    /// The block.
+    pub block: BlockId,
+    /// The checksum of each page, in four little-endian bytes.
+    pub sums: Bytes,
+}
+call!(WriteBlock => Result<(), Refusal>);
+
+/// Like [`WriteBlock`], for repair: it overwrites what is there, and may use the disk's slack.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplaceBlock(pub WriteBlock);
+call!(ReplaceBlock => Result<(), Refusal>);
+
+/// Reads pages of a block. The reply is their checksums, and its payload their bytes. The node does
+/// not compare the two: the reader has to anyway.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadBlock {
+    /// Where.
+    pub disk: DiskId,
+    /// The block.
+    pub block: BlockId,
+    /// Which pages.
+    pub pages: Range<u32>,
+}
+call!(ReadBlock => Result<Bytes, Refusal>);
+
+/// Reads pages of a block whose span cannot be read in this region. The node brings the span from
+/// another one, once however many ask, and replies as to a [`ReadBlock`]. It answers within a second
+/// or so, with [`Refusal::Pending`] if need be, and with [`Refusal::Missing`] if no region has it now.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchBlock {
+    /// The region that the file was written in.
+    pub origin: RegionId,
+    /// The block.
+    pub block: BlockId,
+    /// Which pages.
+    pub pages: Range<u32>,
+}
+call!(FetchBlock => Result<Bytes, Refusal>);
+
+/// A notice that a reader found a block damaged or missing. The node takes nobody's word for it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportDamage {
+    /// Where.
+    pub disk: DiskId,
+    /// The block.
+    pub block: BlockId,
+}
+call!(ReportDamage => ());
+
+/// Makes a disk refuse, for good, writes to a volume under any earlier epoch. A listing that begins
+/// after the reply holds every block that the disk ever acknowledges under those.
+/// The reply is the epoch that it now enforces, which may be a later one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EnforceEpoch {
+    /// The disk.
+    pub disk: DiskId,
+    /// The volume.
+    pub volume: VolumeId,
+    /// The epoch.
+    pub epoch: Epoch,
+}
+call!(EnforceEpoch => Result<Epoch, Refusal>);
+
+/// Lists a page of the blocks that a disk durably holds of a volume, in the order of their ids.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListBlocks {
+    /// The disk.
+    pub disk: DiskId,
+    /// The volume.
+    pub volume: VolumeId,
+    /// The last block of the previous page.
+    pub after: Option<BlockId>,
+}
+call!(ListBlocks => Result<Listing, Refusal>);
+
+/// The reply to [`ListBlocks`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// The epoch that the disk enforced before it looked, or zero if it was never told one.
+    pub epoch: Epoch,
+    /// At most [`Listing::MAX_BLOCKS`] blocks.
+    pub blocks: Vec<BlockId>,
+    /// Whether others follow.
+    pub more: bool,
+}
+
+impl Listing {
+    /// The most blocks on a page, and in one [`EraseBlocks`].
+    pub const MAX_BLOCKS: usize = 16_384;
+}
+
+/// Durably erases those of these blocks that are there.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EraseBlocks {
+    /// Where.
+    pub disk: DiskId,
+    /// The blocks.
+    pub blocks: Vec<BlockId>,
+}
+call!(EraseBlocks => Result<(), Refusal>);
