@@ -1,0 +1,149 @@
+//! Each checker accepts a good history made by hand, and rejects it once one answer is spoiled.
+
+use std::time::Duration;
+
+use tidewater_lab::check::{self, Violation};
+use tidewater_lab::history::{Answer, Data, Kind, Op, Outcome, Record, Stat};
+use tidewater_protocol::{No, RegionId, Time, User};
+
+const DATA: Data = Data { number: 1, size: 8 };
+const FILE: Stat =
+    Stat { kind: Kind::File, size: 8, mode: 0o644, uid: 0, gid: 0, chosen_mtime_ns: None };
+
+/// Clients 0 to 9 are in the primary, and the others in another region.
+fn call(client: u32, during_s: (u64, u64), op: Op, outcome: Outcome) -> Record {
+    let (began, ended) = (Duration::from_secs(during_s.0), Duration::from_secs(during_s.1));
+    let region = RegionId((client / 10) as u8);
+    Record { client, region, user: User::ROOT, op, began, ended, outcome }
+}
+
+fn put(path: &str) -> Op {
+    Op::Save { path: path.into(), data: DATA, mode: 0o644, replace: false }
+}
+
+fn mv(from: &str, to: &str) -> Op {
+    Op::Move { from: from.into(), to: to.into(), replace: true }
+}
+
+fn get(path: &str) -> Op {
+    Op::Get { path: path.into() }
+}
+
+fn ls() -> Op {
+    Op::List { path: "/".into(), recursive: true }
+}
+
+fn done(time: u64) -> Outcome {
+    Outcome::Answered(Time(time), Ok(Answer::Done))
+}
+
+fn found(time: u64) -> Outcome {
+    Outcome::Answered(Time(time), Ok(Answer::Data(Some(DATA))))
+}
+
+fn missing(time: u64) -> Outcome {
+    Outcome::Answered(Time(time), Err(No::NotFound))
+}
+
+fn listed(time: u64, names: &[&str]) -> Outcome {
+    let listing = names.iter().map(|&name| (name.into(), Some(FILE))).collect();
+    Outcome::Answered(Time(time), Ok(Answer::Listing(listing)))
+}
+
+/// Checks `history`, and then that `checker` rejects it with each bad outcome of its last call.
+#[track_caller]
+fn check(
+    checker: fn(&[Record]) -> Result<(), Violation>,
+    history: &[Record],
+    bad_outcomes: &[Outcome],
+) {
+    check::all(history).unwrap();
+    for bad in bad_outcomes {
+        let mut spoiled = history.to_vec();
+        let last = spoiled.last_mut().unwrap();
+        last.outcome = bad.clone();
+        let culprit = last.to_string();
+        let violation = checker(&spoiled).expect_err(&culprit);
+        assert!(violation.0.contains(&culprit), "{violation} does not blame {culprit}");
+    }
+}
+
+#[test]
+fn a_stale_or_garbled_read_in_the_primary() {
+    let history = [call(0, (0, 1), put("/x"), done(10)), call(1, (1, 2), get("/x"), found(10))];
+    let garbled = Outcome::Answered(Time(10), Ok(Answer::Data(None)));
+    check(check::linearizable, &history, &[missing(9), garbled]);
+}
+
+#[test]
+fn a_write_that_is_applied_twice() {
+    let history = [
+        call(0, (0, 9), put("/x"), done(10)),
+        call(1, (1, 2), mv("/x", "/y"), done(20)),
+        call(1, (10, 11), ls(), listed(30, &["y"])),
+    ];
+    check(check::linearizable, &history, &[listed(30, &["x", "y"])]);
+}
+
+#[test]
+fn a_refused_write_that_appears() {
+    let history =
+        [call(10, (0, 1), put("/x"), Outcome::Refused), call(0, (5, 6), get("/x"), missing(10))];
+    check(check::linearizable, &history, &[found(10)]);
+    check(check::one_timeline, &history, &[found(10)]);
+}
+
+#[test]
+fn an_unknown_write_may_appear_late_but_not_vanish() {
+    let history = [
+        call(0, (0, 1), put("/never"), Outcome::Unknown),
+        call(0, (1, 2), put("/x"), Outcome::Unknown),
+        call(1, (3, 4), get("/x"), missing(10)),
+        call(1, (5, 6), get("/x"), found(20)),
+        call(1, (7, 8), ls(), listed(30, &["x"])),
+    ];
+    check(check::linearizable, &history, &[listed(30, &[])]);
+    check(check::one_timeline, &history, &[listed(30, &[])]);
+}
+
+#[test]
+fn a_listing_that_misses_what_finished_before_it() {
+    let history = [
+        call(0, (0, 1), put("/x"), done(10)),
+        call(0, (2, 5), put("/y"), done(20)),
+        call(1, (3, 4), ls(), listed(15, &["x"])),
+    ];
+    check(check::linearizable, &history, &[listed(5, &[]), listed(15, &["x", "z"])]);
+}
+
+#[test]
+fn a_listing_that_shows_half_a_move() {
+    for reader in [1, 10] {
+        let history = [
+            call(0, (0, 1), put("/x"), done(10)),
+            call(0, (2, 5), mv("/x", "/y"), done(20)),
+            call(reader, (3, 4), ls(), listed(20, &["y"])),
+        ];
+        let torn = [listed(20, &["x", "y"]), listed(20, &[]), listed(19, &["y"])];
+        check(check::one_timeline, &history, &torn);
+    }
+}
+
+#[test]
+fn a_client_that_goes_back_in_time() {
+    let read = [call(0, (0, 1), put("/x"), done(10)), call(10, (2, 3), get("/x"), found(10))];
+    let again = call(10, (3, 4), get("/x"), found(10));
+    check(check::never_back_in_time, &[&read[..], &[again]].concat(), &[missing(9)]);
+    let write = call(10, (3, 4), put("/y"), done(11));
+    check(check::never_back_in_time, &[&read[..], &[write]].concat(), &[done(10)]);
+}
+
+#[test]
+fn a_closed_file_that_its_own_region_does_not_show() {
+    let history = [
+        call(10, (0, 1), put("/x"), done(10)),
+        call(20, (2, 3), get("/x"), missing(9)),
+        call(11, (2, 3), get("/x"), found(10)),
+    ];
+    check(check::closed_is_visible, &history, &[missing(9)]);
+}
