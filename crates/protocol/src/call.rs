@@ -76,7 +76,7 @@ methods! {
     11 Lookup: Reader,
     12 StatDir: Reader,
     13 List: Reader,
-    14 LastRemoved: Reader,
+    14 ListRemoved: Reader,
     15 GetLayout: Reader,
     16 Mutate: Writer,
 

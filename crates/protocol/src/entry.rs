@@ -27,6 +27,9 @@ pub enum Entry {
 }
 
 /// A directory's attributes.
+///
+/// Its owner and permissions have a history; what its entries do to it has none. Read at a time after
+/// which its entries changed again, it gives that time as its mtime and ctime, and no count.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     /// Its owner and permissions.
@@ -36,7 +39,7 @@ pub struct Directory {
     /// When it or its entries last changed.
     pub ctime: Time,
     /// How many of its entries are directories.
-    pub subdirectories: u32,
+    pub subdirectories: Option<u32>,
 }
 
 /// The times that a user may set, in nanoseconds since 1970.

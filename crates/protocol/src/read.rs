@@ -7,7 +7,10 @@ use crate::{
     User, call,
 };
 
-/// The answer to a read. The path that the request relied on was still good at its time, so the
+/// The answer to a read. In the primary its time is the shard's, which on an idle shard is earlier
+/// than times that the client has seen elsewhere.
+///
+/// The path that the request relied on was still good at its time, so the
 /// client may cache it, and a directory found below it, as of then.
 pub type Answer<T> = Timed<Result<T, No>>;
 
@@ -145,16 +148,25 @@ impl From<&Found> for Listed {
     }
 }
 
-/// Finds what was last removed or replaced under a name, and can still be restored.
-/// The reply's inner time is when that happened.
+/// Reads one page of what was removed from or replaced in a directory and can still be restored,
+/// oldest first. A directory that is itself removed is named by its handle.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LastRemoved {
-    /// Where. A directory that is itself removed can be named by its handle.
+pub struct ListRemoved {
+    /// The directory.
     pub scope: Scope,
-    /// The name.
-    pub name: Name,
+    /// The `next` of the previous page.
+    pub from: Option<(Time, Name)>,
 }
-call!(LastRemoved => Answer<Timed<Entry>>);
+call!(ListRemoved => Answer<RemovedPage>);
+
+/// The reply to [`ListRemoved`]. It may be empty though more follow.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemovedPage {
+    /// When each was removed, its name, and what it was.
+    pub entries: Vec<(Time, Name, Listed)>,
+    /// Where the next page begins, if there is one.
+    pub next: Option<(Time, Name)>,
+}
 
 /// Reads a long file's layout from its record, at its home shard. To know the id is to be allowed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

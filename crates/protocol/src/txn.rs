@@ -32,7 +32,7 @@ pub struct Prepare {
 }
 
 /// Something that an operation needs to stay as it is.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lock {
     /// One name in a directory.
     Name(DirId, Name),

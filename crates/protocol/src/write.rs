@@ -176,8 +176,8 @@ pub enum SetTime {
     To(i64),
 }
 
-/// One removed or replaced version of an entry, as [`LastRemoved`](crate::read::LastRemoved) finds it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// One removed or replaced version of an entry, as [`ListRemoved`](crate::read::ListRemoved) finds it.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Removed {
     /// The directory that it was in, which may be removed too.
     pub dir: DirId,
