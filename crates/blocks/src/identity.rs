@@ -1,0 +1,72 @@
+//! Which disk a directory is.
+//!
+//! That is written in the name of an empty file, `tidewater-FORMAT-CLUSTER-DISK`. A name appears
+//! atomically, and has no bytes that could be torn.
+
+use std::io;
+
+use tidewater_protocol::{ClusterId, DiskId};
+
+use crate::{FileSystem, block_files, epochs};
+
+/// The version of everything on a disk: its names, its checksums and its erasure code.
+const FORMAT: u32 = 1;
+
+const PREFIX: &str = "tidewater-";
+
+/// Why a directory cannot be used as a disk.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum OpenError {
+    #[error("it belongs to cluster {0}")]
+    OtherCluster(String),
+    #[error("it has format {0}, and this version reads only format {FORMAT}")]
+    OtherFormat(String),
+    #[error("it is neither empty nor one disk: it holds `{0}`")]
+    Stray(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// The name of the file that marks a directory as that disk.
+pub(crate) fn file_name(cluster: ClusterId, disk: DiskId) -> String {
+    format!("{PREFIX}{FORMAT}-{cluster}-{disk}")
+}
+
+/// Reads a directory's identity. One that has none becomes the disk `fresh`.
+///
+/// Blocks without an identity are kept. They check themselves, so they can only do good.
+pub(crate) fn establish(
+    files: &dyn FileSystem,
+    cluster: ClusterId,
+    fresh: DiskId,
+) -> Result<DiskId, OpenError> {
+    let names = files.list(".")?;
+    let mut marks = names.iter().filter(|name| name.starts_with(PREFIX));
+    let is_stray =
+        |name: &&String| ![block_files::DIR, epochs::DIR, "lost+found"].contains(&&***name);
+    let disk = match (marks.next(), marks.next(), names.iter().find(is_stray)) {
+        (Some(mark), None, _) => parse(mark, cluster)?,
+        (_, Some(stray), _) | (_, _, Some(stray)) => return Err(OpenError::Stray(stray.clone())),
+        (None, None, None) => {
+            files.create(&file_name(cluster, fresh))?.sync()?;
+            fresh
+        }
+    };
+    files.sync_dir(".")?;
+    Ok(disk)
+}
+
+fn parse(mark: &str, cluster: ClusterId) -> Result<DiskId, OpenError> {
+    let stray = || OpenError::Stray(mark.to_owned());
+    match mark.split('-').collect::<Vec<_>>()[..] {
+        [_, format, ..] if format != FORMAT.to_string() => {
+            Err(OpenError::OtherFormat(format.into()))
+        }
+        [_, _, owner, _] if owner != cluster.to_string() => {
+            Err(OpenError::OtherCluster(owner.into()))
+        }
+        [_, _, _, disk] => u64::from_str_radix(disk, 16).map(DiskId).map_err(|_| stray()),
+        _ => Err(stray()),
+    }
+}

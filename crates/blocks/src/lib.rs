@@ -1,0 +1,27 @@
+//! Erasure coding, page checksums, and the disks that hold blocks. Nothing here knows of a network.
+//!
+//! * A [`CodedSpan`] is a span cut into [`Block`]s, and [`rebuild`] gets lost ones back.
+//! * [`Pages`] are bytes of a block that are known to match their checksums.
+//! * A [`Disk`] keeps blocks within its cap, and enforces epochs. It leaves their arrangement to a
+//!   [`BlockStore`], and touches nothing except through a [`FileSystem`].
+
+mod block_files;
+mod code;
+mod disk;
+mod epochs;
+mod file_system;
+mod identity;
+mod name;
+mod pages;
+mod space;
+mod span;
+mod store;
+
+pub use code::rebuild;
+pub use disk::Disk;
+pub use file_system::{FileSystem, LocalDirectory, NewFile, OpenFile};
+pub use identity::OpenError;
+pub use pages::{Block, Pages, crc32c, crc32c_concat};
+pub use space::Usage;
+pub use span::{CodedSpan, Piece, pieces};
+pub use store::BlockStore;

@@ -1,0 +1,65 @@
+//! How much of a disk is used, and who may have the rest.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tidewater_protocol::block::Refusal;
+
+/// One part in this many of a disk is slack, which only repair may use.
+const SLACK_DIVISOR: u64 = 20;
+
+/// The most slack that is kept on the device itself, which may be far smaller than the cap.
+const MAX_DEVICE_SLACK_BYTES: u64 = 256 << 20;
+
+/// How full a disk is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Usage {
+    /// Its cap, or less if the device under it would be full before that.
+    pub capacity_bytes: u64,
+    /// What its blocks take.
+    pub used_bytes: u64,
+    /// What writers may still add. Repair may go on beyond that, up to the capacity.
+    pub room_bytes: u64,
+}
+
+/// The count is never stored. A block's id gives its size, so a boot takes it from the listings.
+pub(crate) struct Space {
+    cap_bytes: u64,
+    used_bytes: AtomicU64,
+}
+
+impl Space {
+    pub fn new(cap_bytes: u64, used_bytes: u64) -> Space {
+        Space { cap_bytes, used_bytes: used_bytes.into() }
+    }
+
+    /// The usage, given what the device has available.
+    pub fn usage(&self, device_bytes: u64) -> Usage {
+        self.usage_at(self.used_bytes.load(Relaxed), device_bytes)
+    }
+
+    fn usage_at(&self, used_bytes: u64, device_bytes: u64) -> Usage {
+        let slack = self.cap_bytes / SLACK_DIVISOR;
+        let under_cap = (self.cap_bytes - slack).saturating_sub(used_bytes);
+        let on_device = device_bytes.saturating_sub(slack.min(MAX_DEVICE_SLACK_BYTES));
+        let capacity_bytes = self.cap_bytes.min(used_bytes.saturating_add(device_bytes));
+        Usage { capacity_bytes, used_bytes, room_bytes: under_cap.min(on_device) }
+    }
+
+    /// Counts `bytes` as used, if what `allowance` makes of the usage has room for them.
+    pub fn take(
+        &self,
+        bytes: u64,
+        device_bytes: u64,
+        allowance: fn(Usage) -> u64,
+    ) -> Result<(), Refusal> {
+        let add =
+            |used| (bytes <= allowance(self.usage_at(used, device_bytes))).then(|| used + bytes);
+        self.used_bytes.fetch_update(Relaxed, Relaxed, add).map(drop).map_err(|_| Refusal::Full)
+    }
+
+    pub fn give_back(&self, bytes: u64) {
+        // A file that somebody put there behind our back was never counted.
+        self.used_bytes.update(Relaxed, Relaxed, |used| used.saturating_sub(bytes));
+    }
+}

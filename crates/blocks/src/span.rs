@@ -1,0 +1,121 @@
+//! How a span's bytes lie in its blocks.
+//!
+//! Data block `i` is simply the `i`th stretch of the span. So a block is a slice of the writer's
+//! buffer, a short read meets one block or two, and a whole read meets them all.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidewater_protocol::block::{PAGE_BYTES, Refusal, SpanId};
+use tidewater_protocol::volume::Geometry;
+use tidewater_protocol::{FileId, VolumeId};
+
+use crate::{Block, code, crc32c};
+
+/// Every block of one span.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CodedSpan {
+    id: SpanId,
+    blocks: Vec<Block>,
+}
+
+impl CodedSpan {
+    /// Codes `bytes` as span `number` of a file, unless they are too many for the geometry, or none.
+    pub fn new(
+        volume: VolumeId,
+        geometry: Geometry,
+        file: FileId,
+        number: u32,
+        bytes: &Bytes,
+    ) -> Result<CodedSpan, Refusal> {
+        let len = bytes.len().try_into().map_err(|_| Refusal::Invalid)?;
+        let id = SpanId { volume, file, number, geometry, len, crc: crc32c(bytes) };
+        CodedSpan::from_data(id, std::slice::from_ref(bytes))
+    }
+
+    /// Codes span `id` again from its bytes, in any stretches, if they match its checksum.
+    pub fn again(id: SpanId, stretches: &[Bytes]) -> Result<CodedSpan, Refusal> {
+        if !CodedSpan::matches(id, stretches) {
+            return Err(Refusal::Damaged);
+        }
+        CodedSpan::from_data(id, stretches)
+    }
+
+    /// Whether `stretches`, end to end, have the length and the checksum of span `id`.
+    pub fn matches(id: SpanId, stretches: &[Bytes]) -> bool {
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+        stretches.iter().for_each(|stretch| digest.update(stretch));
+        (digest.get_amount(), digest.finalize()) == (id.len.into(), id.crc.into())
+    }
+
+    fn from_data(id: SpanId, stretches: &[Bytes]) -> Result<CodedSpan, Refusal> {
+        if !id.is_valid() {
+            return Err(Refusal::Invalid);
+        }
+        let mut rest = stretches.iter().cloned().collect();
+        let mut blocks: Vec<_> =
+            (0..id.geometry.data()).map(|_| take_padded(&mut rest, id.block_bytes())).collect();
+        blocks.extend(code::parity(id.geometry, &blocks));
+        let seal = |(index, data)| Block::seal(id.block(index), data);
+        Ok(CodedSpan { id, blocks: blocks.into_iter().enumerate().map(seal).collect() })
+    }
+
+    /// Which span it is.
+    pub fn id(&self) -> SpanId {
+        self.id
+    }
+
+    /// Its blocks, in the order of its volume's disks.
+    pub fn blocks(&self) -> &[Block] {
+        &self.blocks
+    }
+}
+
+/// Takes `len` bytes off the front, or all there are and then zeros. It copies only if it must.
+fn take_padded(stretches: &mut VecDeque<Bytes>, len: usize) -> Bytes {
+    let mut joined = Vec::new();
+    while let Some(front) = stretches.front_mut().filter(|_| joined.len() < len) {
+        let part = front.split_to(front.len().min(len - joined.len()));
+        stretches.pop_front_if(|front| front.is_empty());
+        if part.len() == len {
+            return part;
+        }
+        joined.reserve_exact(len - joined.len());
+        joined.extend_from_slice(&part);
+    }
+    joined.resize(len, 0);
+    joined.into()
+}
+
+/// The part of a read that falls in one data block.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Piece {
+    /// The block.
+    pub index: usize,
+    /// The bytes of the block that are wanted.
+    pub bytes: Range<usize>,
+}
+
+impl Piece {
+    /// The pages that hold those bytes.
+    pub fn pages(&self) -> Range<u32> {
+        (self.bytes.start / PAGE_BYTES) as u32..self.bytes.end.div_ceil(PAGE_BYTES) as u32
+    }
+
+    /// Cuts the wanted bytes out of a stretch of the block that begins at `first_page`.
+    pub fn cut(&self, first_page: u32, stretch: &Bytes) -> Bytes {
+        let offset = first_page as usize * PAGE_BYTES;
+        stretch.slice(self.bytes.start - offset..self.bytes.end - offset)
+    }
+}
+
+/// Where the bytes of a span in `range` are, in order. What lies past its end is left out.
+pub fn pieces(span: SpanId, range: Range<usize>) -> impl Iterator<Item = Piece> {
+    let (len, end) = (span.block_bytes(), range.end.min(span.len as usize));
+    (0..span.geometry.data()).filter_map(move |index| {
+        let within = |offset: usize| offset.saturating_sub(index * len).min(len);
+        let bytes = within(range.start)..within(end);
+        (!bytes.is_empty()).then_some(Piece { index, bytes })
+    })
+}

@@ -1,0 +1,80 @@
+//! What each call does. The router has already checked that its sender may make it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_blocks::{Block, Disk};
+use tidewater_net::{Context, Router};
+use tidewater_protocol::block::{
+    EnforceEpoch, EraseBlocks, ListBlocks, Listing, ReadBlock, Refusal, ReplaceBlock, ReportDamage,
+    WriteBlock,
+};
+use tidewater_protocol::volume::Epoch;
+use tidewater_protocol::{Failure, Role};
+
+use crate::{Storage, Urgency};
+
+type Answer<T> = Result<Result<T, Refusal>, Failure>;
+
+/// Whatever another node asks for is background work.
+fn urgency(context: &Context, of_a_user: Urgency) -> Urgency {
+    if matches!(*context.role, Role::Node(_)) { Urgency::Background } else { of_a_user }
+}
+
+impl Storage {
+    /// A router that answers the calls about blocks. The keeper adds its own to it.
+    pub fn router(self: &Arc<Self>) -> Router {
+        let (mut router, storage) = (Router::new(), self.clone());
+        router
+            .on(self, |storage, context, call| storage.store(context, call, Disk::write))
+            .on(self, |storage, context, ReplaceBlock(call)| {
+                storage.store(context, call, Disk::replace)
+            })
+            .on_with(self, Storage::read)
+            .on(self, Storage::enforce)
+            .on(self, Storage::list)
+            .on(self, Storage::erase)
+            .on_notice(move |_, ReportDamage { disk, block }| storage.suspects.add(disk, block));
+        router
+    }
+
+    async fn store(
+        self: Arc<Self>,
+        context: Context,
+        WriteBlock { disk, epoch, block, sums }: WriteBlock,
+        how: fn(&Disk, &Block, Epoch) -> Result<(), Refusal>,
+    ) -> Answer<()> {
+        let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
+        let work = move |disk: &Disk| how(disk, &Block::check(block, sums, data)?, epoch);
+        Ok(self.on_disk(disk, urgency, work).await)
+    }
+
+    async fn read(
+        self: Arc<Self>,
+        context: Context,
+        ReadBlock { disk, block, pages }: ReadBlock,
+    ) -> Result<(Result<Bytes, Refusal>, Bytes), Failure> {
+        let urgency = urgency(&context, Urgency::Read);
+        Ok(match self.on_disk(disk, urgency, move |disk| disk.read(block, pages)).await {
+            Ok((sums, data)) => (Ok(sums), data),
+            Err(refusal) => (Err(refusal), Bytes::new()),
+        })
+    }
+
+    async fn enforce(self: Arc<Self>, _: Context, call: EnforceEpoch) -> Answer<Epoch> {
+        let work = move |disk: &Disk| disk.enforce(call.volume, call.epoch);
+        Ok(self.on_disk(call.disk, Urgency::Background, work).await)
+    }
+
+    async fn list(self: Arc<Self>, _: Context, call: ListBlocks) -> Answer<Listing> {
+        let work = move |disk: &Disk| disk.list(call.volume, call.after);
+        Ok(self.on_disk(call.disk, Urgency::Background, work).await)
+    }
+
+    async fn erase(self: Arc<Self>, _: Context, call: EraseBlocks) -> Answer<()> {
+        if call.blocks.len() > Listing::MAX_BLOCKS {
+            return Err(Failure::Malformed("too many blocks to erase at once".into()));
+        }
+        Ok(self.on_disk(call.disk, Urgency::Background, move |disk| disk.erase(&call.blocks)).await)
+    }
+}

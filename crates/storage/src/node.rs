@@ -1,0 +1,154 @@
+//! The disks of one node, and how work gets its turn on them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewater_blocks::{Disk, FileSystem, LocalDirectory, OpenError, Usage};
+use tidewater_net::Env;
+use tidewater_protocol::block::{BlockId, Refusal};
+use tidewater_protocol::{ClusterId, DiskId};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::damage::Suspects;
+
+/// How long work may wait for its turn and run. A disk that takes longer is as good as broken.
+const DISK_PATIENCE: Duration = Duration::from_secs(30);
+
+/// A disk that takes longer than this to say how full it is counts as failed, for now.
+const USAGE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Whom work is for. Each kind has its own turns at a disk, so that none queues behind another, and
+/// a disk that hangs holds only so many threads and buffers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// A user who reads.
+    Read,
+    /// A user who writes. These wait for fsync, and many at once share the device's flushes.
+    Write,
+    /// Copy, repair, scrub and reap.
+    Background,
+    /// Whoever asks how the disk is.
+    Health,
+}
+
+impl Urgency {
+    /// How many of each kind run on one disk at once.
+    const TURNS: [usize; 4] = [16, 48, 8, 2];
+}
+
+/// A disk that is about to be opened.
+pub struct DiskConfig {
+    /// What people call it.
+    pub name: String,
+    /// Its directory.
+    pub files: Arc<dyn FileSystem>,
+    /// The most that its blocks may take.
+    pub cap_bytes: u64,
+}
+
+impl DiskConfig {
+    /// A real directory, which is made if need be, and locked against other processes.
+    pub fn local(path: &Path, cap_bytes: u64) -> Result<DiskConfig, StartError> {
+        let name = path.display().to_string();
+        match LocalDirectory::lock(path) {
+            Ok(files) => Ok(DiskConfig { name, files: Arc::new(files), cap_bytes }),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StartError::InUse(name)),
+            Err(error) => Err(StartError::Unusable(name, error.into())),
+        }
+    }
+}
+
+/// A mistake in a node's list of disks.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum StartError {
+    #[error("disk {0} is in use by another process")]
+    InUse(String),
+    #[error("disk {0} is a copy of another disk of this node")]
+    Duplicate(String),
+    #[error("cannot use {0} as a disk: {1}")]
+    Unusable(String, OpenError),
+}
+
+/// A storage node's disks.
+pub struct Storage {
+    env: Env,
+    drives: BTreeMap<DiskId, Drive>,
+    pub(crate) suspects: Suspects,
+}
+
+struct Drive {
+    disk: Arc<Disk>,
+    turns: [Arc<Semaphore>; 4],
+}
+
+impl Storage {
+    /// Opens the disks. One that fails to be read is left out, so that the others still serve.
+    pub async fn open(
+        env: &Env,
+        cluster: ClusterId,
+        disks: Vec<DiskConfig>,
+    ) -> Result<Arc<Storage>, StartError> {
+        let opening = disks.into_iter().map(|DiskConfig { name, files, cap_bytes }| {
+            let fresh = DiskId(env.random());
+            env.blocking(move || (name, Disk::open(files, cluster, fresh, cap_bytes)))
+        });
+        let mut drives = BTreeMap::new();
+        for (name, opened) in join_all(opening).await {
+            match opened {
+                Ok(disk) => {
+                    let turns = Urgency::TURNS.map(|turns| Arc::new(Semaphore::new(turns)));
+                    if drives.insert(disk.id(), Drive { disk: Arc::new(disk), turns }).is_some() {
+                        return Err(StartError::Duplicate(name));
+                    }
+                }
+                Err(OpenError::Io(error)) => tracing::error!(name, %error, "left out a disk"),
+                Err(mistake) => return Err(StartError::Unusable(name, mistake)),
+            }
+        }
+        Ok(Arc::new(Storage { env: env.clone(), drives, suspects: Suspects::default() }))
+    }
+
+    /// Runs `work` on a disk when its turn comes, on a thread that may block.
+    pub async fn on_disk<T: Send + 'static>(
+        &self,
+        disk: DiskId,
+        urgency: Urgency,
+        work: impl FnOnce(&Disk) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let Drive { disk, turns } = self.drives.get(&disk).ok_or(Refusal::NoSuchDisk)?;
+        let run = async {
+            let turn = turns[urgency as usize].clone().acquire_owned().await;
+            let disk = disk.clone();
+            // The turn goes with the work, which runs on even if nobody waits for it any more.
+            self.env.blocking(move || (work(&disk), drop(turn)).0).await
+        };
+        timeout(DISK_PATIENCE, run).await.unwrap_or(Err(Refusal::Broken))
+    }
+
+    /// How full each disk is. Those that have failed or hang are left out.
+    pub async fn usage(&self) -> Vec<(DiskId, Usage)> {
+        let asking = self.drives.keys().map(|&id| async move {
+            let usage = timeout(USAGE_PATIENCE, self.on_disk(id, Urgency::Health, Disk::usage));
+            Some((id, usage.await.ok()?.ok()?))
+        });
+        join_all(asking).await.into_iter().flatten().collect()
+    }
+
+    /// Waits for a block that a reader has reported, and that is indeed damaged or missing here.
+    /// Whether a missing one ought to be here is for the caller to find out.
+    pub async fn next_damaged(&self) -> (DiskId, BlockId) {
+        loop {
+            let (disk, block) = self.suspects.next().await;
+            let check = self.on_disk(disk, Urgency::Background, move |disk| disk.read_block(block));
+            if let Err(Refusal::Damaged | Refusal::Missing) = check.await {
+                return (disk, block);
+            }
+        }
+    }
+}
