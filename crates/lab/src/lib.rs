@@ -6,3 +6,5 @@
 pub mod check;
 pub mod history;
 pub mod model;
+pub mod sim;
+pub mod workload;

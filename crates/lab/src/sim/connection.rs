@@ -1,0 +1,143 @@
+//! Connections: batches of frames that arrive in order, each when the network lets it.
+//!
+//! What was sent before a connection closed still arrives, as with TCP. That is how a message from
+//! a leader that has long been replaced can turn up.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use tidewater_net::{Connection, Frame, FrameReceiver, FrameSender, Listener};
+use tidewater_protocol::Failure;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::machine::Machine;
+use super::network::{Network, Trouble};
+use super::process::Process;
+
+/// For how many milliseconds a stalled batch is held up: often longer than a caller's patience.
+const STALL_MS: std::ops::Range<u64> = 200..5_000;
+
+/// Where a listening process is dialed: the dialer, and how to hand it its end.
+pub type Port = mpsc::UnboundedSender<Dial>;
+type Dial = (Arc<Process>, oneshot::Sender<Connection>);
+
+pub fn listen(process: Arc<Process>) -> (Port, Box<dyn Listener>) {
+    let (port, dials) = mpsc::unbounded_channel();
+    (port, Box::new(Listening { process, dials }))
+}
+
+pub async fn connect(dialer: Arc<Process>, address: &str) -> Result<Connection, Failure> {
+    let (here, machines) = (&dialer.machine, dialer.machine.world().machines());
+    let there = machines.iter().find(|it| &**it.name() == address).ok_or(Failure::Unreachable)?;
+    let (handshake, accepted) = oneshot::channel();
+    travel(here, there).await;
+    // Without a port the handshake is dropped, which is how the dialer learns that it is refused.
+    let dial = (dialer.clone(), handshake);
+    drop(there.process().and_then(|process| process.port()).map(|port| port.send(dial)));
+    let accepted = accepted.await;
+    travel(there, here).await;
+    accepted.map_err(|_| Failure::Unreachable)
+}
+
+async fn travel(from: &Machine, to: &Machine) {
+    sleep(Network::latency(from, to)).await;
+    from.world().network().until_open(from, to).await;
+}
+
+struct Listening {
+    process: Arc<Process>,
+    dials: mpsc::UnboundedReceiver<Dial>,
+}
+
+impl Listener for Listening {
+    fn address(&self) -> String {
+        self.process.machine.to_string()
+    }
+
+    fn accept(&mut self) -> BoxFuture<'_, Connection> {
+        Box::pin(async {
+            let Some((dialer, handshake)) = self.dials.recv().await else {
+                return std::future::pending().await;
+            };
+            let (to_dialer, from_server) = pipe(&self.process, &dialer);
+            let (to_server, from_dialer) = pipe(&dialer, &self.process);
+            let role = self.process.role.clone();
+            drop(handshake.send(Connection { role, sender: to_server, receiver: from_server }));
+            Connection { role: dialer.role.clone(), sender: to_dialer, receiver: from_dialer }
+        })
+    }
+}
+
+fn pipe(from: &Arc<Process>, to: &Arc<Process>) -> (Box<dyn FrameSender>, Box<dyn FrameReceiver>) {
+    let (sent, on_the_way) = mpsc::unbounded_channel();
+    let sending = Sending { process: from.clone(), to: to.machine.clone(), sent };
+    let receiving = Receiving { process: to.clone(), from: from.machine.clone(), on_the_way };
+    (Box::new(sending), Box::new(receiving))
+}
+
+/// Frames, and when they arrive if nothing is in their way.
+type Batch = (Instant, Vec<Frame>);
+
+struct Sending {
+    process: Arc<Process>,
+    to: Machine,
+    sent: mpsc::UnboundedSender<Batch>,
+}
+
+impl FrameSender for Sending {
+    fn send(&mut self, mut frames: Vec<Frame>) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async move {
+            self.process.step().await;
+            let (from, world) = (&self.process.machine, self.to.world());
+            frames.iter().for_each(|frame| world.trace().frame(from, &self.to, frame));
+            let mut arrival = Instant::now() + Network::latency(from, &self.to);
+            let mut result = Ok(());
+            for trouble in world.network().troubles(from, &self.to) {
+                match trouble {
+                    Trouble::Lag(lag) => arrival += lag,
+                    Trouble::Stall(often) if world.chance(often) => {
+                        arrival += world.draw_ms(STALL_MS)
+                    }
+                    Trouble::Loss(often) => frames.retain(|_| !world.chance(often)),
+                    Trouble::Duplication(often) => {
+                        let twice = frames.iter().filter(|_| world.chance(often)).cloned();
+                        frames.extend(twice.collect::<Vec<_>>());
+                    }
+                    Trouble::Reset(often) if world.chance(often) => {
+                        frames.truncate(world.draw(0..=frames.len()));
+                        result = Err(io::ErrorKind::ConnectionReset.into());
+                    }
+                    Trouble::Cut | Trouble::Stall(_) | Trouble::Reset(_) => {}
+                }
+            }
+            if !frames.is_empty() {
+                drop(self.sent.send((arrival, frames)));
+            }
+            result
+        })
+    }
+}
+
+struct Receiving {
+    process: Arc<Process>,
+    from: Machine,
+    on_the_way: mpsc::UnboundedReceiver<Batch>,
+}
+
+impl FrameReceiver for Receiving {
+    fn receive(&mut self) -> BoxFuture<'_, io::Result<Vec<Frame>>> {
+        Box::pin(async {
+            let (from, to) = (&self.from, &self.process.machine);
+            let Some((arrival, frames)) = self.on_the_way.recv().await else {
+                travel(from, to).await;
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            };
+            sleep_until(arrival).await;
+            to.world().network().until_open(from, to).await;
+            self.process.step().await;
+            Ok(frames)
+        })
+    }
+}

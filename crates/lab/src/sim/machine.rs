@@ -1,0 +1,196 @@
+//! A machine, with a wall clock and at most one process, and what can befall it.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_net::Env;
+use tidewater_protocol::{RegionId, Role, Time};
+
+use super::process::Process;
+use super::world::World;
+
+/// What the wall clocks show when a run begins: some time in 2030.
+const EPOCH: Time = Time(1_900_000_000_000_000_000);
+
+/// A server's or a client's machine. Cheap to clone.
+#[derive(Clone)]
+pub struct Machine(Arc<Shared>);
+
+struct Shared {
+    world: World,
+    index: usize,
+    name: Arc<str>,
+    region: RegionId,
+    state: Mutex<State>,
+}
+
+struct State {
+    process: Option<Arc<Process>>,
+    on_death: Option<Box<dyn FnOnce(Death) + Send>>,
+    /// After how many more steps the process dies, and how.
+    fuse: Option<(u32, Death)>,
+    has_power: bool,
+    clock_error_ns: i64,
+    disk_latency_ms: RangeInclusive<u64>,
+}
+
+/// How a process ends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Death {
+    /// As by `kill -9`: what it wrote stays, and its connections close.
+    Kill,
+    /// With its machine: what was not synced is lost, and its connections fall silent.
+    PowerCut,
+}
+
+impl Machine {
+    /// How many milliseconds blocking work takes on a healthy disk.
+    pub const DISK_LATENCY_MS: RangeInclusive<u64> = 1..=3;
+
+    pub(super) fn new(world: World, index: usize, name: &str, region: RegionId) -> Machine {
+        let state = Mutex::new(State {
+            process: None,
+            on_death: None,
+            fuse: None,
+            has_power: true,
+            clock_error_ns: 0,
+            disk_latency_ms: Self::DISK_LATENCY_MS,
+        });
+        Machine(Arc::new(Shared { world, index, name: name.into(), region, state }))
+    }
+
+    /// Starts a process with that credential. `on_death` is where its disks learn of its end.
+    pub fn boot(&self, role: Role, on_death: impl FnOnce(Death) + Send + 'static) -> Env {
+        let process = Process::new(self.clone(), role);
+        {
+            let mut state = self.0.state.lock();
+            assert!(state.process.is_none(), "{self} is running already");
+            state.process = Some(process.clone());
+            state.on_death = Some(Box::new(on_death));
+            state.has_power = true;
+        }
+        self.world().network().wake();
+        Env::new(process.platform())
+    }
+
+    /// Ends the process at once, if there is one.
+    pub fn stop(&self, death: Death) {
+        let (process, on_death) = {
+            let mut state = self.0.state.lock();
+            state.fuse = None;
+            state.has_power &= death != Death::PowerCut;
+            (state.process.take(), state.on_death.take())
+        };
+        if let Some((process, on_death)) = process.zip(on_death) {
+            self.world().note(format_args!("{self} dies: {death:?}"));
+            process.end();
+            on_death(death);
+        }
+    }
+
+    /// Lets the process take that many more steps, and ends it before the next. A step is to send
+    /// or receive a batch of frames, or to begin or finish work on a disk.
+    pub fn stop_after(&self, steps: u32, death: Death) {
+        self.0.state.lock().fuse = Some((steps, death));
+    }
+
+    /// Takes back [`Machine::stop_after`].
+    pub fn spare(&self) {
+        self.0.state.lock().fuse = None;
+    }
+
+    /// Freezes or thaws the process, as SIGSTOP and SIGCONT do.
+    pub fn set_paused(&self, is_paused: bool) {
+        if let Some(process) = self.0.state.lock().process.clone() {
+            self.world()
+                .note(format_args!("{self} {}", if is_paused { "pauses" } else { "resumes" }));
+            process.set_paused(is_paused);
+        }
+    }
+
+    /// Makes the wall clock wrong by that much, either way.
+    pub fn set_clock_error(&self, error_ns: i64) {
+        self.world().note(format_args!("{self}'s clock is off by {:.3} s", error_ns as f64 / 1e9));
+        self.0.state.lock().clock_error_ns = error_ns;
+    }
+
+    /// Sets how long blocking work takes.
+    pub fn set_disk_latency(&self, latency_ms: RangeInclusive<u64>) {
+        self.world().note(format_args!("{self}'s disk takes {latency_ms:?} ms"));
+        self.0.state.lock().disk_latency_ms = latency_ms;
+    }
+
+    /// Whether it has a process, paused or not.
+    pub fn is_running(&self) -> bool {
+        self.0.state.lock().process.is_some()
+    }
+
+    /// Its name, which is also its address.
+    pub fn name(&self) -> &Arc<str> {
+        &self.0.name
+    }
+
+    /// Where it is.
+    pub fn region(&self) -> RegionId {
+        self.0.region
+    }
+
+    pub(super) fn index(&self) -> usize {
+        self.0.index
+    }
+
+    pub(super) fn world(&self) -> &World {
+        &self.0.world
+    }
+
+    pub(super) fn has_power(&self) -> bool {
+        self.0.state.lock().has_power
+    }
+
+    pub(super) fn process(&self) -> Option<Arc<Process>> {
+        self.0.state.lock().process.clone()
+    }
+
+    pub(super) fn wall_time(&self) -> Time {
+        Time(
+            (EPOCH + self.world().now())
+                .0
+                .saturating_add_signed(self.0.state.lock().clock_error_ns),
+        )
+    }
+
+    pub(super) fn disk_latency_ms(&self) -> RangeInclusive<u64> {
+        self.0.state.lock().disk_latency_ms.clone()
+    }
+
+    pub(super) fn burn_fuse(&self) {
+        let mut state = self.0.state.lock();
+        match &mut state.fuse {
+            Some((0, death)) => {
+                let death = *death;
+                drop(state);
+                self.stop(death);
+            }
+            Some((steps, _)) => *steps -= 1,
+            None => {}
+        }
+    }
+
+    pub(super) fn scrap(&self) {
+        self.stop(Death::Kill);
+    }
+}
+
+impl PartialEq for Machine {
+    fn eq(&self, other: &Machine) -> bool {
+        self.index() == other.index()
+    }
+}
+
+impl fmt::Display for Machine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}

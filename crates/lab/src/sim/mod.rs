@@ -1,0 +1,13 @@
+//! The simulator: the real servers and clients, on machines and a network that a seed controls.
+
+mod connection;
+mod machine;
+mod network;
+mod process;
+mod trace;
+mod world;
+
+pub use machine::{Death, Machine};
+pub use network::{Network, Route, Side, Trouble, TroubleId};
+pub use trace::Detail;
+pub use world::{Report, World};

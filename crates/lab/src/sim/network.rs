@@ -1,0 +1,153 @@
+//! The state of the network: distances, and the troubles that it has at the moment.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::RegionId;
+use tokio::sync::Notify;
+
+use super::machine::Machine;
+
+/// Round trips between the first three regions: 0 and 1, 0 and 2, 1 and 2.
+const ROUND_TRIPS_MS: [u64; 3] = [60, 100, 150];
+
+/// What lies between the machines.
+#[derive(Default)]
+pub struct Network {
+    troubles: Mutex<BTreeMap<TroubleId, (Route, Trouble)>>,
+    changed: Notify,
+}
+
+/// Some of the ways from one machine to another.
+#[derive(Debug, Clone)]
+pub struct Route {
+    from: Side,
+    to: Side,
+    both_ways: bool,
+}
+
+/// Some machines. Those that are added later count too.
+#[derive(Debug, Clone)]
+pub enum Side {
+    /// Those with these names.
+    Machines(Vec<String>),
+    /// Those in this region.
+    Region(RegionId),
+    /// All that are not on the other side.
+    Rest,
+}
+
+/// What can be wrong with a [`Route`].
+#[derive(Debug, Clone, Copy)]
+pub enum Trouble {
+    /// Nothing gets through. As with TCP, what was sent arrives once the trouble is over.
+    Cut,
+    /// Everything takes this much longer.
+    Lag(Duration),
+    /// With this probability a batch is held up for seconds, and its connection with it.
+    Stall(f64),
+    /// With this probability a frame is lost.
+    Loss(f64),
+    /// With this probability a frame arrives twice.
+    Duplication(f64),
+    /// With this probability a batch breaks its connection, before or after it has got through.
+    Reset(f64),
+}
+
+/// A trouble that is under way.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TroubleId(u64);
+
+impl Network {
+    /// Begins a trouble.
+    pub fn afflict(&self, route: Route, trouble: Trouble) -> TroubleId {
+        let mut troubles = self.troubles.lock();
+        let id = TroubleId(troubles.last_key_value().map_or(0, |(last, _)| last.0 + 1));
+        troubles.insert(id, (route, trouble));
+        id
+    }
+
+    /// Ends a trouble.
+    pub fn mend(&self, id: TroubleId) {
+        self.troubles.lock().remove(&id);
+        self.wake();
+    }
+
+    pub(super) fn troubles(&self, from: &Machine, to: &Machine) -> Vec<Trouble> {
+        let troubles = self.troubles.lock();
+        let on_the_way = troubles.values().filter(|(route, _)| route.covers(from, to));
+        on_the_way.map(|&(_, trouble)| trouble).collect()
+    }
+
+    /// The time that one batch takes if nothing is wrong.
+    pub(super) fn latency(from: &Machine, to: &Machine) -> Duration {
+        let distance_ms = match (from.region().0, to.region().0) {
+            (from, to) if from == to => 0,
+            (from, to) => ROUND_TRIPS_MS[usize::from(from + to - 1)] / 2,
+        };
+        from.world().draw_ms(distance_ms + 1..=distance_ms + 2)
+    }
+
+    /// Waits until frames get from one machine to the other.
+    pub(super) async fn until_open(&self, from: &Machine, to: &Machine) {
+        loop {
+            let changed = self.changed.notified();
+            let is_cut = self.troubles(from, to).iter().any(|it| matches!(it, Trouble::Cut));
+            if !is_cut && from.has_power() && to.has_power() {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    pub(super) fn wake(&self) {
+        self.changed.notify_waiters();
+    }
+}
+
+impl Route {
+    /// From one side to the other, but not back.
+    pub fn one_way(from: Side, to: Side) -> Route {
+        Route { from, to, both_ways: false }
+    }
+
+    /// Between one side and all else, both ways.
+    pub fn around(side: Side) -> Route {
+        Route::between(side, Side::Rest)
+    }
+
+    /// Between two sides, both ways.
+    pub fn between(from: Side, to: Side) -> Route {
+        Route { from, to, both_ways: true }
+    }
+
+    /// Every way there is.
+    pub fn everywhere() -> Route {
+        Route::between(Side::Rest, Side::Rest)
+    }
+
+    fn covers(&self, from: &Machine, to: &Machine) -> bool {
+        let is_on = |side: &Side, other: &Side, machine| match side {
+            Side::Rest => !other.names(machine),
+            _ => side.names(machine),
+        };
+        let leads = |from, to| is_on(&self.from, &self.to, from) && is_on(&self.to, &self.from, to);
+        leads(from, to) || (self.both_ways && leads(to, from))
+    }
+}
+
+impl Side {
+    /// Just these machines.
+    pub fn of<'a>(machines: impl IntoIterator<Item = &'a Machine>) -> Side {
+        Side::Machines(machines.into_iter().map(Machine::to_string).collect())
+    }
+
+    fn names(&self, machine: &Machine) -> bool {
+        match self {
+            Side::Machines(names) => names.iter().any(|name| **name == **machine.name()),
+            Side::Region(region) => machine.region() == *region,
+            Side::Rest => false,
+        }
+    }
+}

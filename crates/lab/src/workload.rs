@@ -1,0 +1,192 @@
+//! Draws calls on a handful of names, so that clients get in each other's way.
+
+use std::ops::RangeInclusive;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tidewater_protocol::User;
+use tidewater_protocol::write::{Change, SetTime};
+
+use crate::history::{Data, Op, Stat};
+use crate::model::Tree;
+
+const DIRECTORIES: &[&str] = &["a", "b", "c"];
+const FILES: &[&str] = &["x", "y", "z"];
+
+/// Links keep to names of their own. Following one takes several steps, in POSIX too, and so is not
+/// linearizable: no path leads through a link.
+const LINKS: &[&str] = &["k", "l"];
+
+const DIRECTORY_MODES: &[u16] = &[0o777, 0o777, 0o777, 0o1777, 0o2775, 0o755, 0o711, 0o766, 0o700];
+const FILE_MODES: &[u16] = &[0o666, 0o644, 0o640, 0o600, 0o060];
+
+/// Most calls that are drawn blindly fail, so each gets this many draws to find one that would not.
+const DRAWS: usize = 12;
+
+/// How many of the calls are drawn blindly all the same.
+const BLIND_SHARE: f64 = 0.15;
+
+/// The kinds of call that a [`Mix`] weighs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Verb {
+    Save,
+    Symlink,
+    Remove,
+    MakeDir,
+    RemoveDir,
+    MoveFile,
+    MoveDir,
+    Change,
+    Restore,
+    Stat,
+    Get,
+    List,
+    ListTree,
+}
+
+/// What the clients do.
+#[derive(Debug, Clone)]
+pub struct Mix {
+    /// How often each kind of call is made.
+    pub weights: Vec<(Verb, u32)>,
+    /// Who makes them.
+    pub users: Vec<User>,
+    /// How long saved files are.
+    pub sizes: RangeInclusive<u64>,
+}
+
+impl Default for Mix {
+    /// Everything, by root, with files that live in their entries.
+    fn default() -> Mix {
+        use Verb::*;
+        let writes = [(Save, 6), (Symlink, 1), (Remove, 3), (Change, 3), (Restore, 2)];
+        let shapes = [(MakeDir, 4), (RemoveDir, 2), (MoveFile, 6), (MoveDir, 4)];
+        let reads = [(Stat, 5), (Get, 6), (List, 3), (ListTree, 3)];
+        let weights = [&writes[..], &shapes, &reads].concat();
+        Mix { weights, users: vec![User::ROOT], sizes: Data::MIN_SIZE..=200 }
+    }
+}
+
+impl Mix {
+    /// The same calls, by root and by three users who share some groups.
+    pub fn with_several_users(self) -> Mix {
+        let user = |uid, gid, groups: &[u32]| User { uid, gid, groups: groups.to_vec() };
+        Mix { users: vec![User::ROOT, user(1, 1, &[2]), user(2, 2, &[]), user(3, 3, &[])], ..self }
+    }
+}
+
+/// A source of calls, which all clients share.
+pub struct Workload {
+    mix: Mix,
+    chance: Xoshiro256PlusPlus,
+    /// Roughly what the tree looks like. It only steers the draws, so it may be wrong.
+    guess: Tree,
+    saves: u64,
+}
+
+impl Workload {
+    /// A workload for an empty tree.
+    pub fn new(mix: Mix, seed: u64) -> Workload {
+        let chance = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Workload { mix, chance, guess: Tree::default(), saves: 0 }
+    }
+
+    /// The next call, and who makes it.
+    pub fn draw(&mut self) -> (User, Op) {
+        let user = self.mix.users.choose(&mut self.chance).expect("a mix has users").clone();
+        let weighed = self.mix.weights.choose_weighted(&mut self.chance, |&(_, weight)| weight);
+        let verb = weighed.expect("a mix has a weight above zero").0;
+        let draws = if self.chance.random_bool(BLIND_SHARE) { 1 } else { DRAWS };
+        let mut op = self.draw_op(verb);
+        for _ in 1..draws {
+            if self.guess.clone().apply(&user, &op).is_ok() {
+                break;
+            }
+            op = self.draw_op(verb);
+        }
+        (user, op)
+    }
+
+    /// Tells the workload of a write that was applied.
+    pub fn applied(&mut self, user: &User, op: &Op) {
+        drop(self.guess.apply(user, op));
+    }
+
+    fn draw_op(&mut self, verb: Verb) -> Op {
+        let replace = self.chance.random_bool(0.6);
+        match verb {
+            Verb::Save => {
+                self.saves += 1;
+                let size = self.chance.random_range(self.mix.sizes.clone());
+                let (data, mode) = (Data { number: self.saves, size }, self.pick(FILE_MODES));
+                Op::Save { path: self.mostly(FILES), data, mode, replace }
+            }
+            Verb::Symlink => {
+                let target = "t".repeat(self.chance.random_range(1..100));
+                Op::Symlink { path: self.path(LINKS), target }
+            }
+            Verb::Remove => Op::Remove { path: self.any_path() },
+            Verb::MakeDir => {
+                Op::MakeDir { path: self.mostly(DIRECTORIES), mode: self.pick(DIRECTORY_MODES) }
+            }
+            Verb::RemoveDir => Op::RemoveDir { path: self.mostly(DIRECTORIES) },
+            Verb::MoveFile if self.chance.random_bool(0.1) => {
+                Op::Move { from: self.path(LINKS), to: self.path(LINKS), replace }
+            }
+            Verb::MoveFile => Op::Move { from: self.path(FILES), to: self.mostly(FILES), replace },
+            Verb::MoveDir => {
+                Op::Move { from: self.path(DIRECTORIES), to: self.mostly(DIRECTORIES), replace }
+            }
+            Verb::Change => self.draw_change(),
+            Verb::Restore => Op::Restore { path: self.path(FILES) },
+            Verb::Stat => Op::Stat { path: self.any_path() },
+            Verb::Get => Op::Get { path: self.mostly(FILES) },
+            Verb::List | Verb::ListTree => {
+                let path = if self.chance.random() { "/".into() } else { self.mostly(DIRECTORIES) };
+                Op::List { path, recursive: verb == Verb::ListTree }
+            }
+        }
+    }
+
+    fn draw_change(&mut self) -> Op {
+        let (names, modes) = self.pick(&[(DIRECTORIES, DIRECTORY_MODES), (FILES, FILE_MODES)]);
+        let mut change = Change::default();
+        match self.chance.random_range(0..6) {
+            0 | 1 => change.mode = Some(self.pick(modes)),
+            2 => change.uid = Some(self.chance.random_range(0..4)),
+            3 => change.gid = Some(self.chance.random_range(0..4)),
+            kind => {
+                let chosen = SetTime::To(self.chance.random_range(0..Stat::CHOSEN_MTIMES_NS));
+                change.mtime = Some(if kind == 4 { chosen } else { SetTime::Now });
+                change.atime = change.mtime;
+            }
+        }
+        Op::Change { path: self.path(names), change }
+    }
+
+    fn any_path(&mut self) -> String {
+        let names = self.pick(&[FILES, FILES, FILES, DIRECTORIES, DIRECTORIES, LINKS]);
+        self.path(names)
+    }
+
+    /// A path that ends in one of `names`, or now and then in the name of the other kind of entry.
+    fn mostly(&mut self, names: &[&'static str]) -> String {
+        let names = match self.chance.random_bool(0.05) {
+            true => self.pick(&[FILES, DIRECTORIES]),
+            false => names,
+        };
+        self.path(names)
+    }
+
+    fn path(&mut self, names: &[&'static str]) -> String {
+        let depth = self.pick(&[0, 0, 1, 1, 1, 1, 2, 2, 2, 3]);
+        let dirs: String = (0..depth).map(|_| format!("/{}", self.pick(DIRECTORIES))).collect();
+        format!("{dirs}/{}", self.pick(names))
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.chance.random_range(0..choices.len())]
+    }
+}
