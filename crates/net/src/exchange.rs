@@ -30,6 +30,8 @@ struct Queue {
     frames: VecDeque<Frame>,
     bytes: usize,
     writer: Option<Waker>,
+    /// Whether the writer was asleep when the oldest frame came.
+    woke_writer: bool,
 }
 
 impl Outbox {
@@ -38,6 +40,7 @@ impl Outbox {
         queue.bytes += frame.size_bytes();
         queue.frames.push_back(frame);
         let writer = queue.writer.take();
+        queue.woke_writer |= writer.is_some();
         drop(queue);
         if let Some(writer) = writer {
             writer.wake();
@@ -66,12 +69,21 @@ impl Outbox {
         std::mem::take(&mut queue.frames)
     }
 
-    fn poll_batch(&self, writer: &Waker) -> Poll<Vec<Frame>> {
-        let mut queue = self.0.lock();
-        if queue.frames.is_empty() {
-            queue.writer = Some(writer.clone());
-            return Poll::Pending;
+    async fn next_batch(&self) -> Vec<Frame> {
+        let woken = poll_fn(|context| {
+            let mut queue = self.0.lock();
+            if queue.frames.is_empty() {
+                queue.writer = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+            Poll::Ready(std::mem::take(&mut queue.woke_writer))
+        });
+        // tokio runs a task that was just woken ahead of all others. Unless those get their turn
+        // to add frames, every frame costs a system call.
+        if woken.await {
+            tokio::task::yield_now().await;
         }
+        let mut queue = self.0.lock();
         let (mut count, mut bytes) = (0, 0);
         while count < queue.frames.len() && bytes < BATCH_BYTES {
             bytes += queue.frames[count].size_bytes();
@@ -82,7 +94,7 @@ impl Outbox {
         if queue.frames.is_empty() {
             queue.frames.shrink_to(IDLE_CAPACITY_FRAMES);
         }
-        Poll::Ready(batch)
+        batch
     }
 }
 
@@ -126,7 +138,10 @@ pub async fn exchange(
 
 async fn send_forever(mut sender: Box<dyn FrameSender>, outbox: &Outbox) -> io::Error {
     loop {
-        let batch = poll_fn(|context| outbox.poll_batch(context.waker())).await;
+        let batch = outbox.next_batch().await;
+        if batch.is_empty() {
+            continue;
+        }
         match tokio::time::timeout(SLOW_READER_LIMIT, sender.send(batch)).await {
             Ok(Ok(())) => {}
             Ok(Err(error)) => return error,

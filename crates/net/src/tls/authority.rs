@@ -25,7 +25,7 @@ pub struct Authority {
 impl Authority {
     /// Makes the authority of a new cluster.
     pub fn generate(cluster: ClusterId) -> Result<Authority, ConfigError> {
-        let key = KeyPair::generate().map_err(cannot_sign)?;
+        let key = generate_key()?;
         let params = authority_params(cluster);
         let certificate = params.self_signed(&key).map_err(cannot_sign)?.pem();
         Ok(Authority { cluster, certificate, issuer: Issuer::new(params, key) })
@@ -68,7 +68,7 @@ impl Authority {
             params.subject_alt_names.push(SanType::DnsName(name));
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate().map_err(cannot_sign)?;
+        let key = generate_key()?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(cannot_sign)?;
         Ok(ClusterFile {
             id: self.cluster,
@@ -85,6 +85,11 @@ pub fn role_in(cluster: ClusterId, certificate: &CertificateDer) -> Option<Role>
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
     let prefix = uri_prefix(cluster);
     certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(&prefix)?.parse().ok())
+}
+
+/// The library's default curve, P-384, makes a handshake twice as dear.
+fn generate_key() -> Result<KeyPair, ConfigError> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(cannot_sign)
 }
 
 fn uri_prefix(cluster: ClusterId) -> String {

@@ -50,8 +50,10 @@ impl Identity {
             anyhow::bail!("it was not issued for cluster {}", file.id);
         };
         let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let kx_groups = vec![ring::kx_group::X25519];
         #[allow(deprecated, reason = "only because ring has no post-quantum key exchange")]
-        let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+        let provider =
+            Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
