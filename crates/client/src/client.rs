@@ -1,0 +1,124 @@
+//! The client, and the views that share its identity, connections and caches.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tidewater_net::{Env, Peers};
+use tidewater_protocol::node::{CatchUp, Instant};
+use tidewater_protocol::read::When;
+use tidewater_protocol::{ClientId, ClusterMap, GroupId, RegionId, Time, User};
+
+use crate::Result;
+use crate::cache::PathCache;
+use crate::clock::Clock;
+use crate::routing::Routing;
+
+/// A connection to one region of a cluster. Clones and views are cheap, and are the same client:
+/// each sees what the others have done. An idle client sends nothing.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) user: Arc<User>,
+    /// The time that this view reads at, unless it reads the latest.
+    pub(crate) past: Option<Time>,
+    pub(crate) timeout: Duration,
+}
+
+pub(crate) struct Shared {
+    pub env: Env,
+    pub peers: Peers,
+    pub id: ClientId,
+    pub sequence: AtomicU64,
+    pub requests: AtomicU64,
+    pub clock: Clock,
+    pub routing: Routing,
+    pub paths: PathCache,
+}
+
+impl Client {
+    /// A view that acts for `user`, if the credential speaks for them.
+    pub fn as_user(&self, user: User) -> Client {
+        Client { shared: self.shared.clone(), user: Arc::new(user), ..*self }
+    }
+
+    /// A view of the tree as it was at `time`. It cannot write.
+    pub fn at(&self, time: Time) -> Client {
+        Client { past: Some(time), ..self.clone() }
+    }
+
+    /// A view whose calls give up after `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Client {
+        Client { timeout, ..self.clone() }
+    }
+
+    /// A view of the whole tree at one instant: now, or the time that this view is already at.
+    pub async fn snapshot(&self) -> Result<Client> {
+        if self.past.is_some() {
+            return Ok(self.clone());
+        }
+        let time = self.call_replica(GroupId::Coordinator, &Instant { seen: self.seen() }).await?;
+        self.shared.clock.saw(time);
+        Ok(self.at(time))
+    }
+
+    /// Waits until this region shows all that the primary had at the call, and returns that time.
+    pub async fn sync(&self) -> Result<Time> {
+        let time = self.call_replica(GroupId::Coordinator, &CatchUp).await?;
+        self.shared.clock.saw(time);
+        Ok(time)
+    }
+
+    /// The user that this view acts for.
+    pub fn user(&self) -> &User {
+        &self.user
+    }
+
+    /// How long this view's calls go on trying.
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// The client's region.
+    pub fn region(&self) -> RegionId {
+        self.shared.routing.region
+    }
+
+    /// The newest cluster map that the client has had.
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.shared.routing.map()
+    }
+
+    /// The machine that the client runs on.
+    pub fn env(&self) -> &Env {
+        &self.shared.env
+    }
+
+    /// The client's connections.
+    pub fn peers(&self) -> &Peers {
+        &self.shared.peers
+    }
+
+    /// The highest time in any answer that the client has had.
+    pub fn seen(&self) -> Time {
+        self.shared.clock.seen()
+    }
+
+    /// The cluster's time, as the client reckons it.
+    pub fn now(&self) -> Time {
+        self.shared.clock.now()
+    }
+
+    /// How many requests the client has sent, repeats included.
+    pub fn requests(&self) -> u64 {
+        self.shared.requests.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn count_request(&self) {
+        self.shared.requests.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn when(&self) -> When {
+        self.past.map_or_else(|| When::Latest { seen: self.seen() }, When::At)
+    }
+}

@@ -1,0 +1,193 @@
+//! Finding the cluster, and keeping the map and the clock fresh without a background task.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidewater_net::{ClusterFile, Env, Peer, Peers};
+use tidewater_protocol::node::{Hello, Welcome};
+use tidewater_protocol::{ClientId, Failure, GroupId, RegionId, Role, Time, User};
+use tokio::time::Instant;
+
+use crate::client::Shared;
+use crate::clock::{Clock, Reading};
+use crate::retry::{Purpose, Retry, deadline_after};
+use crate::routing::Routing;
+use crate::{Client, Error, Result};
+
+/// A write that finds the clock's reading this old has it taken again on the side.
+const READING_AGES: Duration = Duration::from_secs(60);
+
+/// With a reading this old, a write waits for a new one.
+const READING_EXPIRES: Duration = Duration::from_secs(120);
+
+/// What a client needs to know besides its [`Env`].
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// The name of its region.
+    pub region: String,
+    /// The addresses of some of that region's metadata nodes.
+    pub addresses: Vec<String>,
+    /// The user that it acts for.
+    pub user: User,
+    /// How long a call goes on trying.
+    pub timeout: Duration,
+}
+
+impl Settings {
+    /// The settings for `region`, or for the file's first. The user is the credential's, or if that
+    /// speaks for anyone, this process's own.
+    pub fn new(file: &ClusterFile, region: Option<&str>, timeout: Duration) -> Result<Settings> {
+        let region = file.region(region)?;
+        let user = match file.role()? {
+            Role::User(user) | Role::ReadOnly(user) => user,
+            Role::Node(_) | Role::Admin | Role::Host => user_of_process(),
+        };
+        let addresses = region.metadata.clone();
+        Ok(Settings { region: region.name.clone(), addresses, user, timeout })
+    }
+}
+
+fn user_of_process() -> User {
+    use rustix::process::{getegid, geteuid, getgroups};
+    let groups = getgroups().unwrap_or_default().into_iter().take(User::MAX_GROUPS);
+    let groups = groups.map(|group| group.as_raw()).collect();
+    User { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups }
+}
+
+impl Client {
+    /// Connects to `region`, or to the file's first, from the current tokio runtime.
+    pub async fn from_file(
+        file: &ClusterFile,
+        region: Option<&str>,
+        timeout: Duration,
+    ) -> Result<Client> {
+        Client::connect(Env::real(file)?, Settings::new(file, region, timeout)?).await
+    }
+
+    /// Connects a new client, with an identity, connections and caches of its own.
+    pub async fn connect(env: Env, settings: Settings) -> Result<Client> {
+        let Settings { region, addresses, user, timeout } = settings;
+        let deadline = deadline_after(timeout);
+        let peers = Peers::new(env.clone());
+        let affinity = env.random() as u16 as usize;
+        let seeds: Vec<_> = addresses.iter().map(|address| peers.at(address)).collect();
+        let (welcome, reading) = first_welcome(&env, &seeds, affinity, deadline).await?;
+        let shared = Shared {
+            id: ClientId(env.random()),
+            sequence: 0.into(),
+            requests: 0.into(),
+            clock: Clock::new(reading),
+            routing: Routing::new(welcome, &region, addresses, affinity)?,
+            paths: Default::default(),
+            env,
+            peers,
+        };
+        let client = Client { shared: Arc::new(shared), user: Arc::new(user), past: None, timeout };
+        if client.region() != RegionId::PRIMARY {
+            client.see_tide_mark(deadline).await?;
+        }
+        Ok(client)
+    }
+
+    /// Asks a node for the newest map that it has, and for the time.
+    pub async fn refresh_map(&self) -> Result<()> {
+        let asked = Instant::now();
+        let welcome = self.call_replica(GroupId::Coordinator, &self.hello()).await?;
+        self.learn(welcome, asked);
+        Ok(())
+    }
+
+    /// Asks the next node in turn for the map and the time, while the caller goes on.
+    pub(crate) fn refresh_aside(&self) {
+        let Some(address) = self.shared.routing.next_informant() else { return };
+        let client = self.clone();
+        self.env().spawn(async move {
+            let asked = Instant::now();
+            let retry = client.retry(Purpose::Read, deadline_after(client.timeout));
+            if let Ok(welcome) = retry.attempt(&client.peers().at(&address), &client.hello()).await
+            {
+                client.learn(welcome, asked);
+            }
+        });
+    }
+
+    /// Cluster time, good enough to date a request or a file by.
+    pub(crate) async fn checked_now(&self, deadline: Instant) -> Result<Time> {
+        let age = self.shared.clock.age();
+        if age >= READING_EXPIRES {
+            let left = deadline.saturating_duration_since(Instant::now());
+            self.with_timeout(left).refresh_map().await.map_err(Error::before_write)?;
+        } else if age >= READING_AGES {
+            self.refresh_aside();
+        }
+        Ok(self.now())
+    }
+
+    fn hello(&self) -> Hello {
+        Hello { map_version: self.map().version }
+    }
+
+    fn learn(&self, welcome: Welcome, asked: Instant) {
+        self.shared.clock.set(Reading { time: welcome.clock, asked, heard: Instant::now() });
+        self.shared.routing.learn(welcome);
+    }
+
+    /// Starts from the highest mark among a majority of one replica set. So a new client sees every
+    /// write that was answered in its region before, whichever node it goes on to read from.
+    async fn see_tide_mark(&self, deadline: Instant) -> Result<()> {
+        let mut retry = self.retry(Purpose::Read, deadline);
+        loop {
+            let map = self.map();
+            let sets = map.sets(self.region());
+            let set = &sets[(self.shared.routing.affinity + retry.failures()) % sets.len()];
+            let members = set.iter().map(|node| self.peers().at(&map.nodes[node].address));
+            match self.mark_of_majority(members.collect(), &retry).await {
+                Ok(mark) => {
+                    self.shared.clock.saw(mark);
+                    return Ok(());
+                }
+                Err(failure) => retry.recover(failure, sets.len()).await?,
+            }
+        }
+    }
+
+    async fn mark_of_majority(&self, set: Vec<Peer>, retry: &Retry<'_>) -> Result<Time, Failure> {
+        let hello = self.hello();
+        let mut welcomes: FuturesUnordered<_> =
+            set.iter().map(|member| retry.attempt(member, &hello)).collect();
+        let (mut heard, mut mark, mut failure) = (0, Time::ZERO, Failure::Unreachable);
+        while heard <= set.len() / 2 {
+            match welcomes.next().await {
+                Some(Ok(welcome)) => (heard, mark) = (heard + 1, mark.max(welcome.mark)),
+                Some(Err(latest)) => failure = latest,
+                None => return Err(failure),
+            }
+        }
+        Ok(mark)
+    }
+}
+
+async fn first_welcome(
+    env: &Env,
+    seeds: &[Peer],
+    affinity: usize,
+    deadline: Instant,
+) -> Result<(Welcome, Reading)> {
+    if seeds.is_empty() {
+        return Err(Error::Config("there is no address of a metadata node".into()));
+    }
+    let mut retry = Retry::new(env, Purpose::Read, deadline);
+    loop {
+        let seed = &seeds[(affinity + retry.failures()) % seeds.len()];
+        let asked = Instant::now();
+        match retry.attempt(seed, &Hello { map_version: 0 }).await {
+            Ok(welcome) => {
+                let reading = Reading { time: welcome.clock, asked, heard: Instant::now() };
+                return Ok((welcome, reading));
+            }
+            Err(failure) => retry.recover(failure, seeds.len()).await?,
+        }
+    }
+}

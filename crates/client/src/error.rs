@@ -1,0 +1,123 @@
+//! The one error type, and what each kind of error is to a shell and to a kernel.
+
+use std::io;
+
+use tidewater_net::ConfigError;
+use tidewater_protocol::{Failure, No, Time, Timed};
+
+/// The result of a call to a [`Client`](crate::Client).
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call did not do what was asked.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// A definite no, and the time at which it was true. That is zero if it is true at any time.
+    #[error("{0}")]
+    No(No, Time),
+    /// A write that was certainly not applied, and never will be.
+    #[error("write refused, and nothing was changed: {0}")]
+    Refused(Failure),
+    /// A write that may have been applied, or may yet be.
+    #[error("the outcome of the write is unknown: {0}")]
+    OutcomeUnknown(Failure),
+    /// A read that cannot be served now.
+    #[error("cannot read now, retry later: {0}")]
+    RetryLater(Failure),
+    /// The credential is good, but not for this call or this user.
+    #[error("the credential does not allow that")]
+    Forbidden,
+    /// The configuration or the credential is wrong, so trying again cannot help.
+    #[error("{0}")]
+    Config(String),
+}
+
+impl Error {
+    /// Whether this is that definite no.
+    pub fn is(&self, wanted: No) -> bool {
+        matches!(self, Error::No(no, _) if *no == wanted)
+    }
+
+    /// What this error means to a write that it kept from being sent.
+    pub fn before_write(self) -> Error {
+        match self {
+            Error::RetryLater(failure) => Error::Refused(failure),
+            other => other,
+        }
+    }
+
+    /// The exit code of a command that ends with this error.
+    pub fn exit_code(&self) -> u8 {
+        match self {
+            Error::No(..) | Error::Forbidden => 1,
+            Error::Config(_) => 2,
+            Error::Refused(_) => 69,
+            Error::OutcomeUnknown(_) => 74,
+            Error::RetryLater(_) => 75,
+        }
+    }
+
+    /// The errno of a system call that ends with this error.
+    pub fn errno(&self) -> i32 {
+        match self {
+            Error::No(no, _) => errno_of(*no),
+            Error::Refused(_) => libc::EROFS,
+            Error::OutcomeUnknown(_) => libc::ETIMEDOUT,
+            Error::RetryLater(_) => libc::EAGAIN,
+            Error::Forbidden => libc::EACCES,
+            Error::Config(_) => libc::EIO,
+        }
+    }
+}
+
+fn errno_of(no: No) -> i32 {
+    match no {
+        No::NotFound => libc::ENOENT,
+        No::Exists => libc::EEXIST,
+        No::NotDirectory => libc::ENOTDIR,
+        No::IsDirectory => libc::EISDIR,
+        No::NotEmpty => libc::ENOTEMPTY,
+        No::IntoItself | No::BadName | No::Invalid => libc::EINVAL,
+        No::AccessDenied => libc::EACCES,
+        No::NotPermitted => libc::EPERM,
+        No::NameTooLong => libc::ENAMETOOLONG,
+        No::SymlinkLoop => libc::ELOOP,
+        No::TooLarge => libc::EFBIG,
+        No::NoSpace => libc::ENOSPC,
+        No::Pruned | No::Fenced | No::StalePath => libc::ESTALE,
+        No::NeedsCoordinator => libc::EIO,
+    }
+}
+
+/// Splits a server's answer into a value and a definite no, each with its time.
+pub(crate) fn answered<T>(Timed { time, value }: Timed<Result<T, No>>) -> Result<Timed<T>> {
+    value.map(|value| Timed { time, value }).map_err(|no| Error::No(no, time))
+}
+
+/// Tests a result for one definite no.
+pub(crate) trait IsNo {
+    fn is_no(&self, no: No) -> bool;
+}
+
+impl<T> IsNo for Result<T> {
+    fn is_no(&self, no: No) -> bool {
+        self.as_ref().is_err_and(|error| error.is(no))
+    }
+}
+
+impl From<No> for Error {
+    fn from(no: No) -> Error {
+        Error::No(no, Time::ZERO)
+    }
+}
+
+impl From<ConfigError> for Error {
+    fn from(error: ConfigError) -> Error {
+        Error::Config(error.to_string())
+    }
+}
+
+impl From<Error> for io::Error {
+    fn from(error: Error) -> io::Error {
+        io::Error::new(io::Error::from_raw_os_error(error.errno()).kind(), error)
+    }
+}

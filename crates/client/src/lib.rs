@@ -1,0 +1,72 @@
+//! The Tidewater client.
+//!
+//! ```no_run
+//! # use std::time::Duration;
+//! # use tidewater_client::{Client, ClusterFile};
+//! # async fn example() -> tidewater_client::Result<()> {
+//! let cluster = ClusterFile::load("cluster.toml".as_ref())?;
+//! let client = Client::from_file(&cluster, Some("west"), Duration::from_secs(30)).await?;
+//!
+//! client.make_dir_all("/jobs/7", 0o755).await?;
+//! client.put("/jobs/7/result", "42\n").await?;
+//! client.rename("/jobs/7/result", "/shared/result-7").await?;
+//! assert_eq!(client.get("/shared/result-7").await?, "42\n");
+//! # Ok(()) }
+//! ```
+//!
+//! # Paths
+//!
+//! A path is bytes, from the root or from a directory's id: see [`AsPath`]. Symbolic links, `.`,
+//! `..` and trailing slashes work as in POSIX, except that `..` cannot climb above a directory that
+//! was given by its id. Directories are cached, and servers check each use of the cache, so a warm
+//! operation is one request and never answers by a path that has been moved away.
+//!
+//! # Time
+//!
+//! Every result carries the log time at which it was true, a definite no too. A client never goes
+//! back in time, and sees its own writes. In the primary region each call is linearizable, with
+//! these exceptions:
+//!
+//! * A write whose path goes through a symbolic link or `..` reads those first and then writes, as
+//!   a kernel does. If the link is replaced during the call, the write may go where it used to
+//!   lead. A read looks at them again afterwards, and so is linearizable.
+//! * A rename with a trailing slash checks in a step of its own that it moves a directory.
+//! * [`Client::make_dir_all`], [`Client::remove_all`] and the [`Client::restore`] of a directory are
+//!   several operations. An error says what became of the last, and those before it stand.
+//!
+//! # Failures
+//!
+//! A call retries until its timeout, and a write is applied at most once however often it is sent.
+//! [`Error`] tells a definite no from a write that was refused, a write whose outcome is unknown,
+//! and a read that cannot be served now. Dropping a write's future leaves its outcome unknown.
+
+mod cache;
+mod client;
+mod clock;
+mod connect;
+mod error;
+mod list;
+mod path;
+mod read;
+mod reader;
+mod restore;
+mod retry;
+mod routing;
+mod status;
+mod walk;
+mod write;
+mod writer;
+
+pub use client::Client;
+pub use connect::Settings;
+pub use error::{Error, Result};
+pub use list::{Listing, TreeEntry};
+pub use path::AsPath;
+pub use read::{Id, Stat};
+pub use reader::Reader;
+pub use status::ClusterStatus;
+pub use tidewater_net::{ClusterFile, Env};
+pub use tidewater_protocol::read::{FileStat, Found, Listed};
+pub use tidewater_protocol::write::{Change, SetTime};
+pub use tidewater_protocol::{DirId, FileId, Kind, Name, No, Special, Time, Timed, User};
+pub use writer::Writer;

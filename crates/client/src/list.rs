@@ -1,0 +1,111 @@
+//! Listings of one directory and of a whole subtree. Each is a snapshot, however long it takes.
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidewater_protocol::read::{List, Listed};
+use tidewater_protocol::{DirId, Name, Time, Timed};
+
+use crate::path::{Ending, Path};
+use crate::retry::Purpose;
+use crate::walk::{Target, Walk};
+use crate::{AsPath, Client, Result};
+
+/// How many directories of a subtree are read at once.
+const PARALLEL_LISTINGS: usize = 64;
+
+/// Entries of a directory at one instant, in the order of their names' bytes.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Listing {
+    /// The directory.
+    pub dir: DirId,
+    /// The instant.
+    pub time: Time,
+    /// The entries.
+    pub entries: Vec<(Name, Listed)>,
+    /// Whether this is a page that others follow.
+    pub more: bool,
+}
+
+/// Something in a subtree.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TreeEntry {
+    /// Its path from the top of the subtree, with no slash at either end.
+    pub path: Vec<u8>,
+    /// What it is.
+    pub listed: Listed,
+}
+
+impl Client {
+    /// All entries of the directory at `path`.
+    pub async fn list(&self, path: impl AsPath) -> Result<Listing> {
+        let mut listing = self.list_page(path, None).await?;
+        while let Some(page) = self.next_page(&listing).await? {
+            listing.more = page.more && !page.entries.is_empty();
+            listing.entries.extend(page.entries);
+        }
+        Ok(listing)
+    }
+
+    /// Up to [`List::MAX_LIMIT`] entries, from the start or from after a name.
+    pub async fn list_page(&self, path: impl AsPath, after: Option<Name>) -> Result<Listing> {
+        let path = Path::new(path)?;
+        let mut walk = Walk::new(self, &path, Purpose::Read);
+        loop {
+            let page = walk.list(after.clone()).await;
+            if walk.stands(&page).await? {
+                return page;
+            }
+        }
+    }
+
+    /// The page that follows `page` in the same snapshot, wherever the directory has moved since.
+    pub async fn next_page(&self, page: &Listing) -> Result<Option<Listing>> {
+        let Some((last, _)) = page.entries.last().filter(|_| page.more) else { return Ok(None) };
+        Box::pin(self.at(page.time).list_page(page.dir, Some(last.clone()))).await.map(Some)
+    }
+
+    /// Everything below the directory at `path` at one instant. A directory comes just before what
+    /// it holds. The timeout is for each page.
+    pub async fn list_tree(&self, path: impl AsPath) -> Result<Timed<Vec<TreeEntry>>> {
+        let snapshot = self.snapshot().await?;
+        let top = snapshot.list(path).await?;
+        let time = top.time;
+        let list = |prefix: Vec<u8>, dir: DirId| {
+            let snapshot = &snapshot;
+            async move { (prefix, snapshot.list(dir).await) }
+        };
+        let (mut tree, mut unlisted, mut running) =
+            (Vec::new(), Vec::new(), FuturesUnordered::new());
+        let mut next = Some((Vec::new(), Ok(top)));
+        while let Some((prefix, listing)) = next {
+            for (name, listed) in listing?.entries {
+                let path = [&prefix, name.as_bytes()].concat();
+                if let Listed::Directory(dir) = listed {
+                    unlisted.push(([&path, &b"/"[..]].concat(), dir));
+                }
+                tree.push(TreeEntry { path, listed });
+            }
+            while running.len() < PARALLEL_LISTINGS
+                && let Some((prefix, dir)) = unlisted.pop()
+            {
+                running.push(list(prefix, dir));
+            }
+            next = running.next().await;
+        }
+        let is_slash = |byte: &u8| *byte == b'/';
+        tree.sort_unstable_by(|a, b| a.path.split(is_slash).cmp(b.path.split(is_slash)));
+        Ok(Timed { time, value: tree })
+    }
+}
+
+impl Walk<'_> {
+    async fn list(&mut self, after: Option<Name>) -> Result<Listing> {
+        let Target::Directory(dir) = self.target(Ending::Name).await? else {
+            unreachable!("the path is walked to its end")
+        };
+        let call = List { scope: self.scope(dir), after, limit: List::MAX_LIMIT };
+        let Timed { time, value: page } = self.ask(&call.scope, &call).await?;
+        self.redate(&call.scope.dir, self.path.end(), time);
+        Ok(Listing { dir: call.scope.dir.id, time, entries: page.entries, more: page.more })
+    }
+}

@@ -1,0 +1,178 @@
+//! Reading one entry or one directory's attributes.
+
+use bytes::Bytes;
+use tidewater_protocol::read::{FileStat, Found, Listed};
+use tidewater_protocol::{
+    Access, Contents, DirId, Directory, Entry, File, FileId, Kind, No, Place, Resolved, Time,
+    Timed, Times,
+};
+
+use crate::path::{Ending, Path};
+use crate::retry::Purpose;
+use crate::walk::{Target, Walk};
+use crate::{AsPath, Client, Error, Result};
+
+/// What a file or directory is known by, wherever it moves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Id {
+    /// A directory.
+    Directory(DirId),
+    /// Anything else.
+    File(FileId),
+}
+
+/// The attributes of a file or directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stat {
+    /// Its id.
+    pub id: Id,
+    /// Its type.
+    pub kind: Kind,
+    /// Its length. Zero for a directory.
+    pub size: u64,
+    /// Its owner and permissions.
+    pub access: Access,
+    /// Its times of modification and access.
+    pub times: Times,
+    /// When it was saved, moved or last changed.
+    pub ctime: Time,
+    /// How many of a directory's entries are directories, if that is known.
+    pub subdirectories: Option<u32>,
+    /// The time at which all this was true.
+    pub as_of: Time,
+}
+
+impl Stat {
+    /// The attributes of a file that was listed or found at time `as_of`.
+    pub fn of_file(file: FileStat, as_of: Time) -> Stat {
+        let FileStat { id, kind, size, access, times, ctime } = file;
+        Stat { id: Id::File(id), kind, size, access, times, ctime, subdirectories: None, as_of }
+    }
+
+    fn of_directory(id: DirId, Timed { time: as_of, value }: Timed<Directory>) -> Stat {
+        let Directory { access, times, ctime, subdirectories } = value;
+        let (id, kind) = (Id::Directory(id), Kind::Directory);
+        Stat { id, kind, size: 0, access, times, ctime, subdirectories, as_of }
+    }
+}
+
+/// What to do about a symbolic link at the end of a path.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LastLink {
+    Follow,
+    Keep,
+}
+
+/// What is at the end of a path.
+pub(crate) enum Reached {
+    /// A directory. No shard may have checked its path yet.
+    Directory(Resolved),
+    /// An entry, which a shard has just read.
+    Entry(Place, Timed<Found>),
+}
+
+impl Client {
+    /// The attributes of what `path` leads to.
+    pub async fn stat(&self, path: impl AsPath) -> Result<Stat> {
+        self.stat_with(&Path::new(path)?, LastLink::Follow).await
+    }
+
+    /// Like [`Client::stat`], but of a symbolic link itself.
+    pub async fn lstat(&self, path: impl AsPath) -> Result<Stat> {
+        self.stat_with(&Path::new(path)?, LastLink::Keep).await
+    }
+
+    /// The entry at `path`, be it a symbolic link. For a directory that is only its id, which saves
+    /// the request that [`Client::lstat`] needs for the attributes.
+    pub async fn lookup(&self, path: impl AsPath) -> Result<Timed<Found>> {
+        self.find(&Path::new(path)?, LastLink::Keep).await
+    }
+
+    /// The target of the symbolic link at `path`.
+    pub async fn read_link(&self, path: impl AsPath) -> Result<Timed<Bytes>> {
+        let Timed { time, value: found } = self.lookup(path).await?;
+        match found.entry {
+            Entry::File(File { contents: Contents::Symlink(value), .. }) => {
+                Ok(Timed { time, value })
+            }
+            _ => Err(Error::No(No::Invalid, time)),
+        }
+    }
+
+    async fn stat_with(&self, path: &Path, last_link: LastLink) -> Result<Stat> {
+        let mut walk = Walk::new(self, path, Purpose::Read);
+        loop {
+            let stat = walk.stat(last_link).await;
+            if walk.stands(&stat).await? {
+                return stat;
+            }
+        }
+    }
+
+    pub(crate) async fn find(&self, path: &Path, last_link: LastLink) -> Result<Timed<Found>> {
+        let mut walk = Walk::new(self, path, Purpose::Read);
+        loop {
+            let found = walk.find(last_link).await;
+            if walk.stands(&found).await? {
+                return found;
+            }
+        }
+    }
+}
+
+impl Walk<'_> {
+    pub(crate) async fn reach(&mut self, last_link: LastLink) -> Result<Reached> {
+        loop {
+            let place = match self.target(Ending::Slash).await? {
+                Target::Directory(dir) => return Ok(Reached::Directory(dir)),
+                Target::Entry(place) => place,
+            };
+            let last = self.path.before(self.path.end())..self.path.end();
+            let (place, found) = self.lookup(place, last.start).await?;
+            let is_link = matches!(&found.value.entry, Entry::File(file) if file.contents.kind() == Kind::Symlink);
+            if !is_link || last_link == LastLink::Keep {
+                return Ok(Reached::Entry(place, found));
+            }
+            self.follow(last, place, &found)?;
+        }
+    }
+
+    /// Like [`Walk::reach`], but every directory is [`Reached::Directory`], from the cache if it can be.
+    pub(crate) async fn reach_into(&mut self, last_link: LastLink) -> Result<Reached> {
+        if let Some(dir) = self.cached(self.path.end()) {
+            return Ok(Reached::Directory(dir));
+        }
+        Ok(match self.reach(last_link).await? {
+            Reached::Entry(
+                place,
+                Timed { time, value: Found { entry: Entry::Directory(id), .. } },
+            ) => Reached::Directory(self.descend(place.dir, id, self.path.end(), time)),
+            other => other,
+        })
+    }
+
+    async fn find(&mut self, last_link: LastLink) -> Result<Timed<Found>> {
+        match self.reach(last_link).await? {
+            Reached::Entry(_, found) => Ok(found),
+            Reached::Directory(dir) => {
+                let entry = Entry::Directory(dir.id);
+                let Timed { time, value } = self.stat_dir(dir).await?;
+                Ok(Timed { time, value: Found { since: value.ctime, entry } })
+            }
+        }
+    }
+
+    async fn stat(&mut self, last_link: LastLink) -> Result<Stat> {
+        match self.reach_into(last_link).await? {
+            Reached::Directory(dir) => {
+                let directory = self.stat_dir(dir.clone()).await?;
+                self.redate(&dir, self.path.end(), directory.time);
+                Ok(Stat::of_directory(dir.id, directory))
+            }
+            Reached::Entry(_, found) => match Listed::from(&found.value) {
+                Listed::File(file) => Ok(Stat::of_file(file, found.time)),
+                Listed::Directory(_) => unreachable!("the walk steps into a directory"),
+            },
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Bringing back what was removed or replaced.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_protocol::read::{FileStat, ListRemoved, Listed};
+use tidewater_protocol::write::{Change, Op, Removed};
+use tidewater_protocol::{Access, DirId, Name, No, Resolved, Time, Timed};
+
+use crate::path::Path;
+use crate::walk::Walk;
+use crate::{AsPath, Client, Error, Result};
+
+/// How many files of one directory are restored at once.
+const PARALLEL_RESTORES: usize = 128;
+
+/// A directory has these permissions until it is filled, whatever its own are.
+const MODE_WHILE_FILLING: u16 = 0o700;
+
+/// For each name, its last version and when that was removed.
+type Versions = BTreeMap<Name, Timed<Listed>>;
+
+impl Client {
+    /// Brings back the version of `path` that was last removed or replaced.
+    ///
+    /// A file replaces the one that is there, which can be restored in its turn. A directory is made
+    /// anew, and gets the last version that is still kept of each name that was in it.
+    pub async fn restore(&self, path: impl AsPath) -> Result<Timed<Listed>> {
+        let parsed = Path::new(&path)?;
+        let mut walk = self.walk_to_write(&parsed)?;
+        let restored = loop {
+            let restored = walk.restore_file().await;
+            if walk.stands(&restored).await? {
+                break restored?;
+            }
+        };
+        let Listed::Directory(old) = restored.value else { return Ok(restored) };
+        let Timed { time, value: new } = self.restore_dir(path.parts(), old, restored.time).await?;
+        Ok(Timed { time, value: Listed::Directory(new) })
+    }
+
+    async fn restore_dir(
+        &self,
+        at: (DirId, &[u8]),
+        old: DirId,
+        until: Time,
+    ) -> Result<Timed<DirId>> {
+        let just_before = self.at(Time(until.0.saturating_sub(1)));
+        let Access { mode, uid, gid } =
+            just_before.stat(old).await.map_err(Error::before_write)?.access;
+        let versions =
+            self.walk_to_write(&Path::new(old)?)?.versions(Resolved::handle(old), None).await?;
+        let new = self.make_dir(at, MODE_WHILE_FILLING).await?.value;
+        let mut files = Vec::new();
+        for (name, Timed { time: until, value }) in versions.value {
+            if let Listed::Directory(child) = value {
+                Box::pin(self.restore_dir((new, name.as_bytes()), child, until)).await?;
+            } else {
+                files.push(self.restore_into(new, Removed { dir: old, name, until }));
+            }
+        }
+        stream::iter(files).buffer_unordered(PARALLEL_RESTORES).try_collect::<()>().await?;
+        let if_root = |id| self.user().is_root().then_some(id);
+        let access =
+            Change { mode: Some(mode), uid: if_root(uid), gid: if_root(gid), ..Change::default() };
+        Ok(Timed { time: self.change(new, access).await?, value: new })
+    }
+
+    async fn restore_into(&self, dir: DirId, from: Removed) -> Result<()> {
+        let restore = |to| Op::Restore { from: from.clone(), to, replace: false };
+        self.write_file_at(&Path::new((dir, &from.name))?, No::Invalid, restore).await.map(drop)
+    }
+}
+
+impl Walk<'_> {
+    /// Restores the last version if that is a file. If it is a directory, says when it was removed.
+    async fn restore_file(&mut self) -> Result<Timed<Listed>> {
+        let to = self.place(No::Invalid).await?;
+        let versions = self.versions(to.dir.clone(), Some(&to.name)).await?;
+        let last = versions.value.into_values().next();
+        let last = last.ok_or(Error::No(No::NotFound, versions.time))?;
+        let Listed::File(file) = last.value else { return Ok(last) };
+        let from = Removed { dir: to.dir.id, name: to.name.clone(), until: last.time };
+        let time = self.mutate(Op::Restore { from, to, replace: true }).await?.time;
+        Ok(Timed { time, value: Listed::File(FileStat { ctime: time, ..file }) })
+    }
+
+    /// What can be restored from `dir`, under `only` that name or under any.
+    async fn versions(&self, dir: Resolved, only: Option<&Name>) -> Result<Timed<Versions>> {
+        let mut call = ListRemoved { scope: self.scope(dir), from: None };
+        let mut versions = Versions::new();
+        loop {
+            let Timed { time, value: page } = self.ask(&call.scope, &call).await?;
+            for (until, name, value) in page.entries {
+                if only.is_none_or(|only| *only == name) {
+                    versions.insert(name, Timed { time: until, value });
+                }
+            }
+            if page.next.is_none() {
+                return Ok(Timed { time, value: versions });
+            }
+            call.from = page.next;
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! The one retry loop: how long to wait for a node, when to try again, and what to say at the end.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use tidewater_net::{Env, Peer};
+use tidewater_protocol::{Call, Failure, GroupId};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::{Client, Error, Result};
+
+/// A node that gives no sign of life for this long is left for another. One that is merely busy
+/// still answers the connection's pings, and is not sent the request a second time.
+pub(crate) const SILENCE_LIMIT: Duration = Duration::from_millis(300);
+
+/// How long a live node gets for the first attempt. It is longer than a node holds a long poll, and
+/// doubles whenever it runs out, so a slow cluster sees few repeats.
+const FIRST_PATIENCE: Duration = Duration::from_millis(1250);
+
+const MIN_PAUSE: Duration = Duration::from_millis(10);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+/// A call that has failed this many times for each node that it may go to suspects the map.
+const ROUNDS_BEFORE_REFRESH: usize = 2;
+
+/// Stands in for a timeout that is too long to add to the clock.
+const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
+
+pub(crate) fn deadline_after(timeout: Duration) -> Instant {
+    Instant::now() + timeout.min(FOREVER)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Read,
+    Write,
+}
+
+/// The attempts at one request.
+pub(crate) struct Retry<'a> {
+    env: &'a Env,
+    purpose: Purpose,
+    began: Instant,
+    deadline: Instant,
+    patience: Duration,
+    /// When the attempt under way began.
+    attempt_began: Instant,
+    failures: usize,
+    untrusted_in_a_row: usize,
+    may_have_applied: bool,
+}
+
+impl<'a> Retry<'a> {
+    pub fn new(env: &'a Env, purpose: Purpose, deadline: Instant) -> Retry<'a> {
+        let began = Instant::now();
+        Retry {
+            env,
+            purpose,
+            began,
+            deadline,
+            patience: FIRST_PATIENCE,
+            attempt_began: began,
+            failures: 0,
+            untrusted_in_a_row: 0,
+            may_have_applied: false,
+        }
+    }
+
+    pub fn failures(&self) -> usize {
+        self.failures
+    }
+
+    /// Sends `call` once. Giving up on the node is [`Failure::Lost`].
+    pub async fn attempt<C: Call>(&self, peer: &Peer, call: &C) -> Result<C::Reply, Failure> {
+        let give_up = self.deadline.min(self.attempt_began + self.patience);
+        let silence_limit = peer.silence() + SILENCE_LIMIT;
+        let mut answer = pin!(peer.call(call));
+        let mut look = self.attempt_began + SILENCE_LIMIT;
+        loop {
+            if let Ok(answer) = timeout_at(look.min(give_up), &mut answer).await {
+                return answer;
+            }
+            let (now, left) = (Instant::now(), silence_limit.saturating_sub(peer.silence()));
+            if now >= give_up || left.is_zero() {
+                return Err(Failure::Lost);
+            }
+            look = now + left;
+        }
+    }
+
+    /// Takes in a failed attempt, and either waits until the next is due or ends the call.
+    /// There are `nodes` nodes that could answer.
+    pub async fn recover(&mut self, failure: Failure, nodes: usize) -> Result<()> {
+        self.failures += 1;
+        self.may_have_applied |= self.purpose == Purpose::Write && failure.may_have_applied();
+        let untrusted = matches!(failure, Failure::Untrusted(_));
+        self.untrusted_in_a_row = if untrusted { self.untrusted_in_a_row + 1 } else { 0 };
+        if self.attempt_began.elapsed() >= self.patience {
+            self.patience *= 2;
+        }
+        let resume = Instant::now() + self.pause(&failure, nodes);
+        if self.is_hopeless(&failure, nodes) || resume >= self.deadline {
+            return Err(self.verdict(failure));
+        }
+        if resume > Instant::now() {
+            sleep_until(resume).await;
+        }
+        self.attempt_began = Instant::now();
+        Ok(())
+    }
+
+    fn is_hopeless(&self, failure: &Failure, nodes: usize) -> bool {
+        match failure {
+            // One node's certificate may be bad while the others' are good.
+            Failure::Untrusted(_) => self.untrusted_in_a_row >= nodes,
+            Failure::PrimaryUnreachable => self.purpose == Purpose::Write && !self.may_have_applied,
+            _ => !failure.is_transient(),
+        }
+    }
+
+    /// Each node is tried once without a pause. After that the pause is a part of the wait so far,
+    /// so an election is noticed soon, and a long outage is not hammered.
+    fn pause(&self, failure: &Failure, nodes: usize) -> Duration {
+        let pause = match failure {
+            Failure::Busy => self.began.elapsed(),
+            _ if self.failures < nodes => return Duration::ZERO,
+            _ => self.began.elapsed() / 4,
+        };
+        let pause = pause.clamp(MIN_PAUSE, MAX_PAUSE);
+        pause - pause * (self.env.random() % 256) as u32 / 512
+    }
+
+    fn verdict(&self, failure: Failure) -> Error {
+        match failure {
+            _ if self.may_have_applied => Error::OutcomeUnknown(failure),
+            Failure::Forbidden => Error::Forbidden,
+            Failure::Untrusted(_) | Failure::Malformed(_) => Error::Config(failure.to_string()),
+            _ if self.purpose == Purpose::Write => Error::Refused(failure),
+            _ => Error::RetryLater(failure),
+        }
+    }
+}
+
+impl Client {
+    /// Sends a write to the leader of `group`, or outside the primary to a replica that forwards it.
+    /// It may be sent several times, so it must be idempotent.
+    pub async fn call_leader<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply> {
+        self.call(Purpose::Write, group, call, deadline_after(self.timeout)).await
+    }
+
+    /// Sends a read to any replica of `group` in this region.
+    pub async fn call_replica<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply> {
+        self.call(Purpose::Read, group, call, deadline_after(self.timeout)).await
+    }
+
+    pub(crate) async fn call<C: Call>(
+        &self,
+        purpose: Purpose,
+        group: GroupId,
+        call: &C,
+        deadline: Instant,
+    ) -> Result<C::Reply> {
+        let routing = &self.shared.routing;
+        let mut retry = self.retry(purpose, deadline);
+        loop {
+            let route = routing.choose(self.peers(), purpose, group);
+            self.count_request();
+            let failure = match retry.attempt(&route.peer, call).await {
+                Ok(reply) => {
+                    routing.answered(&route);
+                    return Ok(reply);
+                }
+                Err(failure) => failure,
+            };
+            routing.failed(&route, &failure);
+            let is_lost = retry.failures() >= ROUNDS_BEFORE_REFRESH * route.replicas;
+            if is_lost || failure == Failure::NotHere {
+                self.refresh_aside();
+            }
+            retry.recover(failure, route.replicas).await?;
+        }
+    }
+
+    pub(crate) fn retry(&self, purpose: Purpose, deadline: Instant) -> Retry<'_> {
+        Retry::new(self.env(), purpose, deadline)
+    }
+}

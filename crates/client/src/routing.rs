@@ -1,0 +1,177 @@
+//! Which node a request goes to.
+//!
+//! A client keeps to one node of each replica set, chosen at random. So it needs few connections,
+//! and many clients spread even one hot directory over all of its replicas. Only writes in the
+//! primary go to a particular node, the group's leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_net::{Peer, Peers};
+use tidewater_protocol::node::Welcome;
+use tidewater_protocol::{
+    ClusterMap, Failure, GroupId, HashMap, NodeId, NodeKind, RegionId, ShardCount,
+};
+use tokio::time::Instant;
+
+use crate::retry::{Purpose, SILENCE_LIMIT};
+use crate::{Error, Result};
+
+/// For how long a node that failed a request comes after the others, for every group.
+const SHUN_FOR: Duration = Duration::from_secs(1);
+
+/// The least time between two refreshes of the map that failures set off.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) struct Routing {
+    pub region: RegionId,
+    pub shards: ShardCount,
+    /// Picks this client's node in each replica set.
+    pub affinity: usize,
+    /// The addresses that the client began with. They may outlive every node of its map.
+    seeds: Vec<String>,
+    state: Mutex<State>,
+}
+
+struct State {
+    map: Arc<ClusterMap>,
+    /// By the number of each group.
+    leaders: Vec<Option<NodeId>>,
+    last_failed: HashMap<NodeId, Instant>,
+    refreshes: usize,
+    last_refresh: Option<Instant>,
+}
+
+/// Where one attempt goes.
+pub(crate) struct Route {
+    pub peer: Peer,
+    /// How many nodes it could have gone to.
+    pub replicas: usize,
+    node: NodeId,
+    /// The group that the node has to lead, if it must lead one.
+    leading: Option<GroupId>,
+}
+
+impl Routing {
+    pub fn new(
+        mut welcome: Welcome,
+        region: &str,
+        seeds: Vec<String>,
+        affinity: usize,
+    ) -> Result<Routing> {
+        let map = welcome.map.take().filter(|map| map.validate().is_ok());
+        let map = map.ok_or_else(|| Error::Config("the cluster sent no valid map".into()))?;
+        let unknown = || Error::Config(format!("the cluster has no region `{region}`"));
+        let (region, shards) = (map.region_named(region).ok_or_else(unknown)?, map.shards);
+        let state = Mutex::new(State {
+            map: Arc::new(map),
+            leaders: vec![None; shards.groups().count()],
+            last_failed: HashMap::default(),
+            refreshes: 0,
+            last_refresh: None,
+        });
+        let routing = Routing { region, shards, affinity, seeds, state };
+        routing.learn(welcome);
+        Ok(routing)
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.state.lock().map.clone()
+    }
+
+    pub fn learn(&self, welcome: Welcome) {
+        let mut state = self.state.lock();
+        let is_better = |map: &ClusterMap| {
+            map.version > state.map.version
+                && map.validate().is_ok()
+                && !map.sets(self.region).is_empty()
+        };
+        if let Some(map) = welcome.map.filter(is_better) {
+            state.map = Arc::new(map);
+        }
+        for (group, leader) in welcome.leaders {
+            state.set_leader(group, Some(leader));
+        }
+    }
+
+    pub fn choose(&self, peers: &Peers, purpose: Purpose, group: GroupId) -> Route {
+        let state = self.state.lock();
+        let replicas = state.map.replicas(group, self.region);
+        let needs_leader = purpose == Purpose::Write && self.region == RegionId::PRIMARY;
+        let leading = needs_leader.then_some(group);
+        let route = |node: NodeId| {
+            let peer = peers.at(&state.map.nodes.get(&node)?.address);
+            Some(Route { peer, replicas: replicas.len(), node, leading })
+        };
+        let is_silent = |route: &Route| route.peer.silence() >= SILENCE_LIMIT;
+
+        let leader = leading.and_then(|group| state.leader(group)).and_then(route);
+        if let Some(leader) = leader.filter(|leader| !is_silent(leader)) {
+            return leader;
+        }
+        let (before, after) = replicas.split_at(self.affinity % replicas.len());
+        let in_turn = || after.iter().chain(before).copied().filter_map(route);
+        let rank = |route: &Route| (is_silent(route), state.failed_lately(route.node));
+        let best = in_turn().find(|route| rank(route) == (false, None));
+        best.or_else(|| in_turn().min_by_key(rank)).expect("a valid map has no empty replica set")
+    }
+
+    pub fn answered(&self, route: &Route) {
+        if let Some(group) = route.leading {
+            self.state.lock().set_leader(group, Some(route.node));
+        }
+    }
+
+    pub fn failed(&self, route: &Route, failure: &Failure) {
+        let mut state = self.state.lock();
+        match (failure, route.leading) {
+            // A leader that is busy is still the only node that can help.
+            (Failure::Busy, Some(_)) => return,
+            (&Failure::NotLeader { hint: Some(leader) }, Some(group))
+                if state.map.nodes.contains_key(&leader) =>
+            {
+                // A hint at a node that has just failed may come from one that is cut off.
+                let is_plausible = leader != route.node && state.failed_lately(leader).is_none();
+                state.set_leader(group, Some(leader));
+                if is_plausible {
+                    return;
+                }
+            }
+            (_, Some(group)) if state.leader(group) == Some(route.node) => {
+                state.set_leader(group, None);
+            }
+            _ => {}
+        }
+        state.last_failed.insert(route.node, Instant::now());
+    }
+
+    /// The address of the next node to ask for the map, unless one was asked a moment ago.
+    pub fn next_informant(&self) -> Option<String> {
+        let mut state = self.state.lock();
+        if state.last_refresh.is_some_and(|last| last.elapsed() < REFRESH_INTERVAL) {
+            return None;
+        }
+        state.last_refresh = Some(Instant::now());
+        state.refreshes += 1;
+        let known = state.map.nodes_in(self.region, NodeKind::Meta).map(|(_, node)| &node.address);
+        let addresses: Vec<_> = known.chain(&self.seeds).collect();
+        Some(addresses[(self.affinity + state.refreshes) % addresses.len()].clone())
+    }
+}
+
+impl State {
+    fn leader(&self, group: GroupId) -> Option<NodeId> {
+        *self.leaders.get(group.number() as usize)?
+    }
+
+    fn set_leader(&mut self, group: GroupId, leader: Option<NodeId>) {
+        if let Some(known) = self.leaders.get_mut(group.number() as usize) {
+            *known = leader;
+        }
+    }
+
+    fn failed_lately(&self, node: NodeId) -> Option<Instant> {
+        self.last_failed.get(&node).copied().filter(|failed| failed.elapsed() < SHUN_FOR)
+    }
+}

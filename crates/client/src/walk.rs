@@ -1,0 +1,299 @@
+//! From a path to the directory that it leads to.
+//!
+//! What comes from the cache or from the coordinator may be out of date. It is only ever handed to
+//! a shard, which checks it in the same step as the operation. If it was stale, the whole operation
+//! starts over and trusts less.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::time::Duration;
+
+use tidewater_protocol::read::{Answer, Found, Lookup, Resolve, Scope, StatDir};
+use tidewater_protocol::{
+    Access, Call, Contents, DirId, Directory, Entry, Failure, File, GroupId, No, Place, Resolved,
+    Time, Timed,
+};
+use tokio::time::Instant;
+
+use crate::error::{IsNo, answered};
+use crate::path::{Ending, Path};
+use crate::retry::{Purpose, deadline_after};
+use crate::{Client, Error, Result};
+
+/// The most symbolic links on one path, as in Linux.
+const MAX_LINKS: u8 = 40;
+
+/// After this many stale tries, which used the cache and then a replica of the coordinator that may
+/// lag, only the shards are asked.
+const TRIES_WITH_SHORTCUTS: u32 = 2;
+
+/// A path that is in use is dated anew this often, so that shards need not remember old moves.
+const REDATE_AFTER: Duration = Duration::from_secs(1);
+
+/// One operation's way along one path.
+pub(crate) struct Walk<'a> {
+    pub client: &'a Client,
+    pub deadline: Instant,
+    purpose: Purpose,
+    given: &'a Path,
+    /// The given path, with the links and `..` that have been passed taken out.
+    pub path: Cow<'a, Path>,
+    links: u8,
+    stale_tries: u32,
+    detours: Vec<Detour>,
+}
+
+/// Something that a read relied on, and that the shard which answers it cannot check.
+enum Detour {
+    /// A symbolic link, as it had been since that time.
+    Link(Place, Time),
+    /// A directory that was left by `..`.
+    Climb(Resolved),
+}
+
+/// What a path means.
+pub(crate) enum Target {
+    /// A name in a directory. There may be no such entry.
+    Entry(Place),
+    /// A directory itself.
+    Directory(Resolved),
+}
+
+impl<'a> Walk<'a> {
+    pub fn new(client: &'a Client, given: &'a Path, purpose: Purpose) -> Walk<'a> {
+        Walk {
+            client,
+            deadline: deadline_after(client.timeout),
+            purpose,
+            given,
+            path: Cow::Borrowed(given),
+            links: 0,
+            stale_tries: 0,
+            detours: Vec::new(),
+        }
+    }
+
+    /// Walks as far as the last name. A path that ends in `whole_from` or more is walked to its end.
+    pub async fn target(&mut self, whole_from: Ending) -> Result<Target> {
+        loop {
+            let (dot_dot, end) = (self.path.first_dot_dot(), self.path.end());
+            let last = (self.path.ending < whole_from).then(|| self.path.before(end)..end);
+            let stop = dot_dot.as_ref().or(last.as_ref()).map_or(end, |next| next.start);
+            let Some(dir) = self.directory(stop).await? else { continue };
+            match (dot_dot, last) {
+                (Some(dot_dot), _) => self.climb(dir, dot_dot).await?,
+                (None, None) => return Ok(Target::Directory(dir)),
+                (None, Some(last)) => {
+                    return Ok(Target::Entry(Place { dir, name: self.path.name(&last)? }));
+                }
+            }
+        }
+    }
+
+    /// The directory that the path leads to as far as `end`. None if a link changed the path.
+    async fn directory(&mut self, end: usize) -> Result<Option<Resolved>> {
+        let (mut reached, mut dir) = self.longest_cached(end);
+        // A single name costs one request either way, and only its shard has the last word.
+        if reached < self.path.before(end) && self.path.base == DirId::ROOT && self.may_shortcut() {
+            (reached, dir) = self.resolve(end, (reached, dir)).await?;
+        }
+        while reached < end {
+            let next = self.path.components(reached..end).next().expect("it is not at the end");
+            let place = Place { dir, name: self.path.name(&next)? };
+            let (place, found) = self.lookup(place, next.start).await?;
+            let Entry::Directory(id) = found.value.entry else {
+                self.follow(next, place, &found)?;
+                return Ok(None);
+            };
+            (reached, dir) = (next.end, self.descend(place.dir, id, next.end, found.time));
+        }
+        Ok(Some(dir))
+    }
+
+    /// A view of the past takes none: what is cached was mostly resolved later than its time.
+    fn may_shortcut(&self) -> bool {
+        self.client.past.is_none() && self.stale_tries < TRIES_WITH_SHORTCUTS
+    }
+
+    pub fn cached(&self, end: usize) -> Option<Resolved> {
+        let paths = self.may_shortcut().then_some(&self.client.shared.paths)?;
+        paths.get(&self.client.user, &self.path, end)
+    }
+
+    fn longest_cached(&self, mut end: usize) -> (usize, Resolved) {
+        while end > 0 {
+            if let Some(dir) = self.cached(end) {
+                return (end, dir);
+            }
+            end = self.path.before(end);
+        }
+        (0, Resolved::handle(self.path.base))
+    }
+
+    /// Asks the coordinator, and returns how far that got if it is further than what is `known`.
+    async fn resolve(&self, end: usize, known: (usize, Resolved)) -> Result<(usize, Resolved)> {
+        let names = self.path.components(0..end).map(|component| self.path.name(&component));
+        let (user, when) = (self.client.user().clone(), self.client.when());
+        let call = Resolve { user, when, names: names.collect::<Result<_, _>>()? };
+        let Timed { time, value: ids } = self.send(GroupId::Coordinator, &call).await?;
+        self.client.shared.clock.saw(time);
+        let (mut reached, mut dir) = (0, Resolved::handle(DirId::ROOT));
+        for (component, id) in self.path.components(0..end).zip(ids) {
+            (reached, dir) = (component.end, self.descend(dir, id, component.end, time));
+        }
+        Ok(if reached > known.0 { (reached, dir) } else { known })
+    }
+
+    /// Steps from `parent` into `id`, where the path as far as `end` led at time `at`.
+    pub fn descend(&self, parent: Resolved, id: DirId, end: usize, at: Time) -> Resolved {
+        if self.client.past.is_some() {
+            return Resolved::handle(id);
+        }
+        let mut via = parent.via;
+        // The root is always relied on. Another base may be closed to searching too.
+        if via.is_empty() && parent.id != DirId::ROOT {
+            via.push(parent.id);
+        }
+        via.push(id);
+        let dir = Resolved { id, via, at };
+        self.client.shared.paths.insert(&self.client.user, &self.path, end, dir.clone());
+        dir
+    }
+
+    /// Goes on by the link that was found at `component`. Any other file is in the way.
+    pub fn follow(
+        &mut self,
+        component: Range<usize>,
+        at: Place,
+        found: &Timed<Found>,
+    ) -> Result<()> {
+        let no = |no| Error::No(no, found.time);
+        let Entry::File(File { contents: Contents::Symlink(target), .. }) = &found.value.entry
+        else {
+            return Err(no(No::NotDirectory));
+        };
+        self.note(Detour::Link(at, found.value.since));
+        self.links += 1;
+        if self.links > MAX_LINKS {
+            return Err(no(No::SymlinkLoop));
+        }
+        self.path.to_mut().follow(component, target).map_err(no)
+    }
+
+    async fn climb(&mut self, from: Resolved, dot_dot: Range<usize>) -> Result<()> {
+        let Timed { time, value } = self.stat_dir(from.clone()).await?;
+        self.note(Detour::Climb(from));
+        if !value.access.allows(self.client.user(), Access::SEARCH) {
+            return Err(Error::No(No::AccessDenied, time));
+        }
+        self.path.to_mut().climb(dot_dot).map_err(|no| Error::No(no, time))
+    }
+
+    fn note(&mut self, detour: Detour) {
+        if self.purpose == Purpose::Read && self.client.past.is_none() {
+            self.detours.push(detour);
+        }
+    }
+
+    /// Reads the entry at `place`, whose directory is the path as far as `end`.
+    pub async fn lookup(&self, place: Place, end: usize) -> Result<(Place, Timed<Found>)> {
+        let call = Lookup { scope: self.scope(place.dir), name: place.name };
+        let found = self.ask(&call.scope, &call).await?;
+        self.redate(&call.scope.dir, end, found.time);
+        Ok((Place { dir: call.scope.dir, name: call.name }, found))
+    }
+
+    pub async fn stat_dir(&self, dir: Resolved) -> Result<Timed<Directory>> {
+        let call = StatDir { scope: self.scope(dir) };
+        self.ask(&call.scope, &call).await
+    }
+
+    pub fn scope(&self, dir: Resolved) -> Scope {
+        Scope { user: self.client.user().clone(), when: self.client.when(), dir }
+    }
+
+    /// Sends a read to the shard of the directory in `scope`.
+    pub async fn ask<T, C>(&self, scope: &Scope, call: &C) -> Result<Timed<T>>
+    where
+        C: Call<Reply = Answer<T>>,
+    {
+        let shard = self.client.shared.routing.shards.of(scope.dir.id);
+        let answer = self.send(shard.into(), call).await?;
+        // The time of an invalid read may be one that the caller made up.
+        if !matches!(answer.value, Err(No::Invalid)) {
+            self.client.shared.clock.saw(answer.time);
+        }
+        answered(answer)
+    }
+
+    async fn send<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply> {
+        let reply = self.client.call(Purpose::Read, group, call, self.deadline).await;
+        reply.map_err(|error| self.for_purpose(error))
+    }
+
+    fn for_purpose(&self, error: Error) -> Error {
+        if self.purpose == Purpose::Write { error.before_write() } else { error }
+    }
+
+    /// Notes that a read found the path as far as `end` still leading to `dir` at time `at`.
+    pub fn redate(&self, dir: &Resolved, end: usize, at: Time) {
+        if !dir.via.is_empty() && at.since(dir.at) >= REDATE_AFTER {
+            let dir = Resolved { at, ..dir.clone() };
+            self.client.shared.paths.insert(&self.client.user, &self.path, end, dir);
+        }
+    }
+
+    /// Drops the directory at the path's end from the cache.
+    pub fn forget(&self) {
+        self.client.shared.paths.remove(&self.client.user, &self.path, self.path.end());
+    }
+
+    /// Whether `result` is the operation's answer. If not, the walk is ready to start over.
+    pub async fn stands<T: Sync>(&mut self, result: &Result<T>) -> Result<bool> {
+        let stands = match result {
+            _ if result.is_no(No::StalePath) => false,
+            Ok(_) | Err(Error::No(..)) if !self.detours.is_empty() => {
+                Box::pin(self.detours_are_unchanged()).await?
+            }
+            _ => true,
+        };
+        if !stands {
+            self.start_over()?;
+        }
+        Ok(stands)
+    }
+
+    /// What was the same before and after the answer was so at its time, too.
+    async fn detours_are_unchanged(&mut self) -> Result<bool> {
+        for detour in std::mem::take(&mut self.detours) {
+            let unchanged = match detour {
+                Detour::Climb(dir) => self.stat_dir(dir).await.map(|_| true),
+                Detour::Link(Place { dir, name }, since) => {
+                    let call = Lookup { scope: self.scope(dir), name };
+                    self.ask(&call.scope, &call).await.map(|found| found.value.since == since)
+                }
+            };
+            match unchanged {
+                Ok(true) => {}
+                Ok(false) | Err(Error::No(..)) => return Ok(false),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Forgets the way so far, and every directory on it: any of them may be the one that moved.
+    pub fn start_over(&mut self) -> Result<()> {
+        for component in self.path.components(0..self.path.end()) {
+            self.client.shared.paths.remove(&self.client.user, &self.path, component.end);
+        }
+        if Instant::now() >= self.deadline {
+            return Err(self.for_purpose(Error::RetryLater(Failure::Behind)));
+        }
+        self.path = Cow::Borrowed(self.given);
+        self.links = 0;
+        self.stale_tries += 1;
+        self.detours.clear();
+        Ok(())
+    }
+}

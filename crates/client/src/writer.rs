@@ -1,0 +1,150 @@
+//! Making files. A file is written once, and nobody sees it until it is closed.
+
+use bytes::Bytes;
+use tidewater_protocol::write::{Change, NewContents, NewFile, Op};
+use tidewater_protocol::{FileId, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, No, Special, Timed};
+
+use crate::path::Path;
+use crate::{AsPath, Client, Result};
+
+const DEFAULT_MODE: u16 = 0o644;
+const SYMLINK_MODE: u16 = 0o777;
+
+/// A file that is being written. Dropping it saves nothing.
+#[must_use = "a file is saved only by `close`"]
+pub struct Writer {
+    client: Client,
+    id: FileId,
+    path: Path,
+    mode: u16,
+    replace: bool,
+    change: Change,
+    inline: Vec<u8>,
+}
+
+impl Client {
+    /// Begins a file. Whether its name is free is decided only when it is closed. A symbolic link
+    /// of that name is an entry like any other, and is not followed.
+    pub async fn create(&self, path: impl AsPath) -> Result<Writer> {
+        let path = Path::new(path)?;
+        let mut walk = self.walk_to_write(&path)?;
+        let place = loop {
+            let place = walk.file_place(No::IsDirectory).await;
+            if walk.stands(&place).await? {
+                break place?;
+            }
+        };
+        let home = self.shared.routing.shards.of(place.dir.id);
+        let id = FileId::new(home, self.checked_now(walk.deadline).await?, self.env().random());
+        Ok(Writer {
+            client: self.clone(),
+            id,
+            path,
+            mode: DEFAULT_MODE,
+            replace: false,
+            change: Change::default(),
+            inline: Vec::new(),
+        })
+    }
+
+    /// Saves `contents` as a new file.
+    pub async fn put(
+        &self,
+        path: impl AsPath,
+        contents: impl Into<Bytes>,
+    ) -> Result<Timed<FileId>> {
+        let mut writer = self.create(path).await?;
+        writer.write(contents).await?;
+        writer.close().await
+    }
+
+    /// Like [`Client::put`], but atomically replaces a file that is there.
+    pub async fn replace(
+        &self,
+        path: impl AsPath,
+        contents: impl Into<Bytes>,
+    ) -> Result<Timed<FileId>> {
+        let mut writer = self.create(path).await?;
+        writer.set_replace(true).write(contents).await?;
+        writer.close().await
+    }
+
+    /// Makes a symbolic link at `path` that leads to `target`.
+    pub async fn symlink(
+        &self,
+        target: impl AsRef<[u8]>,
+        path: impl AsPath,
+    ) -> Result<Timed<FileId>> {
+        let target = match target.as_ref() {
+            [] => Err(No::NotFound),
+            target if target.len() > MAX_SYMLINK_BYTES => Err(No::NameTooLong),
+            target if target.contains(&0) => Err(No::BadName),
+            target => Ok(Bytes::copy_from_slice(target)),
+        }?;
+        self.create(path).await?.set_mode(SYMLINK_MODE).save(NewContents::Symlink(target)).await
+    }
+
+    /// Makes a pipe, socket or device node.
+    pub async fn make_special(
+        &self,
+        path: impl AsPath,
+        special: Special,
+        mode: u16,
+    ) -> Result<Timed<FileId>> {
+        self.create(path).await?.set_mode(mode).save(NewContents::Special(special)).await
+    }
+}
+
+impl Writer {
+    /// The id that the file will have.
+    pub fn id(&self) -> FileId {
+        self.id
+    }
+
+    /// Has the file saved at another path than it was created at.
+    pub fn set_path(&mut self, path: impl AsPath) -> Result<&mut Writer> {
+        self.path = Path::new(path)?;
+        Ok(self)
+    }
+
+    /// Sets the permission bits, which are otherwise `0o644`.
+    pub fn set_mode(&mut self, mode: u16) -> &mut Writer {
+        self.mode = mode;
+        self
+    }
+
+    /// Says whether to replace a file of the same name. Otherwise that is [`No::Exists`].
+    pub fn set_replace(&mut self, replace: bool) -> &mut Writer {
+        self.replace = replace;
+        self
+    }
+
+    /// Sets attributes that are changed in the same step as the save.
+    pub fn set_change(&mut self, change: Change) -> &mut Writer {
+        self.change = change;
+        self
+    }
+
+    /// Appends `bytes`.
+    pub async fn write(&mut self, bytes: impl Into<Bytes>) -> Result<()> {
+        let bytes = bytes.into();
+        if self.inline.len() + bytes.len() > MAX_INLINE_BYTES {
+            return Err(No::TooLarge.into());
+        }
+        self.inline.extend_from_slice(&bytes);
+        Ok(())
+    }
+
+    /// Saves the file. Once this succeeds the file is durable, and visible in the whole region.
+    pub async fn close(mut self) -> Result<Timed<FileId>> {
+        let bytes = Bytes::from(std::mem::take(&mut self.inline));
+        self.save(NewContents::Inline { crc: crc_fast::crc32_iscsi(&bytes), bytes }).await
+    }
+
+    async fn save(&self, contents: NewContents) -> Result<Timed<FileId>> {
+        let file = NewFile { id: self.id, mode: self.mode, change: self.change, contents };
+        let save = |at| Op::Save { at, file: file.clone(), replace: self.replace };
+        let time = self.client.write_file_at(&self.path, No::IsDirectory, save).await?;
+        Ok(Timed { time, value: self.id })
+    }
+}
