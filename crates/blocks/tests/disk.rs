@@ -1,0 +1,168 @@
+//! A disk in a real directory. Crashes and failing devices are tested in the simulator.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tempfile::tempdir;
+use tidewater_blocks::{Block, CodedSpan, Disk, LocalDirectory, OpenError, crc32c};
+use tidewater_protocol::block::Refusal;
+use tidewater_protocol::volume::{Epoch, Geometry};
+use tidewater_protocol::{ClusterId, DiskId, FileId, VolumeId};
+
+const VOLUME: VolumeId = VolumeId(5);
+const FIRST: Epoch = Epoch(1);
+const CAP_BYTES: u64 = 1 << 20;
+
+fn open_as(dir: &Path, cluster: u64, fresh: u64, cap_bytes: u64) -> Result<Disk, OpenError> {
+    Disk::open(Arc::new(LocalDirectory::lock(dir)?), ClusterId(cluster), DiskId(fresh), cap_bytes)
+}
+
+fn open(dir: &Path) -> Disk {
+    open_as(dir, 1, 1, CAP_BYTES).unwrap()
+}
+
+fn span(geometry: Geometry, number: u32, bytes: Vec<u8>) -> CodedSpan {
+    CodedSpan::new(VOLUME, geometry, FileId([9; 16]), number, &bytes.into()).unwrap()
+}
+
+fn block(number: u32) -> Block {
+    span(Geometry::Copies, number, vec![number as u8; 10_000]).blocks()[0].clone()
+}
+
+fn block_files(dir: &Path) -> Vec<PathBuf> {
+    fs::read_dir(dir.join("blocks/5")).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+#[test]
+fn a_disk_keeps_its_identity_until_it_is_emptied() {
+    let dir = tempdir().unwrap();
+    let path = dir.path().join("a/disk");
+    assert_eq!(open_as(&path, 1, 10, 0).unwrap().id(), DiskId(10));
+    let disk = open_as(&path, 1, 11, 0).unwrap();
+    assert_eq!(disk.id(), DiskId(10));
+
+    fs::remove_dir_all(&path).unwrap();
+    assert_eq!(disk.usage(), Err(Refusal::Broken));
+    assert_eq!(disk.list(VOLUME, None), Err(Refusal::Broken));
+    assert_eq!(disk.replace(&block(0), FIRST).ok(), None);
+    assert_eq!(open_as(&path, 1, 12, 0).unwrap().id(), DiskId(12));
+}
+
+#[test]
+fn a_directory_that_is_not_ours_to_use_is_refused() {
+    let dir = tempdir().unwrap();
+    let refusal = |cluster| open_as(dir.path(), cluster, 1, 0).err().unwrap();
+    let disk = open(dir.path());
+    assert!(matches!(refusal(1), OpenError::Io(error) if error.kind() == ErrorKind::WouldBlock));
+    drop(disk);
+    assert!(matches!(refusal(2), OpenError::OtherCluster(_)));
+
+    let [mark, later, stray] =
+        ["tidewater-1-0000000000000001-0000000000000001", "tidewater-2-x", "thesis.tex"]
+            .map(|name| dir.path().join(name));
+    fs::rename(mark, &later).unwrap();
+    assert!(matches!(refusal(1), OpenError::OtherFormat(_)));
+    fs::rename(later, stray).unwrap();
+    assert!(matches!(refusal(1), OpenError::Stray(_)));
+}
+
+#[test]
+fn only_repair_overwrites_a_block() {
+    // Adding the CRC's own polynomial to some bytes leaves their checksums, and so their id, alone.
+    let forged = [&[0xf1, 0x76, 0xec, 0x05, 0x01][..], &[0; 9995]].concat();
+    let (real, forged) = (block(0), span(Geometry::Copies, 0, forged).blocks()[0].clone());
+    assert_eq!((real.id(), crc32c(real.data())), (forged.id(), crc32c(forged.data())));
+
+    let dir = tempdir().unwrap();
+    let disk = open(dir.path());
+    assert_eq!(disk.write(&real, FIRST), Ok(()));
+    assert_eq!(disk.write(&real, FIRST), Ok(()));
+    assert_eq!(disk.write(&forged, FIRST), Err(Refusal::Conflict));
+    assert_eq!(disk.read_block(real.id()), Ok(real.clone()));
+
+    fs::write(&block_files(dir.path())[0], b"torn").unwrap();
+    assert_eq!(disk.read_block(real.id()), Err(Refusal::Damaged));
+    assert_eq!(disk.write(&forged, FIRST), Err(Refusal::Conflict));
+    assert_eq!(disk.replace(&real, FIRST), Ok(()));
+    assert_eq!(disk.read_block(real.id()), Ok(real));
+    assert_eq!(disk.usage().unwrap().used_bytes, 12_288);
+}
+
+#[test]
+fn pages_are_read_with_their_checksums() {
+    let (dir, block) = (tempdir().unwrap(), block(1));
+    let disk = open(dir.path());
+    assert_eq!(disk.read(block.id(), 0..1), Err(Refusal::Missing));
+    disk.write(&block, FIRST).unwrap();
+    for range in [0..1, 1..2, 1..3, 0..3] {
+        let pages = block.slice(range.clone()).unwrap();
+        assert_eq!(disk.read(block.id(), range), Ok((pages.sums().clone(), pages.data().clone())));
+    }
+    assert_eq!(disk.read(block.id(), 2..4), Err(Refusal::Invalid));
+}
+
+#[test]
+fn writers_stop_at_the_slack_and_repair_at_the_cap_across_restarts() {
+    let dir = tempdir().unwrap();
+    let disk = open(dir.path());
+    let written = (0..).take_while(|&number| disk.write(&block(number), FIRST).is_ok()).count();
+    let usage = disk.usage();
+    drop(disk);
+
+    let disk = open(dir.path());
+    assert_eq!(disk.usage(), usage);
+    assert_eq!(disk.write(&block(1000), FIRST), Err(Refusal::Full));
+    assert_eq!(disk.write(&block(0), FIRST), Ok(()), "a repeat needs no room");
+    let repaired =
+        (1000..).take_while(|&number| disk.replace(&block(number), FIRST).is_ok()).count();
+    assert_eq!((written, repaired), (81, 4));
+    assert_eq!(disk.enforce(VOLUME, FIRST), Ok(FIRST));
+
+    let blocks = disk.list(VOLUME, None).unwrap().blocks;
+    assert_eq!(blocks.len(), 85);
+    for _ in 0..2 {
+        disk.erase(&blocks[1..]).unwrap();
+        assert_eq!(disk.usage().unwrap().used_bytes, 12_288);
+    }
+    assert_eq!(disk.list(VOLUME, None).unwrap().blocks, [block(0).id()]);
+}
+
+#[test]
+fn an_epoch_rises_only_when_it_is_enforced_and_never_falls() {
+    let dir = tempdir().unwrap();
+    let disk = open(dir.path());
+    disk.write(&block(0), Epoch(u32::MAX)).unwrap();
+    disk.write(&block(1), FIRST).unwrap();
+    assert_eq!(disk.enforce(VOLUME, Epoch(9)), Ok(Epoch(9)));
+    assert_eq!(disk.enforce(VOLUME, Epoch(10)), Ok(Epoch(10)));
+    drop(disk);
+
+    let disk = open(dir.path());
+    assert_eq!(disk.enforce(VOLUME, Epoch(2)), Ok(Epoch(10)));
+    assert_eq!(disk.write(&block(1), Epoch(9)), Err(Refusal::StaleEpoch));
+    assert_eq!(disk.replace(&block(2), Epoch(9)), Err(Refusal::StaleEpoch));
+    assert_eq!(disk.write(&block(3), Epoch(10)), Ok(()));
+    let listing = disk.list(VOLUME, Some(block(0).id())).unwrap();
+    assert_eq!((listing.epoch, listing.blocks), (Epoch(10), vec![block(1).id(), block(3).id()]));
+}
+
+#[test]
+fn a_file_of_two_megabytes_costs_little_more_than_its_parity() {
+    for (geometry, limit) in [(Geometry::Narrow, 1.55), (Geometry::Wide, 1.45)] {
+        // The later lengths are the first at which each block spills into another allocation.
+        for len in [2_000_000, 2_005_081, 2_013_265] {
+            let dir = tempdir().unwrap();
+            let disk = open_as(dir.path(), 1, 1, u64::MAX).unwrap();
+            for block in span(geometry, 0, vec![1; len]).blocks() {
+                disk.write(block, FIRST).unwrap();
+            }
+            let allocated = |path: &PathBuf| path.metadata().unwrap().size().next_multiple_of(4096);
+            let used: u64 = block_files(dir.path()).iter().map(allocated).sum();
+            assert_eq!(used, disk.usage().unwrap().used_bytes);
+            assert!(used as f64 <= limit * len as f64, "{geometry}: {used} for {len}");
+        }
+    }
+}

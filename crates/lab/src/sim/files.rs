@@ -1,0 +1,318 @@
+//! The directory of a storage node's disk, in memory, and what can befall it.
+//!
+//! It promises no more than POSIX does. After a power cut, each name that was not synced is either
+//! as it was or as it is, whatever became of the others, and a file that was not synced is torn.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use tidewater_blocks::{FileSystem, NewFile, OpenFile};
+
+/// A simulated [`FileSystem`]. Clones are the same one.
+#[derive(Clone)]
+pub struct Files(Arc<Mutex<State>>);
+
+/// What a device can do to a file that was safely written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Harm {
+    /// One bit changes.
+    Flipped,
+    /// Its end is cut off, or reads as zeros.
+    Torn,
+    /// It is gone, as if the write had never happened.
+    Lost,
+    /// Another file's bytes are returned in its place, one of the same length if there is any.
+    Misplaced,
+}
+
+impl Harm {
+    /// Every kind.
+    pub const ALL: [Harm; 4] = [Harm::Flipped, Harm::Torn, Harm::Lost, Harm::Misplaced];
+}
+
+struct State {
+    chance: Xoshiro256PlusPlus,
+    names: BTreeMap<String, Node>,
+    durable_names: BTreeMap<String, Node>,
+    device_bytes: u64,
+    is_failing: bool,
+    /// What happens once so many more operations have been done.
+    interruption: Option<(usize, Box<dyn FnOnce() + Send>)>,
+}
+
+/// A file, or without contents a directory.
+type Node = Option<Arc<Mutex<Contents>>>;
+
+#[derive(Clone, Default)]
+struct Contents {
+    bytes: Bytes,
+    synced_len: usize,
+}
+
+fn parent(path: &str) -> &str {
+    path.rsplit_once('/').map_or(".", |(parent, _)| parent)
+}
+
+fn children<'a>(
+    names: &'a BTreeMap<String, Node>,
+    dir: &'a str,
+) -> impl Iterator<Item = &'a String> {
+    let from = if dir == "." { "" } else { dir };
+    let below = names.range(from.to_owned()..).map(|(path, _)| path);
+    below.take_while(move |path| path.starts_with(from)).filter(move |path| parent(path) == dir)
+}
+
+impl State {
+    fn require_dir(&self, path: &str) -> io::Result<()> {
+        let exists = path == "." || matches!(self.names.get(path), Some(None));
+        if exists { Ok(()) } else { Err(ErrorKind::NotFound.into()) }
+    }
+
+    fn file(&self, path: &str) -> io::Result<Arc<Mutex<Contents>>> {
+        self.names.get(path).cloned().flatten().ok_or(ErrorKind::NotFound.into())
+    }
+
+    fn available_bytes(&self) -> u64 {
+        if self.device_bytes == u64::MAX {
+            return u64::MAX;
+        }
+        let used = self.names.values().flatten().map(|file| file.lock().bytes.len() as u64);
+        self.device_bytes.saturating_sub(used.sum())
+    }
+
+    /// Keeps the first `intact` bytes, and some of the others.
+    fn tear(&mut self, bytes: &Bytes, intact: usize) -> Bytes {
+        let mut torn = bytes[..self.chance.random_range(intact..bytes.len())].to_vec();
+        if self.chance.random() {
+            torn.resize(bytes.len(), 0);
+        }
+        torn.into()
+    }
+}
+
+impl Files {
+    /// An empty directory on a device without a limit.
+    pub fn new(seed: u64) -> Files {
+        Files(Arc::new(Mutex::new(State {
+            chance: Xoshiro256PlusPlus::seed_from_u64(seed),
+            names: BTreeMap::new(),
+            durable_names: BTreeMap::new(),
+            device_bytes: u64::MAX,
+            is_failing: false,
+            interruption: None,
+        })))
+    }
+
+    /// A separate directory that holds what this one does now, all of it durable.
+    pub fn copy(&self) -> Files {
+        let mut state = self.0.lock();
+        let copy = Files::new(state.chance.random());
+        let copy_of = |file: &Arc<Mutex<Contents>>| {
+            let bytes = file.lock().bytes.clone();
+            Arc::new(Mutex::new(Contents { synced_len: bytes.len(), bytes }))
+        };
+        let names =
+            state.names.iter().map(|(path, node)| (path.clone(), node.as_ref().map(copy_of)));
+        let names: BTreeMap<_, _> = names.collect();
+        copy.0.lock().durable_names = names.clone();
+        copy.0.lock().names = names;
+        copy
+    }
+
+    /// Loses some of what was not synced.
+    pub fn cut_power(&self) {
+        let state = &mut *self.0.lock();
+        let (new, old) =
+            (std::mem::take(&mut state.names), std::mem::take(&mut state.durable_names));
+        for path in new.keys().chain(old.keys()).collect::<BTreeSet<_>>() {
+            let node = if state.chance.random() { new.get(path) } else { old.get(path) };
+            let Some(node) = node.filter(|_| state.require_dir(parent(path)).is_ok()) else {
+                continue;
+            };
+            if let Some(mut file) = node.as_ref().map(|file| file.lock()) {
+                if file.synced_len < file.bytes.len() {
+                    file.bytes = state.tear(&file.bytes, file.synced_len);
+                }
+                file.synced_len = file.bytes.len();
+            }
+            state.names.insert(path.clone(), node.clone());
+        }
+        state.durable_names = state.names.clone();
+    }
+
+    /// Makes every operation fail and do nothing, or work again.
+    pub fn set_failing(&self, is_failing: bool) {
+        self.0.lock().is_failing = is_failing;
+    }
+
+    /// Sets the size of the device, whatever the cap of the disk on it. [`u64::MAX`] is no limit.
+    pub fn set_device_bytes(&self, bytes: u64) {
+        self.0.lock().device_bytes = bytes;
+    }
+
+    /// Lets that many more operations be done, and runs `event` before the next.
+    pub fn interrupt(&self, operations: usize, event: impl FnOnce() + Send + 'static) {
+        self.0.lock().interruption = Some((operations, Box::new(event)));
+    }
+
+    /// Takes back [`Files::interrupt`], and says whether it had yet to happen.
+    pub fn spare(&self) -> bool {
+        self.0.lock().interruption.take().is_some()
+    }
+
+    /// The paths of the files that are not empty. Those are blocks, and their paths hold their ids.
+    pub fn blocks(&self) -> Vec<String> {
+        let has_bytes =
+            |node: &Node| node.as_ref().is_some_and(|file| !file.lock().bytes.is_empty());
+        let state = self.0.lock();
+        state
+            .names
+            .iter()
+            .filter(|(_, node)| has_bytes(node))
+            .map(|(path, _)| path.clone())
+            .collect()
+    }
+
+    /// Harms one of the [`blocks`](Files::blocks).
+    pub fn harm(&self, path: &str, harm: Harm) {
+        let state = &mut *self.0.lock();
+        let file = state.file(path).expect("there is a file to harm");
+        let old = file.lock().bytes.clone();
+        let bytes = match harm {
+            Harm::Flipped => {
+                let mut bytes = old.to_vec();
+                bytes[state.chance.random_range(0..old.len())] ^=
+                    1 << state.chance.random_range(0..8);
+                bytes.into()
+            }
+            Harm::Torn => state.tear(&old, 0),
+            Harm::Lost => {
+                return drop((state.names.remove(path), state.durable_names.remove(path)));
+            }
+            Harm::Misplaced => {
+                let all = state.names.values().flatten().map(|file| file.lock().bytes.clone());
+                let others = all.filter(|other| *other != old);
+                let alike = others.clone().filter(|other| other.len() == old.len());
+                alike
+                    .choose(&mut state.chance)
+                    .or_else(|| others.choose(&mut state.chance))
+                    .unwrap_or_default()
+            }
+        };
+        *file.lock() = Contents { synced_len: bytes.len(), bytes };
+    }
+
+    /// Begins an operation.
+    fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
+        let due = self.0.lock().interruption.take_if(|(left, _)| *left == 0);
+        if let Some((_, event)) = due {
+            event();
+        }
+        let mut state = self.0.lock();
+        if let Some((left, _)) = &mut state.interruption {
+            *left = left.saturating_sub(1);
+        }
+        if state.is_failing { Err(io::Error::other("the device fails")) } else { Ok(state) }
+    }
+}
+
+impl FileSystem for Files {
+    fn create(&self, path: &str) -> io::Result<Box<dyn NewFile>> {
+        let (mut state, file) = (self.operate()?, Arc::<Mutex<Contents>>::default());
+        state.require_dir(parent(path))?;
+        state.names.insert(path.to_owned(), Some(file.clone()));
+        Ok(Box::new(Handle(self.clone(), file)))
+    }
+
+    fn open(&self, path: &str) -> io::Result<Box<dyn OpenFile>> {
+        Ok(Box::new(Handle(self.clone(), self.operate()?.file(path)?)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.operate()?;
+        let node = state.names.remove(from).ok_or(ErrorKind::NotFound)?;
+        state.names.insert(to.to_owned(), node);
+        Ok(())
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        self.operate()?.names.remove(path).map(drop).ok_or(ErrorKind::NotFound.into())
+    }
+
+    fn make_dir(&self, path: &str) -> io::Result<()> {
+        let mut state = self.operate()?;
+        state.require_dir(parent(path))?;
+        if state.names.contains_key(path) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        state.names.insert(path.to_owned(), None);
+        Ok(())
+    }
+
+    fn remove_dir(&self, path: &str) -> io::Result<()> {
+        match self.list(path)?[..] {
+            [] => self.remove(path),
+            _ => Err(ErrorKind::DirectoryNotEmpty.into()),
+        }
+    }
+
+    fn list(&self, path: &str) -> io::Result<Vec<String>> {
+        let state = self.operate()?;
+        state.require_dir(path)?;
+        let name = |child: &String| child.rsplit('/').next().map(str::to_owned);
+        Ok(children(&state.names, path).filter_map(name).collect())
+    }
+
+    fn sync_dir(&self, path: &str) -> io::Result<()> {
+        let state = &mut *self.operate()?;
+        state.require_dir(path)?;
+        for child in children(&state.durable_names, path).cloned().collect::<Vec<_>>() {
+            state.durable_names.remove(&child);
+        }
+        let current =
+            children(&state.names, path).map(|child| (child.clone(), state.names[child].clone()));
+        state.durable_names.extend(current);
+        Ok(())
+    }
+
+    fn available_bytes(&self) -> io::Result<u64> {
+        Ok(self.operate()?.available_bytes())
+    }
+}
+
+struct Handle(Files, Arc<Mutex<Contents>>);
+
+impl NewFile for Handle {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let fitting = self.0.operate()?.available_bytes().min(bytes.len() as u64) as usize;
+        let mut file = self.1.lock();
+        file.bytes = [&file.bytes, &bytes[..fitting]].concat().into();
+        if fitting < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        drop(self.0.operate()?);
+        let mut file = self.1.lock();
+        file.synced_len = file.bytes.len();
+        Ok(())
+    }
+}
+
+impl OpenFile for Handle {
+    fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
+        drop(self.0.operate()?);
+        let bytes = &self.1.lock().bytes;
+        if range.end <= bytes.len() {
+            Ok(bytes.slice(range))
+        } else {
+            Err(ErrorKind::UnexpectedEof.into())
+        }
+    }
+}

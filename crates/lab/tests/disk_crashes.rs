@@ -1,0 +1,187 @@
+//! One storage disk, interrupted before each of its file operations in turn.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_blocks::{Block, CodedSpan, Disk, FileSystem};
+use tidewater_lab::sim::Files;
+use tidewater_protocol::block::{BlockId, Listing, Refusal};
+use tidewater_protocol::volume::{Epoch, Geometry};
+use tidewater_protocol::{ClusterId, DiskId, FileId, VolumeId};
+
+const VOLUME: VolumeId = VolumeId(1);
+
+/// How many ways each power cut is tried.
+const SEEDS: u64 = 40;
+
+fn open(files: &Files, fresh: u64) -> Option<Disk> {
+    Disk::open(Arc::new(files.clone()), ClusterId(1), DiskId(fresh), 1 << 30).ok()
+}
+
+fn block(number: u32) -> Block {
+    let bytes = vec![number as u8 + 1; 9].into();
+    CodedSpan::new(VOLUME, Geometry::Copies, FileId([1; 16]), number, &bytes).unwrap().blocks()[0]
+        .clone()
+}
+
+fn listed(disk: &Disk) -> Vec<BlockId> {
+    disk.list(VOLUME, None).unwrap().blocks
+}
+
+/// Runs `work` on a device that stops after so many operations. Says whether it got that far.
+fn stop_after(files: &Files, operations: usize, work: impl FnOnce()) -> bool {
+    let device = files.clone();
+    files.interrupt(operations, move || device.set_failing(true));
+    work();
+    files.set_failing(false);
+    !files.spare()
+}
+
+/// What a disk has acknowledged.
+#[derive(Default)]
+struct Promised {
+    id: Option<DiskId>,
+    kept: Vec<BlockId>,
+    erased: bool,
+    epoch: Epoch,
+}
+
+impl Promised {
+    /// Does one of everything, until something fails. Doing it again is harmless.
+    fn work(&mut self, files: &Files, fresh: u64) -> Option<()> {
+        let disk = open(files, fresh)?;
+        assert_eq!(*self.id.get_or_insert(disk.id()), disk.id());
+        self.kept.extend(
+            disk.list(VOLUME, None).ok()?.blocks.into_iter().filter(|&id| id == block(2).id()),
+        );
+        disk.write(&block(0), Epoch(9)).ok()?;
+        self.kept.push(block(0).id());
+        self.epoch = disk.enforce(VOLUME, Epoch(2)).ok()?;
+        self.erased = false;
+        disk.write(&block(1), Epoch(9)).ok()?;
+        disk.erase(&[block(1).id()]).ok()?;
+        self.erased = true;
+        self.epoch = disk.enforce(VOLUME, Epoch(3)).ok()?;
+        disk.replace(&block(0), Epoch(9)).ok()?;
+        disk.write(&block(2), Epoch(9)).ok()?;
+        self.kept.push(block(2).id());
+        Some(())
+    }
+
+    fn check(&self, files: &Files) {
+        let disk = open(files, 99).expect("a crash leaves a disk that opens");
+        let Listing { epoch, blocks, .. } = disk.list(VOLUME, None).unwrap();
+        assert!(self.id.is_none_or(|id| id == disk.id()) && epoch >= self.epoch);
+        assert!(self.kept.iter().all(|id| blocks.contains(id)));
+        assert!(!(self.erased && blocks.contains(&block(1).id())));
+        for &id in &blocks {
+            assert_eq!(disk.read_block(id), Ok(block(id.span.number)));
+        }
+        assert_eq!(files.blocks().len(), blocks.len(), "something unfinished was left");
+        assert_eq!(disk.usage().unwrap().used_bytes, 4096 * blocks.len() as u64);
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_moment_keeps_every_promise() {
+    for seed in 0..SEEDS {
+        for operations in 0.. {
+            let (files, mut promised) = (Files::new(seed), Promised::default());
+            let was_stopped = stop_after(&files, operations, || _ = promised.work(&files, 1));
+            files.cut_power();
+            promised.check(&files);
+            if !was_stopped {
+                break;
+            }
+        }
+    }
+}
+
+/// The second process finds what the first had not synced, and must not take it for durable.
+#[test]
+fn so_does_a_kill_followed_by_a_power_cut() {
+    let once = |seed, until_kill, until_cut| {
+        let (files, mut promised) = (Files::new(seed), Promised::default());
+        let was_killed = stop_after(&files, until_kill, || _ = promised.work(&files, 1));
+        let was_cut = stop_after(&files, until_cut, || _ = promised.work(&files, 2));
+        files.cut_power();
+        promised.check(&files);
+        (was_killed, was_cut)
+    };
+    for until_kill in (0..).take_while(|&until_kill| once(0, until_kill, 0).0) {
+        for until_cut in (0..).take_while(|&until_cut| once(0, until_kill, until_cut).1) {
+            (1..5).for_each(|seed| _ = once(seed * 1000 + until_cut as u64, until_kill, until_cut));
+        }
+    }
+}
+
+#[test]
+fn a_write_that_races_a_new_epoch_is_listed_or_refused() {
+    for operations in 0.. {
+        let files = Files::new(0);
+        let (disk, listing) =
+            (Arc::new(open(&files, 1).unwrap()), Arc::new(Mutex::new(Vec::new())));
+        let (repairing, seen) = (disk.clone(), listing.clone());
+        files.interrupt(operations, move || {
+            repairing.enforce(VOLUME, Epoch(2)).unwrap();
+            *seen.lock() = listed(&repairing);
+        });
+        let written = disk.write(&block(0), Epoch(1));
+        if files.spare() {
+            assert_eq!((written, operations > 5), (Ok(()), true));
+            break;
+        }
+        assert!(written == Err(Refusal::StaleEpoch) || *listing.lock() == [block(0).id()]);
+    }
+}
+
+#[test]
+fn a_device_that_fills_is_a_full_disk_and_not_a_broken_one() {
+    for operations in 0.. {
+        let files = Files::new(0);
+        let (disk, device) = (open(&files, 1).unwrap(), files.clone());
+        files.interrupt(operations, move || device.set_device_bytes(5));
+        if disk
+            .write(&block(0), Epoch(1))
+            .inspect_err(|&why| assert_eq!(why, Refusal::Full))
+            .is_ok()
+        {
+            assert!(operations > 3);
+            break;
+        }
+        let usage = disk.usage().unwrap();
+        assert_eq!((usage.used_bytes, usage.room_bytes, files.blocks().len()), (0, 0, 0));
+        assert_eq!(disk.enforce(VOLUME, Epoch(1)), Ok(Epoch(1)));
+        files.set_device_bytes(u64::MAX);
+        assert_eq!(disk.write(&block(0), Epoch(1)), Ok(()));
+    }
+}
+
+#[test]
+fn a_failing_device_is_never_taken_for_an_empty_one() {
+    let files = Files::new(0);
+    let disk = open(&files, 1).unwrap();
+    disk.write(&block(0), Epoch(1)).unwrap();
+    files.set_failing(true);
+    assert_eq!(disk.read_block(block(0).id()), Err(Refusal::Broken));
+    assert_eq!(disk.list(VOLUME, None), Err(Refusal::Broken));
+    assert_eq!(disk.usage(), Err(Refusal::Broken));
+    files.set_failing(false);
+    assert_eq!(listed(&disk), [block(0).id()]);
+}
+
+#[test]
+fn a_long_listing_comes_in_pages() {
+    let files = Files::new(0);
+    let disk = open(&files, 1).unwrap();
+    disk.write(&block(0), Epoch(1)).unwrap();
+    // Writing so many would sync the directory each time. A name is all that a listing looks at.
+    let (first, count) = (files.blocks().remove(0), Listing::MAX_BLOCKS as u32 + 2);
+    for number in 1..count {
+        files.create(&first.replace(".0.1+2.", &format!(".{number}.1+2."))).unwrap();
+    }
+    let page = disk.list(VOLUME, None).unwrap();
+    let rest = disk.list(VOLUME, page.blocks.last().copied()).unwrap();
+    assert_eq!((page.more, rest.more), (true, false));
+    assert!(page.blocks.iter().chain(&rest.blocks).map(|id| id.span.number).eq(0..count));
+}
