@@ -1,0 +1,123 @@
+//! The tree of directories, without their files, as of the coordinator's last decision.
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::txn::Effect;
+use tidewater_protocol::{Access, DirId, Entry, MAX_DEPTH, Name, Resolved, Time, Timed, User};
+use tidewater_store::{Fault, State};
+
+use crate::rules::ROOT_ACCESS;
+use crate::table::Table;
+
+/// A removed directory leaves `None`, so that its id is not used again.
+const DIRS: Table<DirId, Option<Dir>> = Table::new(b'd');
+const CHILDREN: Table<(DirId, Name), DirId> = Table::new(b'e');
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Dir {
+    /// The root is its own.
+    parent: DirId,
+    access: Access,
+    /// When paths through it last broke.
+    broke: Time,
+    /// When it was made, or its place or permissions last changed.
+    changed: Time,
+}
+
+fn get(state: &dyn State, id: DirId) -> Result<Option<Dir>, Fault> {
+    let root = Dir { parent: id, access: ROOT_ACCESS, broke: Time::ZERO, changed: Time::ZERO };
+    Ok(DIRS.get(state, &id)?.flatten().or((id == DirId::ROOT).then_some(root)))
+}
+
+fn existing(state: &dyn State, id: DirId) -> Result<Dir, Fault> {
+    get(state, id)?.ok_or_else(|| Fault(format!("directory {id} is in use, but does not exist")))
+}
+
+pub fn access(state: &dyn State, id: DirId) -> Result<Option<Access>, Fault> {
+    Ok(get(state, id)?.map(|dir| dir.access))
+}
+
+pub fn child(state: &dyn State, parent: DirId, name: &Name) -> Result<Option<DirId>, Fault> {
+    CHILDREN.get(state, &(parent, name.clone()))
+}
+
+/// The first id from `id` on that no directory has ever had.
+pub fn unused_id(state: &dyn State, mut id: DirId) -> Result<DirId, Fault> {
+    while id == DirId::ROOT || DIRS.get(state, &id)?.is_some() {
+        id = DirId(id.0.wrapping_add(1));
+    }
+    Ok(id)
+}
+
+/// Whether the path to `dir` still leads there.
+pub fn path_holds(state: &dyn State, dir: &Resolved) -> Result<bool, Fault> {
+    for step in dir.relied_on() {
+        if get(state, step)?.is_none_or(|step| step.broke > dir.at) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Whether `dir` is `ancestor`, or somewhere below it.
+pub fn is_within(state: &dyn State, mut dir: DirId, ancestor: DirId) -> Result<bool, Fault> {
+    while dir != ancestor && dir != DirId::ROOT {
+        dir = existing(state, dir)?.parent;
+    }
+    Ok(dir == ancestor)
+}
+
+/// Follows `names` from the root as `user`, as far as the tree has been unchanged since `time`, which
+/// must not be later than the coordinator's log time. What it returns was therefore true at `time`.
+pub fn resolve(
+    state: &dyn State,
+    user: &User,
+    names: &[Name],
+    time: Time,
+) -> Result<Timed<Vec<DirId>>, Fault> {
+    let mut found = Vec::new();
+    let (mut id, mut dir) = (DirId::ROOT, existing(state, DirId::ROOT)?);
+    for name in names.iter().take(MAX_DEPTH) {
+        if dir.changed > time || !dir.access.allows(user, Access::SEARCH) {
+            break;
+        }
+        let Some(next) = child(state, id, name)? else { break };
+        (id, dir) = (next, existing(state, next)?);
+        if dir.changed <= time {
+            found.push(id);
+        }
+    }
+    Ok(Timed { time, value: found })
+}
+
+/// Applies what a decision at `time` does to directories.
+pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Result<(), Fault> {
+    let update = |state: &mut dyn State, id: &DirId, change: &dyn Fn(Dir) -> Dir| {
+        let dir = change(Dir { changed: time, ..existing(state, *id)? });
+        DIRS.put(state, id, &Some(dir));
+        Ok(())
+    };
+    for effect in effects {
+        match effect {
+            Effect::MakeDir(id, access) => {
+                let dir = Dir { parent: DirId::ROOT, access: *access, broke: time, changed: time };
+                DIRS.put(state, id, &Some(dir));
+            }
+            Effect::Put(parent, name, Entry::Directory(id)) => {
+                CHILDREN.put(state, &(*parent, name.clone()), id);
+                update(state, id, &|dir| Dir { parent: *parent, ..dir })?;
+            }
+            Effect::Remove(parent, name) | Effect::MoveOut(parent, name) => {
+                if child(state, *parent, name)?.is_some() {
+                    CHILDREN.delete(state, &(*parent, name.clone()));
+                }
+            }
+            Effect::RemoveDir(id) => DIRS.put(state, id, &None),
+            Effect::ChangeDir(id, access, _) => {
+                update(state, id, &|dir| Dir { access: *access, ..dir })?
+            }
+            Effect::BreakPaths(id) => update(state, id, &|dir| Dir { broke: time, ..dir })?,
+            Effect::Put(..) | Effect::Amend(..) | Effect::Reclaim(_) | Effect::Record(..) => {}
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! Which locks exclude which. The coordinator queues by this, and the shards hold intents by it.
+
+use tidewater_protocol::txn::Lock;
+use tidewater_protocol::write::Op;
+use tidewater_protocol::{DirId, HashMap, Name, Time};
+
+/// The locks that `op` needs whatever it finds. The coordinator adds those for directories.
+pub fn needed_by(op: &Op) -> Vec<Lock> {
+    let names = op.places().map(|place| Lock::Name(place.dir.id, place.name.clone()));
+    let other = match op {
+        Op::Save { file, .. } => file.layout().map(|_| Lock::Record(file.id)),
+        Op::ChangeDir { dir, .. } => Some(Lock::Directory(dir.id)),
+        Op::Restore { from, .. } => Some(Lock::Removed(from.clone())),
+        _ => None,
+    };
+    names.chain(other).collect()
+}
+
+/// Held locks, each with the time when it was taken. A lock excludes itself, and a whole directory
+/// excludes the names in it. Nothing else conflicts: moves into one directory run side by side.
+#[derive(Debug, Default)]
+pub struct Locks {
+    names: HashMap<DirId, HashMap<Name, Time>>,
+    others: HashMap<Lock, Time>,
+}
+
+impl Locks {
+    pub fn take(&mut self, locks: &[Lock], time: Time) {
+        for lock in locks {
+            match lock {
+                Lock::Name(dir, name) => {
+                    self.names.entry(*dir).or_default().insert(name.clone(), time)
+                }
+                _ => self.others.insert(lock.clone(), time),
+            };
+        }
+    }
+
+    pub fn release(&mut self, locks: &[Lock]) {
+        for lock in locks {
+            if let Lock::Name(dir, name) = lock
+                && let Some(names) = self.names.get_mut(dir)
+            {
+                names.remove(name);
+                if names.is_empty() {
+                    self.names.remove(dir);
+                }
+            } else {
+                self.others.remove(lock);
+            }
+        }
+    }
+
+    /// Whether any of `locks` would have to wait.
+    pub fn excludes(&self, locks: &[Lock]) -> bool {
+        locks.iter().any(|lock| match lock {
+            Lock::Name(dir, name) => self.on_name(*dir, name).is_some(),
+            Lock::Directory(dir) => self.names.contains_key(dir) || self.on(lock).is_some(),
+            _ => self.on(lock).is_some(),
+        })
+    }
+
+    /// Since when `lock`, which is not on a name, has been held.
+    pub fn on(&self, lock: &Lock) -> Option<Time> {
+        self.others.get(lock).copied()
+    }
+
+    /// Since when a name has been locked, alone or with its whole directory.
+    pub fn on_name(&self, dir: DirId, name: &Name) -> Option<Time> {
+        let own = self.names.get(&dir).and_then(|names| names.get(name)).copied();
+        own.into_iter().chain(self.on(&Lock::Directory(dir))).min()
+    }
+
+    /// Since when anything in a directory has been locked.
+    pub fn in_dir(&self, dir: DirId) -> Option<Time> {
+        let names = self.names.get(&dir).into_iter().flat_map(|names| names.values().copied());
+        names.chain(self.on(&Lock::Directory(dir))).min()
+    }
+
+    /// The time when the earliest of the locked removed versions was removed.
+    pub fn earliest_removed(&self) -> Option<Time> {
+        let until = |lock: &Lock| if let Lock::Removed(it) = lock { Some(it.until) } else { None };
+        self.others.keys().filter_map(until).min()
+    }
+}

@@ -1,0 +1,79 @@
+//! The registry: the cluster map, the disks and the volumes.
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{ClusterMap, Time};
+use tidewater_store::{Fault, State};
+
+use crate::table::{Cell, Table};
+
+const MAP: Cell<ClusterMap> = Table::new(b'm');
+
+/// An entry in the registry's log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Replaces the map with its next version.
+    SetMap(ClusterMap),
+}
+
+/// What applying a [`Command`] gives back to whoever proposed it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Output {
+    /// It was done, or why it was not.
+    Verdict(Result<(), String>),
+}
+
+/// The part of the registry that is also kept in memory. All of it can be loaded from its keys.
+#[derive(Debug)]
+pub struct Registry {
+    map: ClusterMap,
+}
+
+impl Registry {
+    /// Loads the registry of the cluster that was founded with the map `founding`.
+    pub fn load(founding: &ClusterMap, state: &dyn State) -> Result<Registry, Fault> {
+        Ok(Registry { map: MAP.get(state, &())?.unwrap_or_else(|| founding.clone()) })
+    }
+
+    /// Applies the next entry of the log.
+    pub fn apply(
+        &mut self,
+        state: &mut dyn State,
+        _now: Time,
+        command: Command,
+    ) -> Result<Output, Fault> {
+        Ok(match command {
+            Command::SetMap(map) => Output::Verdict(self.set_map(state, map)),
+        })
+    }
+
+    /// The cluster map.
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    fn set_map(&mut self, state: &mut dyn State, map: ClusterMap) -> Result<(), String> {
+        if map != self.map {
+            check_successor(&self.map, &map)?;
+            MAP.put(state, &(), &map);
+            self.map = map;
+        }
+        Ok(())
+    }
+}
+
+fn check_successor(old: &ClusterMap, new: &ClusterMap) -> Result<(), String> {
+    new.validate()?;
+    if new.version != old.version + 1 {
+        return Err(format!("the map has changed meanwhile, and is at version {}", old.version));
+    }
+    if (new.cluster, new.shards, new.regions.len()) != (old.cluster, old.shards, old.regions.len())
+    {
+        return Err("a cluster keeps its id, its shards and its regions".into());
+    }
+    for (id, node) in &new.nodes {
+        if old.nodes.get(id).is_some_and(|was| (was.region, was.kind) != (node.region, node.kind)) {
+            return Err(format!("node {} cannot change its region or its kind", node.name));
+        }
+    }
+    Ok(())
+}

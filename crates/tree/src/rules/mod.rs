@@ -1,0 +1,229 @@
+//! What each operation means: from the facts to its effects, or to a no.
+//!
+//! A shard decides by these rules when it has all the facts itself, and the coordinator when it has
+//! gathered them from several. Where several errors apply, the order is that of Linux.
+
+mod access;
+mod validate;
+
+use tidewater_protocol::txn::{Effect, Fact};
+use tidewater_protocol::write::{Change, NewContents, NewFile, Op, Removed};
+use tidewater_protocol::{
+    Access, Contents, DirId, Entry, File, MAX_REPEATED_SPANS, No, Place, Special, Stored, Time,
+    Times, User,
+};
+
+pub use access::{changed_access, changed_times, narrows_search};
+pub use validate::validate;
+
+/// The root's permissions until someone changes them. As in `/tmp`, anyone can make a start.
+pub const ROOT_ACCESS: Access = Access { mode: 0o1777, uid: 0, gid: 0 };
+
+/// One operation, and everything that bears on it. All of it is true at `now`.
+pub struct Case<'a> {
+    pub op: &'a Op,
+    pub user: &'a User,
+    pub now: Time,
+    /// What is under the operation's locks.
+    pub facts: &'a [Fact],
+    /// The directories that it names. The coordinator adds those that its entries lead to.
+    pub dirs: &'a [(DirId, Access)],
+    /// The id for a new directory.
+    pub new_dir: Option<DirId>,
+    /// Whether it would move a directory below itself. Only the coordinator can tell.
+    pub makes_cycle: Option<bool>,
+}
+
+type Verdict = Result<Vec<Effect>, No>;
+
+impl Case<'_> {
+    pub fn decide(&self) -> Verdict {
+        for place in self.op.places() {
+            self.require(place.dir.id, Access::SEARCH)?;
+        }
+        match self.op {
+            Op::Save { at, file, replace } => self.save(at, file, *replace),
+            Op::Remove { at } => self.remove(at),
+            Op::MakeDir { at, mode } => self.make_dir(at, *mode),
+            Op::RemoveDir { at } => self.remove_dir(at),
+            Op::Move { from, to, replace, .. } => self.move_entry(from, to, *replace),
+            Op::ChangeFile { at, only, change } => match self.entry(at) {
+                Some(Entry::File(file)) if only.is_none_or(|id| id == file.id) => {
+                    let file = self.changed_file(file.clone(), change)?;
+                    Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
+                }
+                Some(Entry::Directory(_)) if only.is_none() => Err(No::IsDirectory),
+                _ => Err(No::NotFound),
+            },
+            Op::ChangeDir { dir, change } => self.change_dir(dir.id, change),
+            Op::Restore { from, to, replace } => self.restore(from, to, *replace),
+        }
+    }
+
+    fn save(&self, at: &Place, new: &NewFile, replace: bool) -> Verdict {
+        self.may_put_file(at, replace)?;
+        if self.facts.contains(&Fact::Spent(new.id)) {
+            return Err(No::Fenced);
+        }
+        let contents = match new.contents.clone() {
+            NewContents::Inline { bytes, crc } => Contents::Inline { bytes, crc },
+            NewContents::Stored(layout) => Contents::Stored(Stored {
+                size: layout.size(),
+                layout: (layout.spans.len() <= MAX_REPEATED_SPANS).then_some(layout),
+            }),
+            NewContents::Symlink(target) => Contents::Symlink(target),
+            NewContents::Special(Special::CharDevice(_) | Special::BlockDevice(_))
+                if !self.user.is_root() =>
+            {
+                return Err(No::NotPermitted);
+            }
+            NewContents::Special(special) => Contents::Special(special),
+        };
+        let access = access::of_new_file(self.access(at.dir.id)?, self.user, new.mode);
+        let file = File { id: new.id, access, times: times_at(self.now), contents };
+        let file = self.changed_file(file, &new.change)?;
+        let record = new.layout().map(|layout| Effect::Record(new.id, layout.clone()));
+        Ok(record.into_iter().chain([put(at, Entry::File(file))]).collect())
+    }
+
+    fn remove(&self, at: &Place) -> Verdict {
+        let entry = self.entry(at).ok_or(No::NotFound)?;
+        self.may_remove_file(at, entry)?;
+        Ok(vec![Effect::Remove(at.dir.id, at.name.clone())])
+    }
+
+    fn make_dir(&self, at: &Place, mode: u16) -> Verdict {
+        if self.entry(at).is_some() {
+            return Err(No::Exists);
+        }
+        self.require(at.dir.id, Access::WRITE)?;
+        let dir = self.new_dir.ok_or(No::NeedsCoordinator)?;
+        let access = access::of_new_dir(self.access(at.dir.id)?, self.user, mode);
+        Ok(vec![Effect::MakeDir(dir, access), put(at, Entry::Directory(dir))])
+    }
+
+    fn remove_dir(&self, at: &Place) -> Verdict {
+        let entry = self.entry(at).ok_or(No::NotFound)?;
+        let dir = self.may_remove_dir(at, entry)?;
+        self.require_empty(dir)?;
+        Ok(vec![Effect::Remove(at.dir.id, at.name.clone()), Effect::RemoveDir(dir)])
+    }
+
+    fn move_entry(&self, from: &Place, to: &Place, replace: bool) -> Verdict {
+        let entry = self.entry(from).ok_or(No::NotFound)?;
+        if !replace && self.entry(to).is_some() {
+            return Err(No::Exists);
+        }
+        if (from.dir.id, &from.name) == (to.dir.id, &to.name) {
+            return Ok(Vec::new());
+        }
+        let mut effects = match entry {
+            Entry::Directory(dir) => self.move_dir(*dir, from, to)?,
+            Entry::File(_) => {
+                self.may_remove_file(from, entry)?;
+                self.may_put_file(to, replace)?;
+                Vec::new()
+            }
+        };
+        effects.extend([Effect::MoveOut(from.dir.id, from.name.clone()), put(to, entry.clone())]);
+        Ok(effects)
+    }
+
+    /// What moving a directory takes, beyond moving its entry.
+    fn move_dir(&self, dir: DirId, from: &Place, to: &Place) -> Verdict {
+        if self.makes_cycle.ok_or(No::NeedsCoordinator)? {
+            return Err(No::IntoItself);
+        }
+        self.may_remove(from, self.access(dir)?)?;
+        self.require(to.dir.id, Access::WRITE)?;
+        let replaced = self.entry(to).map(|entry| self.may_remove_dir(to, entry)).transpose()?;
+        if from.dir.id != to.dir.id {
+            self.require(dir, Access::WRITE)?;
+        }
+        replaced.map_or(Ok(()), |replaced| self.require_empty(replaced))?;
+        Ok(replaced.map(Effect::RemoveDir).into_iter().chain([Effect::BreakPaths(dir)]).collect())
+    }
+
+    fn change_dir(&self, dir: DirId, change: &Change) -> Verdict {
+        let old = self.access(dir)?;
+        let new = changed_access(old, self.user, change, true)?;
+        let break_paths = narrows_search(old, new).then_some(Effect::BreakPaths(dir));
+        Ok(break_paths.into_iter().chain([Effect::ChangeDir(dir, new, *change)]).collect())
+    }
+
+    fn restore(&self, from: &Removed, to: &Place, replace: bool) -> Verdict {
+        let restorable = self.facts.iter().find_map(|fact| match fact {
+            Fact::Restorable(file) => Some(file),
+            _ => None,
+        });
+        let file = restorable.ok_or(No::NotFound)?;
+        self.may_put_file(to, replace)?;
+        // Whoever could have removed it may put it back. Only its owner may take it elsewhere.
+        self.may_remove(to, file.access)?;
+        if from.dir != to.dir.id && !file.access.is_owned_by(self.user) {
+            return Err(No::NotPermitted);
+        }
+        Ok(vec![Effect::Reclaim(from.clone()), put(to, Entry::File(file.clone()))])
+    }
+
+    fn changed_file(&self, file: File, change: &Change) -> Result<File, No> {
+        let access = changed_access(file.access, self.user, change, false)?;
+        Ok(File { access, times: changed_times(file.times, change, self.now), ..file })
+    }
+
+    fn may_put_file(&self, at: &Place, replace: bool) -> Result<(), No> {
+        match self.entry(at) {
+            None => self.require(at.dir.id, Access::WRITE),
+            Some(old) if replace => self.may_remove_file(at, old),
+            Some(_) => Err(No::Exists),
+        }
+    }
+
+    fn may_remove_file(&self, at: &Place, entry: &Entry) -> Result<(), No> {
+        match entry {
+            Entry::File(file) => self.may_remove(at, file.access),
+            Entry::Directory(_) => self.require(at.dir.id, Access::WRITE).and(Err(No::IsDirectory)),
+        }
+    }
+
+    fn may_remove_dir(&self, at: &Place, entry: &Entry) -> Result<DirId, No> {
+        match entry {
+            Entry::Directory(dir) => self.may_remove(at, self.access(*dir)?).map(|()| *dir),
+            Entry::File(file) => self.may_remove(at, file.access).and(Err(No::NotDirectory)),
+        }
+    }
+
+    fn may_remove(&self, at: &Place, entry: Access) -> Result<(), No> {
+        self.require(at.dir.id, Access::WRITE)?;
+        access::check_sticky(self.access(at.dir.id)?, entry, self.user)
+    }
+
+    fn require(&self, dir: DirId, wanted: u16) -> Result<(), No> {
+        if self.access(dir)?.allows(self.user, wanted) { Ok(()) } else { Err(No::AccessDenied) }
+    }
+
+    fn require_empty(&self, dir: DirId) -> Result<(), No> {
+        if self.facts.contains(&Fact::NotEmpty(dir)) { Err(No::NotEmpty) } else { Ok(()) }
+    }
+
+    fn access(&self, dir: DirId) -> Result<Access, No> {
+        let known = self.dirs.iter().find(|(id, _)| *id == dir);
+        known.map(|(_, access)| *access).ok_or(No::NeedsCoordinator)
+    }
+
+    fn entry(&self, at: &Place) -> Option<&Entry> {
+        self.facts.iter().find_map(|fact| match fact {
+            Fact::Entry(dir, name, entry) if *dir == at.dir.id && *name == at.name => Some(entry),
+            _ => None,
+        })
+    }
+}
+
+fn put(at: &Place, entry: Entry) -> Effect {
+    Effect::Put(at.dir.id, at.name.clone(), entry)
+}
+
+/// The times of something that is made at `now`.
+pub fn times_at(now: Time) -> Times {
+    Times { mtime_ns: now.0.cast_signed(), atime_ns: None }
+}

@@ -1,0 +1,33 @@
+//! What is wrong with an operation whatever the tree holds.
+
+use tidewater_protocol::write::{NewContents, NewFile, Op};
+use tidewater_protocol::{
+    ClusterMap, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, No,
+};
+
+/// Checks an operation before it is logged. A repeat gets the same answer, so none need be stored.
+pub fn validate(op: &Op, map: &ClusterMap) -> Result<(), No> {
+    if op.dirs().any(|dir| dir.via.len() > MAX_DEPTH) {
+        return Err(No::NameTooLong);
+    }
+    if let Op::Save { file, .. } = op { validate_file(file, map) } else { Ok(()) }
+}
+
+fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), No> {
+    match &file.contents {
+        NewContents::Inline { bytes, .. } if bytes.len() > MAX_INLINE_BYTES => Err(No::TooLarge),
+        NewContents::Symlink(target) if target.is_empty() => Err(No::NotFound),
+        NewContents::Symlink(target) if target.len() > MAX_SYMLINK_BYTES => Err(No::NameTooLong),
+        NewContents::Symlink(target) if target.contains(&0) => Err(No::Invalid),
+        NewContents::Stored(layout) if layout.spans.len() > MAX_SPANS => Err(No::TooLarge),
+        NewContents::Stored(layout)
+            if layout.spans.is_empty()
+                || layout.spans.iter().any(|span| span.len == 0)
+                || !map.shards.contains(file.id.home())
+                || usize::from(layout.origin.0) >= map.regions.len() =>
+        {
+            Err(No::Invalid)
+        }
+        _ => Ok(()),
+    }
+}

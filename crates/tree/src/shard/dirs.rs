@@ -1,0 +1,129 @@
+//! Directories and their entries as they are now. Each change moves what it ends into the history.
+
+use tidewater_protocol::read::Found;
+use tidewater_protocol::write::Change;
+use tidewater_protocol::{Access, DirId, Directory, Entry, Name, Time, Timed};
+use tidewater_store::{Fault, State};
+
+use super::history::{self, Ending};
+use crate::rules::{ROOT_ACCESS, changed_times, times_at};
+use crate::table::Table;
+
+/// Each directory's attributes, and since when they have changed only through its entries.
+const DIRS: Table<DirId, Timed<Directory>> = Table::new(b'd');
+const ENTRIES: Table<(DirId, Name), Found> = Table::new(b'e');
+
+pub fn get(state: &dyn State, dir: DirId) -> Result<Option<Timed<Directory>>, Fault> {
+    let root = || (dir == DirId::ROOT).then(|| empty(Time::ZERO, ROOT_ACCESS));
+    Ok(DIRS.get(state, &dir)?.or_else(root))
+}
+
+pub fn entry(state: &dyn State, dir: DirId, name: &Name) -> Result<Option<Found>, Fault> {
+    ENTRIES.get(state, &(dir, name.clone()))
+}
+
+/// The entries of `dir` whose names come after `after`.
+pub fn entries<'a>(
+    state: &'a dyn State,
+    dir: DirId,
+    after: &'a Option<Name>,
+) -> impl Iterator<Item = Result<(Name, Found), Fault>> {
+    let rows = ENTRIES.scan(state, &dir, after).map(|row| row.map(|((_, name), it)| (name, it)));
+    rows.filter(move |row| !matches!((row, after), (Ok((name, _)), Some(after)) if name == after))
+}
+
+pub fn is_empty(state: &dyn State, dir: DirId) -> Result<bool, Fault> {
+    Ok(entries(state, dir, &None).next().transpose()?.is_none())
+}
+
+/// Sets or clears a name, and moves the directory's mtime.
+pub fn set(
+    state: &mut dyn State,
+    time: Time,
+    dir: DirId,
+    name: Name,
+    entry: Option<Entry>,
+    ending: Ending,
+) -> Result<(), Fault> {
+    let is_dir = |entry: Option<&Entry>| u32::from(matches!(entry, Some(Entry::Directory(_))));
+    let gained = is_dir(entry.as_ref());
+    let lost = is_dir(swap(state, time, dir, name, entry, ending)?.as_ref());
+
+    let mut version = existing(state, dir)?;
+    let directory = &mut version.value;
+    // A transaction can settle after a later change to another name. The mtime must move even so.
+    directory.ctime = time.max(directory.ctime.next());
+    directory.times.mtime_ns = times_at(directory.ctime).mtime_ns;
+    directory.subdirectories = directory.subdirectories.map(|count| count + gained - lost);
+    DIRS.put(state, &dir, &version);
+    Ok(())
+}
+
+/// Gives a file other attributes, which is no change to its directory.
+pub fn amend(
+    state: &mut dyn State,
+    time: Time,
+    dir: DirId,
+    name: Name,
+    entry: Entry,
+) -> Result<(), Fault> {
+    swap(state, time, dir, name, Some(entry), Ending::LivesOn).map(drop)
+}
+
+fn swap(
+    state: &mut dyn State,
+    time: Time,
+    dir: DirId,
+    name: Name,
+    entry: Option<Entry>,
+    ending: Ending,
+) -> Result<Option<Entry>, Fault> {
+    let key = (dir, name);
+    let old = ENTRIES.get(state, &key)?;
+    match entry {
+        Some(entry) => ENTRIES.put(state, &key, &Found { since: time, entry }),
+        None => ENTRIES.delete(state, &key),
+    }
+    Ok(old.map(|old| {
+        history::add_entry(state, dir, time, key.1, old.clone(), ending);
+        old.entry
+    }))
+}
+
+pub fn make(state: &mut dyn State, time: Time, dir: DirId, access: Access) -> Result<(), Fault> {
+    assert!(get(state, dir)?.is_none(), "directory ids are never reused");
+    DIRS.put(state, &dir, &empty(time, access));
+    Ok(())
+}
+
+pub fn change(
+    state: &mut dyn State,
+    time: Time,
+    dir: DirId,
+    access: Access,
+    change: &Change,
+) -> Result<(), Fault> {
+    let old = existing(state, dir)?;
+    history::add_dir(state, dir, time, &old);
+    let times = changed_times(old.value.times, change, time);
+    let value = Directory { access, times, ctime: time.max(old.value.ctime), ..old.value };
+    DIRS.put(state, &dir, &Timed { time, value });
+    Ok(())
+}
+
+pub fn remove(state: &mut dyn State, time: Time, dir: DirId) -> Result<(), Fault> {
+    assert!(is_empty(state, dir)?, "an intent keeps a directory empty until it is removed");
+    let old = existing(state, dir)?;
+    history::add_dir(state, dir, time, &old);
+    DIRS.delete(state, &dir);
+    Ok(())
+}
+
+fn existing(state: &dyn State, dir: DirId) -> Result<Timed<Directory>, Fault> {
+    get(state, dir)?.ok_or_else(|| Fault(format!("directory {dir} is changed, but does not exist")))
+}
+
+fn empty(time: Time, access: Access) -> Timed<Directory> {
+    let value = Directory { access, times: times_at(time), ctime: time, subdirectories: Some(0) };
+    Timed { time, value }
+}

@@ -1,0 +1,228 @@
+//! The records of the files whose home this shard is, and the decisions that let blocks be erased.
+//!
+//! There are two such decisions, and each is final: a file with a record is *purged*, and an id without
+//! one is *fenced*, so that its writer can never save it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::txn::Lock;
+use tidewater_protocol::upkeep::{Chore, ChoreKind, Task};
+use tidewater_protocol::{Contents, File, FileId, Layout, RegionId, ShardId, Time};
+use tidewater_store::{Fault, State};
+
+use crate::locks::Locks;
+use crate::table::{Cell, Table, due_keys};
+
+/// How long a writer may keep a file open. Older ids are all fenced, so no fence is kept for longer.
+const MAX_OPEN: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
+const RECORDS: Table<FileId, Record> = Table::new(b'r');
+const FENCES: Table<FileId, ()> = Table::new(b'f');
+const CHORES: Table<(RegionId, u64), Chore> = Table::new(b'c');
+const COUNTS: Cell<Counts> = Table::new(b'C');
+
+/// Files that this shard's history has let go, and whose homes have yet to be told.
+const UNRELAYED: Table<FileId, ()> = Table::new(b'u');
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    layout: Layout,
+    /// The number of its copy chores.
+    chore: u64,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Counts {
+    next_chore: u64,
+    backlog_bytes: Vec<u64>,
+}
+
+/// A shard's records, fences and chores.
+#[derive(Debug)]
+pub struct Files {
+    shard: ShardId,
+    counts: Counts,
+}
+
+impl Files {
+    pub(super) fn load(shard: ShardId, regions: usize, state: &dyn State) -> Result<Files, Fault> {
+        let mut counts = COUNTS.load(state)?;
+        counts.backlog_bytes.resize(regions, 0);
+        Ok(Files { shard, counts })
+    }
+
+    /// The layout of a file that is saved and not purged.
+    pub fn layout(&self, state: &dyn State, file: FileId) -> Result<Option<Layout>, Fault> {
+        Ok(RECORDS.get(state, &file)?.map(|record| record.layout))
+    }
+
+    /// The chores of `region`, from number `from` on.
+    pub fn chores<'a>(
+        &self,
+        state: &'a dyn State,
+        region: RegionId,
+        from: u64,
+    ) -> impl Iterator<Item = Result<Chore, Fault>> + use<'a> {
+        CHORES.scan(state, &region, &from).map(|row| Ok(row?.1))
+    }
+
+    /// The number that the next chore will have.
+    pub fn next_chore(&self) -> u64 {
+        self.counts.next_chore
+    }
+
+    /// For each region, the bytes that it has yet to copy.
+    pub fn backlog_bytes(&self) -> &[u64] {
+        &self.counts.backlog_bytes
+    }
+
+    /// A batch of the files whose purge must be relayed to their homes.
+    pub fn unrelayed(&self, state: &dyn State) -> Result<Vec<FileId>, Fault> {
+        due_keys(UNRELAYED.all(state), |_| true).collect()
+    }
+
+    /// Whether `file` can no longer be saved.
+    pub(super) fn is_spent(
+        &self,
+        state: &dyn State,
+        file: FileId,
+        now: Time,
+    ) -> Result<bool, Fault> {
+        Ok(is_too_old(file, now)
+            || RECORDS.get(state, &file)?.is_some()
+            || FENCES.get(state, &file)?.is_some())
+    }
+
+    pub(super) fn record(
+        &mut self,
+        state: &mut dyn State,
+        file: FileId,
+        layout: Layout,
+    ) -> Result<(), Fault> {
+        assert!(FENCES.get(state, &file)?.is_none(), "a fenced file is never saved");
+        let chore = self.add_chores(state, file, ChoreKind::Copy, &layout);
+        RECORDS.put(state, &file, &Record { layout, chore });
+        Ok(())
+    }
+
+    /// Purges a file that nothing owns any more, or notes that its home must.
+    pub(super) fn let_go(&mut self, state: &mut dyn State, file: &File) -> Result<(), Fault> {
+        match file.contents {
+            Contents::Stored(_) if file.id.home() == self.shard => self.purge(state, file.id)?,
+            Contents::Stored(_) => UNRELAYED.put(state, &file.id, &()),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn relayed(&self, state: &mut dyn State, file: &FileId) {
+        UNRELAYED.delete(state, file);
+    }
+
+    /// Does `task`, and returns the files that it fenced.
+    pub(super) fn upkeep(
+        &mut self,
+        state: &mut dyn State,
+        task: Task,
+        locks: &Locks,
+    ) -> Result<Vec<FileId>, Fault> {
+        match task {
+            Task::Done(region, numbers) => {
+                numbers
+                    .into_iter()
+                    .try_for_each(|number| self.drop_chore(state, region, number))?;
+            }
+            Task::Purge(files) => files.into_iter().try_for_each(|file| self.purge(state, file))?,
+            Task::Fence(files) => return self.fence(state, files, locks),
+        }
+        Ok(Vec::new())
+    }
+
+    pub(super) fn any_stale_fence(&self, state: &dyn State, now: Time) -> Result<bool, Fault> {
+        Ok(stale_fences(state, now).next().transpose()?.is_some())
+    }
+
+    pub(super) fn prune_fences(&self, state: &mut dyn State, now: Time) -> Result<(), Fault> {
+        let stale: Vec<_> = stale_fences(state, now).collect::<Result<_, _>>()?;
+        stale.iter().for_each(|file| FENCES.delete(state, file));
+        Ok(())
+    }
+
+    fn fence(
+        &self,
+        state: &mut dyn State,
+        files: Vec<FileId>,
+        locks: &Locks,
+    ) -> Result<Vec<FileId>, Fault> {
+        let mut fenced = Vec::new();
+        for file in files {
+            // Only the home knows that there is no record, and an intent may be about to write one.
+            let is_ours = file.home() == self.shard && locks.on(&Lock::Record(file)).is_none();
+            if is_ours && RECORDS.get(state, &file)?.is_none() {
+                FENCES.put(state, &file, &());
+                fenced.push(file);
+            }
+        }
+        Ok(fenced)
+    }
+
+    fn purge(&mut self, state: &mut dyn State, file: FileId) -> Result<(), Fault> {
+        let Some(record) = RECORDS.get(state, &file)? else { return Ok(()) };
+        RECORDS.delete(state, &file);
+        for region in self.regions() {
+            self.drop_chore(state, region, record.chore)?;
+        }
+        self.add_chores(state, file, ChoreKind::Erase, &record.layout);
+        Ok(())
+    }
+
+    fn add_chores(
+        &mut self,
+        state: &mut dyn State,
+        file: FileId,
+        kind: ChoreKind,
+        layout: &Layout,
+    ) -> u64 {
+        let chore = Chore { number: self.counts.next_chore, file, kind, layout: layout.clone() };
+        for region in self.regions() {
+            if kind == ChoreKind::Erase || region != layout.origin {
+                CHORES.put(state, &(region, chore.number), &chore);
+                self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(&chore);
+            }
+        }
+        self.counts.next_chore += 1;
+        COUNTS.put(state, &(), &self.counts);
+        chore.number
+    }
+
+    fn drop_chore(
+        &mut self,
+        state: &mut dyn State,
+        region: RegionId,
+        number: u64,
+    ) -> Result<(), Fault> {
+        if let Some(chore) = CHORES.get(state, &(region, number))? {
+            CHORES.delete(state, &(region, number));
+            self.counts.backlog_bytes[usize::from(region.0)] -= bytes_to_copy(&chore);
+            COUNTS.put(state, &(), &self.counts);
+        }
+        Ok(())
+    }
+
+    fn regions(&self) -> impl Iterator<Item = RegionId> + use<> {
+        (0..self.counts.backlog_bytes.len()).map(|index| RegionId(index as u8))
+    }
+}
+
+fn bytes_to_copy(chore: &Chore) -> u64 {
+    if chore.kind == ChoreKind::Copy { chore.layout.size() } else { 0 }
+}
+
+fn is_too_old(file: FileId, now: Time) -> bool {
+    file.born() + MAX_OPEN < now
+}
+
+fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<FileId, Fault>> {
+    due_keys(FENCES.all(state), move |file| is_too_old(*file, now))
+}

@@ -1,0 +1,208 @@
+//! Typed tables over a state machine's keys.
+//!
+//! A key is its table's tag, then its parts in big-endian order, so that keys sort as their values do.
+
+use std::marker::PhantomData;
+
+use bytes::{Buf, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_protocol::write::RequestId;
+use tidewater_protocol::{
+    ClientId, DirId, DiskId, FileId, Name, RegionId, Time, TxnId, VolumeId, codec,
+};
+use tidewater_store::{Fault, State};
+
+/// Rows from keys `K` to values `V`.
+pub struct Table<K, V> {
+    tag: u8,
+    row: PhantomData<fn(K) -> V>,
+}
+
+/// A table of one row.
+pub type Cell<V> = Table<(), V>;
+
+impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
+    /// The table stored under `tag`, which no other table of the same state machine may have.
+    pub const fn new(tag: u8) -> Self {
+        Table { tag, row: PhantomData }
+    }
+
+    pub fn get(&self, state: &dyn State, key: &K) -> Result<Option<V>, Fault> {
+        state.get(&self.encode(key))?.map(|value| decode(&value)).transpose()
+    }
+
+    pub fn put(&self, state: &mut dyn State, key: &K, value: &V) {
+        state.put(self.encode(key).into(), codec::encode(value).into());
+    }
+
+    pub fn delete(&self, state: &mut dyn State, key: &K) {
+        state.delete(self.encode(key).into());
+    }
+
+    /// Every row, in order.
+    pub fn all<'a>(
+        &self,
+        state: &'a dyn State,
+    ) -> impl Iterator<Item = Result<(K, V), Fault>> + use<'a, K, V> {
+        self.scan(state, &(), &())
+    }
+
+    /// The rows whose keys begin with `prefix`, from the first whose further parts reach `from`.
+    pub fn scan<'a, P: Key, F: Key>(
+        &self,
+        state: &'a dyn State,
+        prefix: &P,
+        from: &F,
+    ) -> impl Iterator<Item = Result<(K, V), Fault>> + use<'a, K, V, P, F> {
+        let mut start = self.encode(prefix);
+        let end = successor(start.clone());
+        from.write(&mut start);
+        state.scan(&start, &end).map(|row| {
+            let (mut key, value) = row?;
+            key.advance(1);
+            let key = K::read(&mut key).ok_or_else(|| Fault("a key cannot be decoded".into()))?;
+            Ok((key, decode(&value)?))
+        })
+    }
+
+    fn encode(&self, key: &impl Key) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(48);
+        bytes.push(self.tag);
+        key.write(&mut bytes);
+        bytes
+    }
+}
+
+impl<V: Serialize + DeserializeOwned + Default> Cell<V> {
+    pub fn load(&self, state: &dyn State) -> Result<V, Fault> {
+        Ok(self.get(state, &())?.unwrap_or_default())
+    }
+}
+
+fn decode<V: DeserializeOwned>(bytes: &[u8]) -> Result<V, Fault> {
+    codec::decode(bytes).map_err(|error| Fault(error.to_string()))
+}
+
+/// The lowest key above all that begin with `prefix`.
+fn successor(mut prefix: Vec<u8>) -> Vec<u8> {
+    while prefix.pop_if(|byte| *byte == u8::MAX).is_some() {}
+    *prefix.last_mut().expect("no table has the highest tag") += 1;
+    prefix
+}
+
+/// A key, or part of one.
+pub trait Key: Sized {
+    fn write(&self, bytes: &mut Vec<u8>);
+    fn read(bytes: &mut Bytes) -> Option<Self>;
+}
+
+fn take<const N: usize>(bytes: &mut Bytes) -> Option<[u8; N]> {
+    let mut taken = [0; N];
+    bytes.try_copy_to_slice(&mut taken).ok().map(|()| taken)
+}
+
+macro_rules! number_keys {
+    ($($key:ty: $raw:ty, $wrap:expr $(, $field:tt)?;)*) => {$(
+        impl Key for $key {
+            fn write(&self, bytes: &mut Vec<u8>) {
+                bytes.extend(self$(.$field)?.to_be_bytes());
+            }
+            fn read(bytes: &mut Bytes) -> Option<Self> {
+                take(bytes).map(<$raw>::from_be_bytes).map($wrap)
+            }
+        }
+    )*};
+}
+
+number_keys! {
+    u64: u64, std::convert::identity;
+    ClientId: u64, ClientId, 0;
+    DirId: u64, DirId, 0;
+    DiskId: u64, DiskId, 0;
+    RegionId: u8, RegionId, 0;
+    Time: u64, Time, 0;
+    TxnId: u64, TxnId, 0;
+    VolumeId: u32, VolumeId, 0;
+}
+
+impl Key for () {
+    fn write(&self, _: &mut Vec<u8>) {}
+    fn read(_: &mut Bytes) -> Option<()> {
+        Some(())
+    }
+}
+
+impl Key for FileId {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.0);
+    }
+    fn read(bytes: &mut Bytes) -> Option<Self> {
+        take(bytes).map(FileId)
+    }
+}
+
+/// A name has no terminator, so it can only be a key's last part.
+impl Key for Name {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        bytes.extend_from_slice(self.as_bytes());
+    }
+    fn read(bytes: &mut Bytes) -> Option<Self> {
+        std::mem::take(bytes).try_into().ok()
+    }
+}
+
+/// An optional last part. `None` sorts first.
+impl<K: Key> Key for Option<K> {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        if let Some(key) = self {
+            key.write(bytes);
+        }
+    }
+    fn read(bytes: &mut Bytes) -> Option<Self> {
+        if bytes.is_empty() { Some(None) } else { K::read(bytes).map(Some) }
+    }
+}
+
+impl<A: Key, B: Key> Key for (A, B) {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        self.0.write(bytes);
+        self.1.write(bytes);
+    }
+    fn read(bytes: &mut Bytes) -> Option<Self> {
+        Some((A::read(bytes)?, B::read(bytes)?))
+    }
+}
+
+impl<A: Key, B: Key, C: Key> Key for (A, B, C) {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        self.0.write(bytes);
+        self.1.write(bytes);
+        self.2.write(bytes);
+    }
+    fn read(bytes: &mut Bytes) -> Option<Self> {
+        Some((A::read(bytes)?, B::read(bytes)?, C::read(bytes)?))
+    }
+}
+
+impl Key for RequestId {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        (self.first_sent, self.client, self.sequence).write(bytes);
+    }
+    fn read(bytes: &mut Bytes) -> Option<Self> {
+        let (first_sent, client, sequence) = Key::read(bytes)?;
+        Some(RequestId { first_sent, client, sequence })
+    }
+}
+
+/// The most rows that one command prunes from one table, so that no log entry takes long.
+pub const PRUNE_BATCH: usize = 1024;
+
+/// The first keys of `rows` that are `due`, and no more than one command should prune.
+pub fn due_keys<K, V>(
+    rows: impl Iterator<Item = Result<(K, V), Fault>>,
+    due: impl Fn(&K) -> bool,
+) -> impl Iterator<Item = Result<K, Fault>> {
+    let keys = rows.map(|row| row.map(|(key, _)| key));
+    keys.take_while(move |key| key.as_ref().map_or(true, &due)).take(PRUNE_BATCH)
+}
