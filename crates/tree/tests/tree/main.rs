@@ -1,0 +1,6 @@
+//! The state machines together, with every message delivered by hand.
+
+mod history;
+mod reaping;
+mod transactions;
+mod world;

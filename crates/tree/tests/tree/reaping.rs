@@ -1,0 +1,110 @@
+//! The decisions that let blocks be erased, against everything that wants to keep them.
+
+use tidewater_protocol::upkeep::{ChoreKind, Task};
+use tidewater_protocol::write::{Op, Removed};
+use tidewater_protocol::{DirId, FileId, No, RegionId, Time};
+use tidewater_tree::shard::{Command, Output};
+
+use crate::world::*;
+
+const WEST: RegionId = RegionId(1);
+
+fn chores(world: &World, region: RegionId) -> Vec<(ChoreKind, FileId)> {
+    let chores = world.shard(0).files().chores(&world.shards[0].state, region, 0);
+    chores.map(|chore| chore.map(|it| (it.kind, it.file)).unwrap()).collect()
+}
+
+fn is_kept(world: &World, file: FileId) -> bool {
+    world.shard(0).files().layout(&world.shards[0].state, file).unwrap().is_some()
+}
+
+fn fence(world: &mut World, shard: usize, file: FileId) -> bool {
+    world.on_shard(shard, Command::Upkeep(Task::Fence(vec![file]))) == Output::Fenced(vec![file])
+}
+
+/// Saves and removes a file in `dir`, and returns the operation that restores it to `/a/back`.
+fn remove_one(world: &mut World, dir: DirId) -> Op {
+    world.run(save(at(dir, "f"), file(1))).unwrap();
+    let until = world.run(Op::Remove { at: at(dir, "f") }).unwrap();
+    Op::Restore { from: Removed { dir, name: name("f"), until }, to: at(A, "back"), replace: false }
+}
+
+#[test]
+fn a_file_is_either_saved_or_fenced() {
+    let mut world = World::new();
+    world.run(save(at(A, "f"), file(1))).unwrap();
+    assert!(!fence(&mut world, 0, file(1)));
+    assert!(!fence(&mut world, 1, file(1)), "only its home can tell");
+    assert!(fence(&mut world, 0, file(2)));
+    assert_eq!(world.run(save(at(A, "g"), file(2))), Err(No::Fenced));
+    assert_eq!(world.run(save(at(B, "g"), file(2))), Err(No::Fenced));
+}
+
+#[test]
+fn a_save_into_another_shard_cannot_be_fenced_once_it_is_prepared() {
+    let mut world = World::new();
+    let request = world.request(save(at(B, "f"), file(1)));
+    world.begin(&request);
+    world.advance();
+    assert!(!fence(&mut world, 0, file(1)));
+    world.finish();
+    assert!(is_kept(&world, file(1)) && world.ls(B) == "f");
+}
+
+#[test]
+fn a_move_leaves_nothing_to_purge_and_a_replace_does() {
+    let mut world = World::new();
+    world.run(save(at(A, "f"), file(1))).unwrap();
+    world.run(save(at(A, "g"), file(2))).unwrap();
+    world.run(mv(at(A, "f"), at(A, "g"))).unwrap();
+    assert_eq!(world.shard(0).files().backlog_bytes(), [0, 10_000]);
+    world.on_shard(0, Command::Prune(Time::MAX));
+
+    assert_eq!([is_kept(&world, file(1)), is_kept(&world, file(2))], [true, false]);
+    assert_eq!(chores(&world, RegionId::PRIMARY), [(ChoreKind::Erase, file(2))]);
+    assert_eq!(chores(&world, WEST), [(ChoreKind::Copy, file(1)), (ChoreKind::Erase, file(2))]);
+    world.on_shard(0, Command::Upkeep(Task::Done(WEST, vec![0, 0, 1])));
+    assert_eq!(world.shard(0).files().backlog_bytes(), [0, 0]);
+}
+
+#[test]
+fn a_removed_file_is_either_restored_or_purged() {
+    let mut world = World::new();
+    let restore = remove_one(&mut world, A);
+    world.run(restore.clone()).unwrap();
+    world.on_shard(0, Command::Prune(Time::MAX));
+    assert!(is_kept(&world, file(1)));
+
+    let mut world = World::new();
+    let restore = remove_one(&mut world, A);
+    world.on_shard(0, Command::Prune(Time::MAX));
+    assert_eq!(world.run(restore), Err(No::NotFound));
+    assert!(!is_kept(&world, file(1)));
+}
+
+#[test]
+fn a_prepared_restore_holds_back_the_purge() {
+    let mut world = World::new();
+    let restore = remove_one(&mut world, B);
+    let request = world.request(restore);
+    world.begin(&request);
+    world.advance();
+    world.on_shard(1, Command::Prune(Time::MAX));
+    world.finish();
+    world.on_shard(1, Command::Prune(Time::MAX));
+    assert_eq!(world.shard(1).files().unrelayed(&world.shards[1].state).unwrap(), []);
+    assert_eq!(world.ls(A), "back");
+}
+
+#[test]
+fn a_purge_away_from_home_is_kept_until_it_has_been_relayed() {
+    let mut world = World::new();
+    remove_one(&mut world, B);
+    world.on_shard(1, Command::Prune(Time::MAX));
+    let unrelayed =
+        |world: &World| world.shard(1).files().unrelayed(&world.shards[1].state).unwrap();
+    assert_eq!(unrelayed(&world), [file(1)]);
+    world.on_shard(0, Command::Upkeep(Task::Purge(vec![file(1)])));
+    world.on_shard(1, Command::Relayed(vec![file(1)]));
+    assert!(unrelayed(&world).is_empty() && !is_kept(&world, file(1)));
+}

@@ -1,0 +1,197 @@
+//! Two-phase commit, one hard interleaving at a time.
+
+use tidewater_protocol::read::{List, When};
+use tidewater_protocol::write::{Change, HORIZON, Op};
+use tidewater_protocol::{DirId, Failure, No, Place, Resolved, Time, User};
+use tidewater_tree::coordinator;
+use tidewater_tree::shard::{Command, Output, Reading};
+
+use crate::world::*;
+
+/// `/a/f` exists, and its move to `/b/f` has begun.
+fn moving() -> World {
+    let mut world = World::new();
+    world.run(save(at(A, "f"), file(1))).unwrap();
+    let request = world.request(mv(at(A, "f"), at(B, "f")));
+    world.begin(&request);
+    world
+}
+
+#[test]
+fn a_decided_move_is_never_seen_half_settled() {
+    let mut world = moving();
+    world.advance();
+    let (_, settles) = world.steps();
+    world.deliver(&settles[0]);
+
+    assert_eq!(world.read(&lookup(at(A, "f"), LATEST)), Some(Err(No::NotFound)));
+    assert_eq!(world.read(&lookup(at(B, "f"), LATEST)), None, "it must wait for the intent");
+    assert_eq!(world.names(B, LATEST), None);
+    assert_eq!(world.read(&lookup(at(B, "other"), LATEST)), Some(Err(No::NotFound)));
+    world.deliver(&settles[1]);
+    assert_eq!((world.ls(A), world.ls(B)), ("".into(), "f".into()));
+}
+
+#[test]
+fn a_write_that_meets_an_intent_changes_nothing_and_can_come_again() {
+    let mut world = moving();
+    world.advance();
+    let remove = world.request(Op::Remove { at: at(B, "f") });
+    assert_eq!(world.on_shard(1, Command::Mutate(Box::new(remove.clone()))), Output::Blocked);
+    world.finish();
+    assert_eq!(world.send(&remove).unwrap().value, Ok(None));
+}
+
+#[test]
+fn a_prepare_that_comes_after_its_settle_is_refused_however_late() {
+    let mut world = moving();
+    let (_, prepares) = world.steps();
+    world.finish();
+    assert_eq!(world.deliver(&prepares[0]), [], "it is remembered as settled");
+    world.run(mv(at(B, "f"), at(A, "g"))).unwrap();
+    assert_eq!(world.deliver(&prepares[0]), [], "it is below the floor");
+    assert_eq!(world.shard(0).intents(), 0);
+}
+
+#[test]
+fn a_repeated_settle_does_nothing() {
+    let mut world = moving();
+    world.advance();
+    let (_, settles) = world.steps();
+    world.finish();
+    world.run(Op::Remove { at: at(B, "f") }).unwrap();
+    world.deliver(&settles[1]);
+    assert_eq!(world.ls(B), "");
+}
+
+#[test]
+fn safe_time_stays_below_the_commit_time_until_the_settle() {
+    let mut world = moving();
+    world.advance();
+    let committed = world.coordinator.now;
+    world.shards[1].now = Time(1000);
+    assert!(world.shard(1).safe_time(Time(1000)) < committed);
+    assert_eq!(world.names(B, When::At(committed)), None);
+    world.finish();
+    assert_eq!(world.names(B, When::At(committed)), Some(Ok("f".into())));
+    assert_eq!(world.names(B, When::At(Time(committed.0 - 1))), Some(Ok("".into())));
+}
+
+#[test]
+fn a_read_waits_only_for_the_intents_that_came_before_it() {
+    let mut world = moving();
+    world.advance();
+    let next = world.request(mv(at(B, "f"), at(A, "g")));
+    world.begin(&next);
+    let one = lookup(at(B, "f"), LATEST);
+    let all = List { scope: one.scope.clone(), after: None, limit: 10 };
+    let (mut of_one, mut of_all) = (Reading::new(LATEST), Reading::new(LATEST));
+    assert!(world.poll(&mut of_one, &one).is_none() && world.poll(&mut of_all, &all).is_none());
+
+    // One entry settles the first move and prepares the second, so the name is never free.
+    world.advance();
+    assert!(world.poll(&mut of_one, &one).unwrap().value.is_ok());
+    assert_eq!(world.poll(&mut of_all, &all).unwrap().value.unwrap().entries.len(), 1);
+}
+
+#[test]
+fn of_two_moves_that_would_make_a_cycle_the_second_is_told_no() {
+    let mut world = World::new();
+    let first = world.request(mv(at(DirId::ROOT, "a"), at(B, "a")));
+    let second = world.request(mv(at(DirId::ROOT, "b"), at(A, "b")));
+    world.begin(&first);
+    world.begin(&second);
+    world.finish();
+    assert_eq!(world.send(&first).unwrap().value, Ok(None));
+    assert_eq!(world.send(&second).unwrap().value, Err(No::IntoItself));
+}
+
+#[test]
+fn rmdir_queues_behind_a_move_into_the_directory_and_ahead_of_later_ones() {
+    let mut world = moving();
+    let ops = [
+        Op::RemoveDir { at: at(DirId::ROOT, "b") },
+        mv(at(B, "f"), at(A, "f")),
+        Op::RemoveDir { at: at(DirId::ROOT, "b") },
+        mv(at(A, "f"), at(B, "g")),
+    ];
+    let requests = ops.map(|op| world.request(op));
+    requests.iter().for_each(|request| assert_eq!(world.begin(request), None));
+    world.finish();
+    let outcomes = requests.map(|request| world.send(&request).unwrap().value);
+    assert_eq!(outcomes, [Err(No::NotEmpty), Ok(None), Ok(None), Err(No::NotFound)]);
+    assert_eq!(world.ls(A), "f");
+}
+
+#[test]
+fn a_path_is_stale_on_every_shard_once_a_directory_on_it_has_moved_or_closed() {
+    let close = Change { mode: Some(0o700), ..Change::default() };
+    let breaks = [
+        mv(at(DirId::ROOT, "a"), at(DirId::ROOT, "z")),
+        Op::ChangeDir { dir: Resolved::handle(A), change: close },
+    ];
+    for op in breaks {
+        let (mut world, below) = (World::new(), DirId(13));
+        world.make_dir(A, "c", below);
+        let dir = Resolved { id: below, via: vec![A, below], at: world.coordinator.now };
+        let place = Place { dir: dir.clone(), name: name("f") };
+        let request = world.request(op);
+        world.begin(&request);
+        world.advance();
+        assert_eq!(world.read(&lookup(place.clone(), LATEST)), None);
+        world.finish();
+
+        assert_eq!(world.read(&lookup(place.clone(), LATEST)), Some(Err(No::StalePath)));
+        assert_eq!(
+            world.read(&lookup(place.clone(), When::At(dir.at.next()))),
+            Some(Err(No::NotFound))
+        );
+        assert_eq!(world.run(Op::Remove { at: place.clone() }), Err(No::StalePath));
+        assert_eq!(world.run(Op::MakeDir { at: place, mode: 0 }), Err(No::StalePath));
+    }
+}
+
+#[test]
+fn resolving_stops_where_the_user_may_not_search_or_the_tree_has_changed_since() {
+    let mut world = World::new();
+    world.make_dir(A, "c", DirId(13));
+    let before = world.coordinator.now;
+    let change = Change { mode: Some(0o700), ..Change::default() };
+    let after = world.run(Op::ChangeDir { dir: Resolved::handle(A), change }).unwrap();
+    let resolve = |uid, time| {
+        let user = User { uid, ..User::ROOT };
+        coordinator::resolve(&world.coordinator.state, &user, &[name("a"), name("c")], time)
+            .unwrap()
+            .value
+    };
+    assert_eq!(resolve(0, after), [A, DirId(13)]);
+    assert_eq!(resolve(7, after), [A]);
+    assert_eq!(resolve(0, before), []);
+}
+
+#[test]
+fn a_repeat_gets_the_first_outcome_and_past_the_horizon_is_never_run() {
+    for op in [Op::Remove { at: at(A, "f") }, mv(at(A, "f"), at(B, "f"))] {
+        let mut world = World::new();
+        let request = world.request(op);
+        let first = world.send(&request).unwrap();
+        assert_eq!(first.value, Err(No::NotFound));
+        world.run(save(at(A, "f"), file(1))).unwrap();
+        assert_eq!(world.send(&request), Ok(first));
+
+        let later = Time(1000) + HORIZON;
+        (world.shards[0].now, world.coordinator.now) = (later, later);
+        world.on_shard(0, Command::Prune(Time::ZERO));
+        world.on_coordinator(coordinator::Command::Prune);
+        assert_eq!(world.send(&request), Err(Failure::Expired));
+        assert_eq!(world.ls(A), "f");
+    }
+}
+
+#[test]
+fn a_directory_id_is_not_used_again_after_its_directory_is_removed() {
+    let mut world = World::new();
+    world.run(Op::RemoveDir { at: at(DirId::ROOT, "a") }).unwrap();
+    let request = world.request(Op::MakeDir { at: at(DirId::ROOT, "a"), mode: 0o755 });
+    assert_eq!(world.send(&request).unwrap().value, Ok(Some(DirId(12))));
+}

@@ -1,0 +1,216 @@
+//! Two shards and a coordinator. Each machine is loaded afresh from its keys for every command and read,
+//! so whatever passes here also passes across a restart or a snapshot at any point.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_protocol::read::{Answer, List, Lookup, Scope, When};
+use tidewater_protocol::registry::Care;
+use tidewater_protocol::txn::{Steps, Vote};
+use tidewater_protocol::write::{Change, Mutate, NewContents, NewFile, Op, Outcome, RequestId};
+use tidewater_protocol::{
+    ClientId, ClusterId, ClusterMap, DirId, Failure, FileId, Layout, Name, No, Place, Region,
+    RegionId, Resolved, ShardId, Span, Time, User, VolumeId,
+};
+use tidewater_store::MemoryState;
+use tidewater_tree::coordinator::{self, Begin, Driver};
+use tidewater_tree::shard::{self, Query, Reading};
+use tidewater_tree::{Coordinator, Shard};
+
+pub const LATEST: When = When::Latest { seen: Time::ZERO };
+
+/// Directories that [`World::new`] makes: `/a` on shard 0 with the root, and `/b` on shard 1.
+pub const A: DirId = DirId(10);
+pub const B: DirId = DirId(11);
+
+#[derive(Default)]
+pub struct Replica {
+    pub state: MemoryState,
+    pub now: Time,
+}
+
+pub struct World {
+    map: ClusterMap,
+    pub shards: [Replica; 2],
+    pub coordinator: Replica,
+    entries: u64,
+}
+
+impl World {
+    pub fn new() -> World {
+        let region = |name: &str| Region { name: name.into(), sets: Vec::new() };
+        let map = ClusterMap {
+            cluster: ClusterId(1),
+            version: 1,
+            shards: 2.try_into().unwrap(),
+            retention: Duration::ZERO,
+            care: Care::DEV,
+            regions: vec![region("east"), region("west")],
+            nodes: BTreeMap::new(),
+        };
+        let mut world =
+            World { map, shards: Default::default(), coordinator: Replica::default(), entries: 0 };
+        world.make_dir(DirId::ROOT, "a", A);
+        world.make_dir(DirId::ROOT, "b", B);
+        world
+    }
+
+    pub fn shard(&self, id: usize) -> Shard {
+        Shard::load(ShardId(id as u16), &self.map, &self.shards[id].state).unwrap()
+    }
+
+    fn load_coordinator(&self) -> Coordinator {
+        Coordinator::load(self.map.shards, &self.coordinator.state).unwrap()
+    }
+
+    pub fn on_shard(&mut self, id: usize, command: shard::Command) -> shard::Output {
+        let mut shard = self.shard(id);
+        let Replica { state, now } = &mut self.shards[id];
+        *now = now.next();
+        shard.apply(state, now, command).unwrap()
+    }
+
+    pub fn on_coordinator(&mut self, command: coordinator::Command) -> coordinator::Output {
+        let mut coordinator = self.load_coordinator();
+        self.entries += 1;
+        let Replica { state, now } = &mut self.coordinator;
+        *now = now.next();
+        coordinator.apply(state, self.entries, now, command).unwrap()
+    }
+
+    pub fn request(&mut self, op: Op) -> Mutate {
+        self.entries += 1;
+        let first_sent = self.shards.iter().map(|shard| shard.now).max().unwrap();
+        let id = RequestId { first_sent, client: ClientId(1), sequence: self.entries };
+        Mutate { id, seen: Time::ZERO, user: User::ROOT, op }
+    }
+
+    pub fn begin(&mut self, request: &Mutate) -> coordinator::Output {
+        let begin = Begin { request: request.clone(), new_dir: A };
+        self.on_coordinator(coordinator::Command::Begin(Box::new(begin)))
+    }
+
+    /// What a new leader of the coordinator would send now.
+    pub fn steps(&self) -> (Driver, Vec<Steps>) {
+        let mut driver = Driver::default();
+        driver.handle_changes(&self.load_coordinator());
+        let steps = std::iter::from_fn(|| driver.poll_steps()).collect();
+        (driver, steps)
+    }
+
+    pub fn deliver(&mut self, steps: &Steps) -> Vec<Vote> {
+        match self.on_shard(steps.shard.0.into(), shard::Command::Steps(steps.clone())) {
+            shard::Output::Votes(votes) => votes,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Takes every open transaction one step further: decides it, or settles and finishes it.
+    pub fn advance(&mut self) {
+        let (mut driver, all) = self.steps();
+        for steps in all {
+            let votes = self.deliver(&steps);
+            driver.handle_votes(steps, votes);
+        }
+        if let Some(command) = driver.poll_command() {
+            self.on_coordinator(command);
+        }
+    }
+
+    pub fn finish(&mut self) {
+        (0..16).for_each(|_| self.advance());
+        assert_eq!(self.load_coordinator().open(), 0);
+        assert_eq!([self.shard(0).intents(), self.shard(1).intents()], [0, 0]);
+    }
+
+    /// Sends `request` where it belongs, and sees it through.
+    pub fn send(&mut self, request: &Mutate) -> Result<Outcome, Failure> {
+        if let tidewater_protocol::GroupId::Shard(id) = request.op.group(self.map.shards) {
+            let output =
+                self.on_shard(id.0.into(), shard::Command::Mutate(Box::new(request.clone())));
+            let shard::Output::Outcome(reply) = output else { panic!("{output:?}") };
+            return reply;
+        }
+        self.begin(request);
+        self.finish();
+        self.begin(request).expect("it has been decided")
+    }
+
+    pub fn run(&mut self, op: Op) -> Result<Time, No> {
+        let request = self.request(op);
+        let outcome = self.send(&request).unwrap();
+        outcome.value.map(|_| outcome.time)
+    }
+
+    pub fn make_dir(&mut self, parent: DirId, name: &str, new_dir: DirId) {
+        let request = self.request(Op::MakeDir { at: at(parent, name), mode: 0o755 });
+        self.on_coordinator(coordinator::Command::Begin(Box::new(Begin { request, new_dir })));
+        self.finish();
+    }
+
+    pub fn poll<Q: Query>(&self, reading: &mut Reading, query: &Q) -> Option<Answer<Q::Value>> {
+        let id = usize::from(self.map.shards.of(query.scope().dir.id).0);
+        reading.poll(query, &self.shard(id), &self.shards[id].state, self.shards[id].now).unwrap()
+    }
+
+    /// The answer to a read that starts now, or `None` if it has to wait.
+    pub fn read<Q: Query>(&self, query: &Q) -> Option<Result<Q::Value, No>> {
+        self.poll(&mut Reading::new(query.scope().when), query).map(|answer| answer.value)
+    }
+
+    /// The names in `dir`, read two to a page.
+    pub fn names(&self, dir: DirId, when: When) -> Option<Result<String, No>> {
+        let mut list = List { scope: scope(Resolved::handle(dir), when), after: None, limit: 2 };
+        let mut names = Vec::new();
+        loop {
+            let page = match self.read(&list)? {
+                Ok(page) => page,
+                Err(no) => return Some(Err(no)),
+            };
+            list.after = page.entries.last().map(|(name, _)| name.clone());
+            names.extend(page.entries.iter().map(|(name, _)| name.to_string()));
+            if !page.more {
+                return Some(Ok(names.join(" ")));
+            }
+        }
+    }
+
+    pub fn ls(&self, dir: DirId) -> String {
+        self.names(dir, LATEST).expect("no intent is in the way").unwrap()
+    }
+}
+
+pub fn name(name: &str) -> Name {
+    Name::new(name).unwrap()
+}
+
+pub fn at(dir: DirId, entry: &str) -> Place {
+    Place { dir: Resolved::handle(dir), name: name(entry) }
+}
+
+pub fn scope(dir: Resolved, when: When) -> Scope {
+    Scope { user: User::ROOT, when, dir }
+}
+
+pub fn lookup(place: Place, when: When) -> Lookup {
+    Lookup { scope: scope(place.dir, when), name: place.name }
+}
+
+/// A file with blocks, whose home is shard 0.
+pub fn file(number: u64) -> FileId {
+    FileId::new(ShardId(0), Time::ZERO, number)
+}
+
+pub fn save(at: Place, id: FileId) -> Op {
+    let spans = vec![Span { volume: VolumeId(1), len: 5000, crc: 0 }];
+    let contents = NewContents::Stored(Layout { origin: RegionId::PRIMARY, crc: 0, spans });
+    Op::Save {
+        at,
+        file: NewFile { id, mode: 0o644, change: Change::default(), contents },
+        replace: true,
+    }
+}
+
+pub fn mv(from: Place, to: Place) -> Op {
+    Op::Move { from, to, replace: true, maybe_directory: true }
+}
