@@ -1,0 +1,45 @@
+//! What a host is started with.
+
+use std::collections::BTreeMap;
+
+use tidewater_protocol::{GroupId, NodeId};
+
+use crate::Placement;
+
+/// The settings of one host.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// This node.
+    pub node: NodeId,
+    /// Where nodes listen, this one included. Others make themselves known when they call.
+    pub addresses: BTreeMap<NodeId, String>,
+    /// The members that each group was founded with, which must be the same on every founder at
+    /// every start. A node that joins later needs none.
+    pub founding: BTreeMap<GroupId, Placement>,
+    /// Sizes that tests make tiny.
+    pub limits: Limits,
+}
+
+/// How much of a group's log is kept, and how state reaches the disk and other nodes.
+#[derive(Debug, Clone, Copy)]
+pub struct Limits {
+    /// Entries kept although every member has them, for one that returns with a slightly old disk.
+    pub min_log_entries: u64,
+    /// Entries kept for a member that is away. If it misses more, it gets a snapshot.
+    pub max_log_entries: u64,
+    /// States are flushed to the store when their changes reach this size, and twice a second.
+    pub flush_bytes: usize,
+    /// The largest piece of a snapshot.
+    pub chunk_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            min_log_entries: 256,
+            max_log_entries: 10_000,
+            flush_bytes: 4 << 20,
+            chunk_bytes: 2 << 20,
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! What a machine has to provide to keep replicas. Every method here may block.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::GroupId;
+use tidewater_store::{Fault, Store};
+
+/// All of one node's storage.
+#[derive(Clone)]
+pub struct Disks {
+    /// The logs of all its groups.
+    pub log: Arc<dyn Log>,
+    /// The states of all its groups.
+    pub store: Arc<dyn Store>,
+    /// How far the log had come.
+    pub high_water: Arc<dyn HighWater>,
+}
+
+/// One entry of a group's log.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Entry {
+    /// Its place in the log.
+    pub index: u64,
+    /// The term of the leader that made it.
+    pub term: u64,
+    /// What it says.
+    pub data: Bytes,
+}
+
+/// Changes to the logs of any number of groups.
+#[derive(Debug)]
+pub struct LogWrite {
+    /// Replaces the header of the whole log.
+    pub header: Bytes,
+    /// At most one for each group.
+    pub groups: Vec<GroupWrite>,
+}
+
+/// Changes to one group's log, to be made in the order of the fields.
+#[derive(Debug)]
+pub struct GroupWrite {
+    /// Whose.
+    pub group: GroupId,
+    /// Whether to drop all its entries.
+    pub clear: bool,
+    /// Replace those from the first one's index on.
+    pub entries: Vec<Entry>,
+    /// The entries before this index are not needed any more.
+    pub first_index: u64,
+    /// Replaces the group's record.
+    pub record: Bytes,
+}
+
+/// What a log was last given.
+#[derive(Debug, Clone, Default)]
+pub struct Recovered {
+    /// Nothing if the log is new.
+    pub header: Option<Bytes>,
+    /// Each group's record.
+    pub records: Vec<(GroupId, Bytes)>,
+}
+
+/// Keeps the entries of many groups, a record for each group, and one header.
+pub trait Log: Send + Sync {
+    /// The header and the records.
+    fn recover(&self) -> Result<Recovered, Fault>;
+
+    /// Entries from the start of `indexes`, until they have reached `max_bytes`. It stops early,
+    /// perhaps with none, at one that is gone or damaged.
+    fn read(
+        &self,
+        group: GroupId,
+        indexes: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, Fault>;
+
+    /// Makes all the changes or none, and returns once they would survive a power cut.
+    fn write(&self, write: LogWrite) -> Result<(), Fault>;
+
+    /// Reclaims space, and names the groups whose oldest entries are in the way of that.
+    fn tidy(&self) -> Result<Vec<GroupId>, Fault>;
+}
+
+/// Names one write to a node's log, among all that it ever makes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The nonce of the process that made it.
+    pub boot: u64,
+    /// How many it had made before.
+    pub writes: u64,
+}
+
+/// Keeps one [`Mark`] apart from the disk, in memory that outlives the process but not the machine.
+/// It may forget the mark, but must never return one older than the last.
+pub trait HighWater: Send + Sync {
+    /// The last mark, if it is still known.
+    fn get(&self) -> Option<Mark>;
+
+    /// Replaces the mark.
+    fn raise(&self, mark: Mark) -> Result<(), Fault>;
+}

@@ -1,0 +1,124 @@
+//! The one task that feeds a node its events, and carries out what it asks for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::RwLock;
+use tidewater_net::{Env, Peer, Peers, Task};
+use tidewater_protocol::NodeId;
+use tidewater_store::Fault;
+use tokio::sync::mpsc::Receiver;
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::job::Done;
+use crate::links::PULSE;
+use crate::message::Envelope;
+use crate::node::{Node, Request};
+use crate::{Config, Disks, Machine};
+
+/// Envelopes have a connection to themselves, so that a beat never queues behind forwarded calls.
+const LANE: u8 = u8::MAX;
+
+/// How much one turn takes in.
+const TURN_ENVELOPES: usize = 256;
+const TURN_REQUESTS: usize = 4096;
+
+/// The connection to each node whose address is known.
+pub struct Addresses {
+    peers: Peers,
+    known: RwLock<BTreeMap<NodeId, Peer>>,
+}
+
+impl Addresses {
+    pub fn new(peers: Peers, config: &Config) -> Addresses {
+        let addresses = Addresses { peers, known: RwLock::default() };
+        config.addresses.iter().for_each(|(&node, address)| addresses.set(node, address));
+        addresses
+    }
+
+    pub fn set(&self, node: NodeId, address: &str) {
+        self.known.write().insert(node, self.peers.node(node, address).lane(LANE));
+    }
+
+    /// A node that was away while its leader joined has no other way to learn where that one is.
+    fn learn(&self, node: NodeId, address: &str) {
+        if !self.known.read().contains_key(&node) {
+            self.set(node, address);
+        }
+    }
+}
+
+pub struct Driver<M: Machine> {
+    env: Env,
+    node: Node<M>,
+    disks: Disks,
+    addresses: Arc<Addresses>,
+    jobs: FuturesUnordered<Task<Result<Done, Fault>>>,
+}
+
+impl<M: Machine> Driver<M> {
+    pub fn new(env: Env, node: Node<M>, disks: Disks, addresses: Arc<Addresses>) -> Driver<M> {
+        Driver { env, node, disks, addresses, jobs: FuturesUnordered::new() }
+    }
+
+    /// Runs until there is a fault, or nobody is left to make requests.
+    pub async fn run(
+        mut self,
+        mut requests: Receiver<Request<M>>,
+        mut envelopes: Receiver<(NodeId, Envelope)>,
+    ) -> Result<(), Fault> {
+        let mut pulses = interval(PULSE);
+        pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let mut pulse_is_due = false;
+            tokio::select! {
+                biased;
+                _ = pulses.tick() => pulse_is_due = true,
+                Some(done) = self.jobs.next() => self.node.handle_done(done?)?,
+                request = requests.recv() => match request {
+                    Some(request) => self.node.handle_request(request),
+                    None => return Ok(()),
+                },
+                Some(envelope) = envelopes.recv() => self.deliver(envelope),
+                () = std::future::ready(()), if self.node.has_work() => {}
+            }
+            // The tasks that are ready to run may have more for this turn, and then share its packets.
+            tokio::task::yield_now().await;
+            while let Some(Some(done)) = self.jobs.next().now_or_never() {
+                self.node.handle_done(done?)?;
+            }
+            drain(&mut envelopes, TURN_ENVELOPES).for_each(|envelope| self.deliver(envelope));
+            drain(&mut requests, TURN_REQUESTS).for_each(|call| self.node.handle_request(call));
+            // After the envelopes, so that nobody is thought silent whose beat was waiting here.
+            if pulse_is_due {
+                self.node.handle_pulse(self.env.wall_time());
+            }
+            self.node.turn()?;
+            self.carry_out();
+        }
+    }
+
+    fn deliver(&mut self, (from, envelope): (NodeId, Envelope)) {
+        if let Some(address) = &envelope.address {
+            self.addresses.learn(from, address);
+        }
+        self.node.handle_envelope(from, envelope);
+    }
+
+    fn carry_out(&mut self) {
+        while let Some(job) = self.node.poll_job() {
+            let disks = self.disks.clone();
+            self.jobs.push(self.env.blocking(move || job.run(&disks)));
+        }
+        let (wall, known) = (self.env.wall_time(), self.addresses.known.read());
+        while let Some((to, envelope)) = self.node.poll_envelope(wall) {
+            known.get(&to).map(|peer| peer.notify(&envelope));
+        }
+    }
+}
+
+fn drain<T>(queue: &mut Receiver<T>, limit: usize) -> impl Iterator<Item = T> {
+    std::iter::from_fn(|| queue.try_recv().ok()).take(limit)
+}

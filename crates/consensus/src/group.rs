@@ -1,0 +1,114 @@
+//! The part of a replica that the rest of the server sees.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use tidewater_protocol::{Failure, GroupId, HashMap, NodeId, Time};
+use tidewater_store::{Fault, Overlay, State};
+use tokio::sync::watch;
+
+use crate::{Clock, Placement};
+
+/// A deterministic state machine. All that it keeps in memory must follow from its [`State`].
+pub trait Machine: Send + Sync + Sized + 'static {
+    /// What a command's proposer gets back.
+    type Output: Send + 'static;
+
+    /// Runs the command at `index` of the log. `now` is later than that of any earlier entry, and
+    /// the machine may raise it. A fault stops the node.
+    fn apply(
+        &mut self,
+        state: &mut dyn State,
+        index: u64,
+        now: &mut Time,
+        command: &[u8],
+    ) -> Result<Self::Output, Fault>;
+}
+
+/// Makes a group's machine from its state, at start and after a snapshot.
+pub type Loader<M> = Box<dyn Fn(GroupId, &dyn State) -> Result<M, Fault> + Send + Sync>;
+
+/// This node's place in one group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Seat {
+    /// The Raft term.
+    pub term: u64,
+    /// The leader, as far as this node knows.
+    pub leader: Option<NodeId>,
+    /// Whether this node leads, and has applied all that earlier leaders committed.
+    pub leading: bool,
+    /// Whether it is a voter, and not a learner.
+    pub voter: bool,
+}
+
+/// The groups that a node holds a state of.
+pub type Seats = BTreeMap<GroupId, Seat>;
+
+/// One replica, for an operator.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Status {
+    /// Of which group.
+    pub group: GroupId,
+    /// Its term, and the leader that it knows of.
+    pub seat: Seat,
+    /// The members, as of its last applied entry.
+    pub members: Placement,
+    /// Whether it is known to have forgotten nothing that matters.
+    pub proven: bool,
+    /// The index of its last applied entry.
+    pub applied: u64,
+    /// Its log time.
+    pub time: Time,
+    /// How many entries its log holds.
+    pub log_entries: u64,
+}
+
+/// A machine and its state, as of a log time.
+pub struct Contents<M> {
+    pub machine: M,
+    pub state: Overlay,
+    pub time: Time,
+}
+
+/// Written by the driver, and read by any thread.
+pub struct Group<M> {
+    /// Nothing while the replica is blank: before its first snapshot, and after its removal.
+    pub contents: RwLock<Option<Contents<M>>>,
+    /// Follows the log time of the contents.
+    pub time: watch::Sender<Option<Time>>,
+}
+
+impl<M> Group<M> {
+    pub fn read<R>(&self, read: impl FnOnce(&M, &dyn State, Time) -> R) -> Result<R, Failure> {
+        let contents = self.contents.read();
+        let Contents { machine, state, time } = contents.as_ref().ok_or(Failure::NotHere)?;
+        Ok(read(machine, state, *time))
+    }
+}
+
+/// All that a node shows without being asked.
+pub struct Shared<M> {
+    pub clock: Clock,
+    pub groups: RwLock<HashMap<GroupId, Arc<Group<M>>>>,
+    pub seats: watch::Sender<Seats>,
+    /// Rung after each turn in which anything was applied.
+    pub applied: watch::Sender<()>,
+}
+
+impl<M> Shared<M> {
+    pub fn new() -> Shared<M> {
+        let (groups, seats, applied) = Default::default();
+        Shared { clock: Clock::new(), groups, seats, applied }
+    }
+
+    pub fn group(&self, group: GroupId) -> Result<Arc<Group<M>>, Failure> {
+        self.groups.read().get(&group).cloned().ok_or(Failure::NotHere)
+    }
+
+    pub fn add_group(&self, group: GroupId) -> Arc<Group<M>> {
+        let added = Arc::new(Group { contents: RwLock::new(None), time: watch::Sender::new(None) });
+        self.groups.write().insert(group, added.clone());
+        added
+    }
+}

@@ -1,0 +1,225 @@
+//! The handle through which a server uses its replicas.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_net::{Env, Peers, Router};
+use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::{Failure, GroupId, NodeId, Role, Time};
+use tidewater_store::{Fault, State};
+use tokio::sync::mpsc::error::TrySendError;
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+
+use crate::driver::{Addresses, Driver};
+use crate::group::Shared;
+use crate::message::Envelope;
+use crate::node::{Node, Request};
+use crate::replica::Proposal;
+use crate::{Clock, Config, Disks, Machine, Placement, Seats, Status};
+
+/// The largest command.
+pub const MAX_COMMAND_BYTES: usize = 4 << 20;
+
+/// Room for all of a node's unanswered proposals, and what each takes besides its command.
+const PROPOSAL_ROOM_BYTES: usize = 64 << 20;
+const PROPOSAL_OVERHEAD_BYTES: usize = 512;
+
+const MAX_QUEUED_REQUESTS: usize = 65_536;
+
+/// Peers hold back what they have not seen arrive, which bounds the bytes in these.
+const MAX_QUEUED_ENVELOPES: usize = 16_384;
+
+/// How long a node that is stopping tries to find new leaders for its groups.
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The replicas of one node. Cheap to clone. They run until the last clone is dropped.
+pub struct Host<M: Machine>(Arc<Handles<M>>);
+
+struct Handles<M: Machine> {
+    shared: Arc<Shared<M>>,
+    addresses: Arc<Addresses>,
+    requests: mpsc::Sender<Request<M>>,
+    envelopes: mpsc::Sender<(NodeId, Envelope)>,
+    proposal_room: Arc<Semaphore>,
+    fault: watch::Receiver<Option<Fault>>,
+}
+
+impl<M: Machine> Clone for Host<M> {
+    fn clone(&self) -> Self {
+        Host(self.0.clone())
+    }
+}
+
+impl<M: Machine> Host<M> {
+    /// Recovers the replicas on `disks` and starts them. When this returns, each has applied all
+    /// that its log knows to be committed.
+    ///
+    /// `load` makes a group's machine from its state, which is empty when the group is founded.
+    pub async fn start(
+        env: &Env,
+        config: Config,
+        disks: Disks,
+        peers: &Peers,
+        load: impl Fn(GroupId, &dyn State) -> Result<M, Fault> + Send + Sync + 'static,
+    ) -> Result<Host<M>, Fault> {
+        let shared = Arc::new(Shared::new());
+        let addresses = Arc::new(Addresses::new(peers.clone(), &config));
+        let (boot, shown, used) = (env.random(), shared.clone(), disks.clone());
+        let recover = move || Node::recover(&config, &used, boot, shown, Box::new(load));
+        let node = env.blocking(recover).await?;
+
+        let (requests, queued_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (envelopes, queued_envelopes) = mpsc::channel(MAX_QUEUED_ENVELOPES);
+        let (report, fault) = watch::channel(None);
+        let driver = Driver::new(env.clone(), node, disks, addresses.clone());
+        env.spawn(async move {
+            if let Err(fault) = driver.run(queued_requests, queued_envelopes).await {
+                tracing::error!(%fault, "the replicas have stopped");
+                report.send_replace(Some(fault));
+            }
+        });
+        let proposal_room = Arc::new(Semaphore::new(PROPOSAL_ROOM_BYTES));
+        Ok(Host(Arc::new(Handles { shared, addresses, requests, envelopes, proposal_room, fault })))
+    }
+
+    /// Adds the handler for what other hosts send.
+    pub fn routes(&self, router: &mut Router) {
+        let envelopes = self.0.envelopes.clone();
+        router.on_notice(move |context, envelope: Envelope| {
+            if let Role::Node(from) = *context.role {
+                // The sender repeats whatever matters.
+                drop(envelopes.try_send((from, envelope)));
+            }
+        });
+    }
+
+    /// The node's clock. Entries are stamped by it, so to have one stamped no earlier than some
+    /// time, observe that time before proposing.
+    pub fn clock(&self) -> &Clock {
+        &self.0.shared.clock
+    }
+
+    /// Logs `command`, and returns what the machine made of it and the log time after it.
+    ///
+    /// After [`Failure::Lost`] the command may yet be applied. After any other failure it never is.
+    pub async fn propose(
+        &self,
+        group: GroupId,
+        command: Bytes,
+    ) -> Result<(M::Output, Time), Failure> {
+        if command.len() > MAX_COMMAND_BYTES {
+            return Err(Failure::Malformed(format!("{} bytes in one command", command.len())));
+        }
+        let bytes = (command.len() + PROPOSAL_OVERHEAD_BYTES) as u32;
+        let room = self.0.proposal_room.clone().try_acquire_many_owned(bytes);
+        let (proposal, outcome) = Proposal::new(command, room.map_err(|_| Failure::Busy)?);
+        self.offer(Request::Propose(group, proposal))?;
+        outcome.await.unwrap_or(Err(Failure::Lost))
+    }
+
+    /// Waits until this replica has applied all that was committed before the call, so that a
+    /// [`Host::read`] after it is linearizable. Any member can, at one round trip to the voters.
+    pub async fn confirm(&self, group: GroupId) -> Result<(), Failure> {
+        if planted::is(Bug::ReadWithoutConfirming) {
+            return Ok(());
+        }
+        let (reply, outcome) = oneshot::channel();
+        self.offer(Request::Confirm(group, reply))?;
+        outcome.await.unwrap_or(Err(Failure::Behind))
+    }
+
+    /// Shows `read` the machine, its state and its log time, however old they are. The node applies
+    /// nothing to the group meanwhile, so be brief, and do not read it again from inside.
+    pub fn read<R>(
+        &self,
+        group: GroupId,
+        read: impl FnOnce(&M, &dyn State, Time) -> R,
+    ) -> Result<R, Failure> {
+        self.0.shared.group(group)?.read(read)
+    }
+
+    /// Waits, without limit, until the group's log time is later than `time`, and returns it. Every
+    /// command raises the log time, so given the time of a read this waits for the next change.
+    pub async fn wait_past(&self, group: GroupId, time: Time) -> Result<Time, Failure> {
+        let mut times = self.0.shared.group(group)?.time.subscribe();
+        let reached = times.wait_for(|now| now.is_none_or(|now| now > time)).await;
+        reached.ok().and_then(|now| *now).ok_or(Failure::NotHere)
+    }
+
+    /// Changes whenever any group here has applied something.
+    pub fn applied(&self) -> watch::Receiver<()> {
+        self.0.shared.applied.subscribe()
+    }
+
+    /// The groups that are held here, and who leads them.
+    pub fn seats(&self) -> watch::Receiver<Seats> {
+        self.0.shared.seats.subscribe()
+    }
+
+    /// The group's leader, as far as this node knows.
+    pub fn leader(&self, group: GroupId) -> Option<NodeId> {
+        self.0.shared.seats.borrow().get(&group)?.leader
+    }
+
+    /// Has every group that this node leads log a tick, unless its log reaches `at_least` already.
+    /// It does not wait for them.
+    pub async fn tick(&self, at_least: Time) {
+        self.tell(Request::Tick(None, at_least)).await;
+    }
+
+    /// Like [`Host::tick`], for one group.
+    pub async fn tick_group(&self, group: GroupId, at_least: Time) {
+        self.tell(Request::Tick(Some(group), at_least)).await;
+    }
+
+    /// Says where a node listens.
+    pub fn introduce(&self, node: NodeId, address: &str) {
+        self.0.addresses.set(node, address);
+    }
+
+    /// Says who should hold the group. Its leader gets there one safe step at a time, and a node
+    /// that is left out drops its replica once the leader says that it is no member.
+    pub async fn place(&self, group: GroupId, placement: Placement) {
+        self.tell(Request::Place(group, placement)).await;
+    }
+
+    /// Describes each replica that holds a state.
+    pub async fn status(&self) -> Vec<Status> {
+        let (reply, status) = oneshot::channel();
+        self.tell(Request::Status(reply)).await;
+        status.await.unwrap_or_default()
+    }
+
+    /// The operator's word that this node's disk is not old: its replicas stop waiting for voters
+    /// that are out of reach. If the word is wrong, committed entries may be lost.
+    pub async fn vouch(&self) {
+        self.tell(Request::Vouch).await;
+    }
+
+    /// Gives away every leadership that another node can take, and seeks no more.
+    pub async fn hand_over(&self) {
+        let (reply, done) = oneshot::channel();
+        self.tell(Request::HandOver(reply)).await;
+        drop(tokio::time::timeout(HAND_OVER_PATIENCE, done).await);
+    }
+
+    /// Waits until a fault has stopped the replicas. The process should then end.
+    pub async fn failed(&self) -> Fault {
+        let mut faults = self.0.fault.clone();
+        let fault = faults.wait_for(Option::is_some).await.ok().and_then(|fault| fault.clone());
+        fault.unwrap_or_else(|| Fault("the driver has gone".into()))
+    }
+
+    fn offer(&self, request: Request<M>) -> Result<(), Failure> {
+        self.0.requests.try_send(request).map_err(|error| match error {
+            TrySendError::Full(_) => Failure::Busy,
+            TrySendError::Closed(_) => Failure::Unreachable,
+        })
+    }
+
+    /// A driver that has stopped has said why through [`Host::failed`].
+    async fn tell(&self, request: Request<M>) {
+        drop(self.0.requests.send(request).await);
+    }
+}

@@ -1,0 +1,117 @@
+//! The work on the disks that a node asks for. It runs away from the node, and may block.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_protocol::{GroupId, NodeId, codec};
+use tidewater_store::{Batch, Changes, Fault, Overlay};
+
+use crate::layout::{Applied, Checkpoint, checkpoint_key};
+use crate::message::{Chunk, pair_bytes};
+use crate::{Disks, Entry, LogWrite, Mark};
+
+/// The most that one append carries, unless a single entry is larger.
+pub const APPEND_BYTES: usize = 256 << 10;
+
+/// How many keys one job removes, so that flushes are not held up behind it.
+const SWEEP_KEYS: usize = 4096;
+
+pub enum Job {
+    /// Writes and syncs the log, then raises the high-water mark.
+    WriteLog(LogWrite, Mark),
+    /// Reclaims the log's space.
+    TidyLog,
+    /// Reads old entries for followers that are behind.
+    Fetch(Vec<Fetch>),
+    /// Writes and syncs checkpoints, each with the changes since the group's last one.
+    Flush(Vec<(GroupId, Checkpoint, Option<Changes>)>),
+    /// Removes some keys of a generation that is not in use.
+    Sweep(Range<Bytes>),
+    /// Reads a piece of a snapshot.
+    ReadChunk { group: GroupId, to: NodeId, snapshot: Arc<Snapshot>, from: Bytes, max_bytes: usize },
+    /// Writes a piece of a snapshot, without syncing.
+    WriteChunk(GroupId, Batch),
+}
+
+/// The result of the [`Job`] at the same place.
+pub enum Done {
+    LogWritten,
+    /// These groups should cut their logs.
+    LogTidied(Vec<GroupId>),
+    Fetched(Vec<(Fetch, Vec<Entry>)>),
+    Flushed,
+    /// These keys are left.
+    Swept(Option<Range<Bytes>>),
+    ChunkRead(GroupId, NodeId, Box<Chunk>),
+    ChunkWritten(GroupId),
+}
+
+/// Entries that one follower needs.
+pub struct Fetch {
+    pub group: GroupId,
+    pub to: NodeId,
+    pub indexes: Range<u64>,
+}
+
+/// A state that stands still.
+pub struct Snapshot {
+    pub applied: Applied,
+    pub state: Overlay,
+}
+
+impl Job {
+    pub fn run(self, Disks { log, store, high_water }: &Disks) -> Result<Done, Fault> {
+        match self {
+            Job::WriteLog(write, mark) => {
+                log.write(write)?;
+                high_water.raise(mark).map(|()| Done::LogWritten)
+            }
+            Job::TidyLog => log.tidy().map(Done::LogTidied),
+            Job::Fetch(fetches) => {
+                let read = |fetch: Fetch| {
+                    let entries = log.read(fetch.group, fetch.indexes.clone(), APPEND_BYTES)?;
+                    Ok((fetch, entries))
+                };
+                fetches.into_iter().map(read).collect::<Result<_, _>>().map(Done::Fetched)
+            }
+            Job::Flush(groups) => {
+                let mut batch = Batch::new();
+                for (group, checkpoint, changes) in groups {
+                    batch.push((checkpoint_key(group), Some(codec::encode(&checkpoint).into())));
+                    changes.inspect(|changes| changes.add_to(&mut batch));
+                }
+                store.write(batch, true).map(|()| Done::Flushed)
+            }
+            Job::Sweep(keys) => {
+                let found = store.scan(&keys.start, &keys.end).take(SWEEP_KEYS);
+                let batch: Batch =
+                    found.map(|pair| Ok((pair?.0, None))).collect::<Result<_, _>>()?;
+                let left = batch.get(SWEEP_KEYS - 1).map(|(last, _)| last.clone()..keys.end);
+                store.write(batch, false).map(|()| Done::Swept(left))
+            }
+            Job::ReadChunk { group, to, snapshot, from, max_bytes } => {
+                Ok(Done::ChunkRead(group, to, Box::new(snapshot.chunk(from, max_bytes)?)))
+            }
+            Job::WriteChunk(group, batch) => {
+                store.write(batch, false).map(|()| Done::ChunkWritten(group))
+            }
+        }
+    }
+}
+
+impl Snapshot {
+    fn chunk(&self, from: Bytes, max_bytes: usize) -> Result<Chunk, Fault> {
+        let (mut pairs, mut bytes, mut next) = (Vec::new(), 0, None);
+        for pair in self.state.scan_from(&from) {
+            let pair = pair?;
+            bytes += pair_bytes(&pair);
+            if bytes > max_bytes && !pairs.is_empty() {
+                next = Some(pair.0);
+                break;
+            }
+            pairs.push(pair);
+        }
+        Ok(Chunk { applied: self.applied.clone(), from, next, pairs })
+    }
+}

@@ -1,0 +1,173 @@
+//! What a node knows of each peer, and what it has yet to send there.
+//!
+//! Liveness belongs to nodes, not to groups: a beat to each peer stands for all their heartbeats.
+//! Time is counted in pulses that this node was awake for, so its own pauses are not held against
+//! anyone else.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_protocol::{GroupId, NodeId, Time};
+
+use crate::Clock;
+use crate::message::{Envelope, Message};
+
+/// The unit of every timer in the protocol.
+pub const PULSE: Duration = Duration::from_millis(50);
+
+/// Every peer gets an envelope this often.
+pub const BEAT_PULSES: u64 = 2;
+
+/// A peer or a leader that is silent for this long is taken for dead.
+pub const SILENCE_PULSES: u64 = 8;
+
+/// No more entries or snapshots are started toward a peer that has this much still to receive. It
+/// fills a link of 50 MB/s and 150 ms.
+pub const WINDOW_BYTES: u64 = 8 << 20;
+
+/// An envelope is closed once it is this large.
+const ENVELOPE_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+struct Link {
+    boot: Option<u64>,
+    /// Pulses left until it counts as silent.
+    heard_for: u64,
+    /// For how many pulses it has been in touch.
+    steady_pulses: u64,
+    hears_me: bool,
+    willing: bool,
+    wall_origin: Time,
+    /// Running counts of bytes: given to `send`, put in envelopes, seen by the peer, and seen here.
+    queued_bytes: u64,
+    sent_bytes: u64,
+    delivered_bytes: u64,
+    received_bytes: u64,
+    outbox: Vec<(GroupId, Message)>,
+    owes_envelope: bool,
+}
+
+impl Link {
+    fn is_in_touch(&self) -> bool {
+        self.heard_for > 0 && self.hears_me
+    }
+}
+
+pub struct Links {
+    me: NodeId,
+    boot: u64,
+    address: Option<String>,
+    links: BTreeMap<NodeId, Link>,
+}
+
+impl Links {
+    pub fn new(me: NodeId, boot: u64, address: Option<String>) -> Links {
+        Links { me, boot, address, links: BTreeMap::new() }
+    }
+
+    /// Whether messages pass both ways. This node is in touch with itself.
+    pub fn is_in_touch(&self, node: NodeId) -> bool {
+        node == self.me || self.links.get(&node).is_some_and(Link::is_in_touch)
+    }
+
+    /// Whether the peer wants to lead, and has been in touch for that long.
+    pub fn is_willing(&self, node: NodeId, steady_pulses: u64) -> bool {
+        let link = self.links.get(&node).filter(|link| link.is_in_touch());
+        link.is_some_and(|link| link.willing && link.steady_pulses >= steady_pulses)
+    }
+
+    /// Whether the peer can take more bulk now.
+    pub fn has_room(&self, node: NodeId) -> bool {
+        let link = self.links.get(&node).filter(|link| link.is_in_touch());
+        link.is_some_and(|link| link.queued_bytes - link.delivered_bytes < WINDOW_BYTES)
+    }
+
+    pub fn boot_of(&self, node: NodeId) -> Option<u64> {
+        self.links.get(&node)?.boot
+    }
+
+    /// Queues a message for the process that is now known to run at `to`, if any is.
+    pub fn send(&mut self, to: NodeId, group: GroupId, message: Message) {
+        if let Some(link) = self.links.get_mut(&to).filter(|link| link.boot.is_some()) {
+            link.queued_bytes += message.size_bytes() as u64;
+            link.outbox.push((group, message));
+        }
+    }
+
+    /// Takes in an envelope's head. Returns whether another process sent it than the one before.
+    ///
+    /// Nonces have no order, so a late envelope can bring back a process that has ended. That only
+    /// costs what is sent to it until the living one is heard again.
+    pub fn handle_envelope(&mut self, from: NodeId, envelope: &Envelope, clock: &Clock) -> bool {
+        let link = self.links.entry(from).or_default();
+        let is_new = link.boot != Some(envelope.from_boot);
+        if is_new {
+            *link = Link { boot: Some(envelope.from_boot), owes_envelope: true, ..Link::default() };
+        }
+        let is_for_me = envelope.to_boot == Some(self.boot);
+        link.heard_for = SILENCE_PULSES;
+        link.hears_me = is_for_me && envelope.hears_you;
+        link.willing = envelope.willing;
+        link.wall_origin = clock.origin_of(envelope.wall);
+        if is_for_me {
+            link.received_bytes = envelope.sent_bytes;
+            link.delivered_bytes = envelope.received_bytes.min(link.sent_bytes);
+        }
+        clock.observe(envelope.clock);
+        is_new
+    }
+
+    pub fn handle_pulse(&mut self) {
+        for link in self.links.values_mut() {
+            link.heard_for = link.heard_for.saturating_sub(1);
+            link.steady_pulses = if link.is_in_touch() { link.steady_pulses + 1 } else { 0 };
+        }
+    }
+
+    /// Owes an envelope to each of `partners`, and to whoever else is calling. Forgets the rest.
+    pub fn beat(&mut self, partners: &BTreeSet<NodeId>) {
+        self.links.retain(|node, link| link.heard_for > 0 || partners.contains(node));
+        for &node in partners.iter().filter(|&&node| node != self.me) {
+            self.links.entry(node).or_default();
+        }
+        self.links.values_mut().for_each(|link| link.owes_envelope = true);
+    }
+
+    /// The origin of a peer's wall clock, while it can be heard.
+    pub fn wall_origin(&self, node: NodeId) -> Option<Time> {
+        self.links.get(&node).filter(|link| link.heard_for > 0).map(|link| link.wall_origin)
+    }
+
+    pub fn poll_envelope(
+        &mut self,
+        clock: &Clock,
+        wall: Time,
+        willing: bool,
+    ) -> Option<(NodeId, Envelope)> {
+        let mut links = self.links.iter_mut();
+        let (&to, link) = links.find(|(_, link)| link.owes_envelope || !link.outbox.is_empty())?;
+        let mut bytes = 0;
+        let fitting = link.outbox.iter().take_while(|(_, message)| {
+            let fits = bytes < ENVELOPE_BYTES;
+            bytes += if fits { message.size_bytes() } else { 0 };
+            fits
+        });
+        let count = fitting.count();
+        let left = link.outbox.split_off(count);
+        link.sent_bytes += bytes as u64;
+        link.owes_envelope = false;
+        let envelope = Envelope {
+            from_boot: self.boot,
+            to_boot: link.boot,
+            clock: clock.now(),
+            wall,
+            sent_bytes: link.sent_bytes,
+            received_bytes: link.received_bytes,
+            hears_you: link.heard_for > 0,
+            willing,
+            address: if link.is_in_touch() { None } else { self.address.clone() },
+            messages: std::mem::replace(&mut link.outbox, left),
+        };
+        Some((to, envelope))
+    }
+}

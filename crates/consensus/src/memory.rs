@@ -1,0 +1,207 @@
+//! Disks that are kept in memory, for tests and simulations.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_protocol::GroupId;
+use tidewater_store::{Batch, Fault, MemoryState, Scan, Source, State, Store};
+
+use crate::{Disks, Entry, HighWater, Log, LogWrite, Mark, Recovered};
+
+/// The storage of one simulated machine. Clones are the same machine.
+///
+/// A write takes no time. To lose one in a crash, delay the blocking work that would make it.
+#[derive(Clone, Default)]
+pub struct MemoryDisks(Arc<Mutex<Machine>>);
+
+/// The contents of a data directory at one moment. The default is an empty one.
+#[derive(Clone, Default)]
+pub struct Image {
+    header: Option<Bytes>,
+    logs: BTreeMap<GroupId, (Bytes, BTreeMap<u64, Entry>)>,
+    store: MemoryState,
+    /// Takes back, in reverse, the changes to the store since it was last synced.
+    undo: Batch,
+}
+
+#[derive(Default)]
+struct Machine {
+    image: Image,
+    mark: Option<Mark>,
+    full: bool,
+    /// Rises when a process loses the disks, so that work it left behind cannot touch them.
+    tenancy: u64,
+}
+
+impl MemoryDisks {
+    /// The disks for a new process. Those of the last one fail from now on.
+    pub fn open(&self) -> Disks {
+        let tenancy = self.evict().tenancy;
+        let tenant = Arc::new(Tenant { machine: self.clone(), tenancy });
+        Disks { log: tenant.clone(), store: tenant.clone(), high_water: tenant }
+    }
+
+    /// Loses the high-water mark and whatever was not synced.
+    pub fn power_cut(&self) {
+        let Machine { image, mark, .. } = &mut *self.evict();
+        *mark = None;
+        while let Some((key, value)) = image.undo.pop() {
+            set(&mut image.store, key, value);
+        }
+    }
+
+    /// A copy of the data directory.
+    pub fn image(&self) -> Image {
+        self.0.lock().image.clone()
+    }
+
+    /// Replaces the data directory. The high-water mark is not in it.
+    pub fn restore(&self, image: Image) {
+        self.evict().image = image;
+    }
+
+    /// Replaces only the log, as damage to it does.
+    pub fn restore_log(&self, Image { header, logs, .. }: Image) {
+        let image = &mut self.evict().image;
+        (image.header, image.logs) = (header, logs);
+    }
+
+    /// Replaces only the store, as damage to it does.
+    pub fn restore_store(&self, Image { store, undo, .. }: Image) {
+        let image = &mut self.evict().image;
+        (image.store, image.undo) = (store, undo);
+    }
+
+    /// While the disk is full, every write fails.
+    pub fn set_full(&self, full: bool) {
+        self.0.lock().full = full;
+    }
+
+    /// How many keys the store holds.
+    pub fn stored_keys(&self) -> usize {
+        self.0.lock().image.store.scan(&[], &[0xff]).count()
+    }
+
+    fn evict(&self) -> MutexGuard<'_, Machine> {
+        let mut machine = self.0.lock();
+        machine.tenancy += 1;
+        machine
+    }
+}
+
+fn set(store: &mut MemoryState, key: Bytes, value: Option<Bytes>) {
+    match value {
+        Some(value) => store.put(key, value),
+        None => store.delete(key),
+    }
+}
+
+struct Tenant {
+    machine: MemoryDisks,
+    tenancy: u64,
+}
+
+impl Tenant {
+    fn lock(&self) -> MutexGuard<'_, Machine> {
+        self.machine.0.lock()
+    }
+
+    fn lock_to_write(&self) -> Result<MutexGuard<'_, Machine>, Fault> {
+        match self.lock() {
+            machine if machine.tenancy != self.tenancy => Err(Fault("the process is gone".into())),
+            machine if machine.full => Err(Fault("no space left on device".into())),
+            machine => Ok(machine),
+        }
+    }
+}
+
+impl Log for Tenant {
+    fn recover(&self) -> Result<Recovered, Fault> {
+        let Image { header, logs, .. } = &self.lock().image;
+        let records = logs.iter().map(|(&group, (record, _))| (group, record.clone()));
+        Ok(Recovered { header: header.clone(), records: records.collect() })
+    }
+
+    fn read(&self, group: GroupId, indexes: Range<u64>, max: usize) -> Result<Vec<Entry>, Fault> {
+        let machine = self.lock();
+        let mut bytes = 0;
+        let entries = indexes.map_while(|index| {
+            let entry = machine.image.logs.get(&group)?.1.get(&index).filter(|_| bytes < max)?;
+            bytes += entry.data.len();
+            Some(entry.clone())
+        });
+        Ok(entries.collect())
+    }
+
+    fn write(&self, write: LogWrite) -> Result<(), Fault> {
+        let image = &mut self.lock_to_write()?.image;
+        image.header = Some(write.header);
+        for write in write.groups {
+            let (record, entries) = image.logs.entry(write.group).or_default();
+            if write.clear {
+                entries.clear();
+            }
+            if let Some(first) = write.entries.first() {
+                entries.split_off(&first.index);
+                let last = entries.last_key_value().map(|(&index, _)| index);
+                assert!(last.is_none_or(|last| last + 1 == first.index), "a hole in the log");
+            }
+            entries.extend(write.entries.into_iter().map(|entry| (entry.index, entry)));
+            *entries = entries.split_off(&write.first_index);
+            *record = write.record;
+        }
+        Ok(())
+    }
+
+    fn tidy(&self) -> Result<Vec<GroupId>, Fault> {
+        Ok(Vec::new())
+    }
+}
+
+impl Source for Tenant {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.lock().image.store.get(key)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        let (mut from, to) = (from.to_vec(), to.to_vec());
+        Box::new(std::iter::from_fn(move || {
+            let next = self.lock().image.store.scan(&from, &to).next()?;
+            Some(next.inspect(|(key, _)| from = [key, &[0][..]].concat()))
+        }))
+    }
+}
+
+impl Store for Tenant {
+    fn write(&self, batch: Batch, sync: bool) -> Result<(), Fault> {
+        let image = &mut self.lock_to_write()?.image;
+        for (key, value) in batch {
+            image.undo.push((key.clone(), image.store.get(&key)?));
+            set(&mut image.store, key, value);
+        }
+        if sync {
+            image.undo.clear();
+        }
+        Ok(())
+    }
+
+    fn freeze(&self) -> Arc<dyn Source> {
+        let copy = MemoryDisks::default();
+        copy.restore_store(Image { store: self.lock().image.store.clone(), ..Image::default() });
+        copy.open().store
+    }
+}
+
+impl HighWater for Tenant {
+    fn get(&self) -> Option<Mark> {
+        self.lock().mark
+    }
+
+    fn raise(&self, mark: Mark) -> Result<(), Fault> {
+        self.lock_to_write()?.mark = Some(mark);
+        Ok(())
+    }
+}

@@ -1,0 +1,190 @@
+//! What hosts say to each other, and what their entries hold.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{GroupId, NodeId, Time, call, codec};
+
+use crate::Placement;
+use crate::layout::Applied;
+use crate::members::Members;
+
+/// No honest term or index comes near this, and sums below it cannot overflow.
+const MAX_NUMBER: u64 = 1 << 62;
+
+/// A generous guess at the size of a message, or of one entry or pair, without its bytes.
+pub const OVERHEAD_BYTES: usize = 32;
+
+/// All that one node has to say to another in one turn. It may be lost, repeated or overtaken.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Envelope {
+    /// The nonce that the sending process drew at its start.
+    pub from_boot: u64,
+    /// The process that it is meant for. No other may act on it, since that one may have another disk.
+    pub to_boot: Option<u64>,
+    /// The sender's hybrid clock.
+    pub clock: Time,
+    /// The sender's own wall clock.
+    pub wall: Time,
+    /// The bytes of messages sent so far, and the last such count that came the other way.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    /// Whether the sender has heard from the receiver of late.
+    pub hears_you: bool,
+    /// Whether the sender wants to lead.
+    pub willing: bool,
+    /// Where the sender listens, until it has been answered.
+    pub address: Option<String>,
+    pub messages: Vec<(GroupId, Message)>,
+}
+call!(Envelope => ());
+
+/// A place in a log. The later of two logs' ends is the better log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// From one replica of a group to another.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Message {
+    /// From the leader: the entries that follow `after`, each as its term and data.
+    Append { term: u64, after: Position, entries: Vec<(u64, Bytes)>, commit: u64 },
+    /// From the leader: its log starts after `cut`. A replica that does not reach it needs a snapshot.
+    Offer { term: u64, cut: Position },
+    /// The sender's log matches up to `index`, and is synced. If the sender is unproven, it says so
+    /// by telling how far it has applied.
+    Accepted { term: u64, index: u64, unproven_at: Option<u64> },
+    /// The sender's log does not match at `index`, and at best does at `hint`.
+    Rejected { term: u64, index: u64, hint: Position },
+    /// From the leader, at each commit and each beat. All members' logs reach `everywhere`.
+    Lead { term: u64, commit: u64, everywhere: u64 },
+
+    /// From a candidate, or with `trial` from one that would be if it could win.
+    Canvass { term: u64, trial: bool, last: Position, commit: Position },
+    /// The answer to a canvass.
+    Vote { term: u64, trial: bool, granted: bool, commit: Position },
+    /// From a leader that hands over: stand for election now.
+    Succeed { term: u64 },
+
+    /// From a replica with reads waiting.
+    Ask { round: u64 },
+    /// The sender's term, if it is proven, and its claim if it leads.
+    Answer { round: u64, term: Option<u64>, claim: Option<Claim> },
+
+    /// From a replica that is unsure of its past, or of its membership.
+    Inquire,
+    /// The answer to an inquiry.
+    Report(Box<Report>),
+
+    /// Asks for the snapshot at `index` from a key on. If that one is gone, another starts.
+    Pull { index: u64, from: Bytes, max_bytes: u32 },
+    /// The answer to a pull.
+    Chunk(Box<Chunk>),
+}
+
+/// The word of a leader that has committed in its term.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Claim {
+    pub term: u64,
+    /// Names the voters that it goes by.
+    pub members_index: u64,
+    pub commit: u64,
+}
+
+/// What a replica knows.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub term: u64,
+    pub last: Position,
+    pub members: Members,
+    /// The voters of a change in its log that it does not know to be committed.
+    pub proposed_voters: Vec<NodeId>,
+    pub leading: bool,
+}
+
+/// A piece of a snapshot.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Chunk {
+    /// What the whole snapshot has applied.
+    pub applied: Applied,
+    /// All its pairs from `from` up to `next`, or to the end.
+    pub from: Bytes,
+    pub next: Option<Bytes>,
+    pub pairs: Vec<(Bytes, Bytes)>,
+}
+
+impl Message {
+    /// About how large it is.
+    pub fn size_bytes(&self) -> usize {
+        let carried = match self {
+            Message::Append { entries, .. } => {
+                entries.iter().map(|(_, data)| OVERHEAD_BYTES + data.len()).sum()
+            }
+            Message::Chunk(chunk) => chunk.pairs.iter().map(pair_bytes).sum(),
+            _ => 0,
+        };
+        OVERHEAD_BYTES + carried
+    }
+
+    /// Whether it keeps the rules that the `raft` crate would panic over. There, term 0 marks a
+    /// message as local, and stands for the term of any entry that does not exist.
+    pub fn is_well_formed(&self) -> bool {
+        let is_term = |term: u64| (1..MAX_NUMBER).contains(&term);
+        let is_entry = |at: &Position| is_term(at.term) && (1..MAX_NUMBER).contains(&at.index);
+        match self {
+            Message::Append { term, after, entries, .. } => {
+                let terms = entries.iter().map(|(term, _)| term);
+                let terms = [&after.term].into_iter().chain(terms).chain([term]);
+                is_term(*term) && is_entry(after) && terms.is_sorted()
+            }
+            Message::Offer { term, cut } => is_term(*term) && is_entry(cut) && cut.term <= *term,
+            Message::Rejected { term, hint, .. } => is_term(*term) && hint.index < MAX_NUMBER,
+            Message::Accepted { term, .. }
+            | Message::Lead { term, .. }
+            | Message::Canvass { term, .. }
+            | Message::Vote { term, .. }
+            | Message::Succeed { term } => is_term(*term),
+            Message::Answer { claim, .. } => claim.is_none_or(|claim| is_term(claim.term)),
+            Message::Report(report) => report.term < MAX_NUMBER,
+            Message::Chunk(chunk) => {
+                is_entry(&chunk.applied.position)
+                    && chunk.applied.members.placement.is_valid()
+                    && chunk.pairs.is_sorted_by(|(a, _), (b, _)| a < b)
+            }
+            Message::Ask { .. } | Message::Inquire | Message::Pull { .. } => true,
+        }
+    }
+}
+
+pub fn pair_bytes((key, value): &(Bytes, Bytes)) -> usize {
+    OVERHEAD_BYTES + key.len() + value.len()
+}
+
+/// What an entry holds. The entry that opens a term holds nothing at all.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Payload {
+    /// Changes the part of one node. This comes first, for [`Payload::changes_members`].
+    Members(Placement),
+    /// Proves the replica of the process that drew `boot`.
+    Proof { node: NodeId, boot: u64 },
+    /// Only moves the log time.
+    Tick(Time),
+    /// For the machine.
+    Command(Time, Bytes),
+}
+
+impl Payload {
+    /// Tells from an entry's data, without decoding it.
+    pub fn changes_members(data: &[u8]) -> bool {
+        data.first() == Some(&0)
+    }
+
+    /// The time in an entry's data, if it has one.
+    pub fn stamp(data: &[u8]) -> Option<Time> {
+        match codec::decode(data).ok()? {
+            Payload::Tick(stamp) | Payload::Command(stamp, _) => Some(stamp),
+            Payload::Members(_) | Payload::Proof { .. } => None,
+        }
+    }
+}

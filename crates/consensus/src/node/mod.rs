@@ -1,0 +1,214 @@
+//! All the replicas of one process, as a state machine with no socket, timer or disk of its own.
+//!
+//! A turn is any number of `handle_*` calls, then [`Node::turn`], then `poll_*` until nothing is
+//! left. Its work is in proportion to the groups that something happened to.
+
+mod recovery;
+mod schedule;
+
+use std::collections::BTreeSet;
+
+use tidewater_protocol::{Failure, GroupId, HashMap, NodeId, ShardCount, Time};
+use tidewater_store::Fault;
+use tokio::sync::oneshot;
+
+use crate::links::BEAT_PULSES;
+use crate::message::{Envelope, Message};
+use crate::replica::{Context, Proposal, Reader, Replica};
+use crate::{Machine, Placement, Status};
+use schedule::Schedule;
+
+/// How many entries a turn applies, shared among its groups, so that beats are never late.
+const TURN_ENTRIES: usize = 4096;
+const MIN_GROUP_ENTRIES: usize = 16;
+
+/// What a [`Host`](crate::Host) asks of its node. Each is described at the host's method.
+pub enum Request<M: Machine> {
+    Propose(GroupId, Proposal<M>),
+    Confirm(GroupId, Reader),
+    Tick(Option<GroupId>, Time),
+    Place(GroupId, Placement),
+    Status(oneshot::Sender<Vec<Status>>),
+    Vouch,
+    HandOver(oneshot::Sender<()>),
+}
+
+pub struct Node<M: Machine> {
+    cx: Context<M>,
+    replicas: HashMap<GroupId, Box<Replica<M>>>,
+    /// The groups that this turn will advance.
+    active: Vec<GroupId>,
+    schedule: Schedule,
+    /// The voters of the groups held here, whose wall clocks count, and all who get beats.
+    voters: BTreeSet<NodeId>,
+    partners: BTreeSet<NodeId>,
+    /// Once the node has been told to hand over: those who wait for that.
+    leaving: Option<Vec<oneshot::Sender<()>>>,
+}
+
+impl<M: Machine> Node<M> {
+    pub fn handle_request(&mut self, request: Request<M>) {
+        match request {
+            Request::Propose(group, proposal) => match self.wake(group) {
+                Some((replica, cx)) => replica.handle_proposal(cx, proposal),
+                None => proposal.fail(Failure::NotHere),
+            },
+            Request::Confirm(group, reader) => match self.wake(group) {
+                Some((replica, _)) => replica.handle_reader(reader),
+                None => drop(reader.send(Err(Failure::NotHere))),
+            },
+            Request::Tick(group, at_least) => self.tick(group, at_least),
+            Request::Place(group, placement) => self.place(group, placement),
+            Request::Status(reply) => {
+                let mut all: Vec<_> = self.replicas.values().filter_map(|r| r.status()).collect();
+                all.sort_by_key(|status| status.group);
+                drop(reply.send(all));
+            }
+            Request::Vouch => self.wake_all(Replica::vouch),
+            Request::HandOver(reply) => {
+                self.leaving.get_or_insert_default().push(reply);
+                self.cx.willing = false;
+            }
+        }
+    }
+
+    pub fn handle_envelope(&mut self, from: NodeId, envelope: Envelope) {
+        if from == self.cx.me {
+            return;
+        }
+        if self.cx.links.handle_envelope(from, &envelope, &self.cx.shared.clock) {
+            self.wake_all(|replica, _| replica.handle_restart(from));
+        }
+        if envelope.to_boot != Some(self.cx.boot) {
+            return;
+        }
+        for (group, message) in envelope.messages {
+            if !is_possible(group) || !message.is_well_formed() {
+                tracing::warn!(%from, %group, "dropped a malformed message");
+            } else if self.schedule.admits(&message) {
+                self.deliver(from, group, message);
+            }
+        }
+    }
+
+    /// Runs the timers. `wall` is this machine's own wall clock.
+    pub fn handle_pulse(&mut self, wall: Time) {
+        self.cx.pulse += 1;
+        self.cx.links.handle_pulse();
+        self.schedule.handle_pulse();
+        self.cx.willing = self.leaving.is_none() && !self.schedule.is_log_stalled();
+        if std::mem::take(&mut self.cx.members_changed) {
+            self.find_partners();
+        }
+        self.follow_wall_clocks(wall);
+        if self.cx.pulse % BEAT_PULSES == 1 {
+            self.cx.links.beat(&self.partners);
+            self.wake_all(Replica::announce);
+        }
+        self.wake_all(Replica::handle_pulse);
+    }
+
+    /// Whether another turn would get further without any event.
+    pub fn has_work(&self) -> bool {
+        !self.active.is_empty()
+    }
+
+    /// Acts on all that has been handled since the last turn.
+    pub fn turn(&mut self) -> Result<(), Fault> {
+        let active = std::mem::take(&mut self.active);
+        let share = MIN_GROUP_ENTRIES.max(TURN_ENTRIES / active.len().max(1));
+        for group in active {
+            let max_entries = if self.schedule.is_store_behind(&self.cx) { 0 } else { share };
+            let replica = self.replicas.get_mut(&group).expect("a replica is never removed");
+            let applied = replica.apply(&mut self.cx, max_entries)?;
+            replica.advance(&mut self.cx);
+            self.schedule.note(group, replica);
+            replica.is_active = applied == share;
+            self.active.extend(replica.is_active.then_some(group));
+        }
+        if std::mem::take(&mut self.cx.has_applied) {
+            self.cx.shared.applied.send_replace(());
+        }
+        if let Some(waiting) = self.leaving.as_mut().filter(|waiting| !waiting.is_empty())
+            && !self.replicas.values().any(|replica| replica.could_hand_over(&self.cx))
+        {
+            waiting.clear();
+        }
+        Ok(())
+    }
+
+    pub fn poll_envelope(&mut self, wall: Time) -> Option<(NodeId, Envelope)> {
+        self.cx.links.poll_envelope(&self.cx.shared.clock, wall, self.cx.willing)
+    }
+
+    /// A node learns that it is a member of a group from the other members.
+    fn deliver(&mut self, from: NodeId, group: GroupId, message: Message) {
+        let blank = || Box::new(Replica::blank(&self.cx, group));
+        let replica = self.replicas.entry(group).or_insert_with(blank);
+        activate(&mut self.active, replica);
+        replica.handle_message(&mut self.cx, from, message);
+    }
+
+    fn tick(&mut self, group: Option<GroupId>, at_least: Time) {
+        self.cx.shared.clock.observe(at_least);
+        let Some(group) = group else {
+            return self.wake_all(|replica, cx| replica.log_tick(cx, at_least));
+        };
+        if let Some((replica, cx)) = self.wake(group) {
+            replica.log_tick(cx, at_least);
+        }
+    }
+
+    fn place(&mut self, group: GroupId, placement: Placement) {
+        if !placement.is_valid() {
+            tracing::warn!(%group, ?placement, "ignored an impossible placement");
+        } else if self.cx.wanted.get(&group).is_none_or(|old| old.version <= placement.version) {
+            self.cx.wanted.insert(group, placement);
+        }
+    }
+
+    fn find_partners(&mut self) {
+        self.voters.clear();
+        self.partners.clear();
+        for members in self.replicas.values().filter_map(|replica| replica.held_members()) {
+            self.voters.extend(&members.voters);
+            self.partners.extend(&members.voters);
+            if members.voters.contains(&self.cx.me) {
+                self.partners.extend(&members.learners);
+            }
+        }
+    }
+
+    fn follow_wall_clocks(&self, wall: Time) {
+        let Context { me, links, shared, .. } = &self.cx;
+        let origin = |&voter| match voter == *me {
+            true => Some(shared.clock.origin_of(wall)),
+            false => links.wall_origin(voter),
+        };
+        shared.clock.follow(self.voters.iter().filter_map(origin).collect(), self.voters.len());
+    }
+
+    /// The group's replica, which this turn will then advance.
+    fn wake(&mut self, group: GroupId) -> Option<(&mut Replica<M>, &mut Context<M>)> {
+        let replica = self.replicas.get_mut(&group)?;
+        activate(&mut self.active, replica);
+        Some((replica, &mut self.cx))
+    }
+
+    fn wake_all(&mut self, mut visit: impl FnMut(&mut Replica<M>, &mut Context<M>)) {
+        for replica in self.replicas.values_mut() {
+            activate(&mut self.active, replica);
+            visit(replica, &mut self.cx);
+        }
+    }
+}
+
+fn activate<M: Machine>(active: &mut Vec<GroupId>, replica: &mut Replica<M>) {
+    if !std::mem::replace(&mut replica.is_active, true) {
+        active.push(replica.group);
+    }
+}
+
+fn is_possible(group: GroupId) -> bool {
+    !matches!(group, GroupId::Shard(shard) if shard.0 >= ShardCount::MAX)
+}

@@ -1,0 +1,75 @@
+//! Starting a node from whatever its disks hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidewater_protocol::{GroupId, HashMap, codec};
+use tidewater_store::Fault;
+
+use super::{Node, Schedule};
+use crate::group::{Loader, Shared};
+use crate::job::Job;
+use crate::layout::{self, Applied, Checkpoint, Header};
+use crate::members::Part;
+use crate::replica::{Context, Remains, Replica};
+use crate::{Config, Disks, LogWrite, Machine, Mark};
+
+impl<M: Machine> Node<M> {
+    /// Reads and writes `disks`, and so blocks. `boot` is a nonce that was drawn for this process.
+    pub fn recover(
+        config: &Config,
+        disks: &Disks,
+        boot: u64,
+        shared: Arc<Shared<M>>,
+        load: Loader<M>,
+    ) -> Result<Node<M>, Fault> {
+        let recovered = disks.log.recover()?;
+        let header = recovered.header.as_deref().map(layout::decode).transpose()?;
+        let lineage = header.filter(|header| is_whole(header, disks)).map(|header| header.lineage);
+        tracing::info!(log_is_whole = lineage.is_some(), "recovering the replicas");
+        let header = Header { mark: Mark { boot, writes: 0 }, lineage: lineage.unwrap_or(boot) };
+        // This also syncs what a killed process wrote last, which is about to be relied on.
+        let write = LogWrite { header: codec::encode(&header).into(), groups: Vec::new() };
+        Job::WriteLog(write, header.mark).run(disks)?;
+
+        let mut groups = remains_in_store(config, disks)?;
+        for (group, record) in recovered.records {
+            groups.entry(group).or_default().record = layout::decode(&record)?;
+        }
+        let mut cx = Context::new(config, &header, disks.store.clone(), shared, load);
+        let mut replicas = HashMap::default();
+        for (group, remains) in groups {
+            let replica = Replica::recover(&mut cx, group, remains, &*disks.log)?;
+            replicas.insert(group, Box::new(replica));
+        }
+        let (schedule, voters, partners) =
+            (Schedule::new(header), BTreeSet::new(), BTreeSet::new());
+        Ok(Node { cx, replicas, active: Vec::new(), schedule, voters, partners, leaving: None })
+    }
+}
+
+/// Whether the log holds all that this node has ever acted on.
+fn is_whole(header: &Header, disks: &Disks) -> bool {
+    let reached = |mark: Mark| header.mark.boot == mark.boot && header.mark.writes >= mark.writes;
+    disks.high_water.get().is_some_and(reached)
+}
+
+fn remains_in_store(config: &Config, disks: &Disks) -> Result<BTreeMap<GroupId, Remains>, Fault> {
+    let mut groups = BTreeMap::<_, Remains>::new();
+    for (&group, founders) in &config.founding {
+        if !founders.is_valid() {
+            return Err(Fault(format!("{group} cannot be founded by {founders:?}")));
+        }
+        if founders.part(config.node) != Part::Outsider {
+            let applied = Applied::founding(founders.clone());
+            groups.entry(group).or_default().checkpoint = Checkpoint { applied, generation: 0 };
+        }
+    }
+    for (group, checkpoint) in layout::checkpoints(&*disks.store)? {
+        groups.entry(group).or_default().checkpoint = checkpoint;
+    }
+    for (group, generation) in layout::generations(&*disks.store)? {
+        groups.entry(group).or_default().generations.push(generation);
+    }
+    Ok(groups)
+}

@@ -1,0 +1,213 @@
+//! When the disks are given which work.
+//!
+//! One job of each kind runs at a time, and takes all that has gathered since the last one began.
+//! So one fsync serves every group, and batches grow by themselves with the load.
+
+use std::collections::BTreeSet;
+use std::mem::{replace, take};
+
+use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::{GroupId, codec};
+use tidewater_store::Fault;
+
+use super::Node;
+use crate::job::{Done, Job};
+use crate::layout::Header;
+use crate::message::Message;
+use crate::replica::{Context, Replica};
+use crate::{LogWrite, Machine};
+
+const FLUSH_PULSES: u64 = 10;
+const TIDY_PULSES: u64 = 40;
+
+/// A node whose log write takes this long would rather that others led.
+const STALLED_PULSES: u64 = 20;
+
+/// Entries from leaders are dropped while this much waits for the log.
+const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+
+/// Nothing is applied while this much waits for the store.
+const MAX_DIRTY_BYTES: usize = 64 << 20;
+
+pub struct Schedule {
+    header: Header,
+    /// The groups that the next write is for, and those that the running one is for.
+    unwritten: Vec<GroupId>,
+    writing: Option<Vec<GroupId>>,
+    /// Since the last write began.
+    write_pulses: u64,
+    admitted_bytes: usize,
+    /// Likewise for flushes.
+    unflushed: BTreeSet<GroupId>,
+    flushing: Option<Vec<GroupId>>,
+    flush_pulses: u64,
+    tidy_pulses: u64,
+    is_tidying: bool,
+    is_fetching: bool,
+    is_sweeping: bool,
+}
+
+impl Schedule {
+    pub fn new(header: Header) -> Schedule {
+        Schedule {
+            header,
+            unwritten: Vec::new(),
+            writing: None,
+            write_pulses: 0,
+            admitted_bytes: 0,
+            unflushed: BTreeSet::new(),
+            flushing: None,
+            flush_pulses: 0,
+            tidy_pulses: 0,
+            is_tidying: false,
+            is_fetching: false,
+            is_sweeping: false,
+        }
+    }
+
+    pub fn handle_pulse(&mut self) {
+        self.write_pulses += 1;
+        self.flush_pulses += 1;
+        self.tidy_pulses += 1;
+    }
+
+    pub fn is_log_stalled(&self) -> bool {
+        self.writing.is_some() && self.write_pulses >= STALLED_PULSES
+    }
+
+    pub fn is_store_behind<M>(&self, cx: &Context<M>) -> bool {
+        self.flushing.is_some() && cx.dirty_bytes > MAX_DIRTY_BYTES
+    }
+
+    /// Whether there is room for what a message carries.
+    pub fn admits(&mut self, message: &Message) -> bool {
+        if self.writing.is_none() || !matches!(message, Message::Append { .. }) {
+            return true;
+        }
+        self.admitted_bytes = self.admitted_bytes.saturating_add(message.size_bytes());
+        self.admitted_bytes <= MAX_UNWRITTEN_BYTES
+    }
+
+    /// Notes what a replica has for the disks.
+    pub fn note<M: Machine>(&mut self, group: GroupId, replica: &mut Replica<M>) {
+        if replica.needs_write() && !replace(&mut replica.is_due_a_write, true) {
+            self.unwritten.push(group);
+        }
+        if replica.needs_flush() {
+            self.unflushed.insert(group);
+        }
+        if replica.awaits_install() {
+            self.flush_pulses = FLUSH_PULSES;
+        }
+    }
+}
+
+impl<M: Machine> Node<M> {
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.poll_write()
+            .or_else(|| self.poll_flush())
+            .or_else(|| self.poll_chore())
+            .or_else(|| self.cx.chunk_jobs.pop_front())
+    }
+
+    pub fn handle_done(&mut self, done: Done) -> Result<(), Fault> {
+        match done {
+            Done::LogWritten => {
+                for group in self.schedule.writing.take().unwrap_or_default() {
+                    self.finish(group, Replica::handle_written);
+                }
+            }
+            Done::Flushed => {
+                for group in self.schedule.flushing.take().unwrap_or_default() {
+                    self.finish(group, Replica::handle_flushed)?;
+                }
+            }
+            Done::LogTidied(crowding) => {
+                self.schedule.is_tidying = false;
+                for group in crowding {
+                    if let Some((replica, _)) = self.wake(group) {
+                        replica.halve_log();
+                    }
+                }
+            }
+            Done::Fetched(fetched) => {
+                self.schedule.is_fetching = false;
+                for (fetch, entries) in fetched {
+                    self.finish(fetch.group, |replica, cx| {
+                        replica.handle_fetched(cx, fetch, entries)
+                    });
+                }
+            }
+            Done::Swept(left) => {
+                self.schedule.is_sweeping = false;
+                self.cx.garbage.extend(left);
+            }
+            Done::ChunkRead(group, to, chunk) => {
+                self.finish(group, |replica, cx| replica.handle_chunk_read(cx, to, chunk));
+            }
+            Done::ChunkWritten(group) => self.finish(group, Replica::handle_chunk_written),
+        }
+        Ok(())
+    }
+
+    fn finish<R>(
+        &mut self,
+        group: GroupId,
+        finish: impl FnOnce(&mut Replica<M>, &mut Context<M>) -> R,
+    ) -> R {
+        let (replica, cx) = self.wake(group).expect("a replica is never removed");
+        finish(replica, cx)
+    }
+
+    fn poll_write(&mut self) -> Option<Job> {
+        let schedule = &mut self.schedule;
+        if schedule.writing.is_some() || schedule.unwritten.is_empty() {
+            return None;
+        }
+        let groups = take(&mut schedule.unwritten);
+        let writes =
+            groups.iter().filter_map(|group| Some(self.replicas.get_mut(group)?.take_write()));
+        (schedule.write_pulses, schedule.admitted_bytes) = (0, 0);
+        schedule.header.mark.writes += 1;
+        let header = codec::encode(&schedule.header).into();
+        let job =
+            Job::WriteLog(LogWrite { header, groups: writes.collect() }, schedule.header.mark);
+        if planted::is(Bug::AnswerBeforeFsync) {
+            groups.iter().for_each(|&group| self.finish(group, Replica::handle_written));
+        }
+        self.schedule.writing = Some(groups);
+        Some(job)
+    }
+
+    fn poll_flush(&mut self) -> Option<Job> {
+        let (schedule, cx) = (&mut self.schedule, &mut self.cx);
+        let is_due =
+            schedule.flush_pulses >= FLUSH_PULSES || cx.dirty_bytes >= cx.limits.flush_bytes;
+        if !is_due || schedule.flushing.is_some() || schedule.unflushed.is_empty() {
+            return None;
+        }
+        let flush = |group| {
+            let (checkpoint, changes) = self.replicas.get_mut(&group)?.take_flush(cx)?;
+            Some((group, checkpoint, changes))
+        };
+        let flushes: Vec<_> = take(&mut schedule.unflushed).into_iter().filter_map(flush).collect();
+        schedule.flushing = Some(flushes.iter().map(|(group, ..)| *group).collect());
+        (schedule.flush_pulses, cx.dirty_bytes) = (0, 0);
+        Some(Job::Flush(flushes))
+    }
+
+    fn poll_chore(&mut self) -> Option<Job> {
+        let (schedule, cx) = (&mut self.schedule, &mut self.cx);
+        if !cx.fetches.is_empty() && !replace(&mut schedule.is_fetching, true) {
+            return Some(Job::Fetch(cx.take_fetches()));
+        }
+        if !cx.garbage.is_empty() && !replace(&mut schedule.is_sweeping, true) {
+            return cx.garbage.pop_front().map(Job::Sweep);
+        }
+        if schedule.tidy_pulses >= TIDY_PULSES && !replace(&mut schedule.is_tidying, true) {
+            schedule.tidy_pulses = 0;
+            return Some(Job::TidyLog);
+        }
+        None
+    }
+}

@@ -1,0 +1,127 @@
+//! The real disks, in one data directory:
+//!
+//! * `identity`: the format's version, the cluster and the node, as a line of text;
+//! * `lock`: held by the process that has the directory open;
+//! * `log/` and `store/`, and beside each the last damaged one that was set aside.
+
+mod high_water;
+mod log;
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidewater_protocol::{ClusterId, NodeId};
+use tidewater_store::{DiskStore, Fault, Trouble, Ward};
+
+use crate::Disks;
+
+/// The version of all that a data directory holds.
+const FORMAT: u32 = 1;
+
+/// Why a data directory cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum OpenError {
+    #[error("{} is in use by another process", .0.display())]
+    InUse(PathBuf),
+    #[error("{} belongs to {found}, not to {expected}", .directory.display())]
+    NotOurs { directory: PathBuf, found: String, expected: String },
+    #[error("{} has format {found}, but this program only knows format {FORMAT}", .directory.display())]
+    UnknownFormat { directory: PathBuf, found: String },
+    #[error("cannot use {}: {error}", .path.display())]
+    Io { path: PathBuf, error: io::Error },
+    #[error(transparent)]
+    Fault(#[from] Fault),
+}
+
+/// Opens a node's data directory, or makes it. A damaged log or store is set aside, and the node
+/// then catches up like one with an empty disk. The store's caches grow to `cache_bytes`.
+pub fn open(
+    directory: &Path,
+    cluster: ClusterId,
+    node: NodeId,
+    cache_bytes: u64,
+) -> Result<Disks, OpenError> {
+    fs::create_dir_all(directory).map_err(at(directory))?;
+    let lock = lock(directory)?;
+    check_identity(directory, &format!("node {node} of cluster {cluster}"))?;
+    let [log, store] = wards(directory);
+    let disks = Disks {
+        store: Arc::new(DiskStore::open(store, cache_bytes)?),
+        log: Arc::new(log::FileLog::open(log, lock)?),
+        high_water: Arc::new(high_water::SharedMemory::open(cluster, node)?),
+    };
+    File::open(directory).and_then(|entries| entries.sync_all()).map_err(at(directory))?;
+    Ok(disks)
+}
+
+/// Whether damage has been found that the next [`open`] will set aside. If so, starting again helps.
+pub fn is_damaged(directory: &Path) -> bool {
+    wards(directory).iter().any(Ward::is_damaged)
+}
+
+fn wards(directory: &Path) -> [Ward; 2] {
+    ["log", "store"].map(|name| Ward::new(directory.join(name)))
+}
+
+fn at(path: &Path) -> impl Fn(io::Error) -> OpenError {
+    |error| OpenError::Io { path: path.to_owned(), error }
+}
+
+fn lock(directory: &Path) -> Result<File, OpenError> {
+    let path = directory.join("lock");
+    let file = File::create(&path).map_err(at(&path))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(OpenError::InUse(directory.to_owned())),
+        Err(TryLockError::Error(error)) => Err(at(&path)(error)),
+    }
+}
+
+/// The identity is written three times over. One damaged copy must neither lock a node out of its
+/// own directory nor let it into another's.
+fn check_identity(directory: &Path, owner: &str) -> Result<(), OpenError> {
+    let path = directory.join("identity");
+    let line = format!("tidewater metadata format {FORMAT}: {owner}\n");
+    let found = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        found => found.map_err(at(&path))?,
+    };
+    if found == line.repeat(3).as_bytes() {
+        return Ok(());
+    }
+    let size = found.len() / 3;
+    let most = |i: usize| {
+        let [a, b, c] = [found[i], found[size + i], found[2 * size + i]];
+        a & b | a & c | b & c
+    };
+    let agreed = String::from_utf8_lossy(&(0..size).map(most).collect::<Vec<_>>()).into_owned();
+    let named = agreed.trim_end().strip_prefix("tidewater metadata format ");
+    let (directory, expected) = (directory.to_owned(), owner.to_owned());
+    match named.and_then(|rest| rest.split_once(": ")) {
+        Some((format, _)) if format != FORMAT.to_string() => {
+            Err(OpenError::UnknownFormat { directory, found: format.into() })
+        }
+        Some((_, found)) if found != owner => {
+            Err(OpenError::NotOurs { directory, found: found.into(), expected })
+        }
+        Some(_) => replace(&path, &line.repeat(3)).map_err(at(&path)),
+        None => {
+            // Nothing says whose the contents are, so they cannot be used.
+            for ward in wards(&directory).iter().filter(|ward| ward.exists()) {
+                ward.report(Trouble::damage("the directory has no identity"));
+            }
+            replace(&path, &line.repeat(3)).map_err(at(&path))
+        }
+    }
+}
+
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(draft, path)
+}

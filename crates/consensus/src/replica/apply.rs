@@ -1,0 +1,139 @@
+//! Running committed entries.
+
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use tidewater_store::{Fault, Overlay};
+
+use super::{Context, Replica, raft_id};
+use crate::group::Contents;
+use crate::layout::{self, state_prefix};
+use crate::members::{Members, Part};
+use crate::message::{Payload, Position};
+use crate::{Entry, Machine, Placement};
+
+/// A follower takes no more entries while this many that it could apply are waiting, or while those
+/// in memory are this large and any could be applied.
+const MAX_BACKLOG_ENTRIES: u64 = 16_384;
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
+
+impl<M: Machine> Replica<M> {
+    /// Makes the machine from the stored state, and shows both to readers.
+    pub(super) fn load(&mut self, cx: &mut Context<M>) -> Result<(), Fault> {
+        let state = Overlay::new(cx.store.clone(), state_prefix(self.group, self.state.generation));
+        let time = self.state.applied.time;
+        let contents = match self.is_blank() {
+            true => None,
+            false => Some(Contents { machine: (cx.load)(self.group, &state)?, state, time }),
+        };
+        *self.shown.contents.write() = contents;
+        cx.members_changed = true;
+        self.show_time(cx);
+        Ok(())
+    }
+
+    /// Applies up to `max_entries`, and returns how many.
+    pub fn apply(&mut self, cx: &mut Context<M>, max_entries: usize) -> Result<usize, Fault> {
+        let count = max_entries.min(self.backlog() as usize);
+        if count == 0 || self.is_installing() {
+            return Ok(0);
+        }
+        // Readers stay out until the end, so that none is behind a proposer who has been answered.
+        let shown = self.shown.clone();
+        let mut guard = shown.contents.write();
+        let contents = guard.as_mut().expect("a blank replica has no entries");
+        let dirty_before = contents.state.dirty_bytes();
+        for _ in 0..count {
+            let next = self.tail().recent_from(self.applied_index() + 1).next();
+            let entry = next.expect("unapplied entries are in memory").clone();
+            self.apply_entry(cx, contents, entry)?;
+        }
+        cx.dirty_bytes += contents.state.dirty_bytes() - dirty_before;
+        drop(guard);
+        self.raft.commit_apply(self.applied_index());
+        self.show_time(cx);
+        Ok(count)
+    }
+
+    pub(super) fn is_swamped(&self) -> bool {
+        let backlog = self.backlog();
+        backlog > MAX_BACKLOG_ENTRIES
+            || (backlog > 0 && self.tail().recent_bytes() > MAX_BACKLOG_BYTES)
+    }
+
+    /// How many entries could be applied now.
+    fn backlog(&self) -> u64 {
+        let mut ready = self.committed_index().min(self.raft.raft_log.persisted);
+        if !self.is_voter() {
+            ready = ready.min(self.durability.synced_commit);
+        }
+        ready.saturating_sub(self.applied_index())
+    }
+
+    fn apply_entry(
+        &mut self,
+        cx: &mut Context<M>,
+        Contents { machine, state, time }: &mut Contents<M>,
+        Entry { index, term, data }: Entry,
+    ) -> Result<(), Fault> {
+        let position = Position { term, index };
+        let mut output = None;
+        match (!data.is_empty()).then(|| layout::decode(&data)).transpose()? {
+            None => {}
+            Some(Payload::Members(placement)) => self.change_members(cx, index, placement)?,
+            Some(Payload::Proof { node, boot }) => self.apply_proof(cx, node, boot),
+            Some(Payload::Tick(stamp)) => *time = stamp.max(time.next()),
+            Some(Payload::Command(stamp, command)) => {
+                *time = stamp.max(time.next());
+                let mut now = *time;
+                output = Some(machine.apply(state, index, &mut now, &command)?);
+                *time = now.max(*time);
+            }
+        }
+        if *time > self.state.applied.time {
+            cx.shared.clock.observe(*time);
+        }
+        (self.state.applied.position, self.state.applied.time) = (position, *time);
+        self.proposals.answer(position, output.map(|output| (output, *time)));
+        Ok(())
+    }
+
+    fn change_members(
+        &mut self,
+        cx: &mut Context<M>,
+        index: u64,
+        placement: Placement,
+    ) -> Result<(), Fault> {
+        let old = self.members();
+        let changed =
+            placement.nodes().chain(old.nodes()).find(|&n| old.part(n) != placement.part(n));
+        let refused = |reason: &str| Fault(format!("entry {index} of {}: {reason}", self.group));
+        let node = changed.ok_or_else(|| refused("it changes no member"))?;
+        let change_type = match placement.part(node) {
+            Part::Voter => ConfChangeType::AddNode,
+            Part::Learner => ConfChangeType::AddLearnerNode,
+            Part::Outsider => ConfChangeType::RemoveNode,
+        };
+        let change = ConfChangeSingle { change_type, node_id: raft_id(node), ..Default::default() };
+        let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
+        // A learner's acknowledgements are taken even while it is unproven. A voter's are not.
+        self.forget_progress(node);
+        if let Err(error) = self.raft.apply_conf_change(&change) {
+            return Err(Fault(format!("entry {index} of {}: {error}", self.group)));
+        }
+        tracing::debug!(group = %self.group, ?placement, "members changed");
+        self.state.applied.members = Members { index, placement };
+        cx.members_changed = true;
+        if !self.is_voter() && self.raft.state != raft::StateRole::Follower {
+            self.step_down(cx);
+        }
+        self.enrol_followers();
+        self.collect(cx);
+        Ok(())
+    }
+
+    fn show_time(&self, cx: &mut Context<M>) {
+        let time = self.state.applied.time;
+        cx.shared.clock.observe(time);
+        self.shown.time.send_replace((!self.is_blank()).then_some(time));
+        cx.has_applied = true;
+    }
+}

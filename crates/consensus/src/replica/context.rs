@@ -1,0 +1,91 @@
+//! What the replicas of one node have in common.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_protocol::{GroupId, HashMap, NodeId};
+use tidewater_store::Store;
+use tokio::sync::Semaphore;
+
+use super::download::MAX_DOWNLOADS;
+use crate::group::{Loader, Shared};
+use crate::job::{APPEND_BYTES, Fetch, Job};
+use crate::layout::Header;
+use crate::links::{Links, WINDOW_BYTES};
+use crate::{Config, Limits, Placement};
+
+pub struct Context<M> {
+    pub me: NodeId,
+    pub boot: u64,
+    pub lineage: u64,
+    pub limits: Limits,
+    pub shared: Arc<Shared<M>>,
+    pub load: Loader<M>,
+    /// Only to be read, by machines and snapshots.
+    pub store: Arc<dyn Store>,
+    pub links: Links,
+    /// How many pulses there have been.
+    pub pulse: u64,
+    /// Whether this node wants to lead.
+    pub willing: bool,
+    /// Where each group should be.
+    pub wanted: HashMap<GroupId, Placement>,
+    pub download_slots: Arc<Semaphore>,
+
+    /// For the disks. A group has at most one fetch and one chunk waiting for each peer.
+    pub fetches: VecDeque<Fetch>,
+    pub chunk_jobs: VecDeque<Job>,
+    pub garbage: VecDeque<Range<Bytes>>,
+    /// The size of the changes that the next flush will take.
+    pub dirty_bytes: usize,
+
+    /// For the node, which clears them.
+    pub has_applied: bool,
+    pub members_changed: bool,
+}
+
+impl<M> Context<M> {
+    pub fn new(
+        config: &Config,
+        header: &Header,
+        store: Arc<dyn Store>,
+        shared: Arc<Shared<M>>,
+        load: Loader<M>,
+    ) -> Context<M> {
+        let (me, boot) = (config.node, header.mark.boot);
+        Context {
+            me,
+            boot,
+            lineage: header.lineage,
+            limits: config.limits,
+            shared,
+            load,
+            store,
+            links: Links::new(me, boot, config.addresses.get(&me).cloned()),
+            pulse: 0,
+            willing: true,
+            wanted: HashMap::default(),
+            download_slots: Arc::new(Semaphore::new(MAX_DOWNLOADS)),
+            fetches: VecDeque::new(),
+            chunk_jobs: VecDeque::new(),
+            garbage: VecDeque::new(),
+            dirty_bytes: 0,
+            has_applied: false,
+            members_changed: true,
+        }
+    }
+
+    /// As many fetches as could fill one window.
+    pub fn take_fetches(&mut self) -> Vec<Fetch> {
+        let count = self.fetches.len().min(WINDOW_BYTES as usize / APPEND_BYTES);
+        self.fetches.drain(..count).collect()
+    }
+
+    /// A number below `bound` that differs between processes, groups and pulses.
+    pub fn jitter(&self, group: GroupId, bound: u64) -> u64 {
+        self.wanted.hasher().hash_one((self.boot, group, self.pulse)) % bound
+    }
+}

@@ -1,0 +1,195 @@
+//! Replacing a replica's state: with a snapshot, or with nothing once it has been removed.
+//!
+//! The receiver pulls, so it sets the pace and the sender needs no retries. Chunks are written under
+//! a new generation while readers still see the old one, and one synced checkpoint makes the switch.
+
+use bytes::Bytes;
+use tidewater_protocol::NodeId;
+use tidewater_store::Fault;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::bridge::new_raft;
+use super::tail::Tail;
+use super::{Context, Replica, raft_id};
+use crate::Machine;
+use crate::job::Job;
+use crate::layout::{Applied, Checkpoint, state_keys, state_prefix};
+use crate::links::WINDOW_BYTES;
+use crate::members::Members;
+use crate::message::{Chunk, Message, Position};
+
+/// How many snapshots a node pulls at once. They share one window.
+pub const MAX_DOWNLOADS: usize = 64;
+
+/// A pull is repeated this often, and given up after this long without an answer.
+const REPEAT_PULSES: u64 = 8;
+const PATIENCE_PULSES: u64 = 200;
+
+pub struct Download {
+    /// What the state will be. Until the first chunk has come, it is blank.
+    checkpoint: Checkpoint,
+    stage: Stage,
+    _slot: Option<OwnedSemaphorePermit>,
+}
+
+enum Stage {
+    /// Waiting, since a pulse, for the chunk that starts at a key.
+    Pulling { source: NodeId, from: Bytes, since: u64 },
+    /// A chunk is on its way to the store.
+    Writing { source: NodeId, next: Option<Bytes> },
+    /// Waiting for the next flush.
+    Whole,
+    /// The checkpoint is on its way to the store, so nothing more is applied to the old state.
+    Installing,
+}
+
+impl<M: Machine> Replica<M> {
+    pub(super) fn handle_offer(
+        &mut self,
+        cx: &mut Context<M>,
+        from: NodeId,
+        term: u64,
+        cut: Position,
+    ) {
+        self.step(
+            cx,
+            from,
+            Message::Append { term, after: cut, entries: Vec::new(), commit: cut.index },
+        );
+        let falls_short = term == self.raft.term && self.committed_index() < cut.index;
+        if falls_short
+            && self.download.is_none()
+            && let Ok(slot) = cx.download_slots.clone().try_acquire_owned()
+        {
+            let checkpoint = self.next_checkpoint(Applied::default());
+            let stage = Stage::Pulling { source: from, from: Bytes::new(), since: cx.pulse };
+            self.download = Some(Download { checkpoint, stage, _slot: Some(slot) });
+            self.pull(cx);
+        }
+    }
+
+    pub(super) fn handle_chunk(&mut self, cx: &mut Context<M>, sender: NodeId, chunk: Chunk) {
+        let Some(Download { checkpoint, stage: Stage::Pulling { source, from, .. }, .. }) =
+            &self.download
+        else {
+            return;
+        };
+        let is_same = chunk.applied.position == checkpoint.applied.position;
+        let is_expected = if is_same { chunk.from == *from } else { chunk.from.is_empty() };
+        if sender != *source || !is_expected {
+            return;
+        }
+        let mut checkpoint = checkpoint.clone();
+        if from.is_empty() {
+            checkpoint.applied = chunk.applied;
+        } else if !is_same {
+            cx.garbage.push_back(state_keys(self.group, checkpoint.generation));
+            checkpoint = self.next_checkpoint(chunk.applied);
+        }
+        let prefix = state_prefix(self.group, checkpoint.generation);
+        let pairs = chunk.pairs.into_iter();
+        let batch = pairs.map(|(key, value)| ([&prefix[..], &key].concat().into(), Some(value)));
+        cx.chunk_jobs.push_back(Job::WriteChunk(self.group, batch.collect()));
+        let download = self.download.as_mut().expect("it was there above");
+        download.checkpoint = checkpoint;
+        download.stage = Stage::Writing { source: sender, next: chunk.next };
+    }
+
+    pub fn handle_chunk_written(&mut self, cx: &mut Context<M>) {
+        let Some(Download { stage, .. }) = &mut self.download else { return };
+        *stage = match std::mem::replace(stage, Stage::Whole) {
+            Stage::Writing { source, next: Some(from) } => {
+                Stage::Pulling { source, from, since: cx.pulse }
+            }
+            _ => Stage::Whole,
+        };
+        self.pull(cx);
+    }
+
+    pub(super) fn retry_download(&mut self, cx: &mut Context<M>) {
+        if let Some(Download { stage: Stage::Pulling { source, since, .. }, .. }) = self.download {
+            let waited = cx.pulse - since;
+            let has_moved_on = self.leader() != Some(source) && !cx.links.is_in_touch(source);
+            if waited >= PATIENCE_PULSES || has_moved_on {
+                self.abandon_download(cx);
+            } else if waited.is_multiple_of(REPEAT_PULSES) {
+                self.pull(cx);
+            }
+        }
+    }
+
+    /// Gives up the state and the log, and keeps only the members that have left this node out.
+    pub(super) fn vacate(&mut self, members: Members) {
+        if self.download.is_none() {
+            tracing::info!(group = %self.group, "dropping a replica that has been removed");
+            let checkpoint = self.next_checkpoint(Applied { members, ..Applied::default() });
+            self.download = Some(Download { checkpoint, stage: Stage::Whole, _slot: None });
+        }
+    }
+
+    pub fn awaits_install(&self) -> bool {
+        matches!(self.download, Some(Download { stage: Stage::Whole, .. }))
+    }
+
+    pub(super) fn is_installing(&self) -> bool {
+        matches!(self.download, Some(Download { stage: Stage::Installing, .. }))
+    }
+
+    /// The checkpoint of a whole snapshot, unless the log has overtaken it meanwhile.
+    pub(super) fn begin_install(&mut self, cx: &mut Context<M>) -> Option<Checkpoint> {
+        let applied = self.applied_index();
+        let download = self.download.as_mut().filter(|d| matches!(d.stage, Stage::Whole))?;
+        if (1..=applied).contains(&download.checkpoint.applied.position.index) {
+            self.abandon_download(cx);
+            return None;
+        }
+        download.stage = Stage::Installing;
+        Some(download.checkpoint.clone())
+    }
+
+    pub(super) fn end_install(&mut self, cx: &mut Context<M>) -> Result<(), Fault> {
+        let Some(Download { checkpoint, .. }) = self.download.take() else { return Ok(()) };
+        cx.garbage.push_back(state_keys(self.group, self.state.generation));
+        self.state = checkpoint;
+        let at = self.state.applied.position;
+        let tail = if self.is_blank() { Tail::after(at) } else { self.tail().rebased(at) };
+        let leader = self.other_leader().filter(|_| at.term <= self.raft.term);
+        self.raft = new_raft(cx.me, self.raft.hard_state(), tail, &self.state.applied);
+        // Only the snapshot is known to be synced. The entries after it are written again.
+        self.raft.raft_log.persisted = at.index;
+        self.durability.installed(at.index);
+        self.proof = self.proof.filter(|_| !self.is_blank());
+        self.uploads.clear();
+        self.proposals.abandon_after(0);
+        self.collect(cx);
+        self.load(cx)?;
+        if let Some(leader) = leader {
+            self.raft.leader_id = raft_id(leader);
+            self.acknowledge(cx, leader, at.index);
+        }
+        Ok(())
+    }
+
+    fn pull(&self, cx: &mut Context<M>) {
+        if let Some(Download { checkpoint, stage: Stage::Pulling { source, from, .. }, .. }) =
+            &self.download
+        {
+            // The first pulls of a burst cannot know how many will follow, so they take the least.
+            let running = MAX_DOWNLOADS - cx.download_slots.available_permits();
+            let shares = if from.is_empty() { MAX_DOWNLOADS } else { running };
+            let max_bytes = (WINDOW_BYTES as usize / shares) as u32;
+            let (index, from) = (checkpoint.applied.position.index, from.clone());
+            cx.links.send(*source, self.group, Message::Pull { index, from, max_bytes });
+        }
+    }
+
+    fn abandon_download(&mut self, cx: &mut Context<M>) {
+        let generation = self.download.take().map(|download| download.checkpoint.generation);
+        cx.garbage.extend(generation.map(|generation| state_keys(self.group, generation)));
+    }
+
+    fn next_checkpoint(&mut self, applied: Applied) -> Checkpoint {
+        self.last_generation += 1;
+        Checkpoint { applied, generation: self.last_generation }
+    }
+}

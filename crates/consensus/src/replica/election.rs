@@ -1,0 +1,158 @@
+//! When to stand for election, and when to stop leading.
+//!
+//! All voters lose a dead leader at the same moment. So instead of drawing lots they stand one after
+//! another, in the group's order of succession, and a split vote is rare.
+
+use raft::StateRole;
+use tidewater_protocol::NodeId;
+
+use super::{Context, Replica, raft_id};
+use crate::Machine;
+use crate::links::SILENCE_PULSES;
+use crate::message::Message;
+
+/// How long each voter has to win before the next one stands.
+const TURN_PULSES: u64 = 2;
+
+/// A voter that has heard its leader this recently lends no hand to replace it.
+const LOYAL_PULSES: u64 = 5;
+
+/// How long an election is given. It doubles with each term that brings no leader, in case disks
+/// are slow.
+const ELECTION_PULSES: u64 = 3;
+const MAX_DOUBLINGS: u64 = 4;
+
+pub struct Timers {
+    /// How long no leader has been heard.
+    silent_pulses: u64,
+    /// How long an election that is under way still has.
+    wait_pulses: u64,
+    seen_term: u64,
+    /// The last term that is known to have had a leader.
+    led_term: u64,
+}
+
+impl Timers {
+    pub fn new(term: u64) -> Timers {
+        Timers { silent_pulses: 0, wait_pulses: 0, seen_term: term, led_term: term }
+    }
+
+    pub fn hear_leader(&mut self, term: u64) {
+        *self = Timers::new(term);
+    }
+}
+
+impl<M: Machine> Replica<M> {
+    pub(super) fn run_election_timers(&mut self, cx: &mut Context<M>) {
+        let has_majority = self.members().has_majority(|voter| cx.links.is_in_touch(voter));
+        if self.is_leader() {
+            self.timers.hear_leader(self.raft.term);
+            if !has_majority || self.is_stuck(cx) {
+                self.step_down(cx);
+            }
+            return;
+        }
+        self.timers.silent_pulses += 1;
+        self.timers.wait_pulses = self.timers.wait_pulses.saturating_sub(1);
+        if self.timers.silent_pulses < SILENCE_PULSES {
+            return;
+        }
+        self.raft.leader_id = raft::INVALID_ID;
+        if !has_majority || !self.may_stand() {
+            // The turns start from the moment at which there can be an election.
+            self.timers.silent_pulses = SILENCE_PULSES - 1;
+        } else if self.timers.wait_pulses == 0 && self.is_my_turn(cx) {
+            self.wait_for_election(cx);
+            self.stand(cx);
+        }
+    }
+
+    pub(super) fn handle_lead(
+        &mut self,
+        cx: &mut Context<M>,
+        from: NodeId,
+        term: u64,
+        commit: u64,
+        everywhere: u64,
+    ) {
+        if term < self.raft.term {
+            return self.acknowledge(cx, from, 0);
+        }
+        if term == self.raft.term && self.is_leader() {
+            return;
+        }
+        self.timers.hear_leader(term);
+        if term > self.raft.term || self.leader() != Some(from) {
+            self.raft.become_follower(term, raft_id(from));
+            self.collect(cx);
+        }
+        // This does nothing unless the entry at `commit` is of that term, and so is the leader's own.
+        self.raft.raft_log.maybe_commit(commit, term);
+        self.everywhere = everywhere;
+    }
+
+    pub(super) fn handle_ballot(&mut self, cx: &mut Context<M>, from: NodeId, message: Message) {
+        let takes_part = match message {
+            Message::Canvass { trial: true, .. } if self.is_loyal() => false,
+            Message::Canvass { last, .. } if !self.may_vote_for(last) => {
+                // It may not even know that it is a voter, or who the others are.
+                cx.links.send(from, self.group, Message::Inquire);
+                false
+            }
+            Message::Canvass { last, .. } => {
+                if last >= self.tail().last() {
+                    self.wait_for_election(cx);
+                }
+                true
+            }
+            _ => self.may_stand(),
+        };
+        if takes_part {
+            self.step(cx, from, message);
+        }
+    }
+
+    /// A new term without a leader means that someone is standing.
+    pub(super) fn notice_term(&mut self, cx: &Context<M>) {
+        if std::mem::replace(&mut self.timers.seen_term, self.raft.term) != self.raft.term {
+            self.wait_for_election(cx);
+        }
+    }
+
+    pub(super) fn step_down(&mut self, cx: &mut Context<M>) {
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        self.collect(cx);
+    }
+
+    fn stand(&mut self, cx: &mut Context<M>) {
+        let mut hup = raft::eraftpb::Message::default();
+        hup.set_msg_type(raft::eraftpb::MessageType::MsgHup);
+        self.raft.step(hup).expect("Raft takes any request to stand");
+        self.collect(cx);
+    }
+
+    fn may_stand(&self) -> bool {
+        self.is_voter()
+            && self.may_vote_for(self.tail().last())
+            && self.is_log_synced()
+            && self.download.is_none()
+    }
+
+    fn is_loyal(&self) -> bool {
+        self.raft.state == StateRole::Leader
+            || (self.leader().is_some() && self.timers.silent_pulses < LOYAL_PULSES)
+    }
+
+    fn is_my_turn(&self, cx: &Context<M>) -> bool {
+        let ahead = self.members().succession(self.group);
+        let ahead = ahead.take_while(|&voter| voter != cx.me || !cx.willing);
+        let turns = ahead.filter(|&voter| cx.links.is_willing(voter, 0)).count() as u64;
+        self.timers.silent_pulses >= SILENCE_PULSES + turns * TURN_PULSES
+    }
+
+    fn wait_for_election(&mut self, cx: &Context<M>) {
+        let doublings = MAX_DOUBLINGS.min(self.raft.term.saturating_sub(self.timers.led_term));
+        let pulses = (ELECTION_PULSES << doublings) + cx.jitter(self.group, ELECTION_PULSES + 1);
+        self.timers.wait_pulses = pulses;
+    }
+}

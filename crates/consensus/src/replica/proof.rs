@@ -1,0 +1,162 @@
+//! Coming back with a disk that may be old, or empty, which is only the oldest a disk can be.
+//!
+//! Such a replica may have forgotten votes and acknowledgements that others still rely on. So it is
+//! *unproven*: it follows, but does not vote, count toward a commit, or uphold a read. It is proven by
+//!
+//! * the high-water mark, at start, if that shows that the log is whole;
+//! * an entry with its boot nonce. That was committed without it, so the leader was current after the
+//!   boot, and the log up to there has all that the replica can have acknowledged;
+//! * a *survey* of every other voter. It then sits out the highest term heard, and helps to elect no
+//!   log that is behind the best heard. Founding a group is a survey among empty logs;
+//! * or an operator's word, which ends a survey early.
+
+use std::collections::BTreeSet;
+
+use tidewater_protocol::NodeId;
+use tidewater_protocol::codec::decode;
+use tidewater_protocol::planted::{self, Bug};
+
+use super::{Context, Replica};
+use crate::Machine;
+use crate::layout::Proof;
+use crate::members::Members;
+use crate::message::{Message, Payload, Position, Report};
+
+/// How often a survey is repeated while its floor stands in the way of an election.
+const RESURVEY_PULSES: u64 = 10;
+
+impl<M: Machine> Replica<M> {
+    pub(super) fn may_vote_for(&self, last: Position) -> bool {
+        self.proof.is_some_and(|proof| last >= proof.floor) || planted::is(Bug::VoteWhileUnproven)
+    }
+
+    /// How far it has applied, if it is unproven.
+    pub(super) fn unproven_at(&self) -> Option<u64> {
+        self.proof.is_none().then(|| self.applied_index())
+    }
+
+    pub(super) fn apply_proof(&mut self, cx: &mut Context<M>, node: NodeId, boot: u64) {
+        if (node, boot) == (cx.me, cx.boot) && self.proof.is_none() {
+            self.prove(cx, Position::default());
+        }
+    }
+
+    pub(super) fn seek_proof(&mut self, cx: &mut Context<M>) {
+        if !self.is_unsure() {
+            return self.reports.clear();
+        }
+        if !self.is_voter() && self.reports.is_empty() {
+            return;
+        }
+        // The best log heard may since have been lost, and then no candidate would ever do.
+        let is_repeat = self.leader().is_none() && cx.pulse.is_multiple_of(RESURVEY_PULSES);
+        for node in self.witnesses() {
+            if is_repeat || !self.reports.contains_key(&node) {
+                cx.links.send(node, self.group, Message::Inquire);
+            }
+        }
+        self.conclude_survey(cx);
+    }
+
+    pub(super) fn handle_inquiry(&mut self, cx: &mut Context<M>, from: NodeId) {
+        if let Some(report) = self.report() {
+            cx.links.send(from, self.group, Message::Report(Box::new(report)));
+        }
+    }
+
+    pub(super) fn handle_report(&mut self, cx: &mut Context<M>, from: NodeId, report: Report) {
+        self.consider_leaving(cx, &report);
+        if self.is_unsure() {
+            self.reports.insert(from, report);
+            self.conclude_survey(cx);
+        }
+    }
+
+    pub fn vouch(&mut self, cx: &mut Context<M>) {
+        if self.is_unsure() {
+            tracing::warn!(group = %self.group, "proven on the operator's word");
+            self.reports.retain(|&node, _| cx.links.is_in_touch(node));
+            self.accept_reports(cx);
+        }
+    }
+
+    /// Whether it is unproven, or behind its floor.
+    fn is_unsure(&self) -> bool {
+        self.proof.is_none_or(|proof| self.tail().last() < proof.floor)
+    }
+
+    /// Nothing while a committed change of members is unapplied, so that at most one is proposed.
+    fn report(&self) -> Option<Report> {
+        let mut proposed_voters = Vec::new();
+        let unapplied = self.tail().recent_from(self.applied_index() + 1);
+        for entry in unapplied.filter(|entry| Payload::changes_members(&entry.data)) {
+            let Ok(Payload::Members(placement)) = decode(&entry.data) else { return None };
+            if entry.index <= self.committed_index() {
+                return None;
+            }
+            proposed_voters.extend(placement.voters);
+        }
+        let (term, last, members) =
+            (self.raft.term, self.tail().last(), self.state.applied.members.clone());
+        Some(Report { term, last, members, proposed_voters, leading: self.is_established() })
+    }
+
+    /// An old disk also has old members. But a later change was logged by most of the voters before
+    /// it, and a removed replica keeps the members that left it out. So the reports lead on to the
+    /// members of today.
+    fn newest_members(&self) -> &Members {
+        let heard = self.reports.values().map(|report| &report.members);
+        heard.fold(&self.state.applied.members, |a, b| if b.index > a.index { b } else { a })
+    }
+
+    /// The other nodes that are voters, or may be.
+    fn witnesses(&self) -> BTreeSet<NodeId> {
+        let (newest, own) = (self.newest_members(), self.report());
+        let current = self.reports.values().chain(&own).filter(|r| r.members.index == newest.index);
+        let proposed = current.flat_map(|report| &report.proposed_voters);
+        newest
+            .placement
+            .voters
+            .iter()
+            .chain(proposed)
+            .copied()
+            .filter(|&n| n != self.me())
+            .collect()
+    }
+
+    fn conclude_survey(&mut self, cx: &mut Context<M>) {
+        let knows_voters = !self.newest_members().placement.voters.is_empty();
+        if knows_voters && self.witnesses().iter().all(|node| self.reports.contains_key(node)) {
+            self.accept_reports(cx);
+        }
+    }
+
+    fn accept_reports(&mut self, cx: &mut Context<M>) {
+        if self.proof.is_none() {
+            let term = self.reports.values().map(|report| report.term).max().unwrap_or(0);
+            if term > self.raft.term {
+                self.raft.become_follower(term, raft::INVALID_ID);
+            }
+            // A vote for itself, in a term in which it does not stand, is a vote for nobody.
+            if self.raft.vote == raft::INVALID_ID {
+                self.raft.vote = self.raft.id;
+            }
+            self.collect(cx);
+        }
+        // One who is only about to be a voter cannot stand, so its log would be a floor that nobody
+        // reaches. It is not needed if the voters are odd: any majority with it has one without it.
+        let (voters, witnesses) = (&self.newest_members().placement.voters, self.witnesses());
+        let counts = |node: &&NodeId| voters.contains(node) || voters.len().is_multiple_of(2);
+        let logs = witnesses.iter().filter(counts).filter_map(|node| self.reports.get(node));
+        self.prove(cx, logs.map(|report| report.last).max().unwrap_or_default());
+    }
+
+    fn prove(&mut self, cx: &mut Context<M>, floor: Position) {
+        let proof = Some(Proof { lineage: cx.lineage, floor });
+        let old = std::mem::replace(&mut self.proof, proof);
+        self.durability.is_record_stale |= old != proof;
+        if let (None, Some(leader)) = (old, self.other_leader()) {
+            self.acknowledge(cx, leader, self.committed_index());
+        }
+    }
+}

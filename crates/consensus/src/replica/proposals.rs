@@ -1,0 +1,132 @@
+//! Commands on their way into the log, and those who wait for them.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidewater_protocol::{Failure, NodeId, Time};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use super::{Context, Replica};
+use crate::Machine;
+use crate::message::{Payload, Position};
+
+/// While nobody is known to lead, a proposal waits this long, so that its caller can be told of the
+/// winner at once instead of guessing when to try again.
+const PARK_PULSES: u64 = 5;
+
+/// A leader takes no more while it has this much that is not applied.
+const MAX_UNAPPLIED_ENTRIES: u64 = 8192;
+const MAX_UNAPPLIED_BYTES: usize = 16 << 20;
+
+type Outcome<M> = Result<(<M as Machine>::Output, Time), Failure>;
+
+/// A command, and the way back to its caller.
+pub struct Proposal<M: Machine> {
+    command: Bytes,
+    reply: oneshot::Sender<Outcome<M>>,
+    /// Its share of the node's room for proposals.
+    _room: OwnedSemaphorePermit,
+}
+
+impl<M: Machine> Proposal<M> {
+    pub fn new(
+        command: Bytes,
+        room: OwnedSemaphorePermit,
+    ) -> (Self, oneshot::Receiver<Outcome<M>>) {
+        let (reply, outcome) = oneshot::channel();
+        (Proposal { command, reply, _room: room }, outcome)
+    }
+
+    pub fn fail(self, failure: Failure) {
+        drop(self.reply.send(Err(failure)));
+    }
+}
+
+pub struct Proposals<M: Machine> {
+    /// Not in the log, each with the pulse at which it came.
+    parked: VecDeque<(u64, Proposal<M>)>,
+    logged: VecDeque<(Position, Proposal<M>)>,
+}
+
+impl<M: Machine> Default for Proposals<M> {
+    fn default() -> Self {
+        Proposals { parked: VecDeque::new(), logged: VecDeque::new() }
+    }
+}
+
+impl<M: Machine> Proposals<M> {
+    /// The entry at `applied` has been run. If another leader's took the place of ours, it is lost.
+    pub fn answer(&mut self, applied: Position, outcome: Option<(M::Output, Time)>) {
+        if let Some((at, proposal)) = self.logged.pop_front_if(|(at, _)| at.index == applied.index)
+        {
+            drop(proposal.reply.send(outcome.filter(|_| at == applied).ok_or(Failure::Lost)));
+        }
+    }
+
+    /// Stops waiting for the entries after `index`, whose fate is now up to another leader.
+    pub fn abandon_after(&mut self, index: u64) {
+        while let Some((_, proposal)) = self.logged.pop_back_if(|(at, _)| at.index > index) {
+            proposal.fail(Failure::Lost);
+        }
+    }
+}
+
+impl<M: Machine> Replica<M> {
+    pub fn handle_proposal(&mut self, cx: &Context<M>, proposal: Proposal<M>) {
+        self.proposals.parked.push_back((cx.pulse, proposal));
+        self.unpark_proposals(cx);
+    }
+
+    /// Logs or refuses the proposals that need not wait any longer.
+    pub(super) fn unpark_proposals(&mut self, cx: &Context<M>) {
+        let (is_open, hint) = (self.is_open(), self.other_leader());
+        let is_settled = is_open || hint.is_some() || !self.is_voter();
+        let is_due = |(since, _): &mut (u64, _)| is_settled || cx.pulse - *since >= PARK_PULSES;
+        while let Some((_, mut proposal)) = self.proposals.parked.pop_front_if(is_due) {
+            if self.is_blank() {
+                proposal.fail(Failure::NotHere);
+            } else if !is_open {
+                proposal.fail(Failure::NotLeader { hint });
+            } else if self.is_full() {
+                proposal.fail(Failure::Busy);
+            } else {
+                let (stamp, command) = (self.stamp(cx), std::mem::take(&mut proposal.command));
+                let index = self.append(&Payload::Command(stamp, command));
+                self.proposals
+                    .logged
+                    .push_back((Position { term: self.raft.term, index }, proposal));
+            }
+        }
+    }
+
+    pub fn log_tick(&mut self, cx: &mut Context<M>, at_least: Time) {
+        let Some(reign) = &self.reign else { return };
+        if reign.stamped.max(self.state.applied.time) < at_least
+            && self.is_open()
+            && !self.is_full()
+        {
+            let stamp = self.stamp(cx);
+            self.append(&Payload::Tick(stamp));
+        }
+    }
+
+    /// Whether it leads, and is not handing over.
+    pub(super) fn is_open(&self) -> bool {
+        self.reign.as_ref().is_some_and(|reign| reign.hand_over.is_none())
+    }
+
+    pub(super) fn other_leader(&self) -> Option<NodeId> {
+        self.leader().filter(|_| !self.is_leader())
+    }
+
+    fn is_full(&self) -> bool {
+        self.tail().last().index - self.applied_index() >= MAX_UNAPPLIED_ENTRIES
+            || self.tail().recent_bytes() >= MAX_UNAPPLIED_BYTES
+    }
+
+    fn stamp(&mut self, cx: &Context<M>) -> Time {
+        let now = cx.shared.clock.now();
+        self.reign.iter_mut().for_each(|reign| reign.stamped = now);
+        now
+    }
+}

@@ -1,0 +1,111 @@
+//! Making a replica from what the disks hold of it. Its log and its state may each be old or gone.
+
+use std::collections::BTreeMap;
+
+use raft::eraftpb::HardState;
+use tidewater_protocol::GroupId;
+use tidewater_store::Fault;
+
+use super::bridge::new_raft;
+use super::durability::Durability;
+use super::tail::Tail;
+use super::{Context, Replica};
+use crate::layout::{Checkpoint, Record, state_keys};
+use crate::message::{Payload, Position};
+use crate::{Log, Machine};
+
+/// What was found of one group.
+#[derive(Default)]
+pub struct Remains {
+    pub record: Record,
+    pub checkpoint: Checkpoint,
+    /// Those that have keys in the store.
+    pub generations: Vec<u32>,
+}
+
+impl<M: Machine> Replica<M> {
+    /// A replica that knows nothing.
+    pub fn blank(cx: &Context<M>, group: GroupId) -> Replica<M> {
+        let tail = Tail::after(Position::default());
+        Replica::new(cx, group, HardState::default(), tail, Checkpoint::default())
+    }
+
+    /// Reads the entries that the state lacks, and applies those that are committed.
+    pub fn recover(
+        cx: &mut Context<M>,
+        group: GroupId,
+        Remains { record, checkpoint, generations }: Remains,
+        log: &dyn Log,
+    ) -> Result<Replica<M>, Fault> {
+        let applied = checkpoint.applied.position;
+        let tail = read_tail(log, group, &record, applied)?;
+        let proof = record.proof.filter(|proof| proof.lineage == cx.lineage && tail.is_some());
+        let tail = tail.unwrap_or_else(|| Tail::after(applied));
+        let stamps = tail.recent_from(applied.index + 1).filter_map(|e| Payload::stamp(&e.data));
+        cx.shared.clock.observe(stamps.fold(checkpoint.applied.time, Ord::max));
+
+        let in_use = checkpoint.generation;
+        let unused = generations.iter().filter(|&&generation| generation != in_use);
+        cx.garbage.extend(unused.map(|&generation| state_keys(group, generation)));
+
+        let Record { term, vote, commit, .. } = record;
+        let hard = HardState { term, vote, commit, ..Default::default() };
+        let mut replica = Replica::new(cx, group, hard, tail, checkpoint);
+        replica.proof = proof;
+        replica.last_generation = generations.into_iter().fold(in_use, Ord::max);
+        replica.load(cx)?;
+        replica.apply(cx, usize::MAX)?;
+        replica.show_seat(cx);
+        Ok(replica)
+    }
+
+    fn new(
+        cx: &Context<M>,
+        group: GroupId,
+        hard: HardState,
+        tail: Tail,
+        state: Checkpoint,
+    ) -> Self {
+        let raft = new_raft(cx.me, hard, tail, &state.applied);
+        Replica {
+            group,
+            is_active: false,
+            is_due_a_write: false,
+            durability: Durability::new(&raft.hard_state(), state.applied.position.index),
+            timers: super::election::Timers::new(raft.term),
+            raft,
+            last_generation: state.generation,
+            state,
+            shown: cx.shared.add_group(group),
+            shown_seat: None,
+            proof: None,
+            reports: BTreeMap::new(),
+            reign: None,
+            everywhere: 0,
+            proposals: Default::default(),
+            reads: Default::default(),
+            download: None,
+            uploads: BTreeMap::new(),
+        }
+    }
+}
+
+/// The log that goes on from `applied`, or nothing if entries have been lost.
+fn read_tail(
+    log: &dyn Log,
+    group: GroupId,
+    record: &Record,
+    applied: Position,
+) -> Result<Option<Tail>, Fault> {
+    if record.terms.first().is_none_or(|cut| cut.index > applied.index) {
+        return Ok(None);
+    }
+    let stored = |recent| Tail::stored(record.terms.clone(), record.last_index, recent);
+    // A snapshot was installed, and the process ended before the log had been told.
+    if stored(Vec::new()).term_at(applied.index) != Some(applied.term) {
+        return Ok(Some(Tail::after(applied)));
+    }
+    let entries = log.read(group, applied.index + 1..record.last_index + 1, usize::MAX)?;
+    let is_whole = applied.index + entries.len() as u64 == record.last_index;
+    Ok(is_whole.then(|| stored(entries)))
+}

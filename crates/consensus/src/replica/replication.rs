@@ -1,0 +1,276 @@
+//! A leader's work for its followers.
+
+use std::collections::BTreeMap;
+
+use raft::{Progress, ProgressState};
+use tidewater_protocol::{NodeId, Time};
+
+use super::steering::HandOver;
+use super::{Context, Replica, raft_id};
+use crate::job::Fetch;
+use crate::members::Part;
+use crate::message::{Message, Payload, Position};
+use crate::{Entry, Machine};
+
+/// A follower that owes an answer is asked again after this long, which is more than a round trip
+/// to the farthest region.
+const NUDGE_PULSES: u64 = 4;
+
+/// A leader that cannot commit and sync anything for this long steps down, and so fails its callers.
+const STUCK_PULSES: u64 = 60;
+
+/// A follower that is catching up from the disk has this many appends on their way.
+const FETCHES_IN_FLIGHT: usize = 4;
+
+/// What a replica keeps only while it leads, for one term.
+pub struct Reign {
+    term: u64,
+    pub followers: BTreeMap<NodeId, Follower>,
+    announced_commit: u64,
+    /// How far the log is both committed and synced, and the last pulse at which that was not stuck.
+    safe_index: u64,
+    moved_at: u64,
+    /// The latest stamp on an entry of this term.
+    pub stamped: Time,
+    pub hand_over: Option<HandOver>,
+    /// The pulse before which no hand-over starts, unless the node is unwilling to lead.
+    pub settled_at: u64,
+}
+
+#[derive(Default)]
+pub struct Follower {
+    /// How far its log is known to match, whether or not that counts toward a commit.
+    pub holds: u64,
+    pub is_proven: bool,
+    /// Where the last entry that would prove it is.
+    proof_index: Option<u64>,
+    /// The pulse at which it is nudged, if it owes an answer by then.
+    nudge_at: u64,
+    is_fetching: bool,
+}
+
+impl<M: Machine> Replica<M> {
+    /// Begins or ends a reign, if Raft has.
+    pub(super) fn notice_reign(&mut self, cx: &Context<M>) {
+        let term = self.is_leader().then_some(self.raft.term);
+        if self.reign.as_ref().map(|reign| reign.term) == term {
+            return;
+        }
+        self.proposals.abandon_after(self.committed_index());
+        self.reign = term.map(|term| Reign {
+            term,
+            followers: BTreeMap::new(),
+            announced_commit: 0,
+            safe_index: 0,
+            moved_at: cx.pulse,
+            stamped: Time::ZERO,
+            hand_over: None,
+            settled_at: cx.pulse + super::steering::STEADY_PULSES,
+        });
+        self.enrol_followers();
+    }
+
+    pub(super) fn enrol_followers(&mut self) {
+        let (me, members) = (self.me(), &self.state.applied.members.placement);
+        let Some(Reign { followers, .. }) = &mut self.reign else { return };
+        followers.retain(|&node, _| members.part(node) != Part::Outsider);
+        for node in members.nodes().filter(|&node| node != me) {
+            followers.entry(node).or_default();
+        }
+    }
+
+    /// Starts again with a follower, as at the start of a reign.
+    pub(super) fn forget_progress(&mut self, node: NodeId) {
+        let last = self.tail().last().index;
+        if let Some((follower, progress)) = self.follower(node) {
+            *follower = Follower { is_fetching: follower.is_fetching, ..Follower::default() };
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = last + 1;
+        }
+    }
+
+    pub(super) fn handle_accepted(
+        &mut self,
+        cx: &mut Context<M>,
+        from: NodeId,
+        term: u64,
+        index: u64,
+        unproven_at: Option<u64>,
+    ) {
+        let message = Message::Accepted { term, index, unproven_at };
+        if term > self.raft.term {
+            return self.step(cx, from, message);
+        }
+        if term < self.raft.term || index == 0 || index > self.tail().last().index {
+            return;
+        }
+        let is_voter = self.members().part(from) == Part::Voter;
+        let Some((follower, progress)) = self.follower(from) else { return };
+        if index > follower.holds {
+            (follower.holds, follower.nudge_at) = (index, cx.pulse + NUDGE_PULSES);
+        }
+        follower.is_proven |= unproven_at.is_none();
+        if unproven_at.is_none() || !is_voter {
+            self.step(cx, from, message);
+        } else if progress.state == ProgressState::Probe && index >= progress.next_idx {
+            // Raft would count it toward a commit. So it is fed one append at a time, unknown to Raft.
+            progress.next_idx = index + 1;
+            progress.resume();
+        }
+        self.release_upload(from, index);
+        if let Some(applied) = unproven_at {
+            self.log_proof(cx, from, applied);
+        }
+    }
+
+    /// Logs an entry to prove a follower, again if a snapshot has carried it past the last one.
+    fn log_proof(&mut self, cx: &Context<M>, node: NodeId, applied: u64) {
+        let (is_open, next) = (self.is_open(), self.tail().last().index + 1);
+        if let Some((follower, _)) = self.follower(node)
+            && let Some(boot) = cx.links.boot_of(node)
+            && is_open
+            && !follower.is_proven
+            && follower.proof_index.is_none_or(|index| index <= applied)
+        {
+            follower.proof_index = Some(next);
+            self.append(&Payload::Proof { node, boot });
+        }
+    }
+
+    /// Sends each follower what is new.
+    pub(super) fn replicate(&mut self, cx: &mut Context<M>) {
+        let last = self.tail().last().index;
+        self.for_each_follower(|replica, node| {
+            if replica.follower(node).is_some_and(|(_, progress)| progress.next_idx <= last) {
+                replica.send_next(cx, node);
+            }
+        });
+        if self.reign.as_ref().is_some_and(|reign| reign.announced_commit < self.committed_index())
+        {
+            self.announce(cx);
+        }
+    }
+
+    /// Tells the followers who leads and what is committed.
+    pub fn announce(&mut self, cx: &mut Context<M>) {
+        let commit = self.committed_index();
+        let Some(reign) = &mut self.reign else { return };
+        let everywhere = reign.followers.values().map(|f| f.holds).fold(commit, Ord::min);
+        (reign.announced_commit, self.everywhere) = (commit, everywhere);
+        for &node in reign.followers.keys() {
+            cx.links.send(node, self.group, Message::Lead { term: reign.term, commit, everywhere });
+        }
+    }
+
+    /// Repeats what may have been lost.
+    pub(super) fn nudge_followers(&mut self, cx: &mut Context<M>) {
+        let last = self.tail().last().index;
+        self.for_each_follower(|replica, node| {
+            let Some((follower, progress)) = replica.follower(node) else { return };
+            if progress.matched == last && follower.is_proven {
+                follower.nudge_at = cx.pulse + NUDGE_PULSES + 1;
+            } else if cx.pulse >= follower.nudge_at && cx.links.has_room(node) {
+                follower.nudge_at = cx.pulse + NUDGE_PULSES;
+                progress.resume();
+                replica.probe(cx, node);
+            }
+        });
+    }
+
+    /// Sends something that must be answered, even if the follower's window is full.
+    fn probe(&mut self, cx: &mut Context<M>, node: NodeId) {
+        let (term, commit) = (self.raft.term, self.committed_index());
+        let Some((_, progress)) = self.follower(node) else { return };
+        let (index, is_pipelined) = (progress.next_idx - 1, progress.state != ProgressState::Probe);
+        match self.tail().term_at(index).filter(|_| is_pipelined) {
+            Some(after_term) => {
+                let after = Position { term: after_term, index };
+                let message = Message::Append { term, after, entries: Vec::new(), commit };
+                self.send_when_synced(cx, node, message);
+            }
+            None => self.send_next(cx, node),
+        }
+    }
+
+    /// Sends from memory, or has entries fetched, or offers a snapshot.
+    fn send_next(&mut self, cx: &mut Context<M>, node: NodeId) {
+        let (group, term) = (self.group, self.raft.term);
+        let (cut, first_recent) = (self.tail().cut(), self.tail().first_recent());
+        let Some((follower, progress)) = self.follower(node) else { return };
+        if progress.is_paused() || !cx.links.has_room(node) {
+            return;
+        }
+        if progress.next_idx <= cut.index {
+            if progress.state != ProgressState::Probe {
+                progress.become_probe();
+            }
+            progress.pause();
+            self.send_when_synced(cx, node, Message::Offer { term, cut });
+        } else if progress.next_idx >= first_recent {
+            self.raft.send_append(raft_id(node));
+            self.collect(cx);
+        } else if progress.ins.count() < FETCHES_IN_FLIGHT && !follower.is_fetching {
+            follower.is_fetching = true;
+            cx.fetches.push_back(Fetch {
+                group,
+                to: node,
+                indexes: progress.next_idx..first_recent,
+            });
+        }
+    }
+
+    pub fn handle_fetched(&mut self, cx: &mut Context<M>, fetch: Fetch, entries: Vec<Entry>) {
+        let (Fetch { to, indexes, .. }, cut) = (fetch, self.tail().cut());
+        let is_unreadable = entries.is_empty() && indexes.start > cut.index;
+        let Some((follower, progress)) = self.follower(to) else { return };
+        follower.is_fetching = false;
+        if is_unreadable {
+            // The state has what the entry did, so the follower can have a snapshot instead.
+            progress.become_probe();
+            progress.next_idx = indexes.start;
+            progress.pause();
+            self.cut_log(indexes.start);
+        } else if progress.next_idx == indexes.start && cx.links.has_room(to) {
+            self.raft.mut_store().fetched = entries;
+            self.raft.send_append(raft_id(to));
+            self.raft.mut_store().fetched = Vec::new();
+            self.collect(cx);
+        }
+    }
+
+    /// How far the logs reach of all followers that are in touch and can be served from this log.
+    pub(super) fn replicated_index(&self, cx: &Context<M>) -> u64 {
+        let (cut, followers) = (self.tail().cut(), self.reign.iter().flat_map(|r| &r.followers));
+        let served =
+            followers.filter(|(node, f)| f.holds >= cut.index && cx.links.is_in_touch(**node));
+        served.map(|(_, follower)| follower.holds).min().unwrap_or(u64::MAX)
+    }
+
+    pub(super) fn is_stuck(&mut self, cx: &Context<M>) -> bool {
+        let safe = self.committed_index().min(self.raft.raft_log.persisted);
+        let is_idle = safe == self.tail().last().index;
+        let Some(reign) = &mut self.reign else { return false };
+        if std::mem::replace(&mut reign.safe_index, safe) < safe || is_idle {
+            reign.moved_at = cx.pulse;
+        }
+        cx.pulse - reign.moved_at > STUCK_PULSES
+    }
+
+    /// Tells `leader` that this log matches up to `index`, or with 0 only what the term is.
+    pub(super) fn acknowledge(&mut self, cx: &mut Context<M>, leader: NodeId, index: u64) {
+        let (term, unproven_at) = (self.raft.term, self.unproven_at());
+        self.send_when_synced(cx, leader, Message::Accepted { term, index, unproven_at });
+    }
+
+    fn follower(&mut self, node: NodeId) -> Option<(&mut Follower, &mut Progress)> {
+        let follower = self.reign.as_mut()?.followers.get_mut(&node)?;
+        Some((follower, self.raft.mut_prs().get_mut(raft_id(node))?))
+    }
+
+    fn for_each_follower(&mut self, mut visit: impl FnMut(&mut Self, NodeId)) {
+        let Some(reign) = &self.reign else { return };
+        let nodes: Vec<_> = reign.followers.keys().copied().collect();
+        nodes.into_iter().for_each(|node| visit(self, node));
+    }
+}

@@ -1,0 +1,118 @@
+//! Moving a group toward its wanted members, and its leadership to the node whose turn it is.
+
+use tidewater_protocol::NodeId;
+
+use super::{Context, Replica};
+use crate::members::Part;
+use crate::message::{Message, Payload, Report};
+use crate::{Machine, Placement};
+
+/// Leadership moves only after this long, and only to a node that has been in touch for as long.
+pub const STEADY_PULSES: u64 = 20;
+
+/// A hand-over that takes this long is given up, and not tried again for a while.
+const HAND_OVER_PULSES: u64 = 4;
+const HAND_OVER_REST_PULSES: u64 = 100;
+
+/// A follower this close to the commit index is caught up.
+const CAUGHT_UP_ENTRIES: u64 = 256;
+
+/// How often a replica that is not wanted asks whether it has been removed.
+const LEAVE_PULSES: u64 = 10;
+
+/// While a leader hands over it parks new proposals, and finishes those it has. So none is lost.
+pub struct HandOver {
+    to: NodeId,
+    started_at: u64,
+    is_sent: bool,
+}
+
+impl<M: Machine> Replica<M> {
+    pub(super) fn steer(&mut self, cx: &mut Context<M>) {
+        if self.is_unwanted(cx) && cx.pulse.is_multiple_of(LEAVE_PULSES) {
+            let voters = self.wanted(cx).voters.clone();
+            voters.into_iter().for_each(|node| cx.links.send(node, self.group, Message::Inquire));
+        }
+        let Some(reign) = &mut self.reign else { return };
+        let is_late = |hand_over: &mut HandOver| cx.pulse - hand_over.started_at > HAND_OVER_PULSES;
+        if reign.hand_over.take_if(is_late).is_some() {
+            reign.settled_at = cx.pulse + HAND_OVER_REST_PULSES;
+            return;
+        }
+        let is_settled = cx.pulse >= reign.settled_at || !cx.willing;
+        // A change made before the term has committed anything could undo an earlier leader's.
+        if !self.is_open() || !self.is_established() || self.raft.has_pending_conf() {
+            return;
+        }
+        let is_ready = |node| node == cx.me || self.is_ready(cx, node);
+        if let Some(next) = self.members().step_toward(self.wanted(cx), cx.me, is_ready) {
+            self.raft.pending_conf_index = self.append(&Payload::Members(next));
+        } else if is_settled && let Some(to) = self.successor(cx) {
+            let hand_over = HandOver { to, started_at: cx.pulse, is_sent: false };
+            self.reign.as_mut().expect("it leads").hand_over = Some(hand_over);
+        }
+    }
+
+    /// Tells the successor to stand, once it has the whole log and every proposer has an answer.
+    pub(super) fn finish_hand_over(&mut self, cx: &mut Context<M>) {
+        let (last, applied) = (self.tail().last().index, self.applied_index());
+        if let Some(reign) = &mut self.reign
+            && let Some(HandOver { to, is_sent: is_sent @ false, .. }) = &mut reign.hand_over
+            && reign.followers.get(to).is_some_and(|follower| follower.holds == last)
+            && applied == last
+        {
+            *is_sent = true;
+            cx.links.send(*to, self.group, Message::Succeed { term: self.raft.term });
+        }
+    }
+
+    /// Whether it leads, and some other voter might.
+    pub fn could_hand_over(&self, cx: &Context<M>) -> bool {
+        let has_heir = || self.members().voters.iter().any(|&node| cx.links.is_willing(node, 0));
+        // A successor may need this node's vote, so the wait goes on until it has won.
+        self.is_voter() && self.other_leader().is_none() && has_heir()
+    }
+
+    /// Drops the replica if it is not wanted, and a leader that knows all it knows has removed it.
+    pub(super) fn consider_leaving(&mut self, cx: &mut Context<M>, report: &Report) {
+        if self.is_unwanted(cx)
+            && report.leading
+            && report.term >= self.raft.term
+            && report.members.index >= self.state.applied.members.index
+            && report.members.placement.is_valid()
+            && report.members.placement.part(cx.me) == Part::Outsider
+        {
+            self.step_down(cx);
+            self.vacate(report.members.clone());
+        }
+    }
+
+    fn is_unwanted(&self, cx: &Context<M>) -> bool {
+        !self.is_blank() && self.wanted(cx).part(cx.me) == Part::Outsider
+    }
+
+    fn wanted<'a>(&'a self, cx: &'a Context<M>) -> &'a Placement {
+        let wanted = cx.wanted.get(&self.group);
+        wanted.filter(|wanted| wanted.version >= self.members().version).unwrap_or(self.members())
+    }
+
+    /// Whether a follower could be counted on as a voter right now.
+    fn is_ready(&self, cx: &Context<M>, node: NodeId) -> bool {
+        let behind = self.committed_index().saturating_sub(CAUGHT_UP_ENTRIES);
+        let needed = behind.max(self.tail().cut().index);
+        let follower = self.reign.as_ref().and_then(|reign| reign.followers.get(&node));
+        cx.links.is_in_touch(node) && follower.is_some_and(|f| f.is_proven && f.holds >= needed)
+    }
+
+    /// The first voter in the order of succession that is fit to lead, unless that is this one.
+    fn successor(&self, cx: &Context<M>) -> Option<NodeId> {
+        let steady_pulses = if cx.willing { STEADY_PULSES } else { 0 };
+        let is_fit = |&node: &NodeId| match node == cx.me {
+            true => cx.willing,
+            false => cx.links.is_willing(node, steady_pulses) && self.is_ready(cx, node),
+        };
+        let voters = self.wanted(cx).succession(self.group);
+        let mut voters = voters.filter(|node| self.members().voters.contains(node));
+        voters.find(is_fit).filter(|&node| node != cx.me)
+    }
+}

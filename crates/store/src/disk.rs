@@ -1,0 +1,179 @@
+//! The real store: fjall, with a cache in front that also remembers which keys are absent.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward};
+
+/// Small enough that replaying the journal at start takes about a second.
+const MEMTABLE_BYTES: u64 = 32 << 20;
+const JOURNAL_BYTES: u64 = 128 << 20;
+
+/// What a cached key costs beyond its own bytes, and a guess at the whole.
+const CACHED_OVERHEAD_BYTES: usize = 128;
+const TYPICAL_CACHED_BYTES: u64 = 256;
+
+/// Starts the keys that number the writes.
+const SERIAL_PREFIX: u8 = 0xff;
+
+/// A [`Store`] in a directory.
+pub struct DiskStore {
+    tree: Tree,
+    database: Database,
+    cache: Cache<Bytes, Option<Bytes>, BySize>,
+    /// The number of the last write.
+    ///
+    /// fjall silently cuts a damaged journal short even when newer journals follow it, and has no
+    /// checksum on the order of its batches. So each write replaces the key with the last one's
+    /// number by a key with its own, and number 0 stays for good. Any other pattern is a hole.
+    serial: Mutex<u64>,
+}
+
+#[derive(Clone)]
+struct Tree {
+    keys: Keyspace,
+    ward: Ward,
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<Bytes, Option<Bytes>> for BySize {
+    fn weight(&self, key: &Bytes, value: &Option<Bytes>) -> u64 {
+        (CACHED_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)) as u64
+    }
+}
+
+impl DiskStore {
+    /// Opens the ward's directory, empty if it was damaged. The caches grow to `cache_bytes`.
+    pub fn open(ward: Ward, cache_bytes: u64) -> Result<DiskStore, Fault> {
+        let share = cache_bytes / 2;
+        let (database, keys, serial) = ward.open(|directory| recover(directory, share))?;
+        let cache = Cache::with_weighter((share / TYPICAL_CACHED_BYTES) as usize, share, BySize);
+        Ok(DiskStore { tree: Tree { keys, ward }, database, cache, serial: serial.into() })
+    }
+
+    fn commit(&self, changes: &Batch) -> fjall::Result<()> {
+        let keys = &self.tree.keys;
+        let mut batch = self.database.batch();
+        for (key, value) in changes {
+            match value {
+                Some(value) => batch.insert(keys, &key[..], &value[..]),
+                None => batch.remove(keys, &key[..]),
+            }
+        }
+        let mut serial = self.serial.lock();
+        if *serial > 0 {
+            batch.remove(keys, serial_key(*serial));
+        }
+        *serial += 1;
+        batch.insert(keys, serial_key(*serial), []);
+        batch.commit()
+    }
+}
+
+fn recover(directory: &Path, cache_bytes: u64) -> Result<(Database, Keyspace, u64), Trouble> {
+    let builder = Database::builder(directory).cache_size(cache_bytes);
+    let database = builder.max_journaling_size(JOURNAL_BYTES).open().map_err(trouble)?;
+    let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+    let keys = database.keyspace("state", options).map_err(trouble)?;
+    if keys.is_empty().map_err(trouble)? {
+        keys.insert(serial_key(0), []).map_err(trouble)?;
+    }
+    let mut serials = Vec::new();
+    for pair in keys.prefix([SERIAL_PREFIX]).take(3) {
+        let number = pair.key().map_err(trouble)?[1..].try_into().map_err(Trouble::damage)?;
+        serials.push(u64::from_be_bytes(number));
+    }
+    let ([serial @ 0] | [0, serial]) = serials[..] else {
+        return Err(Trouble::damage(format!("writes are missing around {serials:?}")));
+    };
+    // After a kill, the last writes may be only in the page cache, yet they count as synced now.
+    database.persist(PersistMode::SyncAll).map_err(trouble)?;
+    Ok((database, keys, serial))
+}
+
+fn serial_key(serial: u64) -> Vec<u8> {
+    [&[SERIAL_PREFIX][..], &serial.to_be_bytes()].concat()
+}
+
+fn trouble(error: fjall::Error) -> Trouble {
+    use fjall::Error::{Io, Locked, Poisoned, Storage};
+    match error {
+        Io(error) | Storage(fjall::LsmError::Io(error)) => error.into(),
+        Locked => Trouble::other("another process has it open"),
+        Poisoned => Trouble::other("a write in the background failed; is the disk full?"),
+        damage => Trouble::damage(damage),
+    }
+}
+
+impl Tree {
+    fn fault(&self, error: fjall::Error) -> Fault {
+        self.ward.report(trouble(error))
+    }
+
+    /// Copies the value, which would otherwise keep its whole block in memory.
+    fn value(&self, found: fjall::Result<Option<fjall::Slice>>) -> Result<Option<Bytes>, Fault> {
+        Ok(found.map_err(|error| self.fault(error))?.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    fn pairs(&self, pairs: fjall::Iter) -> Scan<'_> {
+        Box::new(pairs.map(|pair| {
+            let (key, value) = pair.into_inner().map_err(|error| self.fault(error))?;
+            Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
+        }))
+    }
+}
+
+impl Source for DiskStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        if let Some(cached) = self.cache.get(key) {
+            return Ok(cached);
+        }
+        let value = self.tree.value(self.tree.keys.get(key))?;
+        self.cache.insert(Bytes::copy_from_slice(key), value.clone());
+        Ok(value)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        self.tree.pairs(self.tree.keys.range(from..to.max(from)))
+    }
+}
+
+impl Store for DiskStore {
+    fn write(&self, batch: Batch, sync: bool) -> Result<(), Fault> {
+        self.commit(&batch).map_err(|error| self.tree.fault(error))?;
+        for (key, _) in &batch {
+            self.cache.remove(key);
+        }
+        if sync {
+            self.database.persist(PersistMode::SyncData).map_err(|error| self.tree.fault(error))?;
+        }
+        Ok(())
+    }
+
+    fn freeze(&self) -> Arc<dyn Source> {
+        Arc::new(Frozen { tree: self.tree.clone(), snapshot: self.database.snapshot() })
+    }
+}
+
+struct Frozen {
+    tree: Tree,
+    snapshot: fjall::Snapshot,
+}
+
+impl Source for Frozen {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.tree.value(self.snapshot.get(&self.tree.keys, key))
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        self.tree.pairs(self.snapshot.range(&self.tree.keys, from..to.max(from)))
+    }
+}
