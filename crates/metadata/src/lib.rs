@@ -1,0 +1,104 @@
+//! The metadata server. It runs the state machines of `tree` on the host of `consensus`, and does
+//! all the waiting and talking that they cannot.
+//!
+//! In the primary region it serves `reads` and `writes`, drives `transactions`, logs `ticks` and does
+//! the `upkeep` of the shards that it leads. In any other it reads at the `tide` mark, and sends writes
+//! on to the `primary`.
+
+mod machine;
+mod map;
+mod node;
+mod primary;
+mod reads;
+mod registry;
+mod routing;
+mod status;
+mod ticks;
+mod tide;
+mod transactions;
+mod upkeep;
+mod writes;
+
+use std::sync::Arc;
+
+use tidewater_consensus::{Disks, Limits};
+use tidewater_net::{Env, Router, Server, Task, serve};
+use tidewater_protocol::{ClusterMap, NodeId};
+use tidewater_store::Fault;
+
+use node::Node;
+
+/// The settings of one metadata node.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// Which node it is.
+    pub node: NodeId,
+    /// The address to listen at.
+    pub listen: String,
+    /// The map that the cluster was founded with or, for a node that joined later, one that has it.
+    /// The registry's map takes over as soon as it can be had.
+    pub map: ClusterMap,
+    /// How much log is kept.
+    pub limits: Limits,
+}
+
+/// Why a node did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// Its settings make no sense.
+    #[error("{0}")]
+    Config(String),
+    /// Its disk failed.
+    #[error(transparent)]
+    Fault(#[from] Fault),
+    /// Its address is taken.
+    #[error("cannot listen at {0}: {1}")]
+    Listen(String, std::io::Error),
+}
+
+/// A running metadata node. Dropping it stops it.
+pub struct MetadataServer {
+    node: Arc<Node>,
+    _server: Server,
+    _tasks: Vec<Task>,
+}
+
+impl MetadataServer {
+    /// Recovers what is on `disks`, and starts to serve.
+    pub async fn start(env: &Env, config: Config, disks: Disks) -> Result<Self, StartError> {
+        let node = Arc::new(Node::start(env, &config, disks).await?);
+
+        let mut router = Router::new();
+        node.host.routes(&mut router);
+        for routes in
+            [reads::routes, writes::routes, upkeep::routes, registry::routes, status::routes]
+        {
+            routes(&node, &mut router);
+        }
+        let mut tasks = vec![env.spawn_owned(node.clone().follow_registry())];
+        if node.is_primary() {
+            ticks::routes(&node, &mut router);
+            tasks.push(env.spawn_owned(node.clone().log_ticks()));
+            tasks.push(env.spawn_owned(node.clone().ask_for_ticks()));
+            tasks.push(env.spawn_owned(node.clone().coordinate()));
+            tasks.push(env.spawn_owned(node.clone().keep_up()));
+        } else {
+            tide::routes(&node, &mut router);
+            tasks.push(env.spawn_owned(node.clone().follow_tide()));
+            tasks.push(env.spawn_owned(node.clone().report_to_primary()));
+        }
+        let server = serve(env, &config.listen, router);
+        let server = server.map_err(|error| StartError::Listen(config.listen, error))?;
+        Ok(MetadataServer { node, _server: server, _tasks: tasks })
+    }
+
+    /// Gives away this node's leaderships, so that stopping it keeps nobody waiting.
+    pub async fn hand_over(&self) {
+        self.node.host.hand_over().await;
+    }
+
+    /// Waits until the node's disk fails it. The process should then end.
+    pub async fn failed(&self) -> Fault {
+        self.node.failed().await
+    }
+}

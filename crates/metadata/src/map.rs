@@ -1,0 +1,82 @@
+//! Following the registry's map, and telling the host who should hold each group.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewater_consensus::Placement;
+use tidewater_protocol::node::Hello;
+use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionId};
+use tokio::time::{sleep, timeout};
+
+use crate::Config;
+use crate::machine::TheRegistry;
+use crate::node::Node;
+
+const POLL_PERIOD: Duration = Duration::from_millis(500);
+
+impl Node {
+    pub async fn follow_registry(self: Arc<Self>) {
+        self.place_groups().await;
+        loop {
+            if let Some(map) = self.newer_map().await {
+                tracing::info!(version = map.version, "the cluster map has changed");
+                *self.map.write() = Arc::new(map);
+                self.place_groups().await;
+            }
+            sleep(POLL_PERIOD).await;
+        }
+    }
+
+    async fn newer_map(&self) -> Option<ClusterMap> {
+        let map = self.map();
+        let is_newer = |other: &ClusterMap| other.version > map.version;
+        let own =
+            self.read(TheRegistry, |it, _, _| Ok(is_newer(it.map()).then(|| it.map().clone())));
+        if let Ok(Some(newer)) = own {
+            return Some(newer);
+        }
+        // Even a node that holds the registry asks around: it may have been replaced while it was away.
+        // So may all of the registry's replicas that it knows of, and any other node will do then.
+        let others: Vec<_> = metadata_nodes(&map).map(|(id, _)| id).collect();
+        let replicas = map.replicas(GroupId::Registry, self.region);
+        let asks = [replicas, &others].map(|nodes| async {
+            let peer = self.peer(nodes[self.env.random() as usize % nodes.len()]).ok()?;
+            let hello = peer.call(&Hello { map_version: map.version });
+            timeout(POLL_PERIOD, hello).await.ok()?.ok()?.map
+        });
+        join_all(asks).await.into_iter().flatten().filter(is_newer).max_by_key(|map| map.version)
+    }
+
+    async fn place_groups(&self) {
+        let map = self.map();
+        metadata_nodes(&map).for_each(|(id, address)| self.host.introduce(id, address));
+        for group in map.shards.groups() {
+            self.host.place(group, placement(&map, group)).await;
+        }
+    }
+}
+
+pub fn host_config(Config { node, map, limits, .. }: &Config) -> tidewater_consensus::Config {
+    let founded = map.shards.groups().filter(|_| map.version == 1);
+    tidewater_consensus::Config {
+        node: *node,
+        addresses: metadata_nodes(map).map(|(id, address)| (id, address.to_owned())).collect(),
+        founding: founded.map(|group| (group, placement(map, group))).collect(),
+        limits: *limits,
+    }
+}
+
+fn placement(map: &ClusterMap, group: GroupId) -> Placement {
+    let others = map.region_ids().filter(|&region| region != RegionId::PRIMARY);
+    Placement {
+        version: map.version,
+        voters: map.replicas(group, RegionId::PRIMARY).iter().copied().collect(),
+        learners: others.flat_map(|region| map.replicas(group, region)).copied().collect(),
+    }
+}
+
+fn metadata_nodes(map: &ClusterMap) -> impl Iterator<Item = (NodeId, &str)> {
+    let nodes = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
+    nodes.map(|(&id, node)| (id, node.address.as_str()))
+}

@@ -1,0 +1,179 @@
+//! What all of a metadata node's handlers and tasks share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tidewater_consensus::{Disks, Host};
+use tidewater_net::{Context, Env, Peer, Peers};
+use tidewater_protocol::{
+    ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardCount, Time, User, codec,
+};
+use tidewater_store::{Fault, State};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::machine::{Group, Machine};
+use crate::primary::Regions;
+use crate::routing::Leaders;
+use crate::ticks::Ticks;
+use crate::tide::Tide;
+use crate::transactions::Waiters;
+use crate::{Config, StartError, map};
+
+/// How far ahead of this node's clock a client's time may be, and still be waited for.
+const MAX_CLOCK_WAIT: Duration = Duration::from_millis(250);
+
+pub struct Node {
+    pub env: Env,
+    pub id: NodeId,
+    pub region: RegionId,
+    pub shards: ShardCount,
+    pub host: Host<Machine>,
+    pub leaders: Leaders,
+    pub regions: Regions,
+    pub ticks: Ticks,
+    pub tide: watch::Sender<Tide>,
+    pub waiters: Waiters,
+    pub map: RwLock<Arc<ClusterMap>>,
+    peers: Peers,
+    /// A fault that a read ran into. The host reports its own.
+    fault: watch::Sender<Option<Fault>>,
+}
+
+impl Node {
+    pub async fn start(env: &Env, config: &Config, disks: Disks) -> Result<Node, StartError> {
+        let (id, map) = (config.node, Arc::new(config.map.clone()));
+        map.validate().map_err(StartError::Config)?;
+        let own = map.nodes.get(&id).filter(|node| node.kind == NodeKind::Meta);
+        let own =
+            own.ok_or_else(|| StartError::Config(format!("the map has no metadata node {id}")))?;
+
+        let peers = Peers::new(env.clone());
+        let founding = map.clone();
+        let load = move |group, state: &dyn State| Machine::load(group, &founding, state);
+        Ok(Node {
+            env: env.clone(),
+            id,
+            region: own.region,
+            shards: map.shards,
+            host: Host::start(env, map::host_config(config), disks, &peers, load).await?,
+            leaders: Leaders::default(),
+            regions: Regions::new(map.regions.len()),
+            ticks: Ticks::default(),
+            tide: watch::Sender::new(Tide::new(tokio::time::Instant::now())),
+            waiters: Waiters::default(),
+            map: RwLock::new(map),
+            peers,
+            fault: watch::Sender::new(None),
+        })
+    }
+
+    pub fn is_primary(&self) -> bool {
+        self.region == RegionId::PRIMARY
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.map.read().clone()
+    }
+
+    pub fn now(&self) -> Time {
+        self.host.clock().now()
+    }
+
+    pub fn peer(&self, id: NodeId) -> Result<Peer, Failure> {
+        let map = self.map.read();
+        Ok(self.peers.node(id, &map.nodes.get(&id).ok_or(Failure::Unreachable)?.address))
+    }
+
+    /// The metadata nodes of `region`, this one too if it is there.
+    pub fn peers_in(&self, region: RegionId) -> Vec<(NodeId, Peer)> {
+        let map = self.map.read();
+        let nodes = map.nodes_in(region, NodeKind::Meta);
+        nodes.map(|(id, node)| (id, self.peers.node(id, &node.address))).collect()
+    }
+
+    /// Shows `read` this node's replica of `group` and its log time, however far behind they are.
+    pub fn read<G: Group, R>(
+        &self,
+        group: G,
+        read: impl FnOnce(&G::Machine, &dyn State, Time) -> Result<R, Fault>,
+    ) -> Result<R, Failure> {
+        let result =
+            self.host.read(group.id(), |it, state, now| read(G::machine(it), state, now))?;
+        result.map_err(|fault| {
+            self.fault.send_replace(Some(fault));
+            Failure::Behind
+        })
+    }
+
+    /// Reads each time the replica has applied more, until `read` has an answer.
+    pub async fn read_until<G: Group, R>(
+        &self,
+        group: G,
+        patience: Duration,
+        mut read: impl FnMut(&G::Machine, &dyn State, Time) -> Result<Option<R>, Fault>,
+    ) -> Result<R, Failure> {
+        within(patience, Failure::Behind, async {
+            loop {
+                match self.read(group, |it, state, now| Ok((read(it, state, now)?, now)))? {
+                    (Some(answer), _) => return Ok(answer),
+                    (None, now) => self.host.wait_past(group.id(), now).await?,
+                };
+            }
+        })
+        .await
+    }
+
+    /// Logs `command` on a group that this node leads, and returns what came of it.
+    pub async fn propose<G: Group>(
+        &self,
+        group: G,
+        command: &G::Command,
+    ) -> Result<G::Output, Failure> {
+        let (output, _) = self.host.propose(group.id(), codec::encode(command).into()).await?;
+        Ok(G::output(output))
+    }
+
+    /// Fails unless this node believes that it leads `group`.
+    pub fn require_leader(&self, group: GroupId) -> Result<(), Failure> {
+        match self.host.leader(group) {
+            Some(leader) if leader == self.id => Ok(()),
+            hint => Err(Failure::NotLeader { hint }),
+        }
+    }
+
+    /// Waits until the clock has passed a time that a client named. A client's word never moves the
+    /// clock, or one client could make everything expire.
+    pub async fn reach(&self, time: Time) -> Result<(), Failure> {
+        match time.next().since(self.now()) {
+            Duration::ZERO => {}
+            ahead if ahead <= MAX_CLOCK_WAIT => sleep(ahead).await,
+            _ => return Err(Failure::Behind),
+        }
+        Ok(())
+    }
+
+    pub async fn failed(&self) -> Fault {
+        let mut faults = self.fault.subscribe();
+        tokio::select! {
+            biased;
+            fault = self.host.failed() => fault,
+            Ok(fault) = faults.wait_for(Option::is_some) => fault.clone().expect("waited for"),
+        }
+    }
+}
+
+/// Fails unless the caller's credential lets it speak for `user`.
+pub fn authorize(context: &Context, user: &User) -> Result<(), Failure> {
+    if context.role.speaks_for(user) { Ok(()) } else { Err(Failure::Forbidden) }
+}
+
+/// Runs `work`, but fails with `otherwise` once `patience` has run out.
+pub async fn within<T>(
+    patience: Duration,
+    otherwise: Failure,
+    work: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    timeout(patience, work).await.unwrap_or(Err(otherwise))
+}

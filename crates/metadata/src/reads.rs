@@ -1,0 +1,176 @@
+//! Reads: linearizable in the primary region, at the tide mark elsewhere.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tidewater_net::{Context, Router};
+use tidewater_protocol::node::{CatchUp, Instant};
+use tidewater_protocol::read::{
+    Answer, GetLayout, List, ListRemoved, Lookup, Resolve, StatDir, When,
+};
+use tidewater_protocol::{DirId, Failure, GroupId, Layout, No, RegionId, Time, Timed, call};
+use tidewater_tree::coordinator;
+use tidewater_tree::shard::{Query, Reading};
+
+use crate::machine::TheCoordinator;
+use crate::node::{Node, authorize, within};
+
+/// How long a read in the primary waits for a leader or an intent. It outlasts an election.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long a learner that is behind the mark keeps a read. Most of its set are not behind.
+const LEARNER_PATIENCE: Duration = Duration::from_millis(50);
+
+/// Asks a voter of these groups for the highest log time among them, as of the call.
+#[derive(Serialize, Deserialize)]
+struct LogTime(Vec<GroupId>);
+call!(LogTime => Time);
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router
+        .on(node, Node::query::<Lookup>)
+        .on(node, Node::query::<StatDir>)
+        .on(node, Node::query::<List>)
+        .on(node, Node::query::<ListRemoved>)
+        .on(node, Node::resolve)
+        .on(node, Node::get_layout)
+        .on(node, Node::instant)
+        .on(node, Node::catch_up)
+        .on(node, Node::log_time);
+}
+
+impl Node {
+    async fn query<Q: Query>(
+        self: Arc<Self>,
+        context: Context,
+        query: Q,
+    ) -> Result<Answer<Q::Value>, Failure> {
+        let scope = query.scope();
+        authorize(&context, &scope.user)?;
+        let shard = self.shards.of(scope.dir.id);
+        let when = self.in_region(scope.when)?;
+        match when {
+            When::Latest { .. } => {
+                within(PATIENCE, Failure::Behind, self.host.confirm(shard.into())).await?
+            }
+            When::At(time) => self.tick_to(shard, time).await?,
+        }
+        let mut reading = Reading::new(when);
+        let answer = self.read_until(shard, self.patience(), |it, state, now| {
+            reading.poll(&query, it, state, now)
+        });
+        match answer.await? {
+            // The caller did not ask for that time: this node's mark is out of date.
+            Timed { value: Err(No::Pruned), .. } if !matches!(scope.when, When::At(_)) => {
+                Err(Failure::Behind)
+            }
+            answer => Ok(answer),
+        }
+    }
+
+    /// Needs no confirming, since the shard checks the path from the time that comes with it.
+    async fn resolve(
+        self: Arc<Self>,
+        context: Context,
+        call: Resolve,
+    ) -> Result<Timed<Vec<DirId>>, Failure> {
+        authorize(&context, &call.user)?;
+        let latest = match self.in_region(call.when)? {
+            When::Latest { .. } => Time::MAX,
+            When::At(time) => time,
+        };
+        self.read(TheCoordinator, |_, state, now| {
+            coordinator::resolve(state, &call.user, &call.names, latest.min(now))
+        })
+    }
+
+    /// A record never changes, so only its absence needs the replica to be up to date.
+    async fn get_layout(
+        self: Arc<Self>,
+        _: Context,
+        call: GetLayout,
+    ) -> Result<Result<Layout, No>, Failure> {
+        let GetLayout { file, seen } = call;
+        if !self.shards.contains(file.home()) {
+            return Ok(Err(No::NotFound));
+        }
+        if let Some(layout) =
+            self.read(file.home(), |it, state, _| it.files().layout(state, file))?
+        {
+            return Ok(Ok(layout));
+        }
+        self.tick_to(file.home(), seen).await?;
+        self.read_until(file.home(), self.patience(), |shard, state, now| {
+            let is_final = shard.safe_time(now) >= seen;
+            Ok(shard.files().layout(state, file)?.map(Ok).or(is_final.then_some(Err(No::NotFound))))
+        })
+        .await
+    }
+
+    async fn instant(
+        self: Arc<Self>,
+        _: Context,
+        Instant { seen }: Instant,
+    ) -> Result<Time, Failure> {
+        match self.in_region(When::Latest { seen })? {
+            When::At(mark) => Ok(mark),
+            When::Latest { .. } => self.newest_time().await,
+        }
+    }
+
+    async fn catch_up(self: Arc<Self>, _: Context, _: CatchUp) -> Result<Time, Failure> {
+        if self.is_primary() {
+            return self.newest_time().await;
+        }
+        self.require_primary()?;
+        let voters = self.map().sets(RegionId::PRIMARY).concat();
+        let time = self.call_any(&voters, &CatchUp).await?;
+        self.until_visible(time).await.map_err(|_| Failure::Behind)?;
+        Ok(time)
+    }
+
+    /// A time no earlier than that of anything that has been answered, which all shards will soon reach.
+    async fn newest_time(&self) -> Result<Time, Failure> {
+        let map = self.map();
+        let asks = map.sets(RegionId::PRIMARY).iter().map(|set| async {
+            let held = |&group: &GroupId| map.replicas(group, RegionId::PRIMARY) == &set[..];
+            self.call_any(set, &LogTime(map.shards.groups().filter(held).collect())).await
+        });
+        let time = try_join_all(asks).await?.into_iter().max().unwrap_or_default();
+        self.ticks.want(time);
+        Ok(time)
+    }
+
+    async fn log_time(
+        self: Arc<Self>,
+        _: Context,
+        LogTime(groups): LogTime,
+    ) -> Result<Time, Failure> {
+        let times =
+            try_join_all(
+                groups.iter().map(|&group| {
+                    let host = &self.host;
+                    async move {
+                        host.confirm(group).await.and_then(|()| host.read(group, |_, _, now| now))
+                    }
+                }),
+            );
+        Ok(within(PATIENCE, Failure::Behind, times).await?.into_iter().max().unwrap_or_default())
+    }
+
+    /// What "latest" means here.
+    fn in_region(&self, when: When) -> Result<When, Failure> {
+        match when {
+            When::Latest { seen } if !self.is_primary() => {
+                Ok(When::At(self.tide.borrow().mark().ok_or(Failure::Behind)?.max(seen)))
+            }
+            when => Ok(when),
+        }
+    }
+
+    fn patience(&self) -> Duration {
+        if self.is_primary() { PATIENCE } else { LEARNER_PATIENCE }
+    }
+}

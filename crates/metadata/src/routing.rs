@@ -1,0 +1,81 @@
+//! Calls from this node to the groups in the primary region.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{Call, Failure, GroupId, HashMap, NodeId, RegionId};
+
+use crate::node::{Node, within};
+
+/// A node that shows no sign of life for this long is given up, about when its groups would replace it.
+const MAX_SILENCE: Duration = Duration::from_millis(500);
+
+/// The longest wait for a node that is alive. A frame can be lost.
+const MAX_WAIT: Duration = Duration::from_secs(5);
+
+/// How many nodes one call tries, as long as each certainly does nothing.
+const MAX_TRIES: usize = 3;
+
+/// The best guess at the leader of each group that this node does not hold.
+#[derive(Default)]
+pub struct Leaders(Mutex<HashMap<GroupId, NodeId>>);
+
+impl Node {
+    /// Sends `call` to the leader of `group`. It is sent again only after a failure that rules out its
+    /// having been applied, so the failure that is returned speaks for all tries.
+    pub async fn call_leader<C: Call>(
+        &self,
+        group: GroupId,
+        call: &C,
+    ) -> Result<C::Reply, Failure> {
+        let known = self.host.leader(group).or_else(|| self.leaders.0.lock().get(&group).copied());
+        let mut target = known.unwrap_or_else(|| self.voter_after(group, self.id));
+        for _ in 0..MAX_TRIES {
+            let failure = match self.call_node(target, call).await {
+                Ok(reply) => return Ok(reply),
+                Err(failure) => failure,
+            };
+            target = match failure {
+                Failure::NotLeader { hint: Some(leader) } => leader,
+                Failure::NotLeader { .. }
+                | Failure::NotHere
+                | Failure::Unreachable
+                | Failure::Lost => self.voter_after(group, target),
+                _ => return Err(failure),
+            };
+            self.leaders.0.lock().insert(group, target);
+            if failure.may_have_applied() {
+                return Err(failure);
+            }
+        }
+        Err(Failure::NotLeader { hint: None })
+    }
+
+    /// Sends `call`, which changes nothing, to one of `nodes` after another until one answers.
+    pub async fn call_any<C: Call>(&self, nodes: &[NodeId], call: &C) -> Result<C::Reply, Failure> {
+        let first = nodes.iter().position(|&node| node == self.id);
+        let first = first.unwrap_or_else(|| self.env.random() as usize % nodes.len().max(1));
+        for &node in nodes.iter().cycle().skip(first).take(nodes.len()) {
+            if let Ok(reply) = self.call_node(node, call).await {
+                return Ok(reply);
+            }
+        }
+        Err(Failure::Behind)
+    }
+
+    async fn call_node<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply, Failure> {
+        let peer = self.peer(node)?;
+        tokio::select! {
+            biased;
+            reply = within(MAX_WAIT, Failure::Lost, peer.call(call)) => reply,
+            () = peer.until_silent(MAX_SILENCE) => Err(Failure::Lost),
+        }
+    }
+
+    fn voter_after(&self, group: GroupId, node: NodeId) -> NodeId {
+        let map = self.map();
+        let voters = map.replicas(group, RegionId::PRIMARY);
+        let next = voters.iter().position(|&voter| voter == node).map_or(0, |index| index + 1);
+        voters[next % voters.len()]
+    }
+}

@@ -1,0 +1,56 @@
+//! What a node says about itself and the cluster.
+
+use std::sync::Arc;
+
+use tidewater_net::{Context, Router};
+use tidewater_protocol::Failure;
+use tidewater_protocol::node::{Hello, NodeStatus, ReplicaStatus, Status, Welcome};
+
+use crate::machine::Machine;
+use crate::node::Node;
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, Node::hello).on(node, Node::status).on(node, Node::region_mark);
+}
+
+impl Node {
+    async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, Failure> {
+        let (map, seats) = (self.map(), self.host.seats());
+        let leaders =
+            seats.borrow().iter().filter_map(|(&group, it)| Some((group, it.leader?))).collect();
+        Ok(Welcome {
+            map: (map.version > hello.map_version).then(|| (*map).clone()),
+            clock: self.now(),
+            mark: self.tide.borrow().mark().unwrap_or_default(),
+            leaders,
+        })
+    }
+
+    async fn status(self: Arc<Self>, _: Context, _: Status) -> Result<NodeStatus, Failure> {
+        let replicas = self.host.status().await.into_iter().filter_map(|status| {
+            let work = self.host.read(status.group, |machine, _, _| match machine {
+                Machine::Shard(shard) => (shard.intents(), shard.files().backlog_bytes().to_vec()),
+                Machine::Coordinator(coordinator) => (coordinator.open(), Vec::new()),
+                Machine::Registry(_) => (0, Vec::new()),
+            });
+            let (pending, backlog_bytes) = work.ok()?;
+            Some(ReplicaStatus {
+                group: status.group,
+                leader: status.seat.leader,
+                term: status.seat.term,
+                voters: status.members.voters.into_iter().collect(),
+                proven: status.proven,
+                time: status.time,
+                pending: pending as u32,
+                backlog_bytes,
+            })
+        });
+        let replicas = replicas.collect();
+        Ok(NodeStatus {
+            clock: self.now(),
+            map_version: self.map().version,
+            marks: self.marks(),
+            replicas,
+        })
+    }
+}
