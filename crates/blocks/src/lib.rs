@@ -21,7 +21,7 @@ pub use code::rebuild;
 pub use disk::Disk;
 pub use file_system::{FileSystem, LocalDirectory, NewFile, OpenFile};
 pub use identity::OpenError;
-pub use pages::{Block, Pages, crc32c, crc32c_concat};
+pub use pages::{Block, Pages, crc32c, crc32c_extend};
 pub use space::Usage;
 pub use span::{CodedSpan, Piece, pieces};
 pub use store::BlockStore;

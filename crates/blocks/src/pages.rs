@@ -7,6 +7,7 @@ use std::ops::{Deref, Range};
 
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
+use tidewater_protocol::Span;
 use tidewater_protocol::block::{BlockId, PAGE_BYTES, Refusal};
 
 use crate::name;
@@ -19,13 +20,14 @@ pub fn crc32c(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
-/// The CRC32C of stretches laid end to end, from the CRC32C and the length of each.
-pub fn crc32c_concat(stretches: impl IntoIterator<Item = (u32, u32)>) -> u32 {
-    let append = |(head, _): (u32, u32), (tail, len): (u32, u32)| {
-        let algorithm = CrcAlgorithm::Crc32Iscsi;
-        (crc_fast::checksum_combine(algorithm, head.into(), tail.into(), len.into()) as u32, 0)
-    };
-    stretches.into_iter().reduce(append).map_or(0, |(crc, _)| crc)
+/// The CRC32C of some bytes followed by a span, from the CRC32C of each.
+pub fn crc32c_extend(head: u32, tail: Span) -> u32 {
+    // Combining takes far longer than this test, and most files have one span.
+    if head == 0 {
+        return tail.crc;
+    }
+    let algorithm = CrcAlgorithm::Crc32Iscsi;
+    crc_fast::checksum_combine(algorithm, head.into(), tail.crc.into(), tail.len.into()) as u32
 }
 
 fn sums_of(block: BlockId, first_page: u32, data: &[u8]) -> impl Iterator<Item = [u8; SUM_BYTES]> {

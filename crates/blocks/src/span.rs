@@ -11,7 +11,7 @@ use tidewater_protocol::block::{PAGE_BYTES, Refusal, SpanId};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, VolumeId};
 
-use crate::{Block, code, crc32c};
+use crate::{Block, code};
 
 /// Every block of one span.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -21,17 +21,16 @@ pub struct CodedSpan {
 }
 
 impl CodedSpan {
-    /// Codes `bytes` as span `number` of a file, unless they are too many for the geometry, or none.
+    /// Codes bytes, in any stretches, as span `number` of a file, unless they are none or too many.
     pub fn new(
         volume: VolumeId,
         geometry: Geometry,
         file: FileId,
         number: u32,
-        bytes: &Bytes,
+        stretches: &[Bytes],
     ) -> Result<CodedSpan, Refusal> {
-        let len = bytes.len().try_into().map_err(|_| Refusal::Invalid)?;
-        let id = SpanId { volume, file, number, geometry, len, crc: crc32c(bytes) };
-        CodedSpan::from_data(id, std::slice::from_ref(bytes))
+        let (len, crc) = measure(stretches).ok_or(Refusal::Invalid)?;
+        CodedSpan::from_data(SpanId { volume, file, number, geometry, len, crc }, stretches)
     }
 
     /// Codes span `id` again from its bytes, in any stretches, if they match its checksum.
@@ -44,9 +43,7 @@ impl CodedSpan {
 
     /// Whether `stretches`, end to end, have the length and the checksum of span `id`.
     pub fn matches(id: SpanId, stretches: &[Bytes]) -> bool {
-        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
-        stretches.iter().for_each(|stretch| digest.update(stretch));
-        (digest.get_amount(), digest.finalize()) == (id.len.into(), id.crc.into())
+        measure(stretches) == Some((id.len, id.crc))
     }
 
     fn from_data(id: SpanId, stretches: &[Bytes]) -> Result<CodedSpan, Refusal> {
@@ -70,6 +67,13 @@ impl CodedSpan {
     pub fn blocks(&self) -> &[Block] {
         &self.blocks
     }
+}
+
+/// The length and the CRC32C of stretches laid end to end.
+fn measure(stretches: &[Bytes]) -> Option<(u32, u32)> {
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    stretches.iter().for_each(|stretch| digest.update(stretch));
+    Some((digest.get_amount().try_into().ok()?, digest.finalize() as u32))
 }
 
 /// Takes `len` bytes off the front, or all there are and then zeros. It copies only if it must.

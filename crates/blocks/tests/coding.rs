@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use tidewater_blocks::{Block, CodedSpan, Pages, crc32c, crc32c_concat, pieces, rebuild};
+use tidewater_blocks::{Block, CodedSpan, Pages, crc32c, crc32c_extend, pieces, rebuild};
 use tidewater_protocol::block::{BlockId, MAX_BLOCK_BYTES, PAGE_BYTES, Refusal, SpanId};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, VolumeId};
@@ -12,7 +12,8 @@ fn pattern(len: usize) -> Bytes {
 }
 
 fn code(geometry: Geometry, bytes: &Bytes) -> CodedSpan {
-    CodedSpan::new(VolumeId(7), geometry, FileId([0xab; 16]), 3, bytes).unwrap()
+    CodedSpan::new(VolumeId(7), geometry, FileId([0xab; 16]), 3, std::slice::from_ref(bytes))
+        .unwrap()
 }
 
 fn any_geometry() -> impl Strategy<Value = Geometry> {
@@ -105,7 +106,7 @@ fn a_good_page_from_the_wrong_place_is_damage() {
 #[test]
 fn impossible_spans_and_pages_are_refused() {
     let new = |len| {
-        CodedSpan::new(VolumeId(0), Geometry::Copies, FileId([0; 16]), 0, &vec![0; len].into())
+        CodedSpan::new(VolumeId(0), Geometry::Copies, FileId([0; 16]), 0, &[vec![0; len].into()])
     };
     assert_eq!(new(0).err(), Some(Refusal::Invalid));
     assert_eq!(new(MAX_BLOCK_BYTES + 1).err(), Some(Refusal::Invalid));
@@ -160,9 +161,8 @@ proptest! {
     fn a_span_coded_again_is_identical(geometry in any_geometry(), len in 1..50_000usize, cut in 1..9000usize) {
         let bytes = pattern(len);
         let mut stretches: Vec<_> = bytes.chunks(cut).map(|chunk| bytes.slice_ref(chunk)).collect();
-        let crcs = stretches.iter().map(|stretch| (crc32c(stretch), stretch.len() as u32));
         let span = code(geometry, &bytes);
-        prop_assert_eq!(crc32c_concat(crcs), span.id().crc);
+        prop_assert_eq!(stretches.iter().map(|part| code(geometry, part).id().span()).take(4).fold(0, crc32c_extend), crc32c(&bytes[..len.min(4 * cut)]));
         prop_assert_eq!(&CodedSpan::again(span.id(), &stretches).unwrap(), &span);
         stretches[0] = stretches[0].iter().enumerate().map(|(at, byte)| byte ^ u8::from(at == 0)).collect();
         prop_assert_eq!(CodedSpan::again(span.id(), &stretches), Err(Refusal::Damaged));

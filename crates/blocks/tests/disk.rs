@@ -25,7 +25,7 @@ fn open(dir: &Path) -> Disk {
 }
 
 fn span(geometry: Geometry, number: u32, bytes: Vec<u8>) -> CodedSpan {
-    CodedSpan::new(VOLUME, geometry, FileId([9; 16]), number, &bytes.into()).unwrap()
+    CodedSpan::new(VOLUME, geometry, FileId([9; 16]), number, &[bytes.into()]).unwrap()
 }
 
 fn block(number: u32) -> Block {

@@ -12,6 +12,7 @@ use tidewater_protocol::{ClientId, ClusterMap, GroupId, RegionId, Time, User};
 use crate::Result;
 use crate::cache::PathCache;
 use crate::clock::Clock;
+use crate::contents::Contents;
 use crate::routing::Routing;
 
 /// A connection to one region of a cluster. Clones and views are cheap, and are the same client:
@@ -34,6 +35,7 @@ pub(crate) struct Shared {
     pub clock: Clock,
     pub routing: Routing,
     pub paths: PathCache,
+    pub contents: Contents,
 }
 
 impl Client {
@@ -111,7 +113,7 @@ impl Client {
 
     /// How many requests the client has sent, repeats included.
     pub fn requests(&self) -> u64 {
-        self.shared.requests.load(Ordering::Relaxed)
+        self.shared.requests.load(Ordering::Relaxed) + self.shared.contents.io.requests()
     }
 
     pub(crate) fn count_request(&self) {

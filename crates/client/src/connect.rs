@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::client::Shared;
 use crate::clock::{Clock, Reading};
+use crate::contents::Contents;
 use crate::retry::{Purpose, Retry, deadline_after};
 use crate::routing::Routing;
 use crate::{Client, Error, Result};
@@ -81,6 +82,7 @@ impl Client {
             clock: Clock::new(reading),
             routing: Routing::new(welcome, &region, addresses, affinity)?,
             paths: Default::default(),
+            contents: Contents::new(env.clone(), peers.clone()),
             env,
             peers,
         };

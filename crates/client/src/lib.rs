@@ -44,6 +44,7 @@ mod cache;
 mod client;
 mod clock;
 mod connect;
+pub mod contents;
 mod error;
 mod list;
 mod path;

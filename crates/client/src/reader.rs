@@ -1,15 +1,13 @@
 //! Reading files. An open file keeps its bytes whatever happens to its name.
 
-use bytes::{Bytes, BytesMut};
-use tidewater_protocol::read::{FileStat, Found, Listed};
-use tidewater_protocol::{Access, Contents, Entry, Failure, No, Time, Timed};
+use bytes::Bytes;
+use tidewater_protocol::read::{FileStat, Found, GetLayout, Listed};
+use tidewater_protocol::{Access, Contents, Entry, FileId, Layout, No, Stored, Time, Timed};
 
+use crate::contents::{Download, append, mismatch};
 use crate::path::Path;
 use crate::read::LastLink;
 use crate::{AsPath, Client, Error, Result, Stat};
-
-/// The most bytes that one [`Reader::read`] returns.
-const CHUNK_BYTES: usize = 8 << 20;
 
 /// An open file.
 pub struct Reader {
@@ -21,6 +19,7 @@ pub struct Reader {
 
 enum Body {
     Inline(Bytes),
+    Stored(Download),
 }
 
 impl Client {
@@ -47,16 +46,24 @@ impl Client {
             Contents::Inline { bytes, crc } if crc_fast::crc32_iscsi(&bytes) == crc => {
                 Body::Inline(bytes)
             }
-            Contents::Inline { .. } => {
-                let damage = format!("file {} does not match its checksum", file.id);
-                return Err(Error::RetryLater(Failure::Malformed(damage)));
+            Contents::Inline { .. } => return Err(mismatch(file.id)),
+            Contents::Stored(Stored { size, layout }) => {
+                let layout = match layout {
+                    Some(layout) => layout,
+                    None => self.layout(file.id, opened).await?,
+                };
+                Body::Stored(Download::new(self.clone(), file.id, layout, size)?)
             }
-            Contents::Stored(_) => return Err(Error::No(No::TooLarge, opened)),
             Contents::Symlink(_) | Contents::Special(_) => {
                 return Err(Error::No(No::Invalid, opened));
             }
         };
         Ok(Reader { file, opened, body, position: 0 })
+    }
+
+    async fn layout(&self, file: FileId, seen: Time) -> Result<Layout> {
+        let layout = self.call_replica(file.home().into(), &GetLayout { file, seen }).await?;
+        layout.map_err(|no| Error::No(no, seen))
     }
 
     /// The whole contents of the file that `path` leads to.
@@ -77,25 +84,28 @@ impl Reader {
         let end = start.saturating_add(len as u64).min(self.file.size);
         match &self.body {
             Body::Inline(bytes) => Ok(bytes.slice(start as usize..end as usize)),
+            Body::Stored(download) => download.read_at(start..end).await,
         }
     }
 
-    /// Reads the next stretch of the file, or nothing at its end.
+    /// Reads the next stretch of the file, or nothing at its end. This is the fastest way through a
+    /// whole file, and checks it against the checksum that its writer took.
     pub async fn read(&mut self) -> Result<Option<Bytes>> {
-        let bytes = self.read_at(self.position, CHUNK_BYTES).await?;
+        let bytes = match &mut self.body {
+            _ if self.position == self.file.size => return Ok(None),
+            Body::Inline(bytes) => bytes.clone(),
+            Body::Stored(download) => download.read_on(self.position).await?,
+        };
         self.position += bytes.len() as u64;
-        Ok(Some(bytes).filter(|bytes| !bytes.is_empty()))
+        Ok(Some(bytes))
     }
 
     /// Reads all that [`Reader::read`] has not returned yet.
     pub async fn read_to_end(&mut self) -> Result<Bytes> {
-        let mut whole = BytesMut::new();
+        let (mut whole, len) = (Bytes::new(), (self.file.size - self.position) as usize);
         while let Some(bytes) = self.read().await? {
-            if whole.is_empty() && self.position == self.file.size {
-                return Ok(bytes);
-            }
-            whole.extend_from_slice(&bytes);
+            append(&mut whole, bytes, len);
         }
-        Ok(whole.freeze())
+        Ok(whole)
     }
 }

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use tidewater_protocol::write::{Change, NewContents, NewFile, Op};
-use tidewater_protocol::{FileId, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, No, Special, Timed};
+use tidewater_protocol::{FileId, MAX_SYMLINK_BYTES, No, Special, Timed};
 
+use crate::contents::Upload;
 use crate::path::Path;
 use crate::{AsPath, Client, Result};
 
@@ -19,7 +20,7 @@ pub struct Writer {
     mode: u16,
     replace: bool,
     change: Change,
-    inline: Vec<u8>,
+    upload: Upload,
 }
 
 impl Client {
@@ -43,7 +44,7 @@ impl Client {
             mode: DEFAULT_MODE,
             replace: false,
             change: Change::default(),
-            inline: Vec::new(),
+            upload: Upload::new(self.clone(), id),
         })
     }
 
@@ -125,20 +126,16 @@ impl Writer {
         self
     }
 
-    /// Appends `bytes`.
+    /// Appends `bytes`, which are stored in the background. After an error, or if the future is
+    /// dropped, the file can no longer be saved. Pieces of 4 MiB are never copied.
     pub async fn write(&mut self, bytes: impl Into<Bytes>) -> Result<()> {
-        let bytes = bytes.into();
-        if self.inline.len() + bytes.len() > MAX_INLINE_BYTES {
-            return Err(No::TooLarge.into());
-        }
-        self.inline.extend_from_slice(&bytes);
-        Ok(())
+        self.upload.write(bytes.into()).await
     }
 
     /// Saves the file. Once this succeeds the file is durable, and visible in the whole region.
     pub async fn close(mut self) -> Result<Timed<FileId>> {
-        let bytes = Bytes::from(std::mem::take(&mut self.inline));
-        self.save(NewContents::Inline { crc: crc_fast::crc32_iscsi(&bytes), bytes }).await
+        let contents = self.upload.finish().await?;
+        self.save(contents).await
     }
 
     async fn save(&self, contents: NewContents) -> Result<Timed<FileId>> {

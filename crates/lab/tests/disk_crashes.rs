@@ -20,7 +20,7 @@ fn open(files: &Files, fresh: u64) -> Option<Disk> {
 
 fn block(number: u32) -> Block {
     let bytes = vec![number as u8 + 1; 9].into();
-    CodedSpan::new(VOLUME, Geometry::Copies, FileId([1; 16]), number, &bytes).unwrap().blocks()[0]
+    CodedSpan::new(VOLUME, Geometry::Copies, FileId([1; 16]), number, &[bytes]).unwrap().blocks()[0]
         .clone()
 }
 

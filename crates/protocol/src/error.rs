@@ -74,6 +74,10 @@ pub enum Failure {
     Untrusted(String),
     #[error("malformed message: {0}")]
     Malformed(String),
+    #[error("too few storage nodes can take the file's blocks")]
+    NoVolume,
+    #[error("too many of the file's blocks are damaged or out of reach")]
+    Unreadable,
 }
 
 impl Failure {

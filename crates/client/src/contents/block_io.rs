@@ -1,0 +1,220 @@
+//! One call about one block.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_blocks::{Block, Pages};
+use tidewater_net::{Env, Peer, Peers};
+use tidewater_protocol::block::{
+    BlockId, FetchBlock, PAGE_BYTES, ReadBlock, Refusal, ReplaceBlock, WriteBlock,
+};
+use tidewater_protocol::volume::{DiskAt, Epoch};
+use tidewater_protocol::{Call, ClusterMap, Failure, NodeId, RegionId};
+use tokio::time::timeout;
+
+use super::latency::Latencies;
+
+/// A call that moves more than this takes another connection, so that it delays no short one.
+const BULK_BYTES: usize = 128 << 10;
+
+/// Work on this many bytes is moved off the threads that run tasks.
+const HEAVY_BYTES: usize = 4 << 20;
+
+/// Why a call about a block did not succeed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    /// The node said no, or sent bytes that do not match their checksums.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The node did not answer.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+}
+
+impl BlockError {
+    /// Whether the block is known to be missing or damaged, and not merely out of reach.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, BlockError::Refused(Refusal::Missing | Refusal::Damaged))
+    }
+}
+
+/// How long to wait for disks.
+#[derive(Clone, Copy)]
+pub(super) struct Patience {
+    /// A read is never hedged sooner than this, unless its node is silent.
+    pub min_hedge: Duration,
+    /// A read is hedged once its node has been silent for this long.
+    pub read_silence: Duration,
+    /// A write is given up once its node has been silent for this long. That wastes the span's other
+    /// blocks, so it takes more to decide than a hedge does.
+    pub write_silence: Duration,
+    /// No call is waited for longer than this.
+    pub call: Duration,
+}
+
+impl Patience {
+    const OF_A_USER: Patience = Patience {
+        min_hedge: Duration::from_millis(20),
+        read_silence: crate::retry::SILENCE_LIMIT,
+        write_silence: Duration::from_secs(1),
+        call: Duration::from_secs(15),
+    };
+
+    const UNHURRIED: Patience = Patience {
+        min_hedge: Duration::from_secs(5),
+        read_silence: Duration::from_secs(1),
+        write_silence: Duration::from_secs(2),
+        call: Duration::from_secs(60),
+    };
+}
+
+/// Reads and writes blocks and spans on given disks, in any region. It tries each thing once.
+#[derive(Clone)]
+pub struct BlockIo {
+    pub(super) env: Env,
+    peers: Peers,
+    lanes: Range<u8>,
+    pub(super) patience: Patience,
+    pub(super) latencies: Arc<Latencies>,
+    requests: Arc<AtomicU64>,
+}
+
+impl BlockIo {
+    /// For a user, who is waiting.
+    pub fn new(env: Env, peers: Peers) -> BlockIo {
+        let (latencies, requests) = Default::default();
+        BlockIo { env, peers, lanes: 0..2, patience: Patience::OF_A_USER, latencies, requests }
+    }
+
+    /// Uses these connections to each node: the first for short calls, any other for bulk.
+    pub fn on_lanes(self, lanes: Range<u8>) -> BlockIo {
+        BlockIo { lanes, latencies: Arc::default(), ..self }
+    }
+
+    /// Prefers waiting for a slow disk to moving more bytes, as background work and long links do.
+    pub fn unhurried(self) -> BlockIo {
+        BlockIo { patience: Patience::UNHURRIED, ..self }
+    }
+
+    /// How many calls it has made.
+    pub fn requests(&self) -> u64 {
+        self.requests.load(Relaxed)
+    }
+
+    /// Reads a whole block, and checks it.
+    pub async fn read_block(
+        &self,
+        map: &ClusterMap,
+        at: DiskAt,
+        block: BlockId,
+    ) -> Result<Block, BlockError> {
+        let peer = self.peer(map, at.node, block.span.block_bytes())?;
+        let call = ReadBlock { disk: at.disk, block, pages: block.span.pages() };
+        let (sums, data) = self.call(&peer, &call, Bytes::new()).await?;
+        Ok(Block::check(block, sums, data)?)
+    }
+
+    /// Stores a new block durably.
+    pub async fn write_block(
+        &self,
+        map: &ClusterMap,
+        at: DiskAt,
+        epoch: Epoch,
+        block: &Block,
+    ) -> Result<(), BlockError> {
+        self.put(map, at, epoch, block, |call| call).await
+    }
+
+    /// Stores a block durably in place of whatever is there. Only a node may do this.
+    pub async fn replace_block(
+        &self,
+        map: &ClusterMap,
+        at: DiskAt,
+        epoch: Epoch,
+        block: &Block,
+    ) -> Result<(), BlockError> {
+        self.put(map, at, epoch, block, ReplaceBlock).await
+    }
+
+    async fn put<C: Call<Reply = Result<(), Refusal>>>(
+        &self,
+        map: &ClusterMap,
+        at: DiskAt,
+        epoch: Epoch,
+        block: &Block,
+        call: fn(WriteBlock) -> C,
+    ) -> Result<(), BlockError> {
+        let peer = self.peer(map, at.node, block.data().len())?;
+        let (disk, sums) = (at.disk, block.sums().clone());
+        let call = call(WriteBlock { disk, epoch, block: block.id(), sums });
+        tokio::select! {
+            biased;
+            answer = self.call(&peer, &call, block.data().clone()) => answer.map(drop),
+            () = peer.until_silent(self.patience.write_silence) => Err(Failure::Lost.into()),
+        }
+    }
+
+    pub(super) async fn read_pages(
+        &self,
+        peer: &Peer,
+        call: ReadBlock,
+    ) -> Result<Pages, BlockError> {
+        let (sums, data) = self.call(peer, &call, Bytes::new()).await?;
+        Ok(Pages::check(call.block, call.pages, sums, data)?)
+    }
+
+    /// Has `courier` get pages from another region.
+    pub(super) async fn fetch_pages(
+        &self,
+        map: &ClusterMap,
+        courier: NodeId,
+        origin: RegionId,
+        block: BlockId,
+        pages: Range<u32>,
+    ) -> Result<Pages, BlockError> {
+        let peer = self.peer(map, courier, pages.len() * PAGE_BYTES)?;
+        let call = FetchBlock { origin, block, pages };
+        let (sums, data) = self.call(&peer, &call, Bytes::new()).await?;
+        Ok(Pages::check(block, call.pages, sums, data)?)
+    }
+
+    /// The connection for a call that moves that many bytes.
+    pub(super) fn peer(
+        &self,
+        map: &ClusterMap,
+        node: NodeId,
+        bytes: usize,
+    ) -> Result<Peer, Failure> {
+        let address = &map.nodes.get(&node).ok_or(Failure::Unreachable)?.address;
+        let lane = match self.lanes.len() as u64 {
+            count if count > 1 && bytes > BULK_BYTES => 1 + self.env.random() % (count - 1),
+            _ => 0,
+        };
+        Ok(self.peers.node(node, address).lane(self.lanes.start + lane as u8))
+    }
+
+    async fn call<T, C: Call<Reply = Result<T, Refusal>>>(
+        &self,
+        peer: &Peer,
+        call: &C,
+        payload: Bytes,
+    ) -> Result<(T, Bytes), BlockError> {
+        self.requests.fetch_add(1, Relaxed);
+        let answer = timeout(self.patience.call, peer.call_with(call, payload)).await;
+        let (reply, payload) = answer.unwrap_or(Err(Failure::Lost))?;
+        Ok((reply?, payload))
+    }
+
+    /// Codes or checks that many bytes, on another thread if that would hold up other tasks.
+    pub(super) async fn compute<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes < HEAVY_BYTES { work() } else { self.env.blocking(work).await }
+    }
+}

@@ -1,0 +1,136 @@
+//! Which blocks to ask for, to read part of a span. There is no clock or connection here.
+//!
+//! At first only the pages that hold the wanted bytes are asked for. When one of those reads fails or
+//! is late, the same pages of enough other blocks are asked for as well, and whichever way to the
+//! bytes is complete first is taken.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidewater_blocks::{Pages, Piece, pieces, rebuild};
+use tidewater_protocol::block::SpanId;
+use tidewater_protocol::volume::Geometry;
+
+/// One read of one block.
+pub(super) struct Ask {
+    pub index: usize,
+    pub pages: Range<u32>,
+    pub state: State,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum State {
+    Waiting,
+    Late,
+    Got(Pages),
+    Failed,
+}
+
+impl Ask {
+    fn covers(&self, pages: &Range<u32>) -> bool {
+        self.pages.start <= pages.start && pages.end <= self.pages.end
+    }
+
+    fn got(&self, pages: &Range<u32>) -> Option<Bytes> {
+        let State::Got(all) = &self.state else { return None };
+        Some(all.slice(pages.clone()).ok()?.data().clone())
+    }
+}
+
+pub(super) struct Gather {
+    geometry: Geometry,
+    wanted: Vec<Piece>,
+    /// The block that is preferred when there is a choice, so that readers spread over all disks.
+    favourite: usize,
+    /// The first are for the wanted pieces, in their order.
+    pub asks: Vec<Ask>,
+}
+
+impl Gather {
+    pub fn new(span: SpanId, range: Range<usize>, random: u64) -> Gather {
+        let geometry = span.geometry;
+        let favourite = random as usize % geometry.width();
+        let mut wanted: Vec<_> = pieces(span, range).collect();
+        if let (Geometry::Copies, [only]) = (geometry, &mut wanted[..]) {
+            only.index = favourite;
+        }
+        let ask =
+            |piece: &Piece| Ask { index: piece.index, pages: piece.pages(), state: State::Waiting };
+        Gather { geometry, favourite, asks: wanted.iter().map(ask).collect(), wanted }
+    }
+
+    /// Adds a further read to [`Gather::asks`], if one would help.
+    pub fn ask_more(&mut self) {
+        let Some(pages) = self.troubled_pages() else { return };
+        let count = |is_in: fn(&State) -> bool| {
+            let helps =
+                |index| self.asks_of(index).any(|ask| ask.covers(&pages) && is_in(&ask.state));
+            (0..self.geometry.width()).filter(|&index| helps(index)).count()
+        };
+        let prompt = count(|state| matches!(state, State::Waiting | State::Got(_)));
+        let possible = count(|state| *state != State::Failed);
+        let is_spare = |&index: &usize| {
+            let rules_out = |ask: &Ask| ask.covers(&pages) || ask.state == State::Failed;
+            !self.asks_of(index).any(rules_out)
+        };
+        let width = self.geometry.width();
+        let spares: Vec<_> =
+            (0..width).map(|n| (self.favourite + n) % width).filter(is_spare).collect();
+        // When more are late than the spares could stand in for, everything is slow, and asking for
+        // more would make it slower. Then only those that have failed are replaced.
+        let needed = self.geometry.data();
+        let expected = if prompt + spares.len() >= needed { prompt } else { possible };
+        if expected < needed
+            && let Some(&index) = spares.first()
+        {
+            self.asks.push(Ask { index, pages, state: State::Waiting });
+        }
+    }
+
+    /// Whether so many blocks have failed that no answer can help.
+    pub fn is_hopeless(&self) -> bool {
+        let has_failed = |ask: &Ask| ask.state == State::Failed;
+        let failed =
+            (0..self.geometry.width()).filter(|&index| self.asks_of(index).any(has_failed));
+        failed.count() > self.geometry.parity() && self.direct().any(has_failed)
+    }
+
+    /// If enough has arrived, the work that makes the wanted bytes of it, a stretch for each block.
+    pub fn assembly(&self) -> Option<impl FnOnce() -> Vec<Bytes> + use<>> {
+        if self.direct().any(|ask| ask.state == State::Waiting) {
+            return None;
+        }
+        let pages = self.troubled_pages().unwrap_or_default();
+        let known = |index| self.asks_of(index).find_map(|ask| ask.got(&pages));
+        let known: Vec<_> = (0..self.geometry.width()).map(known).collect();
+        if !pages.is_empty() && known.iter().flatten().count() < self.geometry.data() {
+            return None;
+        }
+        let arrived: Vec<_> = self.direct().map(|ask| ask.got(&ask.pages)).collect();
+        let (geometry, wanted) = (self.geometry, self.wanted.clone());
+        Some(move || {
+            let absent = wanted.iter().zip(&arrived).filter(|(_, bytes)| bytes.is_none());
+            let absent: Vec<_> = absent.map(|(piece, _)| piece.index).collect();
+            let mut rebuilt = rebuild(geometry, &known, &absent).into_iter().flatten();
+            let cut = |(piece, arrived): (&Piece, Option<Bytes>)| match arrived {
+                Some(bytes) => piece.cut(piece.pages().start, &bytes),
+                None => piece.cut(pages.start, &rebuilt.next().expect("enough blocks are known")),
+            };
+            wanted.iter().zip(arrived).map(cut).collect()
+        })
+    }
+
+    /// The pages that cover every wanted piece whose own read is late or has failed.
+    fn troubled_pages(&self) -> Option<Range<u32>> {
+        let troubled = self.direct().filter(|ask| matches!(ask.state, State::Late | State::Failed));
+        troubled.map(|ask| ask.pages.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+    }
+
+    fn direct(&self) -> impl Iterator<Item = &Ask> {
+        self.asks[..self.wanted.len()].iter()
+    }
+
+    fn asks_of(&self, index: usize) -> impl Iterator<Item = &Ask> {
+        self.asks.iter().filter(move |ask| ask.index == index)
+    }
+}

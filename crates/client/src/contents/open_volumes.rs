@@ -1,0 +1,170 @@
+//! Which volume a span is written to.
+//!
+//! A client keeps a sample of the open volumes for all its files, and takes one at random for each
+//! span. It remembers for a while which nodes and disks have failed it, so that it need not wait for
+//! the registry to notice them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::block::{MAX_BLOCK_BYTES, Refusal};
+use tidewater_protocol::volume::{DiskAt, Geometry, OpenVolumes, Opening, Site, Volume};
+use tidewater_protocol::{DiskId, GroupId, No, NodeId, VolumeId};
+use tokio::time::Instant;
+
+use super::{BlockError, Unwritten};
+use crate::retry::Purpose;
+use crate::{Client, Result};
+
+/// A span is kept as copies if its blocks would be shorter than this. Then no read of this length
+/// meets more than two disks, and small files cost three writes and one read whatever the code.
+const MIN_CODED_BLOCK_BYTES: usize = 64 << 10;
+
+/// For how long a sample is used.
+const SAMPLE_LIFE: Duration = Duration::from_secs(30);
+
+/// For how long one is used that lacks what a span should have, if it has something that will do.
+const POOR_SAMPLE_LIFE: Duration = Duration::from_secs(1);
+
+/// For how long a node or a disk that failed is avoided. By then the registry knows, or it is well.
+const AVOID_FOR: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Open {
+    state: Mutex<State>,
+    /// Those who need a new sample at the same time ask for it once.
+    asking: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    sample: Opening,
+    /// How many samples there have been.
+    samples: u64,
+    /// Until when the sample is used, unless it is spent.
+    expires: Option<Instant>,
+    failed_nodes: BTreeMap<NodeId, Instant>,
+    failed_disks: BTreeMap<DiskId, (Instant, Refusal)>,
+}
+
+/// A volume to write to.
+pub(super) struct Choice {
+    pub volume: VolumeId,
+    pub geometry: Geometry,
+    pub site: Site,
+}
+
+impl Client {
+    /// Picks a volume for a span of `len` bytes, or with `None` for one as long as suits the volume.
+    /// There is none if too few nodes answer just now.
+    pub(super) async fn choose_volume(
+        &self,
+        len: Option<usize>,
+        deadline: Instant,
+    ) -> Result<Option<Choice>> {
+        let (open, random) = (&self.shared.contents.open, self.env().random());
+        let seen = {
+            let state = open.state.lock();
+            if state.expires > Some(Instant::now())
+                && let Some(choice) = state.choose(len, random)
+            {
+                return Ok(Some(choice));
+            }
+            state.samples
+        };
+        let _alone = open.asking.lock().await;
+        if open.state.lock().samples == seen {
+            let (avoid_nodes, avoid_disks) = open.state.lock().avoided();
+            let call = OpenVolumes { region: self.region(), avoid_nodes, avoid_disks };
+            let sample = self.call(Purpose::Read, GroupId::Registry, &call, deadline).await?;
+            self.learn_of_nodes(&sample.copies, deadline).await?;
+            self.learn_of_nodes(&sample.coded, deadline).await?;
+            open.state.lock().take_in(sample);
+        }
+        let state = open.state.lock();
+        match state.choose(len, random) {
+            _ if state.expires.is_none() => Ok(None),
+            None if state.sample.full => Err(No::NoSpace.into()),
+            choice => Ok(choice),
+        }
+    }
+}
+
+impl Open {
+    /// Takes note that a span could not be written to `volume`.
+    pub fn failed(&self, volume: VolumeId, Unwritten { at, error }: &Unwritten) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        match *error {
+            BlockError::Failed(_) => drop(state.failed_nodes.insert(at.node, now)),
+            BlockError::Refused(why @ (Refusal::Full | Refusal::Broken | Refusal::NoSuchDisk)) => {
+                state.failed_disks.insert(at.disk, (now, why));
+            }
+            BlockError::Refused(_) => {}
+        }
+        state.strike_out(Some(volume));
+    }
+}
+
+fn site(volume: &Volume) -> Option<&Site> {
+    volume.sites.values().next().filter(|site| site.disks.len() == volume.geometry.width())
+}
+
+impl State {
+    fn choose(&self, len: Option<usize>, random: u64) -> Option<Choice> {
+        let pick = |volumes: &[Volume]| {
+            let volume = volumes.get((random as usize).checked_rem(volumes.len())?)?;
+            Some(Choice {
+                volume: volume.id,
+                geometry: volume.geometry,
+                site: site(volume)?.clone(),
+            })
+        };
+        let is_short = |coded: &Choice| {
+            len.is_some_and(|len| len < coded.geometry.data() * MIN_CODED_BLOCK_BYTES)
+        };
+        let is_small = len.is_some_and(|len| len < Geometry::Narrow.data() * MIN_CODED_BLOCK_BYTES);
+        match pick(&self.sample.coded) {
+            Some(coded) if is_short(&coded) => pick(&self.sample.copies).or(Some(coded)),
+            Some(coded) => Some(coded),
+            // Copies take twice the room, which is no answer to having too little.
+            None if self.sample.full && !is_small => None,
+            None => {
+                pick(&self.sample.copies).filter(|_| len.is_none_or(|len| len <= MAX_BLOCK_BYTES))
+            }
+        }
+    }
+
+    fn avoided(&mut self) -> (Vec<NodeId>, Vec<DiskId>) {
+        self.failed_nodes.retain(|_, when| when.elapsed() < AVOID_FOR);
+        self.failed_disks.retain(|_, (when, _)| when.elapsed() < AVOID_FOR);
+        (self.failed_nodes.keys().copied().collect(), self.failed_disks.keys().copied().collect())
+    }
+
+    fn take_in(&mut self, sample: Opening) {
+        let is_poor = sample.copies.is_empty() || sample.coded.is_empty();
+        // The registry hears that a disk is full a moment after the writer does.
+        let met_full = self.failed_disks.values().any(|&(_, why)| why == Refusal::Full);
+        self.sample = Opening { full: sample.full || is_poor && met_full, ..sample };
+        self.samples += 1;
+        self.expires = Some(Instant::now() + if is_poor { POOR_SAMPLE_LIFE } else { SAMPLE_LIFE });
+        self.strike_out(None);
+    }
+
+    /// Takes `volume` out of the sample, and every other that is on something that has failed.
+    fn strike_out(&mut self, volume: Option<VolumeId>) {
+        let (nodes, disks) = self.avoided();
+        let is_sound = |at: &DiskAt| !nodes.contains(&at.node) && !disks.contains(&at.disk);
+        for volumes in [&mut self.sample.copies, &mut self.sample.coded] {
+            let had_any = !volumes.is_empty();
+            volumes.retain(|other| {
+                Some(other.id) != volume
+                    && site(other).is_some_and(|site| site.disks.iter().all(is_sound))
+            });
+            // The registry has others, and they are better than making do with the wrong geometry.
+            if had_any && volumes.is_empty() {
+                self.expires = None;
+            }
+        }
+    }
+}

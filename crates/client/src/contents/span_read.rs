@@ -1,0 +1,144 @@
+//! Reads part of a span from one region's disks, by sending what a [`Gather`] asks for.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidewater_blocks::CodedSpan;
+use tidewater_net::Peer;
+use tidewater_protocol::block::{PAGE_BYTES, ReadBlock, Refusal, ReportDamage, SpanId};
+use tidewater_protocol::volume::DiskAt;
+use tidewater_protocol::{ClusterMap, Failure};
+use tokio::time::{Instant, timeout_at};
+
+use super::gather::{Gather, State};
+use super::{BlockError, BlockIo};
+
+/// How often a read that waits looks whether a node has fallen silent.
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A span that could not be read, and what was wrong with the blocks that were tried.
+#[derive(Debug, Clone, Default, PartialEq, Eq, thiserror::Error)]
+#[error("too few blocks can be read: {errors:?}")]
+pub struct Unreadable {
+    /// Each with its block's index. There are none if the blocks were sound, but did not add up to
+    /// the span's checksum.
+    pub errors: Vec<(usize, BlockError)>,
+}
+
+/// What is known of a read that was sent.
+struct Sent {
+    peer: Result<Peer, Failure>,
+    at: Instant,
+    due: Instant,
+}
+
+impl BlockIo {
+    /// Reads the bytes of a span in `range`, as a stretch from each data block that they are in.
+    /// Blocks that are dead, slow or damaged are rebuilt from the others, and damage is reported.
+    /// A whole span is checked against its own checksum too.
+    pub async fn read_span(
+        &self,
+        map: &ClusterMap,
+        disks: &[DiskAt],
+        span: SpanId,
+        range: Range<usize>,
+    ) -> Result<Vec<Bytes>, Unreadable> {
+        if !span.is_valid() || disks.len() != span.geometry.width() {
+            return Err(Unreadable::default());
+        }
+        let mut errors = Vec::new();
+        let assembly = self.gather(map, disks, span, range.clone(), &mut errors).await;
+        for (index, error) in &errors {
+            // If too many are missing, the span has simply not been copied here yet.
+            let is_damage =
+                *error == Refusal::Damaged.into() || error.is_loss() && assembly.is_some();
+            if is_damage && let Ok(peer) = self.peer(map, disks[*index].node, 0) {
+                peer.notify(&ReportDamage { disk: disks[*index].disk, block: span.block(*index) });
+            }
+        }
+        let assembly = assembly.ok_or(Unreadable { errors })?;
+        self.assemble(span, range, assembly).await.ok_or_else(Unreadable::default)
+    }
+
+    /// Runs the work that yields `range` of a span, and if that is the whole span, checks it.
+    pub(super) async fn assemble(
+        &self,
+        span: SpanId,
+        range: Range<usize>,
+        assembly: impl FnOnce() -> Vec<Bytes> + Send + 'static,
+    ) -> Option<Vec<Bytes>> {
+        let is_whole = range.start == 0 && range.end >= span.len as usize;
+        let work =
+            move || Some(assembly()).filter(|all| !is_whole || CodedSpan::matches(span, all));
+        self.compute(range.len(), work).await
+    }
+
+    async fn gather(
+        &self,
+        map: &ClusterMap,
+        disks: &[DiskAt],
+        span: SpanId,
+        range: Range<usize>,
+        errors: &mut Vec<(usize, BlockError)>,
+    ) -> Option<impl FnOnce() -> Vec<Bytes> + use<>> {
+        let mut gather = Gather::new(span, range, self.env.random());
+        let (mut sent, mut answers) = (Vec::new(), FuturesUnordered::new());
+        while !gather.is_hopeless() {
+            if let Some(ask) = gather.asks.get(sent.len()) {
+                let DiskAt { node, disk } = disks[ask.index];
+                let peer = self.peer(map, node, ask.pages.len() * PAGE_BYTES);
+                let limit = self.latencies.limit(ask.pages.len()).max(self.patience.min_hedge);
+                let (number, at) = (sent.len(), Instant::now());
+                sent.push(Sent { peer: peer.clone(), at, due: at + limit });
+                let call =
+                    ReadBlock { disk, block: span.block(ask.index), pages: ask.pages.clone() };
+                answers.push(async move {
+                    (number, async { self.read_pages(&peer?, call).await }.await)
+                });
+                continue;
+            }
+            let look = self.mark_late(&mut gather, &sent);
+            if let Some(assembly) = gather.assembly() {
+                return Some(assembly);
+            }
+            gather.ask_more();
+            if gather.asks.len() == sent.len()
+                && let Ok(answer) = timeout_at(look, answers.next()).await
+            {
+                let (number, answer) = answer?;
+                let ask = &mut gather.asks[number];
+                ask.state = match answer {
+                    Ok(pages) => {
+                        self.latencies.record(ask.pages.len(), sent[number].at.elapsed());
+                        State::Got(pages)
+                    }
+                    Err(error) => {
+                        errors.push((ask.index, error));
+                        State::Failed
+                    }
+                };
+            }
+        }
+        None
+    }
+
+    /// Marks the reads that are overdue or whose nodes are silent, and says when to look again.
+    fn mark_late(&self, gather: &mut Gather, sent: &[Sent]) -> Instant {
+        let now = Instant::now();
+        let is_silent = |peer: &Peer| peer.silence() >= self.patience.read_silence;
+        let mut look = now + LOOK_INTERVAL;
+        for (ask, sent) in
+            gather.asks.iter_mut().zip(sent).filter(|(ask, _)| ask.state == State::Waiting)
+        {
+            if sent.due <= now || sent.peer.as_ref().is_ok_and(is_silent) {
+                ask.state = State::Late;
+            } else {
+                look = look.min(sent.due);
+            }
+        }
+        look
+    }
+}

@@ -1,0 +1,62 @@
+//! Writes every block of a span to one region's disks, under one epoch.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidewater_blocks::CodedSpan;
+use tidewater_protocol::block::Refusal;
+use tidewater_protocol::volume::{DiskAt, Site};
+use tidewater_protocol::{ClusterMap, Failure};
+use tokio::time::{Instant, timeout};
+
+use super::{BlockError, BlockIo};
+
+/// Once most disks have answered, the last few get this long, or if that is more, this many times as
+/// long as the others took. So a disk that hangs is left, and a cluster that is slow is not.
+const STRAGGLER_PATIENCE: Duration = Duration::from_secs(3);
+const STRAGGLER_FACTOR: u32 = 4;
+
+/// A span that is not stored, and the first disk that stood in the way.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("disk {} of node {}: {error}", at.disk, at.node)]
+pub struct Unwritten {
+    /// The disk.
+    pub at: DiskAt,
+    /// What was wrong.
+    pub error: BlockError,
+}
+
+impl BlockIo {
+    /// Sends all blocks at once, and succeeds when all are durable. It gives up at the first that
+    /// fails, and what it has stored by then is left to be reaped.
+    ///
+    /// # Panics
+    /// If the site is not as wide as the span.
+    pub async fn write_span(
+        &self,
+        map: &ClusterMap,
+        site: &Site,
+        span: &CodedSpan,
+    ) -> Result<(), Unwritten> {
+        assert_eq!(site.disks.len(), span.blocks().len());
+        let write =
+            |(&at, block)| async move { (at, self.write_block(map, at, site.epoch, block).await) };
+        let mut answers: FuturesUnordered<_> =
+            site.disks.iter().zip(span.blocks()).map(write).collect();
+        let (mut waiting, began) = (site.disks.clone(), Instant::now());
+        while let Some(&straggler) = waiting.first() {
+            let patience = match waiting.len() <= span.id().geometry.parity() {
+                true => STRAGGLER_PATIENCE.max(began.elapsed() * STRAGGLER_FACTOR),
+                false => self.patience.call * 2,
+            };
+            let (at, answer) = match timeout(patience, answers.next()).await {
+                Ok(answer) => answer.unwrap_or((straggler, Err(Failure::Lost.into()))),
+                Err(_) => (straggler, Err(Refusal::Broken.into())),
+            };
+            answer.map_err(|error| Unwritten { at, error })?;
+            waiting.retain(|&other| other != at);
+        }
+        Ok(())
+    }
+}

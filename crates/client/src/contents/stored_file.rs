@@ -1,0 +1,137 @@
+//! Gets part of one span of a saved file from wherever it is: this region's disks, or failing that,
+//! another region's, by way of a courier.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tidewater_blocks::{Piece, pieces};
+use tidewater_protocol::block::{Refusal, SpanId};
+use tidewater_protocol::fetch::couriers;
+use tidewater_protocol::volume::Volume;
+use tidewater_protocol::{Failure, FileId, Layout, NodeId};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::BlockError;
+use crate::retry::{Purpose, deadline_after};
+use crate::{Client, Error, Result};
+
+/// Blocks that are merely out of reach are tried for until the client's timeout. When they are known
+/// not to be here, and no other region has them to give, the reader is told so after this long.
+const LOSS_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A courier that is still at work is not asked again sooner than this.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) struct StoredFile {
+    pub client: Client,
+    pub id: FileId,
+    pub layout: Layout,
+}
+
+/// Why one round of attempts did not get the bytes.
+#[derive(PartialEq, Eq)]
+enum Miss {
+    OutOfReach,
+    Lost,
+}
+
+impl StoredFile {
+    /// Reads the bytes in `range` of span `number`, in stretches.
+    pub async fn read_span(&self, number: usize, range: Range<usize>) -> Result<Vec<Bytes>> {
+        let (began, deadline) = (Instant::now(), deadline_after(self.client.timeout));
+        let mut retry = self.client.retry(Purpose::Read, deadline);
+        let unreadable = Error::RetryLater(Failure::Unreadable);
+        loop {
+            match timeout_at(deadline, self.round(number, range.clone(), deadline)).await {
+                Ok(round) => match round? {
+                    Ok(stretches) => return Ok(stretches),
+                    Err(Miss::Lost) if began.elapsed() >= LOSS_PATIENCE => return Err(unreadable),
+                    Err(_) => self.client.refresh_aside(),
+                },
+                Err(_) => return Err(unreadable),
+            }
+            retry.recover(Failure::Unreadable, 1).await?;
+        }
+    }
+
+    async fn round(
+        &self,
+        number: usize,
+        range: Range<usize>,
+        deadline: Instant,
+    ) -> Result<Result<Vec<Bytes>, Miss>> {
+        let span = self.layout.spans[number];
+        let Some(volume) = self.client.volume(span.volume, deadline).await? else {
+            return Ok(Err(Miss::OutOfReach));
+        };
+        let span = SpanId::new(self.id, number, span, volume.geometry);
+        let mut here = self.read_here(&volume, span, range.clone()).await;
+        if here.is_err()
+            && let Some(moved) = self.client.fresh_volume(span.volume, deadline).await?
+            && moved != volume
+        {
+            here = self.read_here(&moved, span, range.clone()).await;
+        }
+        Ok(match here {
+            Err(miss) if self.client.map().regions.len() > 1 && span.is_valid() => {
+                let fetched = self.fetch(span, range).await;
+                fetched.map_err(|abroad| if abroad == Miss::Lost { miss } else { abroad })
+            }
+            settled => settled,
+        })
+    }
+
+    async fn read_here(
+        &self,
+        volume: &Volume,
+        span: SpanId,
+        range: Range<usize>,
+    ) -> Result<Vec<Bytes>, Miss> {
+        let (io, map) = (&self.client.shared.contents.io, self.client.map());
+        let site = volume.sites.get(&self.client.region()).ok_or(Miss::Lost)?;
+        io.read_span(&map, &site.disks, span, range).await.map_err(|unreadable| {
+            match unreadable.errors.iter().all(|(_, error)| error.is_loss()) {
+                true => Miss::Lost,
+                false => Miss::OutOfReach,
+            }
+        })
+    }
+
+    /// Asks the first courier that answers. Every reader in the region finds the same one.
+    async fn fetch(&self, span: SpanId, range: Range<usize>) -> Result<Vec<Bytes>, Miss> {
+        for courier in couriers(&self.client.map(), self.client.region(), self.id, span.number) {
+            let fetching =
+                pieces(span, range.clone()).map(|piece| self.fetch_piece(courier, span, piece));
+            match try_join_all(fetching).await {
+                Ok(stretches) => {
+                    let io = &self.client.shared.contents.io;
+                    return io.assemble(span, range, || stretches).await.ok_or(Miss::Lost);
+                }
+                Err(BlockError::Refused(Refusal::Missing)) => return Err(Miss::Lost),
+                Err(BlockError::Failed(Failure::Busy)) => break,
+                Err(_) => {}
+            }
+        }
+        Err(Miss::OutOfReach)
+    }
+
+    /// The caller's deadline bounds this.
+    async fn fetch_piece(
+        &self,
+        courier: NodeId,
+        span: SpanId,
+        piece: Piece,
+    ) -> Result<Bytes, BlockError> {
+        let (io, map) = (&self.client.shared.contents.io, self.client.map());
+        let (origin, block) = (self.layout.origin, span.block(piece.index));
+        loop {
+            let again = Instant::now() + MIN_POLL_INTERVAL;
+            match io.fetch_pages(&map, courier, origin, block, piece.pages()).await {
+                Err(BlockError::Refused(Refusal::Pending)) => sleep_until(again).await,
+                answer => return Ok(piece.cut(piece.pages().start, answer?.data())),
+            }
+        }
+    }
+}

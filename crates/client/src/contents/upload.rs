@@ -1,0 +1,182 @@
+//! Cuts a stream of bytes into spans, and stores several of them at a time.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+use futures::FutureExt;
+use tidewater_blocks::{CodedSpan, crc32c_extend};
+use tidewater_net::Task;
+use tidewater_protocol::write::NewContents;
+use tidewater_protocol::{Failure, FileId, Layout, MAX_INLINE_BYTES, MAX_SPANS, No, Span};
+
+use super::open_volumes::Choice;
+use super::{BlockError, append};
+use crate::retry::{Purpose, deadline_after};
+use crate::{Client, Error, Result};
+
+/// The length of each block of a full span. It takes a spinning disk several times as long to move
+/// as to seek to, and is short enough that a failure or a hedge wastes little.
+const FULL_BLOCK_BYTES: usize = 4 << 20;
+
+/// How many volumes a span tries without a pause in between.
+const PROMPT_TRIES: usize = 8;
+
+/// The contents of a file that is being written.
+pub(crate) struct Upload {
+    client: Client,
+    file: FileId,
+    /// The next span: whole blocks' worth of bytes, and the beginning of another.
+    full: Vec<Bytes>,
+    partial: Bytes,
+    /// Of every byte, as it was handed in.
+    digest: Digest,
+    storing: VecDeque<Task<Result<Span>>>,
+    stored: Layout,
+    /// Once bytes have been lost, nothing may succeed: the file would be saved without them.
+    broken: Option<Error>,
+}
+
+impl Upload {
+    pub fn new(client: Client, file: FileId) -> Upload {
+        Upload {
+            file,
+            full: Vec::new(),
+            partial: Bytes::new(),
+            digest: Digest::new(CrcAlgorithm::Crc32Iscsi),
+            storing: VecDeque::new(),
+            stored: Layout { origin: client.region(), crc: 0, spans: Vec::new() },
+            broken: None,
+            client,
+        }
+    }
+
+    /// Appends `bytes`. It waits only while the client has too much on its way.
+    pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
+        self.broken.clone().map_or(Ok(()), Err)?;
+        // This stays if the caller drops the future halfway.
+        self.broken = Some(No::Invalid.into());
+        let result = self.take(bytes).await;
+        self.broken = result.clone().err();
+        result
+    }
+
+    async fn take(&mut self, mut bytes: Bytes) -> Result<()> {
+        while !bytes.is_empty() {
+            let part = bytes.split_to(bytes.len().min(FULL_BLOCK_BYTES - self.partial.len()));
+            let is_long = self.digest.get_amount() >= FULL_BLOCK_BYTES as u64;
+            self.digest.update(&part);
+            append(&mut self.partial, part, if is_long { FULL_BLOCK_BYTES } else { 0 });
+            if self.partial.len() == FULL_BLOCK_BYTES {
+                self.full.push(std::mem::take(&mut self.partial));
+                if self.full.len() >= self.client.blocks_in_a_span().await? {
+                    self.send_span().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every block is durable, and returns what to save.
+    pub async fn finish(&mut self) -> Result<NewContents> {
+        self.broken.replace(No::Invalid.into()).map_or(Ok(()), Err)?;
+        let (crc, rest) = (self.digest.finalize() as u32, std::mem::take(&mut self.partial));
+        if self.digest.get_amount() <= MAX_INLINE_BYTES as u64 {
+            return Ok(NewContents::Inline { bytes: rest, crc });
+        }
+        self.full.extend(Some(rest).filter(|rest| !rest.is_empty()));
+        if !self.full.is_empty() {
+            self.send_span().await?;
+        }
+        while let Some(storing) = self.storing.pop_front() {
+            self.record(storing.await?);
+        }
+        if self.stored.crc != crc {
+            return Err(Error::Refused(Failure::Malformed(
+                "bytes changed in the writer's memory".into(),
+            )));
+        }
+        Ok(NewContents::Stored(self.stored.clone()))
+    }
+
+    async fn send_span(&mut self) -> Result<()> {
+        let stretches = std::mem::take(&mut self.full);
+        let len: usize = stretches.iter().map(Bytes::len).sum();
+        let room =
+            self.client.shared.contents.uploading.clone().acquire_many_owned(len as u32).await;
+        while let Some(span) = self.storing.front_mut().and_then(FutureExt::now_or_never) {
+            self.storing.pop_front();
+            self.record(span?);
+        }
+        let number = self.stored.spans.len() + self.storing.len();
+        if number == MAX_SPANS {
+            return Err(No::TooLarge.into());
+        }
+        let (client, file) = (self.client.clone(), self.file);
+        self.storing.push_back(self.client.env().spawn_owned(async move {
+            let _room = room;
+            client
+                .store_span(file, number as u32, stretches, len)
+                .await
+                .map_err(Error::before_write)
+        }));
+        Ok(())
+    }
+
+    fn record(&mut self, span: Span) {
+        self.stored.crc = crc32c_extend(self.stored.crc, span);
+        self.stored.spans.push(span);
+    }
+}
+
+impl Client {
+    /// How many full blocks make a span, in the volumes that are open now.
+    async fn blocks_in_a_span(&self) -> Result<usize> {
+        let deadline = deadline_after(self.timeout);
+        let mut retry = self.retry(Purpose::Read, deadline);
+        loop {
+            match self.choose_volume(None, deadline).await.map_err(Error::before_write)? {
+                Some(choice) => return Ok(choice.geometry.data()),
+                None => retry.recover(Failure::NoVolume, 1).await.map_err(Error::before_write)?,
+            }
+        }
+    }
+
+    /// Stores one span, in one volume after another until all of its blocks are acknowledged.
+    async fn store_span(
+        &self,
+        file: FileId,
+        number: u32,
+        stretches: Vec<Bytes>,
+        len: usize,
+    ) -> Result<Span> {
+        let (contents, deadline) = (&self.shared.contents, deadline_after(self.timeout));
+        let mut retry = self.retry(Purpose::Read, deadline);
+        loop {
+            let Some(Choice { volume, geometry, site }) =
+                self.choose_volume(Some(len), deadline).await?
+            else {
+                retry.recover(Failure::NoVolume, 1).await?;
+                continue;
+            };
+            let stretches = stretches.clone();
+            let code = move || CodedSpan::new(volume, geometry, file, number, &stretches);
+            let span = contents.io.compute(len, code).await.expect("the volume was chosen to fit");
+            let (map, late) = (self.map(), Error::Refused(Failure::NoVolume));
+            let written =
+                tokio::time::timeout_at(deadline, contents.io.write_span(&map, &site, &span));
+            let Err(unwritten) = written.await.map_err(|_| late)? else {
+                return Ok(span.id().span());
+            };
+            tracing::debug!(%file, number, %volume, %unwritten, "a span goes to another volume");
+            contents.open.failed(volume, &unwritten);
+            let failure = match unwritten.error {
+                BlockError::Failed(failure) if !failure.is_transient() => failure,
+                _ => Failure::NoVolume,
+            };
+            // A node may have moved to another address.
+            self.refresh_aside();
+            retry.recover(failure, PROMPT_TRIES).await?;
+        }
+    }
+}
