@@ -69,5 +69,5 @@ pub use status::ClusterStatus;
 pub use tidewater_net::{ClusterFile, Env};
 pub use tidewater_protocol::read::{FileStat, Found, Listed};
 pub use tidewater_protocol::write::{Change, SetTime};
-pub use tidewater_protocol::{DirId, FileId, Kind, Name, No, Special, Time, Timed, User};
+pub use tidewater_protocol::{DirId, FileId, Kind, Name, No, RegionId, Special, Time, Timed, User};
 pub use writer::Writer;

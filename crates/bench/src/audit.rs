@@ -1,0 +1,100 @@
+//! After the load: at one instant, the directories that jobs wrote to must match their ledgers.
+//!
+//! That finds what no single answer shows: a file in two directories or in none, one that was
+//! removed and is still there, and a refused write that took effect.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, stream};
+use tidewater_client::{Client, Id, Listed, Stat, Time};
+
+use crate::fault::{Checked, Fault};
+use crate::job::World;
+use crate::ledger::{Doubt, Item, Ledger};
+use crate::reads::read_whole;
+
+const PARALLEL_CALLS: usize = 32;
+
+/// So many of each job's newest files are read back too, out of so many jobs.
+const FILES_READ_BACK: usize = 2;
+const JOBS_READ_BACK: usize = 32;
+
+/// What this process's names lead to, by path.
+type Present = BTreeMap<String, Listed>;
+
+/// Returns all that is wrong, or why the audit could not be made.
+pub(crate) async fn audit(world: &World, client: &Client) -> Vec<Fault> {
+    let (snapshot, mut present) = match list_all(world, client).await {
+        Ok(listed) => listed,
+        Err(fault) => return vec![fault],
+    };
+    let mut checks = Vec::new();
+    for ledger in &world.ledgers {
+        checks.extend(strike_off(world, &ledger.lock(), &mut present));
+    }
+    let strays = present.into_keys().map(|path| format!("{path}: is there, but should not be"));
+    checks.extend(strays.map(|problem| Err(Fault::Wrong(problem))));
+
+    let reads: Vec<_> =
+        sample(world).into_iter().map(|item| read_back(world, &snapshot, item)).collect();
+    checks.extend(stream::iter(reads).buffer_unordered(PARALLEL_CALLS).collect::<Vec<_>>().await);
+    checks.into_iter().filter_map(Result::err).collect()
+}
+
+async fn list_all(world: &World, client: &Client) -> Checked<(Client, Present)> {
+    client.sync().await.map_err(Fault::Failed)?;
+    let snapshot = client.snapshot().await.map_err(Fault::Failed)?;
+    let listings: Vec<_> = world.directories.iter().map(|path| snapshot.list(path)).collect();
+    let mut listings =
+        stream::iter(listings).buffered(PARALLEL_CALLS).zip(stream::iter(&world.directories));
+    let mut present = Present::new();
+    while let Some((listing, path)) = listings.next().await {
+        for (name, listed) in listing.map_err(|error| Fault::of(error, path))?.entries {
+            if name.as_bytes().starts_with(world.tag.as_bytes()) {
+                present.insert(format!("{path}/{name}"), listed);
+            }
+        }
+    }
+    drop(listings);
+    Ok((snapshot, present))
+}
+
+/// Takes out of `present` all that one ledger accounts for.
+fn strike_off(world: &World, ledger: &Ledger, present: &mut Present) -> Vec<Checked> {
+    let mut take = |spot| present.remove_entry(&world.path(spot));
+    let mut checks: Vec<_> =
+        ledger.items().map(|item| check(world, item, take(item.spot))).collect();
+    for doubt in &ledger.doubts {
+        match doubt {
+            Doubt::Maybe(spot) => drop(take(*spot)),
+            // If it is at both, the second is left over as a stray.
+            Doubt::Either(item, to) => {
+                checks.push(check(world, item, take(item.spot).or_else(|| take(*to))));
+            }
+        }
+    }
+    checks.retain(Result::is_err);
+    checks
+}
+
+fn check(world: &World, item: &Item, found: Option<(String, Listed)>) -> Checked {
+    match found {
+        Some((path, Listed::File(file))) => item.check(&Stat::of_file(file, Time::ZERO), &path),
+        Some((path, Listed::Directory(id))) => item.check_id(Id::Directory(id), &path),
+        None => Err(Fault::Wrong(format!("{}: is lost", world.path(item.spot)))),
+    }
+}
+
+fn sample(world: &World) -> Vec<Item> {
+    let newest = |ledger: &Ledger| {
+        let has_bytes = |item: &&Item| item.mark.is_some_and(|mark| mark.size > 0);
+        ledger.items().rev().filter(has_bytes).take(FILES_READ_BACK).copied().collect::<Vec<_>>()
+    };
+    world.ledgers.iter().take(JOBS_READ_BACK).flat_map(|ledger| newest(&ledger.lock())).collect()
+}
+
+async fn read_back(world: &World, snapshot: &Client, item: Item) -> Checked {
+    let (path, Some(mark)) = (world.path(item.spot), item.mark) else { return Ok(()) };
+    let reader = snapshot.open(&path).await.map_err(|error| Fault::of(error, &path))?;
+    read_whole(&world.pattern, reader, (&path, mark), drop).await
+}

@@ -1,0 +1,207 @@
+//! The jobs of one process, and which call each makes next.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tidewater_client::{self as client, Client, DirId, Id, No};
+
+use crate::Plan;
+use crate::crew::{Hand, share_out};
+use crate::fault::Checked;
+use crate::ledger::{Ledger, Pool, Spot};
+use crate::meter::Meter;
+use crate::pattern::Pattern;
+use crate::roaming::Roaming;
+use crate::set_up::{FILES_IN_FLIGHT, make_directories};
+use crate::shape::{Skew, derive, evenly};
+use crate::tree::Tree;
+use crate::workload::{Mix, Op};
+
+/// What a job has in each pool at the start, so that it can move and remove from its first call.
+const MIN_STOCK: usize = 4;
+
+/// If directories are moved, one stat in so many is of a file in one of them.
+const STATS_PER_ROAMING: u32 = 100;
+
+/// And one stat of a missing file in so many is by the path that such a file has just lost.
+const MISSES_PER_ROAMING: u32 = 10;
+
+/// What the jobs of one process share.
+pub(crate) struct World {
+    pub tree: Arc<Tree>,
+    pub pattern: Arc<Pattern>,
+    /// Begins the name of all that this process makes, among that of other parts and earlier runs.
+    pub tag: String,
+    /// The directories that jobs write to: the shared ones, and then each job's own.
+    pub directories: Vec<String>,
+    pub shared: Skew,
+    shared_count: usize,
+    own_count: usize,
+    pub ledgers: Vec<Mutex<Ledger>>,
+    pub roaming: Option<Roaming>,
+    /// The ids of the tree's directories, if the mix has lookups.
+    pub known_directories: Vec<DirId>,
+    mix: Mix,
+}
+
+/// One client, and what it does.
+pub(crate) struct Job {
+    pub world: Arc<World>,
+    pub client: Client,
+    pub index: usize,
+    pub key: u64,
+    calls: AtomicU64,
+    serials: AtomicU64,
+    pub published: AtomicU64,
+}
+
+/// Makes the directories and files that the jobs begin with, one job for each hand.
+pub(crate) async fn prepare(
+    plan: &Plan,
+    hands: &[Hand],
+    (tree, pattern): (Arc<Tree>, Arc<Pattern>),
+) -> client::Result<Vec<Arc<Job>>> {
+    let world = Arc::new(World::prepare(plan, hands, tree, pattern).await?);
+    sync(hands).await?;
+    let numbers = plan.part.of(plan.clients as u64);
+    let jobs = hands.iter().zip(numbers).enumerate().map(|(index, (hand, number))| {
+        let (world, client, key) = (world.clone(), hand.client.clone(), derive(!plan.seed, number));
+        let [calls, serials, published] = [key, 0, key].map(AtomicU64::new);
+        Arc::new(Job { world, client, index, key, calls, serials, published })
+    });
+    let jobs: Vec<_> = jobs.collect();
+    let stock = jobs.iter().flat_map(|job| stock_of(plan).map(|pool| (job.clone(), pool)));
+    let mut stock: Vec<_> = stock.collect();
+    // Neighbours in the queue should be different jobs, or one thread would do all the work.
+    rand::seq::SliceRandom::shuffle(&mut stock[..], &mut rand::rng());
+    let make = |_, (job, pool): (Arc<Job>, Pool)| async move { job.stock(pool).await };
+    share_out(hands, FILES_IN_FLIGHT, stock.into_iter(), make).await?;
+    Ok(jobs)
+}
+
+/// Lets every client see all that has been made, in whichever region it is.
+async fn sync(hands: &[Hand]) -> client::Result<()> {
+    let sync = |client: Client| async move { client.sync().await };
+    try_join_all(hands.iter().map(|hand| hand.spawn(sync(hand.client.clone())))).await.map(drop)
+}
+
+/// A pool for each thing that a job is to begin with.
+fn stock_of(plan: &Plan) -> impl Iterator<Item = Pool> + use<> {
+    let workload = &plan.workload;
+    let seconds = (plan.warm_up() + plan.duration).as_secs_f64();
+    let to_use_up = (workload.jobs.stock_per_s * seconds / plan.clients as f64) as usize;
+    let if_any = |ops: &[Op], count| count * usize::from(ops.iter().any(|&op| workload.has(op)));
+    let counts = [
+        (Pool::Own, if_any(&[Op::Move, Op::Rename, Op::Remove], MIN_STOCK + to_use_up)),
+        (Pool::Own, if_any(&[Op::MoveOn], 2 * plan.in_flight_of(0) + MIN_STOCK)),
+        (Pool::Shared, if_any(&[Op::Remove], MIN_STOCK)),
+        (Pool::Directories, if_any(&[Op::Rmdir], MIN_STOCK)),
+    ];
+    counts.into_iter().flat_map(|(pool, count)| std::iter::repeat_n(pool, count))
+}
+
+impl World {
+    async fn prepare(
+        plan: &Plan,
+        hands: &[Hand],
+        tree: Arc<Tree>,
+        pattern: Arc<Pattern>,
+    ) -> client::Result<World> {
+        let (workload, client) = (&plan.workload, &hands[0].client);
+        let tag = format!("{:08x}", rand::random::<u32>());
+        // A missing tree is a mistake of the operator's, not a wrong answer.
+        client.sync().await?;
+        client.lookup(tree.directory_path(0)).await?;
+        for kind in ["shared", "jobs"] {
+            make_directories(hands, BTreeSet::from([plan.deep_directory(kind, "")])).await?;
+        }
+        let shared_count = workload.traffic.shared_directories;
+        let own_count = workload.jobs.directories.div_ceil(plan.clients).max(1);
+        let shared = (0..shared_count).map(|number| plan.deep_directory("shared", number));
+        let own = (0..own_count * hands.len())
+            .map(|number| plan.deep_directory("jobs", format_args!("{tag}-{number}")));
+        let directories: Vec<_> = shared.chain(own).collect();
+        make_directories(hands, directories.iter().cloned().collect()).await?;
+
+        let roaming = match workload.has(Op::MoveDirectory) {
+            true => Some(Roaming::prepare(plan, client, &pattern, &tag).await?),
+            false => None,
+        };
+        let to_know = if workload.has(Op::Lookup) { tree.directories() } else { 0 };
+        let known = (0..to_know).map(|directory| id_of(client, tree.directory_path(directory)));
+        Ok(World {
+            known_directories: try_join_all(known).await?,
+            shared: Skew::new(shared_count as u64, workload.traffic.zipf),
+            ledgers: hands.iter().map(|_| Mutex::default()).collect(),
+            mix: Mix::new(&workload.mix),
+            tree,
+            pattern,
+            tag,
+            directories,
+            shared_count,
+            own_count,
+            roaming,
+        })
+    }
+
+    pub fn path(&self, Spot { directory, job, serial }: Spot) -> String {
+        format!("{}/{}-{job}-{serial}", self.directories[directory], self.tag)
+    }
+}
+
+async fn id_of(client: &Client, directory: String) -> client::Result<DirId> {
+    match client.stat(directory).await?.id {
+        Id::Directory(id) => Ok(id),
+        Id::File(_) => Err(No::NotDirectory.into()),
+    }
+}
+
+impl Job {
+    /// Makes the job's next call, and says which operation that was.
+    ///
+    /// A job that has nothing left to move or remove makes something instead. That is rare, and
+    /// ends once its stock is as large as its calls in flight need.
+    pub async fn call(&self, meter: &Meter) -> (Op, Checked) {
+        let number = self.calls.fetch_add(1, Ordering::Relaxed);
+        let dice = &mut SmallRng::seed_from_u64(number);
+        let (op, roaming) = (self.world.mix.at(evenly(number)), self.world.roaming.as_ref());
+        let mut roams = |one_in| roaming.filter(|_| dice.random_ratio(1, one_in));
+        let checked = match op {
+            Op::Stat => match roams(STATS_PER_ROAMING) {
+                Some(roaming) => roaming.stat(&self.client, dice).await,
+                None => self.stat(dice).await,
+            },
+            Op::StatMissing => match roams(MISSES_PER_ROAMING) {
+                Some(roaming) => roaming.stat_old_path(&self.client, dice).await,
+                None => self.stat_missing(dice).await,
+            },
+            Op::Open => self.open(dice).await,
+            Op::List => self.list(dice).await,
+            Op::Lookup => self.lookup(dice).await,
+            Op::Read | Op::ReadRange => Box::pin(self.read(op, dice, meter)).await,
+            Op::MoveDirectory => match roaming.and_then(|roaming| roaming.claim(dice)) {
+                Some(claim) => Box::pin(claim.move_on(&self.client)).await,
+                None => return (Op::Stat, self.stat(dice).await),
+            },
+            _ => return Box::pin(self.change(op, dice, meter)).await,
+        };
+        (op, checked)
+    }
+
+    pub fn ledger(&self) -> parking_lot::MutexGuard<'_, Ledger> {
+        self.world.ledgers[self.index].lock()
+    }
+
+    /// A name that was never used, in one of the job's own directories.
+    pub fn new_spot(&self) -> Spot {
+        let World { shared_count, own_count, .. } = *self.world;
+        let serial = self.serials.fetch_add(1, Ordering::Relaxed);
+        let directory = shared_count + self.index * own_count + serial as usize % own_count;
+        Spot { directory, job: self.index, serial }
+    }
+}

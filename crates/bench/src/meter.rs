@@ -1,0 +1,150 @@
+//! Counting and timing the calls of one thread's clients in one region.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_client::Error;
+use tokio::time::Instant;
+
+use crate::Second;
+use crate::fault::{Checked, Fault};
+use crate::workload::Op;
+
+/// The most wrong answers and errors that are described, each.
+pub(crate) const MAX_EXAMPLES: usize = 10;
+
+const HISTOGRAM_DIGITS: u8 = 3;
+
+pub(crate) struct Meter {
+    /// The time that is measured.
+    window: Range<Instant>,
+    tally: Mutex<Tally>,
+}
+
+#[derive(Default)]
+pub(crate) struct Tally {
+    pub ops: BTreeMap<Op, Waits>,
+    /// Right answers at any time, not only in the window.
+    pub all_ops: u64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    pub errors: BTreeMap<&'static str, u64>,
+    pub error_examples: Vec<String>,
+    pub wrong_answers: u64,
+    pub wrong_examples: Vec<String>,
+    pub longest_wait: Duration,
+    pub timeline: Vec<Second>,
+}
+
+/// The right answers to one operation.
+#[derive(Clone)]
+pub(crate) struct Waits {
+    /// How many came within the window.
+    pub count: u64,
+    /// Their waits in microseconds, and those of the calls that were still open when it ended.
+    pub micros: Histogram<u64>,
+}
+
+impl Default for Waits {
+    fn default() -> Waits {
+        Waits { count: 0, micros: Histogram::new(HISTOGRAM_DIGITS).expect("3 digits are allowed") }
+    }
+}
+
+impl Waits {
+    pub fn add(&mut self, other: &Waits) {
+        self.count += other.count;
+        self.micros.auto(true);
+        self.micros.add(&other.micros).expect("the histogram grows as needed");
+    }
+}
+
+impl Meter {
+    pub fn new(window: Range<Instant>) -> Meter {
+        let seconds = (window.end - window.start).as_secs_f64().ceil() as usize;
+        let tally = Tally { timeline: vec![Second::default(); seconds], ..Tally::default() };
+        Meter { window, tally: Mutex::new(tally) }
+    }
+
+    pub fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.tally.lock()
+    }
+
+    pub fn read(&self, bytes: u64) {
+        if self.window.contains(&Instant::now()) {
+            self.tally().read_bytes += bytes;
+        }
+    }
+
+    pub fn wrote(&self, bytes: u64) {
+        if self.window.contains(&Instant::now()) {
+            self.tally().written_bytes += bytes;
+        }
+    }
+
+    /// Enters a call that was `due` then and has `ended`. Faults count even in the warm-up.
+    pub fn record(&self, op: Op, due: Instant, ended: Instant, checked: Checked) {
+        let (mut tally, wait, is_right) = (self.tally(), ended - due, checked.is_ok());
+        match checked {
+            Ok(()) => tally.all_ops += 1,
+            Err(fault) => tally.fault(op.name(), fault),
+        }
+        if ended < self.window.start {
+            return;
+        }
+        let in_window = u64::from(ended < self.window.end);
+        if is_right {
+            let waits = tally.ops.entry(op).or_default();
+            waits.count += in_window;
+            waits.micros.record(wait.as_micros() as u64).expect("the histogram grows as needed");
+        }
+        tally.longest_wait = tally.longest_wait.max(wait);
+        let second = ((ended - self.window.start).as_secs() as usize).min(tally.timeline.len() - 1);
+        tally.timeline[second].add(&Second {
+            ops: if is_right { in_window } else { 0 },
+            errors: u64::from(!is_right),
+            longest_wait_ms: wait.as_micros() as f64 / 1e3,
+        });
+    }
+
+    /// Enters calls of an open loop that were never made, since the cluster had fallen so far behind.
+    pub fn never_sent(&self, count: u64, first_due: Instant) {
+        let mut tally = self.tally();
+        *tally.errors.entry("never_sent").or_default() += count;
+        tally.longest_wait = tally.longest_wait.max(first_due.elapsed());
+    }
+}
+
+impl Tally {
+    pub fn fault(&mut self, during: &str, fault: Fault) {
+        let (examples, example) = match fault {
+            Fault::Wrong(problem) => {
+                self.wrong_answers += 1;
+                (&mut self.wrong_examples, problem)
+            }
+            Fault::Failed(error) => {
+                *self.errors.entry(kind_of(&error)).or_default() += 1;
+                (&mut self.error_examples, error.to_string())
+            }
+        };
+        keep_example(examples, format!("{during}: {example}"));
+    }
+}
+
+pub(crate) fn keep_example(examples: &mut Vec<String>, example: String) {
+    if examples.len() < MAX_EXAMPLES && !examples.contains(&example) {
+        examples.push(example);
+    }
+}
+
+fn kind_of(error: &Error) -> &'static str {
+    match error {
+        Error::Refused(_) => "refused",
+        Error::OutcomeUnknown(_) => "outcome_unknown",
+        Error::RetryLater(_) => "retry_later",
+        _ => "other",
+    }
+}

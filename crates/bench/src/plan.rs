@@ -1,0 +1,152 @@
+//! How a workload is run: for how long, by how many, and which part of that is this process's.
+
+use std::ops::Range;
+use std::str::FromStr;
+use std::time::{Duration, SystemTime};
+
+use crate::{Error, Workload};
+
+/// Divisible among one to four regions.
+const CLIENTS: usize = 24;
+const IN_FLIGHT: usize = 768;
+
+const MICRO_CLIENTS: usize = 8;
+const MICRO_IN_FLIGHT: usize = 512;
+
+/// When each call moves megabytes, a few keep a cluster busy.
+const BULK_IN_FLIGHT: usize = 32;
+
+/// An open loop may have this many times as many calls in flight, so that slow ones hold up no others.
+const OPEN_LOOP_FACTOR: usize = 16;
+
+/// A run. Its counts and its rate are for all of its parts together.
+#[derive(Debug, Clone)]
+pub struct Plan {
+    /// What it does.
+    pub workload: Workload,
+    /// Decides the files' bytes, which files are hot, and the calls that each client makes.
+    pub seed: u64,
+    /// The directory that everything is made in.
+    pub top: String,
+    /// How long the load runs before it is measured. By default, a fifth of the duration.
+    pub warm_up: Option<Duration>,
+    /// How long it is measured for.
+    pub duration: Duration,
+    /// How many clients there are.
+    pub clients: usize,
+    /// The most calls at once. The default depends on the workload and on the rate.
+    pub in_flight: Option<usize>,
+    /// Calls a second, whether or not earlier ones have ended. Without it, each follows the last.
+    pub rate: Option<f64>,
+    /// The clients' region. Without one, they are spread over all.
+    pub region: Option<String>,
+    /// How long each call goes on trying.
+    pub timeout: Duration,
+    /// This process's part.
+    pub part: Part,
+    /// What to do, if not everything.
+    pub only: Option<Stage>,
+    /// When to begin the load, if not as soon as possible.
+    pub start_at: Option<SystemTime>,
+}
+
+/// The halves of a run. One that has several parts needs all set up before any is loaded.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// Makes the tree.
+    SetUp,
+    /// Runs on a tree that was made with the same workload, seed and top. That can be repeated.
+    Load,
+}
+
+/// One of several processes that make a run together. Written `1/3`, `2/3` and `3/3`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Part {
+    index: u64,
+    count: u64,
+}
+
+impl Part {
+    /// The only part.
+    pub const WHOLE: Part = Part { index: 0, count: 1 };
+
+    /// This part's share of `total` things.
+    pub(crate) fn of(self, total: u64) -> Range<u64> {
+        total * self.index / self.count..total * (self.index + 1) / self.count
+    }
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Part, Self::Err> {
+        let numbers = text.split_once('/').and_then(|(i, n)| i.parse().ok().zip(n.parse().ok()));
+        match numbers {
+            Some((number @ 1u16.., count)) if number <= count => {
+                Ok(Part { index: u64::from(number) - 1, count: count.into() })
+            }
+            _ => Err("it must be I/N, with I from 1 to N"),
+        }
+    }
+}
+
+impl Plan {
+    /// A closed-loop run of 30 seconds, with a random seed and in a fresh directory.
+    pub fn new(workload: Workload) -> Plan {
+        Plan {
+            clients: if workload.label.is_some() { MICRO_CLIENTS } else { CLIENTS },
+            workload,
+            // Any program that reads JSON keeps 53 bits.
+            seed: rand::random::<u64>() >> 11,
+            top: format!("/bench-{:08x}", rand::random::<u32>()),
+            warm_up: None,
+            duration: Duration::from_secs(30),
+            in_flight: None,
+            rate: None,
+            region: None,
+            timeout: Duration::from_secs(30),
+            part: Part::WHOLE,
+            only: None,
+            start_at: None,
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let problem = match () {
+            () if self.duration.is_zero() => "the duration must be above zero",
+            () if self.rate.is_some_and(|rate| !rate.is_normal() || rate < 0.0) => {
+                "the rate must be above zero"
+            }
+            () if (self.clients as u64) < self.part.count => "each part needs a client",
+            () if self.in_flight == Some(0) => "at least one call must be in flight",
+            () if self.part.count > 1 && self.only.is_none() => {
+                "a run in parts is first set up and then loaded, with the same seed and top"
+            }
+            () => return Ok(()),
+        };
+        Err(Error::Usage(problem.into()))
+    }
+
+    pub(crate) fn warm_up(&self) -> Duration {
+        self.warm_up.unwrap_or(self.duration / 5)
+    }
+
+    /// The most calls at once by client `number`. In a closed loop that may be none.
+    pub(crate) fn in_flight_of(&self, number: u64) -> usize {
+        let usual = match self.workload.label {
+            _ if self.workload.is_bulk() => BULK_IN_FLIGHT,
+            Some(_) => MICRO_IN_FLIGHT,
+            None => IN_FLIGHT,
+        };
+        let factor = if self.rate.is_some() { OPEN_LOOP_FACTOR } else { 1 };
+        let total = self.in_flight.unwrap_or(usual.max(self.clients) * factor);
+        let share = Part { index: number, count: self.clients as u64 }.of(total as u64);
+        share.count().max(usize::from(self.rate.is_some()))
+    }
+
+    /// The path of a directory of some `kind` that is as deep as those of the tree.
+    pub(crate) fn deep_directory(&self, kind: &str, name: impl std::fmt::Display) -> String {
+        let padding = "/in".repeat(self.workload.tree.depth.saturating_sub(4) as usize);
+        format!("{}/{kind}{padding}/{name}", self.top)
+    }
+}

@@ -1,0 +1,212 @@
+//! The tree that a run reads. Every path and every attribute is computed from a number.
+//!
+//! Files are numbered through the directories in turn. A directory's number is also its rank in the
+//! traffic, and its digits are its path.
+
+use std::fmt::Write;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rand::rngs::SmallRng;
+use tidewater_client::{FileId, Id, Stat};
+
+use crate::Plan;
+use crate::fault::{Checked, Fault};
+use crate::pattern::Mark;
+use crate::shape::{Skew, derive};
+use crate::workload::TreeSpec;
+
+/// The ids of this many files are remembered. Others are still told apart by their marks.
+const MAX_KNOWN_IDS: u64 = 1 << 24;
+
+/// A prime above any number of files, so multiplying by it shuffles them.
+const SHUFFLE: u128 = (1 << 61) - 1;
+
+pub(crate) struct Tree {
+    spec: TreeSpec,
+    seed: u64,
+    top: String,
+    /// The number of each directory's first file, and then the number of files.
+    firsts: Vec<u64>,
+    /// How many subdirectories a directory above the lowest level has.
+    fan_out: u64,
+    files: Skew,
+    files_with_contents: Skew,
+    directories: Skew,
+    /// The random part of each file's id, or zero until it is seen.
+    ids: Vec<AtomicU64>,
+}
+
+impl Tree {
+    pub fn new(plan: &Plan) -> Tree {
+        let (spec, zipf) = (plan.workload.tree.clone(), plan.workload.traffic.zipf);
+        let (mut firsts, mut files) = (vec![0], 0);
+        while files < spec.files {
+            let width = spec.files_per_directory.nth(firsts.len() as u64 - 1).max(1);
+            files = spec.files.min(files.saturating_add(width));
+            firsts.push(files);
+        }
+        let directories = firsts.len() as u64 - 1;
+        let is_enough = |fan_out: &u64| fan_out.saturating_pow(spec.depth - 2) >= directories;
+        Tree {
+            seed: plan.seed,
+            top: plan.top.clone(),
+            firsts,
+            fan_out: (1..).find(is_enough).expect("some fan-out is enough"),
+            files: Skew::new(spec.files, zipf),
+            files_with_contents: Skew::new(spec.files_with_contents, zipf),
+            directories: Skew::new(directories, zipf),
+            ids: (0..spec.files.min(MAX_KNOWN_IDS)).map(|_| AtomicU64::new(0)).collect(),
+            spec,
+        }
+    }
+
+    /// How many directories hold files.
+    pub fn directories(&self) -> u64 {
+        self.firsts.len() as u64 - 1
+    }
+
+    /// How many levels of directories there are below the top.
+    pub fn levels(&self) -> u32 {
+        self.spec.depth - 2
+    }
+
+    pub fn pick_directory(&self, dice: &mut SmallRng) -> u64 {
+        self.directories.pick(dice)
+    }
+
+    pub fn pick_file(&self, dice: &mut SmallRng) -> u64 {
+        let shuffled = u128::from(self.files.pick(dice)) * SHUFFLE + u128::from(self.seed);
+        (shuffled % u128::from(self.spec.files)) as u64
+    }
+
+    pub fn pick_file_with_contents(&self, dice: &mut SmallRng) -> u64 {
+        self.files_with_contents.pick(dice) * self.stride()
+    }
+
+    /// Every so many files, one has contents.
+    fn stride(&self) -> u64 {
+        self.spec.files / self.spec.files_with_contents.max(1)
+    }
+
+    pub fn files_in(&self, directories: Range<u64>) -> Range<u64> {
+        self.firsts[directories.start as usize]..self.firsts[directories.end as usize]
+    }
+
+    pub fn directory_of(&self, file: u64) -> u64 {
+        self.firsts.partition_point(|&first| first <= file) as u64 - 1
+    }
+
+    /// The path of `directory`, as far as `levels` below the top.
+    pub fn ancestor(&self, directory: u64, levels: u32) -> String {
+        let mut path = String::with_capacity(self.top.len() + 64);
+        path.push_str(&self.top);
+        // The lowest digit comes first, so that the hottest directories are not siblings.
+        let mut digits = directory;
+        for _ in 0..levels {
+            write!(path, "/dir-{}", digits % self.fan_out).expect("a string takes any text");
+            digits /= self.fan_out;
+        }
+        path
+    }
+
+    pub fn directory_path(&self, directory: u64) -> String {
+        self.ancestor(directory, self.levels())
+    }
+
+    /// Names sort as their numbers do.
+    pub fn name(file: u64) -> FileName {
+        let mut name = *b"file-000000000000";
+        let mut rest = file;
+        for digit in name[5..].iter_mut().rev() {
+            (*digit, rest) = (b'0' + (rest % 10) as u8, rest / 10);
+        }
+        FileName(name)
+    }
+
+    pub fn path(&self, file: u64) -> String {
+        self.directory_path(self.directory_of(file)) + "/" + Tree::name(file).as_str()
+    }
+
+    pub fn mark(&self, file: u64) -> Mark {
+        let (rank, count) = (file / self.stride(), self.spec.files_with_contents);
+        let size = match self.spec.largest_file_bytes {
+            _ if !file.is_multiple_of(self.stride()) || rank >= count => 0,
+            // The largest is the coldest, or a run would do little else than read it.
+            Some(largest) if rank + 1 == count => largest,
+            _ => self.nth_size(rank).max(1),
+        };
+        Mark { key: derive(self.seed, file), size }
+    }
+
+    /// The `n`th of a sequence of sizes for files with contents.
+    pub fn nth_size(&self, n: u64) -> u64 {
+        self.spec.file_bytes.nth(n).min(self.spec.largest_file_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// Whether `id` is the one that the file was first known by.
+    pub fn has_id(&self, file: u64, id: FileId) -> bool {
+        let Some(known) = self.ids.get(file as usize) else { return true };
+        if known.load(Ordering::Relaxed) == 0 {
+            known.store(id.random(), Ordering::Relaxed);
+        }
+        known.load(Ordering::Relaxed) == id.random()
+    }
+
+    pub fn check(&self, file: u64, stat: &Stat) -> Checked {
+        let mark = self.mark(file);
+        if mark.matches(stat) && matches!(stat.id, Id::File(id) if self.has_id(file, id)) {
+            return Ok(());
+        }
+        let path = self.path(file);
+        mark.check(stat, &path)?;
+        Err(Fault::Wrong(format!("{path}: its id has changed to {:?}", stat.id)))
+    }
+}
+
+/// A name that takes no allocation, since a listing is checked against hundreds.
+pub(crate) struct FileName([u8; 17]);
+
+impl FileName {
+    pub fn as_str(&self) -> &str {
+        std::str::from_utf8(&self.0).expect("it is letters and digits")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::Workload;
+    use crate::workload::tests::{BULK, MAIN};
+
+    fn tree(text: &str, scale: f64) -> Tree {
+        Tree::new(&Plan::new(Workload::parse(text, scale).unwrap()))
+    }
+
+    #[test]
+    fn the_tree_is_as_the_workload_says() {
+        let tree = tree(MAIN, 0.1);
+        let paths: BTreeSet<_> = (0..100_000).map(|file| tree.path(file)).collect();
+        assert_eq!(paths.len(), 100_000);
+        assert!(paths.iter().all(|path| path.matches('/').count() == 6));
+        assert_eq!((0..100_000).filter(|&file| tree.mark(file).size > 0).count(), 2000);
+
+        let mut widths: Vec<_> = tree.firsts.windows(2).map(|pair| pair[1] - pair[0]).collect();
+        widths.sort_unstable();
+        assert_eq!(widths[widths.len() / 2], 16);
+        assert!((370..430).contains(&widths[widths.len() * 99 / 100]));
+        let directories = (0..tree.directories()).map(|directory| tree.directory_path(directory));
+        assert_eq!(directories.collect::<BTreeSet<_>>().len(), widths.len());
+    }
+
+    #[test]
+    fn the_largest_file_shrinks_with_the_scale_but_does_not_grow() {
+        for (scale, largest) in [(0.25, 500_000_000), (2.0, 2_000_000_000)] {
+            let tree = tree(BULK, scale);
+            let sizes = (0..tree.spec.files).map(|file| tree.mark(file).size);
+            assert_eq!(sizes.max(), Some(largest));
+        }
+    }
+}
