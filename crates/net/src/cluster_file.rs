@@ -102,7 +102,8 @@ impl ClusterFile {
         })
     }
 
-    fn check(&self) -> Result<(), ConfigError> {
+    /// Says what is wrong with it, if anything is.
+    pub fn check(&self) -> Result<(), ConfigError> {
         self.role()?;
         self.region(None)?;
         for region in &self.regions {

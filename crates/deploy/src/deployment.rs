@@ -1,0 +1,106 @@
+//! The directory that holds a cluster's authority and the files that it has issued.
+
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use serde::Serialize;
+use tidewater_net::{Authority, ClusterFile, ConfigError, RegionEntry};
+use tidewater_protocol::{ClusterId, ClusterMap, NodeKind, Role};
+
+use crate::{Hosts, NodeConfig};
+
+/// A directory with `cluster.toml`, `authority.key`, and `nodes/NAME.toml` for each node.
+#[derive(Debug, Clone)]
+pub struct Deployment(PathBuf);
+
+impl Deployment {
+    /// The deployment in `dir`, which need not be there yet.
+    pub fn at(dir: &Path) -> Deployment {
+        Deployment(dir.to_owned())
+    }
+
+    /// The cluster file with the administrator's credential.
+    pub fn cluster_file(&self) -> PathBuf {
+        self.0.join("cluster.toml")
+    }
+
+    /// The configuration of the node `name`.
+    pub fn node_config(&self, name: &str) -> PathBuf {
+        self.0.join(format!("nodes/{name}.toml"))
+    }
+
+    fn authority_key(&self) -> PathBuf {
+        self.0.join("authority.key")
+    }
+
+    /// Writes the files of a new cluster, letting `adjust` change each node's, and returns its map.
+    pub fn found(
+        &self,
+        hosts: &Hosts,
+        mut adjust: impl FnMut(&mut NodeConfig),
+    ) -> Result<ClusterMap, ConfigError> {
+        if self.cluster_file().exists() {
+            return Err(ConfigError::file(&self.0, "it holds a cluster already"));
+        }
+        let map = hosts.map(ClusterId(rand::random()))?;
+        let authority = Authority::generate(map.cluster)?;
+        let nodes = self.0.join("nodes");
+        std::fs::create_dir_all(&nodes).map_err(|error| ConfigError::file(&nodes, error))?;
+        write_secret(&self.authority_key(), &authority.key())?;
+        for (id, region, host) in hosts.nodes() {
+            let mut config = NodeConfig {
+                name: host.name.clone(),
+                region: map.regions[usize::from(region.0)].name.clone(),
+                listen: host.listen.clone().unwrap_or_else(|| host.address.clone()),
+                threads: None,
+                data_dir: host.data_dir.clone(),
+                cache: None,
+                founding: map.clone(),
+                disks: host.disks.clone(),
+                cluster: authority.issue(&Role::Node(id), None, entries(&map))?,
+            };
+            adjust(&mut config);
+            write_toml(&self.node_config(&host.name), &config)?;
+        }
+        // This comes last, so that a founding that was interrupted can be done again.
+        write_toml(&self.cluster_file(), &authority.issue(&Role::Admin, None, entries(&map))?)?;
+        Ok(map)
+    }
+
+    /// Makes a cluster file with a new credential.
+    pub fn issue(
+        &self,
+        role: &Role,
+        expires: Option<SystemTime>,
+    ) -> Result<ClusterFile, ConfigError> {
+        let (admin, path) = (ClusterFile::load(&self.cluster_file())?, self.authority_key());
+        let key = std::fs::read_to_string(&path).map_err(|error| ConfigError::file(&path, error))?;
+        Authority::with_key(&admin, &key)?.issue(role, expires, admin.regions)
+    }
+}
+
+fn entries(map: &ClusterMap) -> Vec<RegionEntry> {
+    let entry = |(id, region): (_, &tidewater_protocol::Region)| RegionEntry {
+        name: region.name.clone(),
+        metadata: map.nodes_in(id, NodeKind::Meta).map(|(_, node)| node.address.clone()).collect(),
+    };
+    map.region_ids().zip(&map.regions).map(entry).collect()
+}
+
+/// Writes a file that only its owner can read, wholly or not at all.
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ConfigError> {
+    write_secret(path, &toml::to_string(value).map_err(|error| ConfigError::file(path, error))?)
+}
+
+fn write_secret(path: &Path, text: &str) -> Result<(), ConfigError> {
+    let write = || {
+        let draft = path.with_added_extension(format!("{:x}", rand::random::<u32>()));
+        let mut file = std::fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        std::fs::rename(draft, path)
+    };
+    write().map_err(|error| ConfigError::file(path, error))
+}

@@ -1,0 +1,153 @@
+//! The list of machines that a cluster is founded on.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use jiff::SignedDuration;
+use serde::Deserialize;
+use tidewater_net::{ConfigError, check_address};
+use tidewater_protocol::registry::Care;
+use tidewater_protocol::{
+    ClusterId, ClusterMap, Node, NodeId, NodeKind, Region, RegionId, ShardCount,
+};
+
+use crate::Disk;
+
+/// The contents of a hosts file.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hosts {
+    /// How many shards there are, for good. The default is 256.
+    pub shards: Option<ShardCount>,
+    /// How many metadata nodes form a replica set. By default that is five or else three where
+    /// they divide evenly, and otherwise all of a region's.
+    pub replicas: Option<usize>,
+    /// How long removed and replaced files are kept.
+    pub retention: Option<SignedDuration>,
+    /// How long a disk may be silent before it is rebuilt on others.
+    pub repair_grace: Option<SignedDuration>,
+    /// How long a file may stay open.
+    pub abandon_after: Option<SignedDuration>,
+    /// How often every block is read and checked.
+    pub scrub_period: Option<SignedDuration>,
+    /// The regions, the primary first.
+    pub regions: Vec<RegionHosts>,
+}
+
+/// The nodes of one region.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RegionHosts {
+    /// The region's name.
+    pub name: String,
+    /// Its nodes. Metadata nodes are dealt into replica sets in this order.
+    pub nodes: Vec<Host>,
+}
+
+/// One node: a metadata node if it has a `data_dir`, a storage node if it has `disks`.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Host {
+    /// Its name, which is also that of its configuration file.
+    pub name: String,
+    /// The `host:port` at which others reach it.
+    pub address: String,
+    /// What it binds to, if not that address.
+    pub listen: Option<String>,
+    /// Where it keeps its replicas.
+    pub data_dir: Option<PathBuf>,
+    /// Where it keeps blocks.
+    #[serde(default)]
+    pub disks: Vec<Disk>,
+}
+
+impl Hosts {
+    const DEFAULT_SHARDS: u16 = 256;
+
+    /// Every node, with its id and its region.
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = (NodeId, RegionId, &Host)> {
+        let regions = self.regions.iter().enumerate();
+        let hosts = regions.flat_map(|(index, region)| region.nodes.iter().map(move |h| (index, h)));
+        hosts.zip(1..).map(|((region, host), id)| (NodeId(id), RegionId(region as u8), host))
+    }
+
+    /// The first map of a cluster on these hosts.
+    pub(crate) fn map(&self, cluster: ClusterId) -> Result<ClusterMap, ConfigError> {
+        self.check_unique()?;
+        let mut nodes = BTreeMap::new();
+        for (id, region, host) in self.nodes() {
+            let (name, address) = (host.name.clone(), host.address.clone());
+            nodes.insert(id, Node { name, region, kind: host.kind()?, address });
+        }
+        let default_shards = Hosts::DEFAULT_SHARDS.try_into().expect("it is within the limit");
+        let mut map = ClusterMap {
+            cluster,
+            version: 1,
+            shards: self.shards.unwrap_or(default_shards),
+            retention: duration("retention", self.retention, ClusterMap::DEFAULT_RETENTION)?,
+            care: self.care()?,
+            regions: Vec::new(),
+            nodes,
+        };
+        for (index, region) in self.regions.iter().enumerate() {
+            let meta = map.nodes_in(RegionId(index as u8), NodeKind::Meta).map(|(id, _)| id);
+            let sets = self.sets(&region.name, &meta.collect::<Vec<_>>())?;
+            map.regions.push(Region { name: region.name.clone(), sets });
+        }
+        map.validate().map_err(|problem| ConfigError::key("regions", problem))?;
+        Ok(map)
+    }
+
+    fn care(&self) -> Result<Care, ConfigError> {
+        let Care { repair_grace, abandon_after, scrub_period } = Care::DEFAULT;
+        Ok(Care {
+            repair_grace: duration("repair_grace", self.repair_grace, repair_grace)?,
+            abandon_after: duration("abandon_after", self.abandon_after, abandon_after)?,
+            scrub_period: duration("scrub_period", self.scrub_period, scrub_period)?,
+        })
+    }
+
+    fn sets(&self, region: &str, meta: &[NodeId]) -> Result<Vec<Vec<NodeId>>, ConfigError> {
+        let count = meta.len();
+        let usual = [5, 3].into_iter().find(|&size| count.is_multiple_of(size));
+        let size = self.replicas.or(usual).unwrap_or(count);
+        if size == 0 || !count.is_multiple_of(size) {
+            let problem = format!("{region}'s {count} metadata nodes make no sets of {size}");
+            return Err(ConfigError::key("replicas", problem));
+        }
+        Ok(meta.chunks(size).map(<[_]>::to_vec).collect())
+    }
+
+    fn check_unique(&self) -> Result<(), ConfigError> {
+        let check = |key, mut values: Vec<&String>| {
+            values.sort();
+            let twice = values.windows(2).find(|pair| pair[0] == pair[1]);
+            twice.map_or(Ok(()), |pair| Err(ConfigError::key(key, format!("`{}` twice", pair[0]))))
+        };
+        check("name", self.regions.iter().map(|region| &region.name).collect())?;
+        check("name", self.nodes().map(|(_, _, host)| &host.name).collect())?;
+        check("address", self.nodes().map(|(_, _, host)| &host.address).collect())
+    }
+}
+
+impl Host {
+    fn kind(&self) -> Result<NodeKind, ConfigError> {
+        let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
+        if self.name.is_empty() || !self.name.chars().all(is_plain) {
+            let problem = format!("`{}` may hold only letters, digits and -_.", self.name);
+            return Err(ConfigError::key("name", problem));
+        }
+        check_address("address", &self.address)?;
+        self.listen.iter().try_for_each(|listen| check_address("listen", listen))?;
+        Ok(crate::Work::new(&self.name, self.data_dir.as_deref(), &self.disks)?.kind())
+    }
+}
+
+fn duration(
+    key: &'static str,
+    given: Option<SignedDuration>,
+    default: Duration,
+) -> Result<Duration, ConfigError> {
+    given.map_or(Ok(default), |given| given.try_into().map_err(|error| ConfigError::key(key, error)))
+}

@@ -1,0 +1,12 @@
+//! The files that found a cluster and start its nodes.
+//!
+//! An operator lists machines in a [`Hosts`] file. From that a [`Deployment`] writes a directory
+//! with an authority, an administrator's cluster file, and a [`NodeConfig`] for each node.
+
+mod deployment;
+mod hosts;
+mod node_config;
+
+pub use deployment::{Deployment, write_toml};
+pub use hosts::{Host, Hosts, RegionHosts};
+pub use node_config::{Disk, NodeConfig, Work};

@@ -1,0 +1,133 @@
+//! The one file that a node is started with.
+
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use tidewater_net::{ClusterFile, ConfigError, check_address, read_toml};
+use tidewater_protocol::{ClusterMap, NodeId, NodeKind, Role};
+
+/// A node's configuration. It holds a private key, so it is a secret.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The node's name.
+    pub name: String,
+    /// The name of its region.
+    pub region: String,
+    /// The `host:port` that it binds to.
+    pub listen: String,
+    /// How many threads answer calls. The default is one for each core.
+    pub threads: Option<NonZeroUsize>,
+    /// Where a metadata node keeps its replicas.
+    pub data_dir: Option<PathBuf>,
+    /// How much memory a metadata node may use to cache them.
+    pub cache: Option<ByteSize>,
+    /// The map that the cluster was founded with, which must never be edited.
+    #[serde(with = "as_json")]
+    pub founding: ClusterMap,
+    /// Where a storage node keeps blocks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disks: Vec<Disk>,
+    /// How it reaches the others, and its credential, which says which node it is.
+    pub cluster: ClusterFile,
+}
+
+/// One disk of a storage node.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Disk {
+    /// A directory on it.
+    pub path: PathBuf,
+    /// The most that its blocks may take.
+    #[serde(serialize_with = "exact_size")]
+    pub size: ByteSize,
+}
+
+/// What a node does, and where.
+#[derive(Debug, Clone, Copy)]
+pub enum Work<'a> {
+    /// It keeps replicas in this directory.
+    Meta(&'a Path),
+    /// It keeps blocks on these disks.
+    Storage(&'a [Disk]),
+}
+
+impl<'a> Work<'a> {
+    pub(crate) fn new(
+        name: &str,
+        data_dir: Option<&'a Path>,
+        disks: &'a [Disk],
+    ) -> Result<Work<'a>, ConfigError> {
+        match (data_dir, disks) {
+            (Some(data_dir), []) => Ok(Work::Meta(data_dir)),
+            (None, [_, ..]) => Ok(Work::Storage(disks)),
+            _ => Err(ConfigError::key("data_dir", format!("{name} needs either this or `disks`"))),
+        }
+    }
+
+    pub(crate) fn kind(self) -> NodeKind {
+        match self {
+            Work::Meta(_) => NodeKind::Meta,
+            Work::Storage(_) => NodeKind::Storage,
+        }
+    }
+}
+
+impl NodeConfig {
+    /// Reads and checks a configuration. Its relative paths start at the file's directory.
+    pub fn load(path: &Path) -> Result<NodeConfig, ConfigError> {
+        let mut config: NodeConfig = read_toml(path)?;
+        config.check().map_err(|error| ConfigError::file(path, error))?;
+        let disks = config.disks.iter_mut().map(|disk| &mut disk.path);
+        for relative in disks.chain(&mut config.data_dir) {
+            *relative = path.with_file_name(&relative);
+        }
+        Ok(config)
+    }
+
+    /// The node's id.
+    pub fn id(&self) -> Result<NodeId, ConfigError> {
+        match self.cluster.role()? {
+            Role::Node(id) => Ok(id),
+            role => Err(ConfigError::key("credential", format!("it is for {role}, not a node"))),
+        }
+    }
+
+    /// What the node does.
+    pub fn work(&self) -> Result<Work<'_>, ConfigError> {
+        Work::new(&self.name, self.data_dir.as_deref(), &self.disks)
+    }
+
+    fn check(&self) -> Result<(), ConfigError> {
+        self.cluster.check()?;
+        self.cluster.region(Some(&self.region))?;
+        self.id()?;
+        self.work()?;
+        if self.founding.cluster != self.cluster.id {
+            return Err(ConfigError::key("founding", "it is the map of another cluster"));
+        }
+        self.founding.validate().map_err(|problem| ConfigError::key("founding", problem))?;
+        check_address("listen", &self.listen)
+    }
+}
+
+/// A size is usually written rounded, as in "1.5 GiB".
+fn exact_size<S: serde::Serializer>(size: &ByteSize, to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_u64(size.as_u64())
+}
+
+/// TOML has neither numbers as keys nor 64 unsigned bits, so the map is kept as a string of JSON.
+mod as_json {
+    use serde::{Deserialize, Deserializer, Serializer, de, ser};
+    use tidewater_protocol::ClusterMap;
+
+    pub fn serialize<S: Serializer>(map: &ClusterMap, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&serde_json::to_string(map).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<ClusterMap, D::Error> {
+        serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
+    }
+}

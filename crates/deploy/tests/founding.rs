@@ -1,0 +1,78 @@
+//! From a hosts file to the files that nodes and clients load.
+
+use std::os::unix::fs::PermissionsExt;
+
+use tidewater_deploy::{Deployment, Hosts, NodeConfig, Work};
+use tidewater_net::ClusterFile;
+use tidewater_protocol::{ClusterMap, NodeId, RegionId, Role};
+
+/// The example in the guide, so that it stays right.
+fn example() -> &'static str {
+    let guide = include_str!("../../../docs/deployment.md");
+    guide.split("```toml\n").nth(1).unwrap().split("```").next().unwrap()
+}
+
+fn found(text: &str) -> Result<(ClusterMap, Deployment, tempfile::TempDir), String> {
+    let hosts: Hosts = toml::from_str(text).map_err(|error| error.to_string())?;
+    let dir = tempfile::tempdir().unwrap();
+    let deployment = Deployment::at(dir.path());
+    let map = deployment.found(&hosts, |_| {}).map_err(|error| error.to_string())?;
+    Ok((map, deployment, dir))
+}
+
+#[test]
+fn every_node_gets_its_own_credential_and_the_same_map() {
+    let (map, deployment, _dir) = found(example()).unwrap();
+    for (&id, node) in &map.nodes {
+        let path = deployment.node_config(&node.name);
+        let config = NodeConfig::load(&path).unwrap();
+        assert_eq!((config.id().unwrap(), &config.founding), (id, &map));
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+    let storage = NodeConfig::load(&deployment.node_config("east-storage-1")).unwrap();
+    let Work::Storage(disks) = storage.work().unwrap() else { panic!("it has disks") };
+    assert_eq!((disks[0].path.to_str(), disks[0].size.as_u64()), (Some("/mnt/a"), 8 << 40));
+    assert_eq!(ClusterFile::load(&deployment.cluster_file()).unwrap().role().unwrap(), Role::Admin);
+    assert_eq!(deployment.issue(&Role::Host, None).unwrap().role().unwrap(), Role::Host);
+}
+
+#[test]
+fn a_cluster_is_never_founded_over_another() {
+    let (_, deployment, _dir) = found(example()).unwrap();
+    let error = deployment.found(&toml::from_str(example()).unwrap(), |_| {}).unwrap_err();
+    assert!(error.to_string().contains("holds a cluster already"));
+}
+
+#[test]
+fn metadata_nodes_are_dealt_into_sets() {
+    let set_sizes = |settings: &str, count: u32| {
+        let node = |n| format!("{{ name = 'n{n}', address = 'h{n}:1', data_dir = 'd' }}");
+        let nodes: Vec<_> = (0..count).map(node).collect();
+        let text = format!("{settings}\n[[regions]]\nname = 'r'\nnodes = [{}]", nodes.join(","));
+        let (map, ..) = found(&text)?;
+        assert_eq!(map.sets(RegionId::PRIMARY)[0][0], NodeId(1));
+        Ok::<Vec<_>, String>(map.sets(RegionId::PRIMARY).iter().map(Vec::len).collect())
+    };
+    assert_eq!(set_sizes("", 1), Ok(vec![1]));
+    assert_eq!(set_sizes("", 5), Ok(vec![5]));
+    assert_eq!(set_sizes("", 6), Ok(vec![3, 3]));
+    assert_eq!(set_sizes("", 15), Ok(vec![5; 3]));
+    assert_eq!(set_sizes("replicas = 3", 15), Ok(vec![3; 5]));
+    assert!(set_sizes("replicas = 3", 5).unwrap_err().contains("no sets of 3"));
+    assert!(set_sizes("", 0).unwrap_err().contains("needs metadata nodes"));
+}
+
+#[test]
+fn an_error_names_the_bad_key() {
+    for (from, to, expected) in [
+        ("shards = 256", "shards = 0", "1 to 4096 shards"),
+        ("\"24h\"", "\"-24h\"", "`retention`"),
+        ("east-meta-2", "east-meta-1", "`name`: `east-meta-1` twice"),
+        ("east-meta-2", "../up", "`name`"),
+        ("m2.east.example:7100", "m2.east.example", "`address`"),
+        (", data_dir = \"/var/lib/tidewater\"", "", "east-meta-1 needs either this or `disks`"),
+    ] {
+        let error = found(&example().replacen(from, to, 1)).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+}

@@ -1,0 +1,233 @@
+//! Starting, stopping and cutting a cluster that lives in one directory.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::try_join_all;
+use serde::Serialize;
+use tidewater_deploy::{Deployment, write_toml};
+use tidewater_net::{ClusterFile, ConfigError, Env, Peers, read_toml};
+use tidewater_protocol::NodeKind;
+use tokio::process::Command;
+use tokio::time::{Instant, sleep};
+
+use crate::plan::{Plan, PlannedNode, data_dir};
+use crate::process::Process;
+use crate::{REGIONS, Shape, Signal, ready, relay};
+
+const PLAN_FILE: &str = "dev.toml";
+const RELAY: &str = "relay";
+
+/// How long a cluster or a node may take to start, on a machine that may be small and busy.
+const START_PATIENCE: Duration = Duration::from_secs(120);
+
+/// How long processes get to stop by themselves, and then to vanish once killed.
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
+const KILL_PATIENCE: Duration = Duration::from_secs(60);
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// A cluster on this machine. Its processes run on when this is dropped.
+pub struct DevCluster {
+    dir: PathBuf,
+    program: PathBuf,
+    plan: Plan,
+}
+
+/// One node of a [`DevCluster`].
+#[derive(Debug, Clone, Serialize)]
+pub struct DevNode {
+    /// Its name.
+    pub name: String,
+    /// Its region's name.
+    pub region: String,
+    /// What it does.
+    pub role: NodeKind,
+    /// Its process, if it is running.
+    pub pid: Option<u32>,
+    /// All of its durable state, and none of its configuration.
+    pub data_dir: PathBuf,
+    /// Where it listens.
+    pub address: String,
+}
+
+impl DevCluster {
+    /// The cluster in `dir`, whose processes run `program`, the `tidewater` binary.
+    pub fn open(dir: &Path, program: &Path) -> Result<DevCluster> {
+        if !dir.join(PLAN_FILE).exists() {
+            bail!(ConfigError::file(dir, "it holds no dev cluster; `tidewater dev up` makes one"));
+        }
+        let plan = read_toml(&dir.join(PLAN_FILE))?;
+        Ok(DevCluster { dir: dir.canonicalize()?, program: program.to_owned(), plan })
+    }
+
+    /// Like [`DevCluster::open`], but first writes a cluster of that shape if `dir` holds none.
+    pub fn open_or_found(dir: &Path, program: &Path, shape: &Shape) -> Result<DevCluster> {
+        if !dir.join(PLAN_FILE).exists() {
+            write_toml(&dir.join(PLAN_FILE), &shape.found(&Deployment::at(dir))?)?;
+        }
+        DevCluster::open(dir, program)
+    }
+
+    /// Its cluster file, its nodes' configurations and its authority.
+    pub fn deployment(&self) -> Deployment {
+        Deployment::at(&self.dir)
+    }
+
+    /// Its nodes, as they are now.
+    pub fn nodes(&self) -> Vec<DevNode> {
+        let describe = |node: &PlannedNode| DevNode {
+            name: node.name.clone(),
+            region: node.region.clone(),
+            role: node.kind,
+            pid: self.process(&node.name).pid(),
+            data_dir: self.dir.join(data_dir(&node.name)),
+            address: node.address.clone(),
+        };
+        self.plan.nodes.iter().map(describe).collect()
+    }
+
+    /// Starts whatever is not running, and waits until the cluster serves.
+    pub async fn up(&self) -> Result<()> {
+        let peers = self.peers()?;
+        if let Some(config) = &self.plan.relay {
+            let mut command = Command::new(&self.program);
+            command.args(["dev", "relay"]).arg(&self.dir);
+            self.keep_starting(RELAY, command, async || relay::refresh(config).await).await?;
+        }
+        try_join_all(self.plan.nodes.iter().map(|node| self.start_node(&peers, node))).await?;
+
+        // Whatever is cut off from the primary serves what it has, which is all it can do.
+        let cut = relay::cut_regions(&self.dir);
+        let is_joined = |node: &&PlannedNode| {
+            node.region == REGIONS[0] || !(cut.contains(&node.region) || cut.contains(REGIONS[0]))
+        };
+        let joined: Vec<_> = self.plan.nodes.iter().filter(is_joined).collect();
+        let serves = until(START_PATIENCE, async || {
+            if let Some(node) = joined.iter().find(|node| self.process(&node.name).pid().is_none()) {
+                return Ok(Err(self.has_ended(&node.name)));
+            }
+            ready::serves(&peers, &joined).await.map(Ok)
+        });
+        serves.await.context("the cluster does not serve")?
+    }
+
+    /// Starts one node unless it is running, and waits until it answers. It may still be behind.
+    pub async fn start(&self, name: &str) -> Result<()> {
+        self.start_node(&self.peers()?, self.node(name)?).await
+    }
+
+    /// Sends a signal to one node, if it is running.
+    pub fn signal(&self, name: &str, signal: Signal) -> Result<()> {
+        self.process(&self.node(name)?.name).signal(signal)
+    }
+
+    /// Kills one node, and waits until it has let go of its files.
+    pub async fn kill(&self, name: &str) -> Result<()> {
+        self.stop(&[&self.node(name)?.name], Signal::KILL, KILL_PATIENCE).await
+    }
+
+    /// Stops every process. The data stays.
+    pub async fn down(&self) -> Result<()> {
+        let all: Vec<_> = self.plan.nodes.iter().map(|node| &*node.name).chain([RELAY]).collect();
+        if self.stop(&all, Signal::TERM, STOP_PATIENCE).await.is_err() {
+            self.stop(&all, Signal::KILL, KILL_PATIENCE).await?;
+        }
+        Ok(())
+    }
+
+    /// Silently drops all traffic between `region` and the others, until [`DevCluster::heal`].
+    pub async fn cut(&self, region: &str) -> Result<()> {
+        ClusterFile::load(&self.deployment().cluster_file())?.region(Some(region))?;
+        let mut cut = relay::cut_regions(&self.dir);
+        cut.insert(region.to_owned());
+        self.set_cut(&cut).await
+    }
+
+    /// Joins all regions again.
+    pub async fn heal(&self) -> Result<()> {
+        self.set_cut(&BTreeSet::new()).await
+    }
+
+    /// Is the relay between the regions. This is what `tidewater dev relay` runs.
+    pub async fn relay(&self) -> Result<()> {
+        relay::run(self.plan.relay.as_ref().context("one region needs no relay")?, &self.dir).await
+    }
+
+    async fn set_cut(&self, cut: &BTreeSet<String>) -> Result<()> {
+        relay::set_cut_regions(&self.dir, cut)?;
+        match &self.plan.relay {
+            Some(config) if self.process(RELAY).pid().is_some() => relay::refresh(config).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn start_node(&self, peers: &Peers, node: &PlannedNode) -> Result<()> {
+        let mut command = Command::new(&self.program);
+        command.arg("node").arg(self.deployment().node_config(&node.name));
+        self.keep_starting(&node.name, command, async || ready::answers(peers, node).await).await
+    }
+
+    /// A process that was killed a moment ago still looks alive, so only an answer ends this.
+    async fn keep_starting(
+        &self,
+        name: &str,
+        mut command: Command,
+        answers: impl AsyncFn() -> Result<()>,
+    ) -> Result<()> {
+        let (process, mut started) = (self.process(name), false);
+        let answered = until(START_PATIENCE, async || {
+            if started && process.pid().is_none() {
+                return Ok(Err(self.has_ended(name)));
+            }
+            match process.start(&mut command) {
+                Ok(just_now) => started |= just_now,
+                Err(error) => return Ok(Err(error)),
+            }
+            answers().await.map(Ok)
+        });
+        answered.await.with_context(|| format!("{name} runs but does not answer"))?
+    }
+
+    async fn stop(&self, names: &[&str], signal: Signal, patience: Duration) -> Result<()> {
+        for name in names {
+            self.process(name).signal(signal)?;
+            self.process(name).signal(Signal::CONT)?;
+        }
+        until(patience, async || match names.iter().find(|name| self.process(name).pid().is_some()) {
+            Some(name) => bail!("{name} does not stop"),
+            None => Ok(()),
+        })
+        .await
+    }
+
+    fn has_ended(&self, name: &str) -> anyhow::Error {
+        anyhow::anyhow!("{name} has ended. {}", self.process(name).last_words())
+    }
+
+    fn node(&self, name: &str) -> Result<&PlannedNode, ConfigError> {
+        let found = self.plan.nodes.iter().find(|node| node.name == name);
+        found.ok_or_else(|| ConfigError::file(&self.dir, format!("it has no node `{name}`")))
+    }
+
+    fn process(&self, name: &str) -> Process {
+        Process::new(&self.dir, name)
+    }
+
+    fn peers(&self) -> Result<Peers> {
+        Ok(Peers::new(Env::real(&ClusterFile::load(&self.deployment().cluster_file())?)?))
+    }
+}
+
+/// Tries until it succeeds. If patience runs out first, returns the last error.
+async fn until<T>(patience: Duration, mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! From a few numbers to the files of a cluster on one machine.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use tidewater_deploy::{Deployment, Disk, Host, Hosts, NodeConfig, RegionHosts};
+use tidewater_net::ConfigError;
+use tidewater_protocol::registry::Care;
+use tidewater_protocol::{NodeId, NodeKind, ShardCount};
+
+use crate::relay::{Link, RelayConfig};
+
+/// The names of the regions, the primary first.
+pub const REGIONS: [&str; 3] = ["east", "west", "north"];
+
+/// What a new cluster is made of. Counts of nodes are for each region.
+#[derive(Debug, Clone)]
+pub struct Shape {
+    /// How many of [`REGIONS`] there are.
+    pub regions: usize,
+    /// Metadata nodes.
+    pub meta_nodes: usize,
+    /// The size of a replica set, if not the usual one for that many nodes.
+    pub replicas: Option<usize>,
+    /// Storage nodes.
+    pub storage_nodes: usize,
+    /// Disks in each storage node.
+    pub disks: usize,
+    /// The size of each disk.
+    pub disk_size: ByteSize,
+    /// Shards.
+    pub shards: u16,
+    /// The round trips from east to west, from east to north, and from west to north.
+    pub round_trips: [Duration; 3],
+    /// How long removed and replaced files are kept, if not the usual time.
+    pub retention: Option<Duration>,
+    /// How patient the cluster is with its disks and its writers.
+    pub care: Care,
+}
+
+impl Default for Shape {
+    fn default() -> Shape {
+        Shape {
+            regions: 3,
+            meta_nodes: 3,
+            replicas: None,
+            storage_nodes: 8,
+            disks: 1,
+            disk_size: ByteSize::gib(1),
+            shards: 256,
+            round_trips: [60, 100, 150].map(Duration::from_millis),
+            retention: None,
+            care: Care::DEV,
+        }
+    }
+}
+
+/// What was decided when the cluster was founded: the contents of `dev.toml`.
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    pub nodes: Vec<PlannedNode>,
+    /// There is none if there is only one region.
+    pub relay: Option<RelayConfig>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct PlannedNode {
+    pub id: NodeId,
+    pub name: String,
+    pub region: String,
+    pub kind: NodeKind,
+    pub address: String,
+}
+
+impl Shape {
+    /// Picks addresses, and writes the files that every deployment has.
+    pub(crate) fn found(&self, deployment: &Deployment) -> Result<Plan> {
+        if !(1..=REGIONS.len()).contains(&self.regions) {
+            return Err(ConfigError::key("regions", "a dev cluster has 1 to 3").into());
+        }
+        let mut addresses = Addresses::new();
+        let hosts = self.hosts(&mut addresses)?;
+        let links = self.links(&hosts, &mut addresses)?;
+        let map = deployment.found(&hosts, |config| self.adjust(config, &links))?;
+        let nodes = map.nodes.into_iter().map(|(id, node)| PlannedNode {
+            id,
+            name: node.name,
+            region: REGIONS[usize::from(node.region.0)].into(),
+            kind: node.kind,
+            address: node.address,
+        });
+        let control = addresses.next()?;
+        let relay = (!links.is_empty()).then_some(RelayConfig { control, links });
+        Ok(Plan { nodes: nodes.collect(), relay })
+    }
+
+    fn hosts(&self, addresses: &mut Addresses) -> Result<Hosts> {
+        let region = |&name: &&str| {
+            let meta = (1..=self.meta_nodes).map(|number| (number, NodeKind::Meta));
+            let storage = (1..=self.storage_nodes).map(|number| (number, NodeKind::Storage));
+            let host = |(number, kind)| Ok(self.host(name, kind, number, addresses.next()?));
+            let nodes = meta.chain(storage).map(host).collect::<Result<_>>()?;
+            Ok(RegionHosts { name: name.into(), nodes })
+        };
+        let shards = ShardCount::try_from(self.shards);
+        Ok(Hosts {
+            shards: Some(shards.map_err(|problem| ConfigError::key("shards", problem))?),
+            replicas: self.replicas,
+            retention: self.retention.map(TryInto::try_into).transpose()?,
+            repair_grace: Some(self.care.repair_grace.try_into()?),
+            abandon_after: Some(self.care.abandon_after.try_into()?),
+            scrub_period: Some(self.care.scrub_period.try_into()?),
+            regions: REGIONS[..self.regions].iter().map(region).collect::<Result<_>>()?,
+        })
+    }
+
+    fn host(&self, region: &str, kind: NodeKind, number: usize, address: String) -> Host {
+        let is_meta = kind == NodeKind::Meta;
+        let name = format!("{region}-{}-{number}", if is_meta { "meta" } else { "storage" });
+        // It is relative to the node's file, so that the whole directory can be moved.
+        let data_dir = PathBuf::from("..").join(data_dir(&name));
+        let disk = |n| Disk { path: data_dir.join(format!("disk-{n}")), size: self.disk_size };
+        let disks = if is_meta { Vec::new() } else { (1..=self.disks).map(disk).collect() };
+        Host { name, address, listen: None, data_dir: is_meta.then_some(data_dir), disks }
+    }
+
+    /// A way through the relay from each region to each node of the others.
+    fn links(&self, hosts: &Hosts, addresses: &mut Addresses) -> Result<Vec<Link>> {
+        let mut links = Vec::new();
+        for (to, region) in hosts.regions.iter().enumerate() {
+            for from in (0..self.regions).filter(|&from| from != to) {
+                for host in &region.nodes {
+                    links.push(Link {
+                        regions: [from, to].map(|region| REGIONS[region].into()),
+                        listen: addresses.next()?,
+                        target: host.address.clone(),
+                        delay_us: self.round_trips[from + to - 1].as_micros() as u64 / 2,
+                    });
+                }
+            }
+        }
+        Ok(links)
+    }
+
+    fn adjust(&self, config: &mut NodeConfig, links: &[Link]) {
+        let own = links.iter().filter(|link| link.regions[0] == config.region);
+        config.cluster.routes = own.map(|link| (link.target.clone(), link.listen.clone())).collect();
+        // The nodes of one kind in one region can use the whole machine together, but not each.
+        let alike = if config.disks.is_empty() { self.meta_nodes } else { self.storage_nodes };
+        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        config.threads = NonZeroUsize::new(cores.div_ceil(alike));
+    }
+}
+
+/// Where a node's state is, within the cluster's directory.
+pub fn data_dir(name: &str) -> PathBuf {
+    PathBuf::from("data").join(name)
+}
+
+/// Free ports on a loopback address of the cluster's own, drawn from sixteen million.
+///
+/// A port on 127.0.0.1 that is free now may be taken while its node is down, by another cluster or
+/// by any outgoing connection. These cannot.
+struct Addresses {
+    ip: Ipv4Addr,
+    ports: std::ops::Range<u16>,
+}
+
+impl Addresses {
+    fn new() -> Addresses {
+        let ip = Ipv4Addr::from_bits(rand::random_range(0x7f01_0000..0x7fff_0000));
+        Addresses { ip, ports: 17_100..32_000 }
+    }
+
+    fn next(&mut self) -> Result<String> {
+        let mut candidates = self.ports.by_ref().map(|port| SocketAddr::from((self.ip, port)));
+        let free = candidates.find(|address| TcpListener::bind(address).is_ok());
+        Ok(free.with_context(|| format!("there is no free port on {}", self.ip))?.to_string())
+    }
+}

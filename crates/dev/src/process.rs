@@ -1,0 +1,80 @@
+//! Processes that outlive the command which started them.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::Command;
+
+/// How many lines of its log explain why a process has ended.
+const LAST_LINES: usize = 8;
+
+/// One named process of a cluster, which may or may not be running.
+///
+/// It is remembered by its pid *and* its start time, because the pid may by now be someone else's.
+pub struct Process {
+    pid_file: PathBuf,
+    log_file: PathBuf,
+}
+
+impl Process {
+    pub fn new(dir: &Path, name: &str) -> Process {
+        let pid_file = dir.join(format!("run/{name}.pid"));
+        Process { pid_file, log_file: dir.join(format!("logs/{name}.log")) }
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        let remembered = fs::read_to_string(&self.pid_file).ok()?;
+        let pid = remembered.split(' ').next()?.parse().ok()?;
+        (identify(pid)? == remembered).then_some(pid)
+    }
+
+    /// Starts `command`, unless the process is running. Returns whether it did.
+    pub fn start(&self, command: &mut Command) -> Result<bool> {
+        let append = |path: &Path| {
+            fs::create_dir_all(path.with_file_name(""))?;
+            File::options().create(true).append(true).open(path)
+        };
+        let lock = append(&self.pid_file)?;
+        lock.lock()?;
+        if self.pid().is_some() {
+            return Ok(false);
+        }
+        let log = append(&self.log_file)?;
+        // In a group of its own, it does not get the Ctrl-C that is meant for its starter.
+        command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child = command.spawn().with_context(|| format!("cannot run {:?}", command.as_std()))?;
+        fs::write(&self.pid_file, child.id().and_then(identify).unwrap_or_default())?;
+        Ok(true)
+    }
+
+    /// Sends a signal if the process is running.
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        let pid = self.pid().and_then(|pid| Pid::from_raw(pid as i32));
+        match pid.map(|pid| kill_process(pid, signal)) {
+            None | Some(Err(rustix::io::Errno::SRCH)) => Ok(()),
+            Some(sent) => Ok(sent?),
+        }
+    }
+
+    /// The end of its log, for an error message.
+    pub fn last_words(&self) -> String {
+        let log = fs::read(&self.log_file).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        let last = lines[lines.len().saturating_sub(LAST_LINES)..].join("\n");
+        format!("{} ends with:\n{last}", self.log_file.display())
+    }
+}
+
+/// The pid and start time of a process, for as long as it may hold files or ports.
+fn identify(pid: u32) -> Option<String> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // These are fields 3, 20 and 22 in proc_pid_stat(5). The second may hold any character.
+    let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
+    let has_ended = matches!(state, "Z" | "X") && matches!(threads, "0" | "1");
+    (!has_ended).then(|| format!("{pid} {started}\n"))
+}

@@ -1,0 +1,63 @@
+//! How to tell that a cluster has finished starting.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use tidewater_net::Peers;
+use tidewater_protocol::node::{CatchUp, Status};
+use tidewater_protocol::volume::{Geometry, Health};
+use tidewater_protocol::{Call, Failure, NodeKind};
+
+use crate::REGIONS;
+use crate::plan::PlannedNode;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Succeeds if the node gives any answer at all.
+pub async fn answers(peers: &Peers, node: &PlannedNode) -> Result<()> {
+    match ask(peers, node, &Status).await {
+        Err(failure @ (Failure::Unreachable | Failure::Lost | Failure::Untrusted(_))) => {
+            bail!(failure)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Succeeds if all these nodes take their full part, so that any of them can be killed at once.
+pub async fn serves(peers: &Peers, nodes: &[&PlannedNode]) -> Result<()> {
+    let meta = || nodes.iter().filter(|node| node.kind == NodeKind::Meta);
+    try_join_all(meta().map(async |node| {
+        has_caught_up(peers, node).await.with_context(|| node.name.clone())
+    }))
+    .await?;
+    for (index, name) in REGIONS.into_iter().enumerate() {
+        let storage = nodes.iter().filter(|n| n.region == name && n.kind == NodeKind::Storage);
+        if storage.count() < Geometry::Copies.width() {
+            continue;
+        }
+        for node in meta().filter(|node| node.region == name) {
+            let is_ready = match ask(peers, node, &Health).await {
+                Err(Failure::NotHere) => continue,
+                health => health?.get(index).is_some_and(|health| health.ready),
+            };
+            ensure!(is_ready, "the storage of {name} is not ready");
+        }
+    }
+    Ok(())
+}
+
+async fn has_caught_up(peers: &Peers, node: &PlannedNode) -> Result<()> {
+    let is_voter = node.region == REGIONS[0];
+    for replica in ask(peers, node, &Status).await?.replicas {
+        ensure!(replica.leader.is_some(), "{} has no leader", replica.group);
+        ensure!(replica.proven || !is_voter, "its replica of {} is unproven", replica.group);
+    }
+    ask(peers, node, &CatchUp).await.context("it has not caught up")?;
+    Ok(())
+}
+
+async fn ask<C: Call>(peers: &Peers, node: &PlannedNode, call: &C) -> Result<C::Reply, Failure> {
+    let reply = peers.node(node.id, &node.address).call(call);
+    tokio::time::timeout(CALL_TIMEOUT, reply).await.unwrap_or(Err(Failure::Lost))
+}
