@@ -1,0 +1,237 @@
+//! The commands that change the tree without moving contents.
+
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tidewater_client::{Change, Client, No, SetTime};
+
+use crate::options::{Options, When};
+
+/// Does one write for each path in turn, and stops at the first that fails.
+async fn for_each<T>(
+    options: &Options,
+    paths: &[PathBuf],
+    write: impl AsyncFn(&Client, &Path) -> tidewater_client::Result<T>,
+) -> Result<()> {
+    let client = options.writer().await?;
+    for path in paths {
+        write(&client, path).await.with_context(|| path.display().to_string())?;
+    }
+    Ok(())
+}
+
+/// Where `source` goes: to `target`, or into it if it ends with a slash.
+pub fn destination(source: &Path, target: &Path) -> PathBuf {
+    match source.file_name() {
+        Some(name) if target.as_os_str().as_bytes().ends_with(b"/") => target.join(name),
+        _ => target.to_owned(),
+    }
+}
+
+fn unless<T>(no: Option<No>, result: tidewater_client::Result<T>) -> tidewater_client::Result<()> {
+    match result {
+        Err(error) if no.is_some_and(|no| error.is(no)) => Ok(()),
+        result => result.map(drop),
+    }
+}
+
+fn octal_mode(text: &str) -> Result<u16> {
+    let mode = u16::from_str_radix(text, 8).ok().filter(|&mode| mode <= 0o7777);
+    mode.context("expected an octal mode such as 644")
+}
+
+/// Make directories
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater mkdir -p /jobs/7/output")]
+pub struct Mkdir {
+    /// Make those above it too, and accept any that exist
+    #[arg(short, long)]
+    parents: bool,
+    /// The permission bits, in octal
+    #[arg(short, long, default_value = "755", value_parser = octal_mode)]
+    mode: u16,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
+
+impl Mkdir {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        for_each(options, &self.paths, async |client, path| match self.parents {
+            true => client.make_dir_all(path, self.mode).await,
+            false => client.make_dir(path, self.mode).await,
+        })
+        .await
+    }
+}
+
+/// Move or rename a file or a directory, atomically
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  tidewater mv /jobs/7/result /shared/result-7\n  \
+                        tidewater mv /jobs/7/log /shared/")]
+pub struct Mv {
+    /// Fail if TO exists, instead of replacing it
+    #[arg(short, long, alias = "no-clobber")]
+    no_replace: bool,
+    from: PathBuf,
+    /// The new path or, if it ends with a slash, the directory to move into
+    to: PathBuf,
+}
+
+impl Mv {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let (client, to) = (options.writer().await?, destination(&self.from, &self.to));
+        let moved = match self.no_replace {
+            true => client.rename_no_replace(&self.from, &to).await,
+            false => client.rename(&self.from, &to).await,
+        };
+        moved.map(drop).with_context(|| format!("{} to {}", self.from.display(), to.display()))
+    }
+}
+
+/// Remove files. They can be restored until the retention period has passed
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater rm -r /jobs/7")]
+pub struct Rm {
+    /// Remove directories too, with all that is in them
+    #[arg(short, short_alias = 'R', long)]
+    recursive: bool,
+    /// Accept a path that does not exist
+    #[arg(short, long)]
+    force: bool,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
+
+impl Rm {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        for_each(options, &self.paths, async |client, path| {
+            let removed = match self.recursive {
+                true => client.remove_all(path).await,
+                false => client.remove(path).await,
+            };
+            unless(self.force.then_some(No::NotFound), removed)
+        })
+        .await
+    }
+}
+
+/// Remove empty directories
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater rmdir /jobs/7")]
+pub struct Rmdir {
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
+
+impl Rmdir {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        for_each(options, &self.paths, async |client, path| client.remove_dir(path).await).await
+    }
+}
+
+/// Bring back the last removed or replaced version of a file or a directory
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater restore /shared/result-7")]
+pub struct Restore {
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
+
+impl Restore {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        for_each(options, &self.paths, async |client, path| client.restore(path).await).await
+    }
+}
+
+/// Make a symbolic link
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater ln -s result-7 /shared/latest")]
+pub struct Ln {
+    /// Required, since there are no hard links
+    #[arg(short, long, required = true)]
+    symbolic: bool,
+    /// What the link leads to
+    target: PathBuf,
+    path: PathBuf,
+}
+
+impl Ln {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let target = self.target.as_os_str().as_bytes();
+        let path = destination(&self.target, &self.path);
+        for_each(options, &[path], async |client, path| client.symlink(target, path).await).await
+    }
+}
+
+/// Set permission bits
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater chmod 1777 /shared")]
+pub struct Chmod {
+    /// The bits, in octal
+    #[arg(value_parser = octal_mode)]
+    mode: u16,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
+
+impl Chmod {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        for_each(options, &self.paths, async |client, path| client.chmod(path, self.mode).await)
+            .await
+    }
+}
+
+/// Set the owner, the group, or both
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater chown 1000:100 /home/alice")]
+pub struct Chown {
+    /// UID, UID:GID or :GID, as numbers
+    #[arg(value_parser = owner)]
+    owner: Change,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
+
+fn owner(text: &str) -> Result<Change> {
+    let (uid, gid) = text.split_once(':').unwrap_or((text, ""));
+    let id = |text: &str| (!text.is_empty()).then(|| text.parse()).transpose();
+    Ok(Change { uid: id(uid)?, gid: id(gid)?, ..Change::default() })
+}
+
+impl Chown {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        for_each(options, &self.paths, async |client, path| client.change(path, self.owner).await)
+            .await
+    }
+}
+
+/// Set the times of access and modification, making an empty file if there is none
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater touch /jobs/7/done")]
+pub struct Touch {
+    /// The time to set instead of now: RFC 3339, or as in "10m ago"
+    #[arg(short, long, value_name = "TIME")]
+    date: Option<When>,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
+
+impl Touch {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        for_each(options, &self.paths, async |client, path| {
+            let given = self.date.map(|when| i64::try_from(when.since_1970_ns(client)));
+            let time = given.transpose().map_err(|_| No::Invalid)?.map_or(SetTime::Now, SetTime::At);
+            let change = Change { mtime: Some(time), atime: Some(time), ..Change::default() };
+            match client.change(path, change).await {
+                Err(error) if error.is(No::NotFound) => {
+                    let mut writer = client.create(path).await?;
+                    writer.set_change(change);
+                    unless(Some(No::Exists), writer.close().await)
+                }
+                changed => changed.map(drop),
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,73 @@
+//! `init` and `issue`.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, bail};
+use tidewater_deploy::{Deployment, write_toml};
+use tidewater_net::read_toml;
+use tidewater_protocol::Role;
+
+use crate::options::duration;
+use crate::output;
+use crate::process::Exit;
+
+const INIT_HELP: &str = r#"Example:
+  tidewater init hosts.toml deploy/
+
+A hosts file lists the regions, the primary first. See docs/deployment.md for the rest.
+  [[regions]]
+  name = "east"
+  nodes = [
+    { name = "m1", address = "10.0.0.1:7100", data_dir = "/var/lib/tidewater" },
+    { name = "s1", address = "10.0.0.2:7200", disks = [{ path = "/mnt/a", size = "8TiB" }] },
+  ]"#;
+
+/// Write the authority, the cluster file and each node's configuration for a new cluster
+#[derive(clap::Args)]
+#[command(after_help = INIT_HELP)]
+pub struct Init {
+    /// The list of regions and their nodes
+    hosts: PathBuf,
+    /// Where to write the files
+    dir: PathBuf,
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let deployment = Deployment::at(&self.dir);
+        let map = deployment.found(&read_toml(&self.hosts)?, |_| {})?;
+        output::lines([
+            format!("Founded cluster {} with {} nodes.", map.cluster, map.nodes.len()),
+            format!("Copy {} to each node,", deployment.node_config("NAME").display()),
+            "and run `tidewater node NAME.toml` there.".into(),
+            format!("The admin's cluster file is {}.", deployment.cluster_file().display()),
+        ])
+    }
+}
+
+/// Write a cluster file with a new credential
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  tidewater issue deploy/ host mounts.toml\n  \
+                        tidewater issue deploy/ user:1000:100 alice.toml --valid-for 90d")]
+pub struct Issue {
+    /// The directory that `init` or `dev up` wrote
+    dir: PathBuf,
+    /// admin, host (speaks for any user), user:UID:GID[:GID...] or read-only:UID:GID[:GID...]
+    role: Role,
+    /// The file to write
+    file: PathBuf,
+    /// How long the credential works [default: for good]
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    valid_for: Option<Duration>,
+}
+
+impl Issue {
+    pub fn run(self) -> Result<()> {
+        if self.file.exists() {
+            bail!(Exit::usage(format!("{} exists already", self.file.display())));
+        }
+        let expires = self.valid_for.map(|valid_for| SystemTime::now() + valid_for);
+        Ok(write_toml(&self.file, &Deployment::at(&self.dir).issue(&self.role, expires)?)?)
+    }
+}

@@ -1,0 +1,157 @@
+//! The commands for a cluster on one machine.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bytesize::ByteSize;
+use tidewater_dev::{DevCluster, DevNode, Shape};
+use tidewater_protocol::NodeKind;
+use tidewater_protocol::registry::Care;
+
+use crate::options::duration;
+use crate::output::{self, or_dash};
+
+/// Run a whole cluster on this machine, each node a process of its own
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater dev up /tmp/tw\n  tidewater dev down /tmp/tw")]
+pub struct Dev {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Start a cluster, or whatever of it is not running, and wait until it serves
+    #[command(after_help = "Example:\n  tidewater dev up /tmp/tw --regions 1\n  \
+                            export TIDEWATER_CLUSTER=/tmp/tw/cluster.toml")]
+    Up {
+        dir: PathBuf,
+        #[command(flatten)]
+        shape: ShapeArgs,
+    },
+    /// Stop every process. The data stays
+    #[command(after_help = "Example:\n  tidewater dev down /tmp/tw")]
+    Down { dir: PathBuf },
+    /// List the nodes
+    #[command(after_help = "Example:\n  tidewater dev nodes /tmp/tw --json")]
+    Nodes {
+        dir: PathBuf,
+        /// Print [{"name", "region", "role", "pid", "data_dir", "address"}]
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start one node again. Its data may be old, damaged or gone
+    #[command(after_help = "Example:\n  tidewater dev start /tmp/tw east-meta-1")]
+    Start { dir: PathBuf, node: String },
+    /// Silently drop all traffic between one region and the others
+    #[command(after_help = "Example:\n  tidewater dev cut /tmp/tw west")]
+    Cut {
+        dir: PathBuf,
+        #[arg(value_name = "REGION")]
+        name: String,
+    },
+    /// End every cut
+    #[command(after_help = "Example:\n  tidewater dev heal /tmp/tw")]
+    Heal { dir: PathBuf },
+    /// Be the relay between the regions, which `up` starts
+    #[command(hide = true, after_help = "Example:\n  tidewater dev relay /tmp/tw")]
+    Relay { dir: PathBuf },
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The shape of a new cluster")]
+struct ShapeArgs {
+    /// How many of east (the primary), west and north
+    #[arg(long, value_name = "N", default_value_t = Shape::default().regions)]
+    regions: usize,
+    /// Metadata nodes in each region
+    #[arg(long, value_name = "N", default_value_t = Shape::default().meta_nodes)]
+    meta_nodes: usize,
+    /// Nodes in a replica set [default: 5 or 3, whichever divides the metadata nodes, or else all]
+    #[arg(long, value_name = "N")]
+    replicas: Option<usize>,
+    /// Storage nodes in each region
+    #[arg(long, value_name = "N", default_value_t = Shape::default().storage_nodes)]
+    storage_nodes: usize,
+    /// Disks in each storage node
+    #[arg(long, value_name = "N", default_value_t = Shape::default().disks)]
+    disks: usize,
+    /// The size of each disk
+    #[arg(long, value_name = "SIZE", default_value_t = Shape::default().disk_size)]
+    disk_size: ByteSize,
+    /// Shards of the directory tree
+    #[arg(long, value_name = "N", default_value_t = Shape::default().shards)]
+    shards: u16,
+    /// Round trips in ms: east to west, east to north, west to north. The last stands for the rest
+    #[arg(long, value_name = "MS,MS,MS", default_value = "60,100,150", value_parser = round_trips)]
+    rtt: [Duration; 3],
+    /// How long removed and replaced files are kept [default: 24h]
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    retention: Option<Duration>,
+    /// How long a disk may be silent before it is rebuilt on others [default: 10s]
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    repair_grace: Option<Duration>,
+}
+
+fn round_trips(text: &str) -> Result<[Duration; 3]> {
+    let given: Vec<u16> = text.split(',').map(str::parse).collect::<Result<_, _>>()?;
+    let all_ms = match given[..] {
+        [all] => [all; 3],
+        [first, rest] => [first, rest, rest],
+        [first, second, third] => [first, second, third],
+        _ => bail!("three regions have only three round trips"),
+    };
+    Ok(all_ms.map(|ms| Duration::from_millis(ms.into())))
+}
+
+impl From<ShapeArgs> for Shape {
+    fn from(args: ShapeArgs) -> Shape {
+        let repair_grace = args.repair_grace.unwrap_or(Care::DEV.repair_grace);
+        Shape {
+            regions: args.regions,
+            meta_nodes: args.meta_nodes,
+            replicas: args.replicas,
+            storage_nodes: args.storage_nodes,
+            disks: args.disks,
+            disk_size: args.disk_size,
+            shards: args.shards,
+            round_trips: args.rtt,
+            retention: args.retention,
+            care: Care { repair_grace, ..Care::DEV },
+        }
+    }
+}
+
+impl Dev {
+    pub async fn run(self) -> Result<()> {
+        let program = std::env::current_exe()?;
+        let open = |dir: &Path| DevCluster::open(dir, &program);
+        match self.action {
+            Action::Up { dir, shape } => {
+                let cluster = DevCluster::open_or_found(&dir, &program, &shape.into())?;
+                cluster.up().await?;
+                let file = cluster.deployment().cluster_file();
+                output::lines([
+                    format!("The cluster's {} nodes are serving. To use it:", cluster.nodes().len()),
+                    format!("  export TIDEWATER_CLUSTER={}", file.display()),
+                ])
+            }
+            Action::Down { dir } => open(&dir)?.down().await,
+            Action::Nodes { dir, json: true } => output::json(&open(&dir)?.nodes()),
+            Action::Nodes { dir, json: false } => {
+                let head = ["NAME", "REGION", "ROLE", "PID", "ADDRESS", "DATA"].map(String::from);
+                output::table([head].into_iter().chain(open(&dir)?.nodes().into_iter().map(row)))
+            }
+            Action::Start { dir, node } => open(&dir)?.start(&node).await,
+            Action::Cut { dir, name } => open(&dir)?.cut(&name).await,
+            Action::Heal { dir } => open(&dir)?.heal().await,
+            Action::Relay { dir } => open(&dir)?.relay().await,
+        }
+    }
+}
+
+fn row(DevNode { name, region, role, pid, data_dir, address }: DevNode) -> [String; 6] {
+    let role = if role == NodeKind::Meta { "meta" } else { "storage" };
+    [name, region, role.into(), or_dash(pid), address, data_dir.display().to_string()]
+}

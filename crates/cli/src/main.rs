@@ -1,0 +1,121 @@
+//! The `tidewater` command.
+//!
+//! Each command is a struct of its arguments with a `run` method, and one line in [`Command`]. Its
+//! doc comment is its help. [`process::report`] turns its error into an exit code.
+
+mod change;
+mod deploy;
+mod dev;
+mod get;
+mod list;
+mod node;
+mod options;
+mod output;
+mod process;
+mod put;
+mod status;
+mod transfer;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use crate::options::Options;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const AFTER_HELP: &str = "\
+Example:
+  tidewater dev up /tmp/tw && export TIDEWATER_CLUSTER=/tmp/tw/cluster.toml
+  tidewater put notes.txt /notes.txt
+  tidewater --region west get /notes.txt -
+
+Exit codes:
+   0  done
+   1  a definite no: not found, exists, not empty, no space, not allowed
+   2  bad usage or configuration
+  69  the write was refused because the primary region is unreachable; nothing was applied
+  74  the write's outcome is unknown
+  75  the read cannot be served now; retry";
+
+/// A write-once file system across regions.
+#[derive(Parser)]
+#[command(name = "tidewater", version, after_help = AFTER_HELP, max_term_width = 100)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Put(put::Put),
+    Get(get::Get),
+    Ls(list::Ls),
+    Stat(list::Stat),
+    Mkdir(change::Mkdir),
+    Mv(change::Mv),
+    Rm(change::Rm),
+    Rmdir(change::Rmdir),
+    Restore(change::Restore),
+    Ln(change::Ln),
+    Chmod(change::Chmod),
+    Chown(change::Chown),
+    Touch(change::Touch),
+    Sync(status::Sync),
+    Status(status::Status),
+    Dev(dev::Dev),
+    Init(deploy::Init),
+    Issue(deploy::Issue),
+    Node(node::Node),
+}
+
+impl Command {
+    fn run(self, options: &Options) -> Result<()> {
+        use process::block_on;
+        match self {
+            Command::Put(command) => block_on(command.run(options)),
+            Command::Get(command) => block_on(command.run(options)),
+            Command::Ls(command) => block_on(command.run(options)),
+            Command::Stat(command) => block_on(command.run(options)),
+            Command::Mkdir(command) => block_on(command.run(options)),
+            Command::Mv(command) => block_on(command.run(options)),
+            Command::Rm(command) => block_on(command.run(options)),
+            Command::Rmdir(command) => block_on(command.run(options)),
+            Command::Restore(command) => block_on(command.run(options)),
+            Command::Ln(command) => block_on(command.run(options)),
+            Command::Chmod(command) => block_on(command.run(options)),
+            Command::Chown(command) => block_on(command.run(options)),
+            Command::Touch(command) => block_on(command.run(options)),
+            Command::Sync(command) => block_on(command.run(options)),
+            Command::Status(command) => block_on(command.run(options)),
+            Command::Dev(command) => block_on(command.run()),
+            Command::Init(command) => command.run(),
+            Command::Issue(command) => command.run(),
+            Command::Node(command) => command.run(),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let Cli { command, options } = Cli::parse();
+    process::prepare(matches!(command, Command::Node(_)));
+    command.run(&options).map_or_else(|error| process::report(&error), |()| ExitCode::SUCCESS)
+}
+
+#[test]
+fn every_command_has_help_with_an_example() {
+    fn check(command: &clap::Command) {
+        let example = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+        let name = command.get_name();
+        assert!(command.get_about().is_some(), "{name} has no help");
+        assert!(example.contains("Example") && example.contains(name), "{name} has no example");
+        command.get_subcommands().for_each(check);
+    }
+    let cli = <Cli as clap::CommandFactory>::command();
+    check(&cli);
+    cli.debug_assert();
+}

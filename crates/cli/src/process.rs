@@ -1,0 +1,108 @@
+//! What it takes to be a process: logging, limits, threads, signals and exit codes.
+
+use std::io::{self, IsTerminal};
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidewater_net::ConfigError;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+/// How long tasks get to clean up after the command has ended.
+const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Ends a command with a message and an exit code of its own choosing.
+#[derive(Debug)]
+pub struct Exit(pub u8, pub String);
+
+impl Exit {
+    /// Bad usage or configuration.
+    pub fn usage(message: impl ToString) -> Exit {
+        Exit(2, message.to_string())
+    }
+}
+
+impl std::fmt::Display for Exit {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.1)
+    }
+}
+
+impl std::error::Error for Exit {}
+
+/// Sets up logging and limits. A server says what it does, and a client only what goes wrong.
+pub fn prepare(is_server: bool) {
+    let own_level = if is_server { LevelFilter::INFO } else { LevelFilter::WARN };
+    let usual = Targets::new().with_default(LevelFilter::WARN).with_target("tidewater", own_level);
+    let wanted = std::env::var("TIDEWATER_LOG").ok().and_then(|filter| filter.parse().ok());
+    let format = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+    // A log that cannot be written, as on a full disk, must not stop the process.
+    let format = format.with_ansi(io::stderr().is_terminal()).log_internal_errors(false);
+    tracing_subscriber::registry().with(format).with(wanted.unwrap_or(usual)).init();
+
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::info!(%error, "cannot raise the limit on open files");
+    }
+
+    // A broken invariant stops the whole process, in every kind of build.
+    let print = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print(panic);
+        std::process::abort();
+    }));
+}
+
+/// Runs a command with a thread for each core.
+pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    block_on_threads(None, command)
+}
+
+/// Runs a command with that many threads.
+pub fn block_on_threads(
+    threads: Option<NonZeroUsize>,
+    command: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = threads {
+        builder.worker_threads(threads.get());
+    }
+    let runtime = builder.enable_all().build()?;
+    let result = runtime.block_on(command);
+    runtime.shutdown_timeout(SHUTDOWN_PATIENCE);
+    result
+}
+
+/// From now on SIGTERM and Ctrl-C do not end the process, but complete the returned future.
+pub fn stop_signal() -> io::Result<impl Future<Output = Exit>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => Exit(143, "terminated".into()),
+            _ = interrupt.recv() => Exit(130, "interrupted".into()),
+        }
+    })
+}
+
+/// Prints why a command failed, and returns its exit code.
+pub fn report(error: &anyhow::Error) -> ExitCode {
+    let code = if let Some(error) = error.downcast_ref::<tidewater_client::Error>() {
+        error.exit_code()
+    } else if let Some(Exit(code, _)) = error.downcast_ref() {
+        *code
+    } else if error.is::<ConfigError>() {
+        2
+    } else if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) {
+        // The reader has had enough, as `head` does. This is how SIGPIPE looks to a shell.
+        return ExitCode::from(141);
+    } else {
+        1
+    };
+    eprintln!("tidewater: {error:#}");
+    ExitCode::from(code)
+}

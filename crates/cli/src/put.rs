@@ -1,0 +1,169 @@
+//! Copying local files in.
+
+use std::fs::{File, Metadata};
+use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use tidewater_client::{Client, Error, No};
+use tokio::task::block_in_place;
+use walkdir::WalkDir;
+
+use crate::change::destination;
+use crate::options::Options;
+use crate::process::Exit;
+use crate::transfer::{PARALLEL_FILES, in_parallel, progress_bar};
+
+const CHUNK_BYTES: usize = 4 << 20;
+const STDIN_MODE: u16 = 0o644;
+
+/// Copy a file or a tree in. Nobody sees a file until all of it is safely stored
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  tidewater put model.bin /shared/model.bin\n  \
+                        tidewater put -r ./dataset /shared/dataset\n  \
+                        date | tidewater put --replace - /shared/last-run")]
+pub struct Put {
+    /// Copy a directory with all that is in it
+    #[arg(short, short_alias = 'R', long)]
+    recursive: bool,
+    /// Atomically replace files that exist, and add to directories that do
+    #[arg(long)]
+    replace: bool,
+    /// The local file or directory, or - for stdin
+    local: PathBuf,
+    /// Its new path or, if that ends with a slash, the directory to put it in
+    path: PathBuf,
+}
+
+/// Something local, and where it goes.
+struct Item {
+    local: PathBuf,
+    metadata: Metadata,
+    depth: usize,
+    path: PathBuf,
+}
+
+#[derive(Clone)]
+struct Upload {
+    client: Client,
+    replace: bool,
+    bar: ProgressBar,
+}
+
+impl Put {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let items = if self.local == Path::new("-") { Vec::new() } else { self.survey()? };
+        let total_bytes = items.iter().map(Item::size).reduce(|sum, size| sum + size);
+        let client = options.writer().await?;
+        let upload = Upload { client, replace: self.replace, bar: progress_bar(total_bytes)? };
+        if items.is_empty() {
+            let saved = upload.stream(std::io::stdin(), 0, STDIN_MODE, &self.path).await;
+            return saved.with_context(|| self.path.display().to_string());
+        }
+        let (mut dirs, files): (Vec<_>, Vec<_>) =
+            items.into_iter().partition(|item| item.metadata.is_dir());
+        dirs.sort_by_key(|dir| dir.depth);
+        for level in dirs.chunk_by(|a, b| a.depth == b.depth) {
+            let making = stream::iter(level).map(|dir| upload.make_dir(dir));
+            making.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
+        }
+        let transfers = files.into_iter().map(|file| (file.size(), upload.clone().file(file)));
+        in_parallel(&upload.client, transfers).await
+    }
+
+    fn survey(&self) -> Result<Vec<Item>> {
+        let (local, path) = (self.local.clone(), destination(&self.local, &self.path));
+        let metadata = local.metadata().with_context(|| local.display().to_string())?;
+        if !metadata.is_dir() {
+            return Ok(vec![Item { local, metadata, depth: 0, path }]);
+        }
+        if !self.recursive {
+            bail!(Exit::usage(format!("{} is a directory, which needs -r", local.display())));
+        }
+        let mut items = Vec::new();
+        for entry in WalkDir::new(&local).min_depth(1) {
+            let entry = entry?;
+            let (metadata, depth) = (entry.metadata()?, entry.depth());
+            if !(metadata.is_file() || metadata.is_dir() || metadata.is_symlink()) {
+                bail!("{} is no file, directory or symbolic link", entry.path().display());
+            }
+            let path = path.join(entry.path().strip_prefix(&local)?);
+            items.push(Item { local: entry.into_path(), metadata, depth, path });
+        }
+        items.push(Item { local, metadata, depth: 0, path });
+        Ok(items)
+    }
+}
+
+impl Item {
+    fn size(&self) -> u64 {
+        if self.metadata.is_file() { self.metadata.len() } else { 0 }
+    }
+
+    fn mode(&self) -> u16 {
+        self.metadata.mode() as u16 & 0o777
+    }
+}
+
+impl Upload {
+    async fn make_dir(&self, dir: &Item) -> Result<()> {
+        // Its owner has yet to fill it.
+        let mode = dir.mode() | 0o700;
+        let made = match self.replace {
+            true => self.client.make_dir_all(&dir.path, mode).await,
+            false => self.client.make_dir(&dir.path, mode).await,
+        };
+        made.map(drop).with_context(|| dir.path.display().to_string())
+    }
+
+    async fn file(self, item: Item) -> Result<()> {
+        let local = || item.local.display().to_string();
+        let saved = if item.metadata.is_symlink() {
+            self.link(&item.local.read_link().with_context(local)?, &item.path).await
+        } else {
+            let file = block_in_place(|| File::open(&item.local)).with_context(local)?;
+            self.stream(file, item.size(), item.mode(), &item.path).await
+        };
+        saved.with_context(|| item.path.display().to_string())
+    }
+
+    async fn link(&self, target: &Path, path: &Path) -> Result<()> {
+        let target = target.as_os_str().as_bytes();
+        match self.client.symlink(target, path).await {
+            Err(error) if self.replace && error.is(No::Exists) => {
+                let draft = path.with_file_name(format!(".link-{:x}", self.client.env().random()));
+                self.client.symlink(target, &draft).await?;
+                Ok(self.client.rename(&draft, path).await.map(drop)?)
+            }
+            made => Ok(made.map(drop)?),
+        }
+    }
+
+    async fn stream(&self, mut from: impl Read, size: u64, mode: u16, path: &Path) -> Result<()> {
+        let mut writer = self.client.create(path).await?;
+        writer.set_mode(mode).set_replace(self.replace);
+        // Only the close decides, but nobody wants to wait for a long upload to hear this.
+        if !self.replace
+            && size > CHUNK_BYTES as u64
+            && let Ok(found) = self.client.lookup(path).await
+        {
+            bail!(Error::No(No::Exists, found.time));
+        }
+        let mut capacity = size.min(CHUNK_BYTES as u64) as usize;
+        loop {
+            let mut chunk = Vec::with_capacity(capacity);
+            let mut next = from.by_ref().take(CHUNK_BYTES as u64);
+            let read_bytes = block_in_place(|| next.read_to_end(&mut chunk))?;
+            writer.write(chunk).await?;
+            self.bar.inc(read_bytes as u64);
+            if read_bytes < CHUNK_BYTES {
+                return Ok(writer.close().await.map(drop)?);
+            }
+            capacity = CHUNK_BYTES;
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! `status` and `sync`.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bytesize::ByteSize;
+use serde::Serialize;
+use tidewater_client::{Client, ClusterStatus};
+use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
+use tokio::time::{Instant, sleep};
+
+use crate::options::Options;
+use crate::output::{self, or_dash};
+use crate::process::Exit;
+
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Wait until this region has caught up with the primary
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater --region west sync --contents")]
+pub struct Sync {
+    /// Also wait until no contents are left to copy here, for as long as copying makes progress
+    #[arg(long)]
+    contents: bool,
+}
+
+impl Sync {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let client = options.reader().await?;
+        client.sync().await?;
+        if self.contents {
+            until_copied(&client).await?;
+        }
+        Ok(())
+    }
+}
+
+async fn until_copied(client: &Client) -> Result<()> {
+    let (mut least_bytes, mut progressed) = (u64::MAX, Instant::now());
+    loop {
+        let status = client.status().await?;
+        let is_known = |shard| status.leader(GroupId::Shard(shard)).is_some();
+        let backlog_bytes = status.backlog_bytes(client.region());
+        if backlog_bytes == 0 && status.map.shards.all().all(is_known) {
+            return Ok(());
+        }
+        if backlog_bytes < least_bytes {
+            (least_bytes, progressed) = (backlog_bytes, Instant::now());
+        }
+        if progressed.elapsed() > client.timeout() {
+            bail!(Exit(75, format!("{} have yet to be copied here", ByteSize(backlog_bytes))));
+        }
+        sleep(BACKLOG_POLL_INTERVAL).await;
+    }
+}
+
+/// Show leaders, lag, backlog and the health of storage
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater status --json")]
+pub struct Status {
+    /// Print {"coordinator", "registry", "shards", "regions", "nodes"}. What is unknown is null
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    cluster: String,
+    coordinator: Group<'a>,
+    registry: Group<'a>,
+    shards: Vec<Group<'a>>,
+    regions: Vec<Region<'a>>,
+    nodes: Vec<MetaNode<'a>>,
+}
+
+#[derive(Serialize)]
+struct Group<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<u16>,
+    leader: Option<&'a str>,
+}
+
+#[derive(Serialize)]
+struct Region<'a> {
+    name: &'a str,
+    primary: bool,
+    lag_ms: Option<u128>,
+    backlog_bytes: u64,
+    degraded_volumes: Option<u32>,
+    disks: Option<u32>,
+    used_bytes: Option<u64>,
+    capacity_bytes: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct MetaNode<'a> {
+    name: &'a str,
+    answers: bool,
+    replicas: usize,
+    leading: usize,
+    /// Replicas that may have forgotten something, and do not vote until they have caught up.
+    unproven: usize,
+}
+
+impl Status {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let status = options.reader().await?.status().await?;
+        let report = Report::new(&status);
+        if self.json { output::json(&report) } else { report.print() }
+    }
+}
+
+impl<'a> Report<'a> {
+    fn new(status: &'a ClusterStatus) -> Report<'a> {
+        let map = &status.map;
+        let group = |id, group| {
+            let leader = status.leader(group).and_then(|leader| map.nodes.get(&leader));
+            Group { id, leader: leader.map(|node| node.name.as_str()) }
+        };
+        let meta = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
+        Report {
+            cluster: map.cluster.to_string(),
+            coordinator: group(None, GroupId::Coordinator),
+            registry: group(None, GroupId::Registry),
+            shards: map.shards.all().map(|shard| group(Some(shard.0), shard.into())).collect(),
+            regions: map.region_ids().map(|region| Region::new(status, region)).collect(),
+            nodes: meta.map(|(&id, _)| MetaNode::new(status, id)).collect(),
+        }
+    }
+
+    fn print(&self) -> Result<()> {
+        let led = self.shards.iter().filter(|shard| shard.leader.is_some()).count();
+        output::lines([
+            format!("cluster {}: {led} of {} shards have a leader", self.cluster, self.shards.len()),
+            format!("coordinator: {}\n", self.coordinator.leader.unwrap_or("no leader")),
+        ])?;
+        let head = ["REGION", "LAG", "BACKLOG", "DISKS", "USED", "CAPACITY", "DEGRADED VOLUMES"];
+        let regions = self.regions.iter().map(Region::row);
+        output::table([head.map(String::from)].into_iter().chain(regions))?;
+        output::lines([""])?;
+        let head = ["METADATA NODE", "STATE", "REPLICAS", "LEADING"].map(String::from);
+        output::table([head].into_iter().chain(self.nodes.iter().map(MetaNode::row)))
+    }
+}
+
+impl Region<'_> {
+    fn new(status: &ClusterStatus, id: RegionId) -> Region<'_> {
+        let storage = status.storage.get(usize::from(id.0));
+        Region {
+            name: &status.map.regions[usize::from(id.0)].name,
+            primary: id == RegionId::PRIMARY,
+            lag_ms: status.lag(id).map(|lag| lag.as_millis()),
+            backlog_bytes: status.backlog_bytes(id),
+            degraded_volumes: status.degraded_volumes(id),
+            disks: storage.map(|storage| storage.disks),
+            used_bytes: storage.map(|storage| storage.used_bytes),
+            capacity_bytes: storage.map(|storage| storage.capacity_bytes),
+        }
+    }
+
+    fn row(&self) -> [String; 7] {
+        let lag = or_dash(self.lag_ms.map(|ms| format!("{ms} ms")));
+        [
+            self.name.into(),
+            if self.primary { "primary".into() } else { lag },
+            ByteSize(self.backlog_bytes).to_string(),
+            or_dash(self.disks),
+            or_dash(self.used_bytes.map(ByteSize)),
+            or_dash(self.capacity_bytes.map(ByteSize)),
+            or_dash(self.degraded_volumes),
+        ]
+    }
+}
+
+impl MetaNode<'_> {
+    fn new(status: &ClusterStatus, id: NodeId) -> MetaNode<'_> {
+        let (node, said) = (&status.map.nodes[&id], status.nodes.get(&id));
+        let replicas = said.map_or(&[][..], |said| &said.replicas);
+        let votes = node.region == RegionId::PRIMARY;
+        MetaNode {
+            name: &node.name,
+            answers: said.is_some(),
+            replicas: replicas.len(),
+            leading: replicas.iter().filter(|replica| replica.leader == Some(id)).count(),
+            unproven: replicas.iter().filter(|replica| votes && !replica.proven).count(),
+        }
+    }
+
+    fn row(&self) -> [String; 4] {
+        let state = match self {
+            MetaNode { answers: false, .. } => "no answer",
+            MetaNode { unproven: 1.., .. } => "catching up",
+            _ => "up",
+        };
+        [self.name.into(), state.into(), self.replicas.to_string(), self.leading.to_string()]
+    }
+}

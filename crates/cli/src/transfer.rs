@@ -1,0 +1,43 @@
+//! What `put` and `get` share: a progress bar, and many files at once in bounded memory.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tidewater_client::Client;
+use tokio::sync::Semaphore;
+
+/// The most files, or directories, that are worked on at once.
+pub const PARALLEL_FILES: usize = 256;
+
+/// The most bytes in files that are moved at once. A large file counts for half of that, since it
+/// is streamed.
+const PARALLEL_BYTES: u32 = 256 << 20;
+
+/// A bar that is drawn only if stderr is a terminal, and leaves nothing behind.
+pub fn progress_bar(total_bytes: Option<u64>) -> Result<ProgressBar> {
+    let (bar, template) = match total_bytes {
+        Some(total) => {
+            (ProgressBar::new(total), "{wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta} left")
+        }
+        None => (ProgressBar::no_length(), "{spinner} {bytes} {bytes_per_sec}"),
+    };
+    Ok(bar.with_style(ProgressStyle::with_template(template)?).with_finish(ProgressFinish::AndClear))
+}
+
+/// Runs transfers, each given with its size, on tasks of their own. The first error ends them all.
+pub async fn in_parallel<F>(client: &Client, transfers: impl Iterator<Item = (u64, F)>) -> Result<()>
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    let room = Arc::new(Semaphore::new(PARALLEL_BYTES as usize));
+    let running = stream::iter(transfers).map(|(size, transfer)| {
+        let share = room.clone().acquire_many_owned(size.min((PARALLEL_BYTES / 2).into()) as u32);
+        client.env().spawn_owned(async move {
+            let _share = share.await?;
+            transfer.await
+        })
+    });
+    running.buffer_unordered(PARALLEL_FILES).try_collect().await
+}
