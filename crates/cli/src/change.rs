@@ -221,7 +221,8 @@ impl Touch {
     pub async fn run(self, options: &Options) -> Result<()> {
         for_each(options, &self.paths, async |client, path| {
             let given = self.date.map(|when| i64::try_from(when.since_1970_ns(client)));
-            let time = given.transpose().map_err(|_| No::Invalid)?.map_or(SetTime::Now, SetTime::At);
+            let time =
+                given.transpose().map_err(|_| No::Invalid)?.map_or(SetTime::Now, SetTime::To);
             let change = Change { mtime: Some(time), atime: Some(time), ..Change::default() };
             match client.change(path, change).await {
                 Err(error) if error.is(No::NotFound) => {

@@ -133,7 +133,10 @@ impl Dev {
                 cluster.up().await?;
                 let file = cluster.deployment().cluster_file();
                 output::lines([
-                    format!("The cluster's {} nodes are serving. To use it:", cluster.nodes().len()),
+                    format!(
+                        "The cluster's {} nodes are serving. To use it:",
+                        cluster.nodes().len()
+                    ),
                     format!("  export TIDEWATER_CLUSTER={}", file.display()),
                 ])
             }

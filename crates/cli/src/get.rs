@@ -47,7 +47,8 @@ impl Get {
 
     async fn copy(self, client: Client) -> Result<()> {
         let path = || self.path.display().to_string();
-        if self.recursive && client.stat(&self.path).await.with_context(path)?.kind == Kind::Directory
+        if self.recursive
+            && client.stat(&self.path).await.with_context(path)?.kind == Kind::Directory
         {
             return self.tree(&client.snapshot().await?).await;
         }
@@ -69,7 +70,8 @@ impl Get {
         // A device or a pipe is written to, and must not be replaced.
         if local.metadata().is_ok_and(|there| !there.is_file()) {
             let device = File::options().write(true).open(&local);
-            return stream(reader, &device.with_context(|| local.display().to_string())?, &bar).await;
+            return stream(reader, &device.with_context(|| local.display().to_string())?, &bar)
+                .await;
         }
         save(reader, &local.canonicalize().unwrap_or(local), &bar).await
     }
@@ -87,7 +89,9 @@ impl Get {
             let (path, local) = (self.path.join(below), self.local.join(below));
             match entry.listed {
                 Listed::File(file) => files.push((file, path, local)),
-                Listed::Directory(_) => make_dir(&local).with_context(|| local.display().to_string())?,
+                Listed::Directory(_) => {
+                    make_dir(&local).with_context(|| local.display().to_string())?
+                }
             }
         }
         let bar = progress_bar(Some(files.iter().map(|(file, ..)| file.size).sum()))?;

@@ -71,7 +71,9 @@ impl Ls {
                 Listed::File(file) => tidewater_client::Stat::of_file(file, client.seen()),
                 Listed::Directory(dir) => client.stat(dir).await?,
             };
-            Ok::<_, anyhow::Error>(Details::new(&client, &row.path, known).await?.line(self.label(row)))
+            Ok::<_, anyhow::Error>(
+                Details::new(&client, &row.path, known).await?.line(self.label(row)),
+            )
         });
         output::lines(described.buffered(PARALLEL_DETAILS).try_collect::<Vec<_>>().await?)
     }
@@ -214,11 +216,13 @@ fn names(kind: Kind) -> (&'static str, char) {
 
 fn permissions(mode: u16) -> String {
     let bits = "rwxrwxrwx".chars().enumerate();
-    let mut letters: Vec<_> =
-        bits.map(|(index, letter)| if mode & (0o400 >> index) == 0 { '-' } else { letter }).collect();
+    let mut letters: Vec<_> = bits
+        .map(|(index, letter)| if mode & (0o400 >> index) == 0 { '-' } else { letter })
+        .collect();
     for (bit, index, letter) in [(0o4000, 2, 's'), (0o2000, 5, 's'), (0o1000, 8, 't')] {
         if mode & bit != 0 {
-            letters[index] = if letters[index] == 'x' { letter } else { letter.to_ascii_uppercase() };
+            letters[index] =
+                if letters[index] == 'x' { letter } else { letter.to_ascii_uppercase() };
         }
     }
     letters.into_iter().collect()

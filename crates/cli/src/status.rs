@@ -131,7 +131,11 @@ impl<'a> Report<'a> {
     fn print(&self) -> Result<()> {
         let led = self.shards.iter().filter(|shard| shard.leader.is_some()).count();
         output::lines([
-            format!("cluster {}: {led} of {} shards have a leader", self.cluster, self.shards.len()),
+            format!(
+                "cluster {}: {led} of {} shards have a leader",
+                self.cluster,
+                self.shards.len()
+            ),
             format!("coordinator: {}\n", self.coordinator.leader.unwrap_or("no leader")),
         ])?;
         let head = ["REGION", "LAG", "BACKLOG", "DISKS", "USED", "CAPACITY", "DEGRADED VOLUMES"];

@@ -23,11 +23,16 @@ pub fn progress_bar(total_bytes: Option<u64>) -> Result<ProgressBar> {
         }
         None => (ProgressBar::no_length(), "{spinner} {bytes} {bytes_per_sec}"),
     };
-    Ok(bar.with_style(ProgressStyle::with_template(template)?).with_finish(ProgressFinish::AndClear))
+    Ok(bar
+        .with_style(ProgressStyle::with_template(template)?)
+        .with_finish(ProgressFinish::AndClear))
 }
 
 /// Runs transfers, each given with its size, on tasks of their own. The first error ends them all.
-pub async fn in_parallel<F>(client: &Client, transfers: impl Iterator<Item = (u64, F)>) -> Result<()>
+pub async fn in_parallel<F>(
+    client: &Client,
+    transfers: impl Iterator<Item = (u64, F)>,
+) -> Result<()>
 where
     F: Future<Output = Result<()>> + Send + 'static,
 {

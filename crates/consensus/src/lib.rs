@@ -31,4 +31,4 @@ pub use disks::{Disks, Entry, GroupWrite, HighWater, Log, LogWrite, Mark, Recove
 pub use group::{Machine, Seat, Seats, Status};
 pub use host::{Host, MAX_COMMAND_BYTES};
 pub use members::Placement;
-pub use real::{OpenError, is_damaged, open};
+pub use real::{OpenError, forget_high_water, is_damaged, open};

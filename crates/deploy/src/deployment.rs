@@ -76,7 +76,8 @@ impl Deployment {
         expires: Option<SystemTime>,
     ) -> Result<ClusterFile, ConfigError> {
         let (admin, path) = (ClusterFile::load(&self.cluster_file())?, self.authority_key());
-        let key = std::fs::read_to_string(&path).map_err(|error| ConfigError::file(&path, error))?;
+        let key =
+            std::fs::read_to_string(&path).map_err(|error| ConfigError::file(&path, error))?;
         Authority::with_key(&admin, &key)?.issue(role, expires, admin.regions)
     }
 }
@@ -97,7 +98,8 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ConfigError
 fn write_secret(path: &Path, text: &str) -> Result<(), ConfigError> {
     let write = || {
         let draft = path.with_added_extension(format!("{:x}", rand::random::<u32>()));
-        let mut file = std::fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+        let mut file =
+            std::fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         std::fs::rename(draft, path)

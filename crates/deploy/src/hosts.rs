@@ -68,7 +68,8 @@ impl Hosts {
     /// Every node, with its id and its region.
     pub(crate) fn nodes(&self) -> impl Iterator<Item = (NodeId, RegionId, &Host)> {
         let regions = self.regions.iter().enumerate();
-        let hosts = regions.flat_map(|(index, region)| region.nodes.iter().map(move |h| (index, h)));
+        let hosts =
+            regions.flat_map(|(index, region)| region.nodes.iter().map(move |h| (index, h)));
         hosts.zip(1..).map(|((region, host), id)| (NodeId(id), RegionId(region as u8), host))
     }
 
@@ -149,5 +150,6 @@ fn duration(
     given: Option<SignedDuration>,
     default: Duration,
 ) -> Result<Duration, ConfigError> {
-    given.map_or(Ok(default), |given| given.try_into().map_err(|error| ConfigError::key(key, error)))
+    given
+        .map_or(Ok(default), |given| given.try_into().map_err(|error| ConfigError::key(key, error)))
 }

@@ -76,6 +76,11 @@ impl DevCluster {
         Deployment::at(&self.dir)
     }
 
+    /// The cluster file with the admin's credential.
+    pub fn cluster_file(&self) -> Result<ClusterFile, ConfigError> {
+        ClusterFile::load(&self.deployment().cluster_file())
+    }
+
     /// Its nodes, as they are now.
     pub fn nodes(&self) -> Vec<DevNode> {
         let describe = |node: &PlannedNode| DevNode {
@@ -106,7 +111,8 @@ impl DevCluster {
         };
         let joined: Vec<_> = self.plan.nodes.iter().filter(is_joined).collect();
         let serves = until(START_PATIENCE, async || {
-            if let Some(node) = joined.iter().find(|node| self.process(&node.name).pid().is_none()) {
+            if let Some(node) = joined.iter().find(|node| self.process(&node.name).pid().is_none())
+            {
                 return Ok(Err(self.has_ended(&node.name)));
             }
             ready::serves(&peers, &joined).await.map(Ok)
@@ -129,18 +135,22 @@ impl DevCluster {
         self.stop(&[&self.node(name)?.name], Signal::KILL, KILL_PATIENCE).await
     }
 
-    /// Stops every process. The data stays.
+    /// Stops every process. The data stays, and nothing else does, as after a reboot.
     pub async fn down(&self) -> Result<()> {
         let all: Vec<_> = self.plan.nodes.iter().map(|node| &*node.name).chain([RELAY]).collect();
         if self.stop(&all, Signal::TERM, STOP_PATIENCE).await.is_err() {
             self.stop(&all, Signal::KILL, KILL_PATIENCE).await?;
+        }
+        let cluster = self.cluster_file()?.id;
+        for node in &self.plan.nodes {
+            tidewater_consensus::forget_high_water(cluster, node.id)?;
         }
         Ok(())
     }
 
     /// Silently drops all traffic between `region` and the others, until [`DevCluster::heal`].
     pub async fn cut(&self, region: &str) -> Result<()> {
-        ClusterFile::load(&self.deployment().cluster_file())?.region(Some(region))?;
+        self.cluster_file()?.region(Some(region))?;
         let mut cut = relay::cut_regions(&self.dir);
         cut.insert(region.to_owned());
         self.set_cut(&cut).await
@@ -196,9 +206,11 @@ impl DevCluster {
             self.process(name).signal(signal)?;
             self.process(name).signal(Signal::CONT)?;
         }
-        until(patience, async || match names.iter().find(|name| self.process(name).pid().is_some()) {
-            Some(name) => bail!("{name} does not stop"),
-            None => Ok(()),
+        until(patience, async || {
+            match names.iter().find(|name| self.process(name).pid().is_some()) {
+                Some(name) => bail!("{name} does not stop"),
+                None => Ok(()),
+            }
         })
         .await
     }
@@ -217,7 +229,7 @@ impl DevCluster {
     }
 
     fn peers(&self) -> Result<Peers> {
-        Ok(Peers::new(Env::real(&ClusterFile::load(&self.deployment().cluster_file())?)?))
+        Ok(Peers::new(Env::real(&self.cluster_file()?)?))
     }
 }
 

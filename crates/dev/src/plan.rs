@@ -149,7 +149,8 @@ impl Shape {
 
     fn adjust(&self, config: &mut NodeConfig, links: &[Link]) {
         let own = links.iter().filter(|link| link.regions[0] == config.region);
-        config.cluster.routes = own.map(|link| (link.target.clone(), link.listen.clone())).collect();
+        config.cluster.routes =
+            own.map(|link| (link.target.clone(), link.listen.clone())).collect();
         // The nodes of one kind in one region can use the whole machine together, but not each.
         let alike = if config.disks.is_empty() { self.meta_nodes } else { self.storage_nodes };
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);

@@ -45,7 +45,8 @@ impl Process {
         let log = append(&self.log_file)?;
         // In a group of its own, it does not get the Ctrl-C that is meant for its starter.
         command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = command.spawn().with_context(|| format!("cannot run {:?}", command.as_std()))?;
+        let child =
+            command.spawn().with_context(|| format!("cannot run {:?}", command.as_std()))?;
         fs::write(&self.pid_file, child.id().and_then(identify).unwrap_or_default())?;
         Ok(true)
     }

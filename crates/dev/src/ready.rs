@@ -27,9 +27,10 @@ pub async fn answers(peers: &Peers, node: &PlannedNode) -> Result<()> {
 /// Succeeds if all these nodes take their full part, so that any of them can be killed at once.
 pub async fn serves(peers: &Peers, nodes: &[&PlannedNode]) -> Result<()> {
     let meta = || nodes.iter().filter(|node| node.kind == NodeKind::Meta);
-    try_join_all(meta().map(async |node| {
-        has_caught_up(peers, node).await.with_context(|| node.name.clone())
-    }))
+    try_join_all(
+        meta()
+            .map(async |node| has_caught_up(peers, node).await.with_context(|| node.name.clone())),
+    )
     .await?;
     for (index, name) in REGIONS.into_iter().enumerate() {
         let storage = nodes.iter().filter(|n| n.region == name && n.kind == NodeKind::Storage);

@@ -62,6 +62,14 @@ pub fn is_damaged(directory: &Path) -> bool {
     wards(directory).iter().any(Ward::is_damaged)
 }
 
+/// Forgets the high-water mark of a node that is not running, as a reboot would.
+pub fn forget_high_water(cluster: ClusterId, node: NodeId) -> io::Result<()> {
+    match fs::remove_file(high_water::path(cluster, node)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
 fn wards(directory: &Path) -> [Ward; 2] {
     ["log", "store"].map(|name| Ward::new(directory.join(name)))
 }

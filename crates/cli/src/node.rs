@@ -1,0 +1,104 @@
+//! Running a server.
+
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use tidewater_consensus::{Limits, OpenError};
+use tidewater_deploy::{Disk, NodeConfig, Work};
+use tidewater_metadata::MetadataServer;
+use tidewater_net::Env;
+use tidewater_storage::{DiskConfig, Storage};
+use tidewater_store::Fault;
+
+use crate::process::{Exit, block_on_threads, stop_signal};
+
+const DEFAULT_CACHE: ByteSize = ByteSize::mib(512);
+
+/// If the whole cluster is stopping, there is nobody to hand over to.
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Run a metadata or storage node in the foreground, until SIGTERM
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  TIDEWATER_LOG=debug tidewater node deploy/nodes/east-meta-1.toml"
+)]
+pub struct Node {
+    /// The node's configuration, as written by `init`
+    config: PathBuf,
+}
+
+impl Node {
+    pub fn run(self) -> Result<()> {
+        let config = NodeConfig::load(&self.config)?;
+        let work = config.work()?;
+        let ended = block_on_threads(config.threads, async {
+            let env = Env::real(&config.cluster)?;
+            match work {
+                Work::Meta(data_dir) => serve_metadata(&env, &config, data_dir).await,
+                Work::Storage(disks) => serve_storage(&env, &config, disks).await,
+            }
+        });
+        match (ended, work) {
+            (Err(error), Work::Meta(data_dir))
+                if error.is::<Fault>() && tidewater_consensus::is_damaged(data_dir) =>
+            {
+                tracing::error!(%error, "starting again, to set the damage aside");
+                Err(start_again()?.into())
+            }
+            (ended, _) => ended,
+        }
+    }
+}
+
+async fn serve_metadata(env: &Env, config: &NodeConfig, data_dir: &Path) -> Result<()> {
+    use tidewater_metadata::{Config, StartError};
+
+    let (node, cache) = (config.id()?, config.cache.unwrap_or(DEFAULT_CACHE));
+    let disks = match tidewater_consensus::open(data_dir, config.cluster.id, node, cache.as_u64()) {
+        Ok(disks) => disks,
+        Err(error @ (OpenError::Fault(_) | OpenError::Io { .. })) => Err(error)?,
+        Err(mistake) => Err(Exit::usage(mistake))?,
+    };
+    let (listen, map) = (config.listen.clone(), config.founding.clone());
+    let settings = Config { node, listen, map, limits: Limits::default() };
+    let server = match MetadataServer::start(env, settings, disks).await {
+        Ok(server) => server,
+        Err(StartError::Fault(fault)) => Err(fault)?,
+        Err(StartError::Config(mistake)) => Err(Exit::usage(mistake))?,
+        Err(other) => Err(other)?,
+    };
+    let stopped = announce(config)?;
+    tokio::select! {
+        fault = server.failed() => return Err(fault.into()),
+        _ = stopped => tracing::info!("handing over, to stop"),
+    }
+    let _ = tokio::time::timeout(HAND_OVER_PATIENCE, server.hand_over()).await;
+    Ok(())
+}
+
+async fn serve_storage(env: &Env, config: &NodeConfig, disks: &[Disk]) -> Result<()> {
+    let disks = disks.iter().map(|disk| DiskConfig::local(&disk.path, disk.size.as_u64()));
+    let disks = disks.collect::<Result<_, _>>().map_err(Exit::usage)?;
+    let storage = Storage::open(env, config.cluster.id, disks).await.map_err(Exit::usage)?;
+    let listen = &config.listen;
+    let _node = tidewater_net::serve(env, listen, storage.router())
+        .with_context(|| format!("cannot listen at {listen}"))?;
+    announce(config)?.await;
+    Ok(())
+}
+
+/// Says that the node is serving, and returns a future for the signal to stop.
+fn announce(config: &NodeConfig) -> Result<impl Future<Output = Exit> + use<>> {
+    let stopped = stop_signal()?;
+    tracing::info!(node = config.name, cluster = %config.cluster.id, at = config.listen, "serving");
+    Ok(stopped)
+}
+
+/// Replaces this process with a new one like it, under the same pid. It returns only an error.
+fn start_again() -> std::io::Result<std::io::Error> {
+    Ok(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec())
+}

@@ -1,0 +1,9 @@
+//! Real processes, driven through the `tidewater` binary as a user or a script would.
+
+mod commands;
+mod dev;
+mod harness;
+mod metadata_faults;
+mod mistakes;
+mod roles;
+mod transfers;

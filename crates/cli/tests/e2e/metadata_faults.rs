@@ -1,0 +1,202 @@
+//! Metadata nodes that die, and come back with whatever is left of their disks.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use futures::future::try_join_all;
+use tidewater_dev::Signal;
+
+use crate::harness::{Cluster, copy_dir, eventually, noise};
+
+const A: &str = "east-meta-1";
+const B: &str = "east-meta-2";
+const C: &str = "east-meta-3";
+
+/// Enough directories that every shard gets some.
+const DIRS: u64 = 48;
+
+/// Makes directories under `/round`, and moves a file into each.
+fn write(cluster: &Cluster, round: &str) {
+    let client = cluster.client("east");
+    let publish = async |number| {
+        client.make_dir(format!("/{round}/{number}"), 0o755).await?;
+        client.put(format!("/{round}/draft-{number}"), noise(number, 500)).await?;
+        client.rename(format!("/{round}/draft-{number}"), format!("/{round}/{number}/file")).await
+    };
+    cluster.block_on(client.make_dir(round, 0o755)).unwrap();
+    cluster.block_on(try_join_all((0..DIRS).map(publish))).unwrap();
+}
+
+/// Checks that the tree holds exactly what those rounds wrote.
+fn check(cluster: &Cluster, rounds: &[&str]) {
+    let client = cluster.client("east");
+    let listed = cluster.block_on(client.list_tree("/")).unwrap().value;
+    assert_eq!(listed.len(), rounds.len() * (1 + 2 * DIRS as usize));
+    for (round, number) in rounds.iter().flat_map(|round| (0..DIRS).map(move |n| (round, n))) {
+        let contents = cluster.block_on(client.get(format!("/{round}/{number}/file")));
+        assert_eq!(contents.unwrap(), noise(number, 500));
+    }
+}
+
+fn replace_disk(cluster: &Cluster, node: &str, with: Option<&Path>) {
+    let data_dir = cluster.node(node).data_dir;
+    fs::remove_dir_all(&data_dir).unwrap();
+    with.inspect(|backup| copy_dir(backup, &data_dir));
+}
+
+/// Lets `node` catch up, then makes it part of the only majority.
+fn rely_on(cluster: &Cluster, node: &str, rounds: &[&str]) {
+    cluster.settle();
+    cluster.kill(if node == A { B } else { A });
+    write(cluster, "last");
+    check(cluster, &[rounds, &["last"]].concat());
+}
+
+#[test]
+fn each_node_in_turn_is_killed_and_comes_back() {
+    let cluster = Cluster::small();
+    for node in [A, B, C] {
+        cluster.kill(node);
+        write(&cluster, node);
+        cluster.start(node);
+        cluster.settle();
+    }
+    check(&cluster, &[A, B, C]);
+}
+
+#[test]
+fn a_paused_leader_is_replaced_and_then_knows_it() {
+    let cluster = Cluster::small();
+    let leader = cluster.json("status")["coordinator"]["leader"].as_str().unwrap().to_owned();
+    cluster.dev.signal(&leader, Signal::STOP).unwrap();
+    write(&cluster, "paused");
+    cluster.dev.signal(&leader, Signal::CONT).unwrap();
+    rely_on(&cluster, &leader, &["paused"]);
+}
+
+#[test]
+fn two_of_three_are_killed_and_one_comes_back() {
+    let cluster = Cluster::small();
+    write(&cluster, "before");
+    cluster.kill(A);
+    cluster.kill(B);
+    cluster.fails("ls / --timeout 2s", 75, "retry later");
+    cluster.start(B);
+    write(&cluster, "after");
+    check(&cluster, &["before", "after"]);
+}
+
+#[test]
+fn all_are_killed_at_once_and_forget_their_high_water_marks() {
+    let cluster = Cluster::small();
+    write(&cluster, "before");
+    for node in [A, B, C] {
+        cluster.dev.signal(node, Signal::KILL).unwrap();
+    }
+    cluster.ok("dev down tw");
+    rely_on(&cluster, C, &["before"]);
+}
+
+#[test]
+fn a_node_comes_back_with_an_empty_disk() {
+    let cluster = Cluster::small();
+    write(&cluster, "before");
+    cluster.kill(B);
+    replace_disk(&cluster, B, None);
+    write(&cluster, "away");
+    cluster.start(B);
+    rely_on(&cluster, B, &["before", "away"]);
+}
+
+#[test]
+fn a_node_comes_back_with_a_damaged_disk() {
+    let cluster = Cluster::small();
+    write(&cluster, "before");
+    cluster.kill(B);
+    let files = walkdir::WalkDir::new(cluster.node(B).data_dir).into_iter().flatten();
+    for file in files.filter(|entry| entry.file_type().is_file()) {
+        let mut bytes = fs::read(file.path()).unwrap();
+        bytes.iter_mut().take(1 << 20).skip(40).step_by(997).for_each(|byte| *byte ^= 0x10);
+        fs::write(file.path(), bytes).unwrap();
+    }
+    cluster.start(B);
+    rely_on(&cluster, B, &["before"]);
+}
+
+/// A and B commit, B is rolled back, and A is away. Plain Raft would let B and C forget the writes.
+#[test]
+fn a_node_with_an_old_disk_does_not_help_to_forget() {
+    let cluster = Cluster::small();
+    write(&cluster, "before");
+    cluster.kill(B);
+    copy_dir(&cluster.node(B).data_dir, &cluster.local("backup"));
+    cluster.settle();
+    cluster.kill(C);
+    write(&cluster, "precious");
+
+    cluster.kill(A);
+    cluster.kill(B);
+    replace_disk(&cluster, B, Some(&cluster.local("backup")));
+    cluster.start(B);
+    cluster.start(C);
+    cluster.fails("ls / --timeout 5s", 75, "retry later");
+    rely_on(&cluster, B, &["before", "precious"]);
+}
+
+#[test]
+fn sigterm_ends_a_node_cleanly_after_it_has_handed_over() {
+    let cluster = Cluster::small();
+    cluster.kill(A);
+    let mut node = cluster.command("node tw/nodes/east-meta-1.toml").spawn().unwrap();
+    eventually("it leads again", || cluster.json("status")["nodes"][0]["leading"] != 0);
+    let pid = rustix::process::Pid::from_child(&node);
+    rustix::process::kill_process(pid, Signal::TERM).unwrap();
+    assert_eq!(node.wait().unwrap().code(), Some(0));
+    write(&cluster, "after");
+}
+
+/// A small file system in memory, for as long as this lives.
+struct Tmpfs(PathBuf);
+
+impl Tmpfs {
+    /// Returns nothing where mounting is not allowed.
+    fn mount(at: PathBuf) -> Option<Tmpfs> {
+        let mut mount = Command::new("mount");
+        mount.args(["-t", "tmpfs", "-o", "size=256m", "tmpfs"]).arg(&at);
+        mount.output().unwrap().status.success().then(|| Tmpfs(at))
+    }
+}
+
+impl Drop for Tmpfs {
+    fn drop(&mut self) {
+        drop(Command::new("umount").arg("--lazy").arg(&self.0).status());
+    }
+}
+
+#[test]
+fn a_full_disk_stops_its_node_with_a_clear_error_and_loses_nothing() {
+    let cluster = Cluster::small();
+    cluster.kill(B);
+    let Some(disk) = Tmpfs::mount(cluster.node(B).data_dir) else {
+        return eprintln!("not tested: filling a disk needs leave to mount");
+    };
+    cluster.settle();
+    write(&cluster, "before");
+    let ballast = disk.0.join("ballast");
+    std::io::copy(&mut std::io::repeat(1), &mut fs::File::create(&ballast).unwrap()).unwrap_err();
+
+    let client = cluster.client("east");
+    eventually("the node stops", || {
+        let churn = (0..256).map(|seed| client.replace("/churn", noise(seed, 1000)));
+        cluster.block_on(try_join_all(churn)).unwrap();
+        cluster.node(B).pid.is_none()
+    });
+    let log = fs::read_to_string(cluster.local("tw/logs/east-meta-2.log")).unwrap();
+    let last_words = log.lines().last().unwrap();
+    assert!(last_words.starts_with("tidewater: ") && last_words.contains("No space left"), "{log}");
+
+    cluster.ok("rm /churn");
+    fs::remove_file(ballast).unwrap();
+    rely_on(&cluster, B, &["before"]);
+}
