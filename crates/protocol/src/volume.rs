@@ -105,6 +105,8 @@ pub struct Successor {
     pub index: u8,
     /// The disk.
     pub at: DiskAt,
+    /// The epoch in which it became one. Whatever is stored under that or a later one reaches it.
+    pub since: Epoch,
     /// Whether the disk that it replaces is given up for dead, and not merely relieved.
     pub rebuilds: bool,
 }
