@@ -104,6 +104,19 @@ impl Disk {
         })
     }
 
+    /// Acknowledges a block that is there already, without reading it.
+    pub fn confirm(&self, block: BlockId, epoch: Epoch) -> Result<(), Refusal> {
+        Extent::of(block, &(0..1))?;
+        self.change(block, epoch, |is_there| {
+            if is_there {
+                return Ok(());
+            }
+            let usage = self.space.usage(self.attempt(|| self.files.available_bytes())?);
+            let fits = self.store.cost_bytes(block) <= usage.room_bytes;
+            Err(if fits { Refusal::Missing } else { Refusal::Full })
+        })
+    }
+
     /// Runs `put`, which is told whether the block is there, and makes what it did durable.
     fn change(
         &self,

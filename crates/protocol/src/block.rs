@@ -134,6 +134,19 @@ call!(WriteBlock => Result<(), Refusal>);
 pub struct ReplaceBlock(pub WriteBlock);
 call!(ReplaceBlock => Result<(), Refusal>);
 
+/// Acknowledges a block that is there already, as a [`WriteBlock`] of it would. Of one that is not,
+/// it says [`Refusal::Missing`], or [`Refusal::Full`] if writing it would be in vain.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmBlock {
+    /// Where.
+    pub disk: DiskId,
+    /// The epoch of the list in which the caller found that disk.
+    pub epoch: Epoch,
+    /// The block.
+    pub block: BlockId,
+}
+call!(ConfirmBlock => Result<(), Refusal>);
+
 /// Reads pages of a block. The reply is their checksums, and its payload their bytes. The node does
 /// not compare the two: the reader has to anyway.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -94,7 +94,7 @@ methods! {
     40 Chores: Node,
     41 Upkeep: Node,
     42 Fates: Admin,
-    50 Fetch: Reader,
+    50 CopySpan: Node,
 
     // The registry: 60 to 79.
     60 SetMap: Admin,
@@ -117,6 +117,7 @@ methods! {
     85 EnforceEpoch: Node,
     86 ListBlocks: Node,
     87 EraseBlocks: Node,
+    90 ConfirmBlock: Node,
 }
 
 impl Method {

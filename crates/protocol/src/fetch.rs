@@ -7,39 +7,20 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
+use crate::block::{Refusal, SpanId};
 use crate::{ClusterMap, FileId, NodeId, NodeKind, RegionId, call};
 
-/// Reads part of a span that cannot be read from the disks of the caller's region, because it has
-/// not arrived there or is past its parity. It goes to the first of the span's [`couriers`] that
-/// answers, which gets the whole span from another region ahead of all background work.
-///
-/// The bytes are the reply's payload. [`Failure::Behind`](crate::Failure::Behind) means that no
-/// region that holds them answers now. [`Failure::Busy`](crate::Failure::Busy) means that they are
-/// on their way, and that the caller should ask the same node again.
+/// Has a span stored on every disk of its volume in the answering node's region, from wherever it
+/// can be read. Like a [`FetchBlock`](crate::block::FetchBlock), it goes to the first of the span's
+/// [`couriers`] that answers. [`Refusal::Pending`] means that it should be asked again.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fetch {
-    /// The file. To know its id is to be allowed.
-    pub file: FileId,
-    /// The span's place in the file's layout.
-    pub span: u32,
-    /// The first byte wanted, counted from the start of the span.
-    pub offset: u32,
-    /// How many are wanted, at most [`Fetch::MAX_BYTES`].
-    pub len: u32,
+pub struct CopySpan {
+    /// The span.
+    pub span: SpanId,
+    /// The region that its file was written in.
+    pub origin: RegionId,
 }
-call!(Fetch => Fetched);
-
-impl Fetch {
-    /// The most bytes in one reply.
-    pub const MAX_BYTES: u32 = 4 << 20;
-}
-
-/// The reply to [`Fetch`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fetched {
-    /// The CRC32C of the payload, taken from bytes that matched the span's own checksum.
-    pub crc: u32,
-}
+call!(CopySpan => Result<(), Refusal>);
 
 /// The storage nodes of `region`, in the order in which they are in charge of one span.
 pub fn couriers(map: &ClusterMap, region: RegionId, file: FileId, span: u32) -> Vec<NodeId> {

@@ -64,6 +64,8 @@ pub struct DiskReport {
     pub capacity_bytes: u64,
     /// How much of that is used.
     pub used_bytes: u64,
+    /// How much writers may still add. The rest is kept for repair.
+    pub room_bytes: u64,
     /// Whether it has compared its blocks with its peers' since it booted.
     pub checked: bool,
 }
@@ -139,15 +141,17 @@ pub struct Succeed {
 }
 call!(Succeed => bool);
 
-/// Asks the registry to decide, in its log, which of these volumes have no more use for a disk.
-/// Only that answer allows erasing what the disk still holds of them: a replica may be behind.
+/// Asks the registry to decide, in its log, which of these places in a volume are not a disk's.
+/// Only that answer allows erasing the blocks that the disk holds for them: a replica may be behind.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Release {
+    /// The volume.
+    pub volume: VolumeId,
     /// The disk's region.
     pub region: RegionId,
     /// The disk.
     pub disk: DiskId,
-    /// The volumes.
-    pub volumes: Vec<VolumeId>,
+    /// The places, as indexes of blocks.
+    pub indexes: Vec<u8>,
 }
-call!(Release => Vec<VolumeId>);
+call!(Release => Vec<u8>);

@@ -59,6 +59,9 @@ impl fmt::Display for Geometry {
 pub struct Epoch(pub u32);
 
 impl Epoch {
+    /// Passes every disk's check. For a block that is put back where it belongs under any epoch.
+    pub const ANY: Epoch = Epoch(u32::MAX);
+
     /// The epoch after this one.
     pub fn next(self) -> Epoch {
         Epoch(self.0 + 1)
@@ -121,6 +124,11 @@ impl Site {
     /// The successor to the disk at `index`.
     pub fn successor(&self, index: usize) -> Option<&Successor> {
         self.successors.iter().find(|next| usize::from(next.index) == index)
+    }
+
+    /// Whether `disk` should hold the blocks with that `index`.
+    pub fn places(&self, disk: DiskId, index: u8) -> bool {
+        self.holders().any(|(place, at)| (place, at.disk) == (index.into(), disk))
     }
 
     /// Whether `disk` is listed, or is a successor.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use tidewater_blocks::{Block, Disk};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::block::{
-    EnforceEpoch, EraseBlocks, ListBlocks, Listing, ReadBlock, Refusal, ReplaceBlock, ReportDamage,
-    WriteBlock,
+    ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, ReadBlock, Refusal, ReplaceBlock,
+    ReportDamage, WriteBlock,
 };
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{Failure, Role};
@@ -31,6 +31,7 @@ impl Storage {
                 storage.store(context, call, Disk::replace)
             })
             .on_with(self, Storage::read)
+            .on(self, Storage::confirm)
             .on(self, Storage::enforce)
             .on(self, Storage::list)
             .on(self, Storage::erase)
@@ -59,6 +60,11 @@ impl Storage {
             Ok((sums, data)) => (Ok(sums), data),
             Err(refusal) => (Err(refusal), Bytes::new()),
         })
+    }
+
+    async fn confirm(self: Arc<Self>, _: Context, call: ConfirmBlock) -> Answer<()> {
+        let work = move |disk: &Disk| disk.confirm(call.block, call.epoch);
+        Ok(self.on_disk(call.disk, Urgency::Background, work).await)
     }
 
     async fn enforce(self: Arc<Self>, _: Context, call: EnforceEpoch) -> Answer<Epoch> {

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -80,6 +82,7 @@ pub struct Storage {
     env: Env,
     drives: BTreeMap<DiskId, Drive>,
     pub(crate) suspects: Suspects,
+    user_calls: AtomicU64,
 }
 
 struct Drive {
@@ -111,7 +114,12 @@ impl Storage {
                 Err(mistake) => return Err(StartError::Unusable(name, mistake)),
             }
         }
-        Ok(Arc::new(Storage { env: env.clone(), drives, suspects: Suspects::default() }))
+        Ok(Arc::new(Storage {
+            env: env.clone(),
+            drives,
+            suspects: Suspects::default(),
+            user_calls: 0.into(),
+        }))
     }
 
     /// Runs `work` on a disk when its turn comes, on a thread that may block.
@@ -122,6 +130,9 @@ impl Storage {
         work: impl FnOnce(&Disk) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
         let Drive { disk, turns } = self.drives.get(&disk).ok_or(Refusal::NoSuchDisk)?;
+        if matches!(urgency, Urgency::Read | Urgency::Write) {
+            self.user_calls.fetch_add(1, Relaxed);
+        }
         let run = async {
             let turn = turns[urgency as usize].clone().acquire_owned().await;
             let disk = disk.clone();
@@ -129,6 +140,11 @@ impl Storage {
             self.env.blocking(move || (work(&disk), drop(turn)).0).await
         };
         timeout(DISK_PATIENCE, run).await.unwrap_or(Err(Refusal::Broken))
+    }
+
+    /// How many reads and writes users have asked for. Background work slows down while it rises.
+    pub fn user_calls(&self) -> u64 {
+        self.user_calls.load(Relaxed)
     }
 
     /// How full each disk is. Those that have failed or hang are left out.

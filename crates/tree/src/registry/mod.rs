@@ -1,9 +1,26 @@
 //! The registry: the cluster map, the disks and the volumes.
+//!
+//! The `catalog` of disks and volumes is replicated: it changes only by a logged [`Amendment`]. The
+//! [`Census`] is not: each replica takes its own from heartbeats. A [`Survey`] reads both, to answer
+//! questions and, on the leader, to [plan](Survey::plan) the next amendments. A plan made from a stale
+//! catalog does no harm, because each amendment is checked again when it is applied.
+
+mod catalog;
+mod census;
+mod plan;
+mod pool;
+mod survey;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{ClusterMap, Time};
 use tidewater_store::{Fault, State};
 
+use self::catalog::Catalog;
+pub use self::catalog::{Amended, Amendment};
+pub use self::census::Census;
+pub use self::survey::Survey;
 use crate::table::{Cell, Table};
 
 const MAP: Cell<ClusterMap> = Table::new(b'm');
@@ -13,6 +30,8 @@ const MAP: Cell<ClusterMap> = Table::new(b'm');
 pub enum Command {
     /// Replaces the map with its next version.
     SetMap(ClusterMap),
+    /// Changes disks and volumes.
+    Amend(Vec<Amendment>),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -20,18 +39,22 @@ pub enum Command {
 pub enum Output {
     /// It was done, or why it was not.
     Verdict(Result<(), String>),
+    /// What became of each amendment.
+    Amended(Vec<Amended>),
 }
 
 /// The part of the registry that is also kept in memory. All of it can be loaded from its keys.
 #[derive(Debug)]
 pub struct Registry {
     map: ClusterMap,
+    catalog: Catalog,
 }
 
 impl Registry {
     /// Loads the registry of the cluster that was founded with the map `founding`.
     pub fn load(founding: &ClusterMap, state: &dyn State) -> Result<Registry, Fault> {
-        Ok(Registry { map: MAP.get(state, &())?.unwrap_or_else(|| founding.clone()) })
+        let map = MAP.get(state, &())?.unwrap_or_else(|| founding.clone());
+        Ok(Registry { map, catalog: Catalog::load(state)? })
     }
 
     /// Applies the next entry of the log.
@@ -43,12 +66,25 @@ impl Registry {
     ) -> Result<Output, Fault> {
         Ok(match command {
             Command::SetMap(map) => Output::Verdict(self.set_map(state, map)),
+            Command::Amend(amendments) => Output::Amended(
+                amendments.into_iter().map(|each| self.catalog.apply(state, each)).collect(),
+            ),
         })
     }
 
     /// The cluster map.
     pub fn map(&self) -> &ClusterMap {
         &self.map
+    }
+
+    /// The disks and volumes, in the light of what this replica has heard.
+    pub fn survey<'a>(&'a self, census: &'a Census) -> Survey<'a> {
+        Survey { map: &self.map, catalog: &self.catalog, census }
+    }
+
+    /// Lets one [`Census::TICK`] pass for `census`.
+    pub fn tick(&self, census: &mut Census) {
+        census.tick(&self.map, &self.catalog);
     }
 
     fn set_map(&mut self, state: &mut dyn State, map: ClusterMap) -> Result<(), String> {

@@ -1,0 +1,265 @@
+//! Working off the chores that shards keep for this region: copies and erasures.
+//!
+//! The shard's queue is the only durable state. One cursor runs ahead through new chores. Those that
+//! fail are left in the queue, where a second cursor comes back for them with an allowance of its
+//! own, so they hold up nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_protocol::block::SpanId;
+use tidewater_protocol::fetch::claim;
+use tidewater_protocol::upkeep::{Chore, ChoreKind, Chores, Task, Upkeep};
+use tidewater_protocol::{NodeId, NodeKind, ShardId};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use crate::keeper::{Keeper, Setback};
+
+/// How many new chores, and how many repeated ones, may be under way. At 150 ms a round trip that
+/// allows some thousands of small files a second on each node.
+const MAX_UNDER_WAY: usize = 1024;
+
+/// How many spans of one file may be under way. They are spread over the region's couriers.
+const SPANS_AT_ONCE: usize = 32;
+
+/// The most chores read from one shard in one call.
+const PAGE: u32 = 256;
+
+/// The least time between two calls for chores, so that a busy shard's come in batches.
+const READ_PAUSE: Duration = Duration::from_millis(10);
+
+/// How often it is worked out which shards are this node's.
+const CLAIM_PERIOD: Duration = Duration::from_millis(500);
+
+/// How often finished chores are logged. Each time costs a log entry on each shard that has any.
+const REPORT_PERIOD: Duration = Duration::from_millis(250);
+
+/// The most finished chores remembered for one shard. Any more are found to be done a second time.
+const MAX_UNREPORTED: usize = 65_536;
+
+/// The pause before failed chores are tried again is this, and as long as the last pass took if
+/// that got nowhere. So a long outage is not hammered.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const MAX_RETRY_PAUSE: Duration = Duration::from_secs(10);
+
+/// What this node has done of one shard's chores.
+#[derive(Default)]
+struct Queue {
+    /// The lowest number that has not been seen.
+    next: u64,
+    /// The lowest number that has failed since the second cursor last set out.
+    failed: Option<u64>,
+    under_way: BTreeSet<u64>,
+    /// Those that are done, until the shard has logged that.
+    unreported: BTreeSet<u64>,
+}
+
+/// Follows those shards of one replica set that are this node's.
+struct Follower {
+    keeper: Arc<Keeper>,
+    queues: Mutex<BTreeMap<ShardId, Queue>>,
+    allowances: [Arc<Semaphore>; 2],
+    successes: Mutex<u64>,
+}
+
+impl Keeper {
+    pub async fn follow_chores(self: Arc<Self>) {
+        self.mirror.caught_up().await;
+        let allowances = [(); 2].map(|()| Arc::new(Semaphore::new(MAX_UNDER_WAY)));
+        loop {
+            let sets = self.client.map().sets(self.region).len();
+            let follow = |set| {
+                let (keeper, allowances) = (self.clone(), allowances.clone());
+                let (queues, successes) = Default::default();
+                Arc::new(Follower { keeper, queues, allowances, successes }).run(set, sets)
+            };
+            join_all((0..sets).map(follow)).await;
+        }
+    }
+
+    /// The shards to which no live storage node of this region has a better claim.
+    fn claimed_shards(&self, set: usize, sets: usize) -> BTreeSet<ShardId> {
+        let map = self.client.map();
+        let nodes = map.nodes_in(self.region, NodeKind::Storage).map(|(id, _)| id);
+        let live: Vec<NodeId> = nodes.filter(|&node| !self.mirror.is_silent(node)).collect();
+        let is_mine = |shard: &ShardId| {
+            live.iter().max_by_key(|&&node| claim(node, shard.0.into())) == Some(&self.node)
+        };
+        map.shards.all().skip(set).step_by(sets).filter(is_mine).collect()
+    }
+
+    /// The spans of a chore's file.
+    pub fn spans_of(&self, chore: &Chore) -> Result<Vec<SpanId>, Setback> {
+        let id = |(number, &span): (usize, &tidewater_protocol::Span)| {
+            let volume = self.mirror.volume(span.volume).ok_or(Setback::NoSite)?;
+            Ok(SpanId::new(chore.file, number, span, volume.geometry))
+        };
+        chore.layout.spans.iter().enumerate().map(id).collect()
+    }
+
+    /// Copies every span that can be copied. Returns whether that was all of them.
+    async fn copy(&self, chore: &Chore) -> bool {
+        let Ok(spans) = self.spans_of(chore) else { return false };
+        let copies = stream::iter(spans).map(|span| self.send_for(span, chore.layout.origin));
+        let results = copies.buffer_unordered(SPANS_AT_ONCE);
+        results.fold(true, async |all, result| all && result.is_ok()).await
+    }
+}
+
+impl Follower {
+    /// Returns when the region has another number of replica sets.
+    async fn run(self: Arc<Self>, set: usize, sets: usize) {
+        let claiming = async {
+            while self.keeper.client.map().sets(self.keeper.region).len() == sets {
+                self.claim(&self.keeper.claimed_shards(set, sets));
+                sleep(CLAIM_PERIOD).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = claiming => {}
+            () = self.take_new() => {}
+            () = self.take_failed() => {}
+            () = self.report() => {}
+        }
+    }
+
+    fn claim(&self, shards: &BTreeSet<ShardId>) {
+        let mut queues = self.queues.lock();
+        queues.retain(|shard, _| shards.contains(shard));
+        for &shard in shards {
+            queues.entry(shard).or_default();
+        }
+    }
+
+    async fn take_new(self: &Arc<Self>) {
+        loop {
+            let from = self.queues.lock().iter().map(|(&id, queue)| (id, queue.next)).collect();
+            let Some(pages) = self.read(from).await else {
+                sleep(CLAIM_PERIOD).await;
+                continue;
+            };
+            for (shard, from, chores) in pages {
+                // The shard may have been lost and claimed again meanwhile, and must then start over.
+                if let (Some(queue), Some(last)) =
+                    (self.queues.lock().get_mut(&shard), chores.last())
+                    && queue.next == from
+                {
+                    queue.next = last.number + 1;
+                }
+                self.start(shard, chores, &self.allowances[0]).await;
+            }
+            sleep(READ_PAUSE).await;
+        }
+    }
+
+    async fn take_failed(self: &Arc<Self>) {
+        loop {
+            let (began, successes) = (Instant::now(), *self.successes.lock());
+            let failed = |(&id, queue): (&ShardId, &mut Queue)| Some((id, queue.failed.take()?));
+            let mut cursors: Vec<_> = self.queues.lock().iter_mut().filter_map(failed).collect();
+            while !cursors.is_empty() {
+                let Some(pages) = self.read(cursors.clone()).await else {
+                    cursors.iter().for_each(|&(shard, number)| self.finish(shard, number, false));
+                    break;
+                };
+                cursors.clear();
+                for (shard, _, mut chores) in pages {
+                    let seen = self.queues.lock().get(&shard).map_or(0, |queue| queue.next);
+                    chores.retain(|chore| chore.number < seen);
+                    let next = chores.last().map(|last| last.number + 1);
+                    cursors.extend(next.filter(|&next| next < seen).map(|next| (shard, next)));
+                    self.start(shard, chores, &self.allowances[1]).await;
+                }
+            }
+            let in_vain =
+                if *self.successes.lock() == successes { began.elapsed() } else { Duration::ZERO };
+            sleep((RETRY_PAUSE + in_vain).min(MAX_RETRY_PAUSE)).await;
+        }
+    }
+
+    /// A page of each shard's chores, with the number that it was read from.
+    async fn read(&self, from: Vec<(ShardId, u64)>) -> Option<Vec<(ShardId, u64, Vec<Chore>)>> {
+        let group = from.first()?.0.into();
+        let call = Chores { from, limit: PAGE };
+        let pages = self.keeper.client.call_replica(group, &call).await.ok()?;
+        Some(call.from.into_iter().zip(pages).map(|((id, from), page)| (id, from, page)).collect())
+    }
+
+    /// Starts those of `chores` that are neither under way nor done, as `allowance` permits.
+    async fn start(
+        self: &Arc<Self>,
+        shard: ShardId,
+        mut chores: Vec<Chore>,
+        allowance: &Arc<Semaphore>,
+    ) {
+        let is_new = |queue: &mut Queue, number| {
+            !queue.unreported.contains(&number) && queue.under_way.insert(number)
+        };
+        match self.queues.lock().get_mut(&shard) {
+            Some(queue) => chores.retain(|chore| is_new(queue, chore.number)),
+            None => return,
+        }
+        let (copies, erasures): (Vec<_>, Vec<_>) =
+            chores.into_iter().partition(|chore| chore.kind == ChoreKind::Copy);
+        let env = self.keeper.client.env();
+        if !erasures.is_empty() {
+            let turn = allowance.clone().acquire_many_owned(erasures.len() as u32).await;
+            let follower = self.clone();
+            env.spawn(async move {
+                let done = follower.keeper.erase_purged(&erasures).await;
+                for (chore, done) in erasures.iter().zip(done) {
+                    follower.finish(shard, chore.number, done);
+                }
+                drop(turn);
+            });
+        }
+        for chore in copies {
+            let (follower, turn) = (self.clone(), allowance.clone().acquire_owned().await);
+            env.spawn(async move {
+                follower.finish(shard, chore.number, follower.keeper.copy(&chore).await);
+                drop(turn);
+            });
+        }
+    }
+
+    fn finish(&self, shard: ShardId, number: u64, done: bool) {
+        *self.successes.lock() += u64::from(done);
+        let mut queues = self.queues.lock();
+        let Some(queue) = queues.get_mut(&shard) else { return };
+        queue.under_way.remove(&number);
+        if done && queue.unreported.len() < MAX_UNREPORTED {
+            queue.unreported.insert(number);
+        } else {
+            queue.failed = Some(queue.failed.map_or(number, |failed| failed.min(number)));
+        }
+    }
+
+    /// Logs what is done. While the primary is out of reach this fails, and the copying goes on.
+    async fn report(&self) {
+        let Keeper { client, region, .. } = &*self.keeper;
+        loop {
+            sleep(REPORT_PERIOD).await;
+            let done: Vec<(ShardId, Vec<u64>)> = (self.queues.lock().iter())
+                .filter(|(_, queue)| !queue.unreported.is_empty())
+                .map(|(&shard, queue)| {
+                    (shard, queue.unreported.iter().copied().take(MAX_UNDER_WAY * 4).collect())
+                })
+                .collect();
+            let log = |(shard, numbers): (ShardId, Vec<u64>)| async move {
+                let call = Upkeep { shard, task: Task::Done(*region, numbers.clone()) };
+                if client.call_leader(shard.into(), &call).await.is_ok()
+                    && let Some(queue) = self.queues.lock().get_mut(&shard)
+                {
+                    numbers.iter().for_each(|number| _ = queue.unreported.remove(number));
+                }
+            };
+            join_all(done.into_iter().map(log)).await;
+        }
+    }
+}

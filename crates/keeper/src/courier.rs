@@ -1,0 +1,308 @@
+//! Bringing spans into this region, for the backlog and for readers who cannot wait for it.
+//!
+//! All who want one span ask the same node, and there they join the same *trip*. A trip asks the local
+//! disks what they lack, reads the span from the nearest place that has it, and stores what they
+//! lacked. Readers are answered from memory as soon as the span is verified, so they do not depend on
+//! the local disks being alive or having room.
+
+use std::collections::VecDeque;
+use std::convert::identity;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidewater_blocks::CodedSpan;
+use tidewater_protocol::block::{ConfirmBlock, FetchBlock, Refusal, SpanId};
+use tidewater_protocol::fetch::{CopySpan, couriers};
+use tidewater_protocol::volume::{DiskAt, Epoch, Site};
+use tidewater_protocol::{Failure, HashMap, RegionId};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::gather::Lane;
+use crate::keeper::{Keeper, Setback};
+use crate::mirror::POLL_PERIOD;
+
+/// How many bytes of the backlog may be under way. A link of 150 ms and 400 MB/s holds 60 MB, and as
+/// much again is being coded and stored.
+const BACKLOG_BYTES: usize = 192 << 20;
+
+/// How many bytes may be under way for readers, on top of that.
+const URGENT_BYTES: usize = 256 << 20;
+
+/// The most trips under way or waiting. The last quarter is kept for readers.
+const MAX_TRIPS: usize = 16_384;
+
+/// A span that a reader wanted stays in memory this long, since it will want more of it.
+const KEEP_FOR: Duration = Duration::from_secs(5);
+const MAX_KEPT_BYTES: usize = 192 << 20;
+const MAX_KEPT_SPANS: usize = 1024;
+
+/// How long a caller waits for a trip before it is told to ask again.
+const READER_PATIENCE: Duration = Duration::from_secs(1);
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How often a span is offered to the disks while they say that its volume has changed.
+const STORE_ATTEMPTS: usize = 4;
+
+pub struct Courier {
+    trips: Mutex<HashMap<SpanId, Trip>>,
+    kept: Mutex<VecDeque<(Instant, Arc<CodedSpan>)>>,
+    backlog_bytes: Semaphore,
+    urgent_bytes: Semaphore,
+}
+
+type Trip = watch::Sender<Progress>;
+
+#[derive(Default)]
+struct Progress {
+    /// Whether a reader is waiting.
+    urgent: bool,
+    /// The span or why there is none, once the trip has tried to read it.
+    span: Option<Result<Arc<CodedSpan>, Setback>>,
+    /// Once the trip is over, whether every local disk holds its block.
+    whole: Option<bool>,
+}
+
+/// What the disks of a site say of one span.
+#[derive(Default)]
+struct Holding {
+    /// How many hold their block.
+    present: usize,
+    /// Those that do not, and could take it.
+    lacking: Vec<(usize, DiskAt)>,
+    /// How many do not answer, or are full.
+    unable: usize,
+}
+
+impl Courier {
+    pub fn new() -> Courier {
+        Courier {
+            trips: Mutex::default(),
+            kept: Mutex::default(),
+            backlog_bytes: Semaphore::new(BACKLOG_BYTES),
+            urgent_bytes: Semaphore::new(URGENT_BYTES),
+        }
+    }
+
+    /// Forgets the spans that have been kept for long enough, or that there is no room for.
+    pub fn expire(&self) {
+        let mut kept = self.kept.lock();
+        let mut bytes: usize = kept.iter().map(|(_, span)| span.id().len as usize).sum();
+        while let Some((since, span)) = kept.front()
+            && (since.elapsed() > KEEP_FOR || bytes > MAX_KEPT_BYTES || kept.len() > MAX_KEPT_SPANS)
+        {
+            bytes -= span.id().len as usize;
+            kept.pop_front();
+        }
+    }
+
+    fn keep(&self, span: Arc<CodedSpan>) {
+        self.kept.lock().push_back((Instant::now(), span));
+        self.expire();
+    }
+
+    /// A span that was kept, which is then kept for as long again.
+    fn recall(&self, id: SpanId) -> Option<Arc<CodedSpan>> {
+        let mut kept = self.kept.lock();
+        let position = kept.iter().rposition(|(_, span)| span.id() == id)?;
+        let (_, span) = kept.remove(position)?;
+        kept.push_back((Instant::now(), span.clone()));
+        Some(span)
+    }
+
+    /// Waits for room in memory. A trip that a reader joins leaves the backlog's queue for theirs.
+    async fn turn(&self, id: SpanId, trip: &Trip) -> Option<SemaphorePermit<'_>> {
+        let urgently = async {
+            _ = trip.subscribe().wait_for(|progress| progress.urgent).await;
+            self.urgent_bytes.acquire_many(id.len).await
+        };
+        tokio::select! {
+            biased;
+            turn = urgently => turn.ok(),
+            turn = self.backlog_bytes.acquire_many(id.len) => turn.ok(),
+        }
+    }
+}
+
+impl Keeper {
+    /// Has a span's courier store it in this region. Succeeds once every disk holds its block.
+    pub async fn send_for(&self, span: SpanId, origin: RegionId) -> Result<(), Setback> {
+        let call = CopySpan { span, origin };
+        let nodes = couriers(&self.client.map(), self.region, span.file, span.number);
+        for peer in nodes.into_iter().filter_map(|node| self.peer(node).ok()) {
+            loop {
+                match peer.call(&call).await {
+                    Ok(Err(Refusal::Pending)) => {}
+                    Err(Failure::Unreachable | Failure::Lost) => break,
+                    reply => return Ok(reply??),
+                }
+            }
+        }
+        Err(Failure::Unreachable.into())
+    }
+
+    /// Answers [`CopySpan`].
+    pub async fn copy_span(
+        self: &Arc<Self>,
+        call: CopySpan,
+    ) -> Result<Result<(), Refusal>, Failure> {
+        let mut trip = self.join(call.span, call.origin, false)?;
+        let over =
+            timeout(BACKLOG_PATIENCE, trip.wait_for(|progress| progress.whole.is_some())).await;
+        Ok(match over {
+            Ok(Ok(progress)) if progress.whole == Some(true) => Ok(()),
+            Ok(_) => Err(Refusal::Missing),
+            Err(_) => Err(Refusal::Pending),
+        })
+    }
+
+    /// Answers [`FetchBlock`].
+    pub async fn fetch_block(
+        self: &Arc<Self>,
+        FetchBlock { origin, block, pages }: FetchBlock,
+    ) -> Result<(Result<Bytes, Refusal>, Bytes), Failure> {
+        let span = match self.courier.recall(block.span) {
+            _ if !block.is_valid() => Err(Refusal::Invalid),
+            Some(span) => Ok(span),
+            None => read_from(self.join(block.span, origin, true)?).await,
+        };
+        Ok(match span.and_then(|span| span.blocks()[usize::from(block.index)].slice(pages)) {
+            Ok(pages) => (Ok(pages.sums().clone()), pages.data().clone()),
+            Err(refusal) => (Err(refusal), Bytes::new()),
+        })
+    }
+
+    fn join(
+        self: &Arc<Self>,
+        id: SpanId,
+        origin: RegionId,
+        urgent: bool,
+    ) -> Result<watch::Receiver<Progress>, Failure> {
+        if !id.is_valid() {
+            return Err(Failure::Malformed("there can be no such span".into()));
+        }
+        let mut trips = self.courier.trips.lock();
+        let limit = if urgent { MAX_TRIPS } else { MAX_TRIPS / 4 * 3 };
+        if trips.len() >= limit && !trips.contains_key(&id) {
+            return Err(Failure::Busy);
+        }
+        let trip = trips.entry(id).or_insert_with(|| {
+            let trip = Trip::new(Progress { urgent, ..Progress::default() });
+            self.client.env().spawn(self.clone().travel(id, origin, trip.clone()));
+            trip
+        });
+        trip.send_if_modified(|progress| urgent && !std::mem::replace(&mut progress.urgent, true));
+        Ok(trip.subscribe())
+    }
+
+    async fn travel(self: Arc<Self>, id: SpanId, origin: RegionId, trip: Trip) {
+        self.mirror.caught_up().await;
+        let whole = self.bring(id, origin, &trip).await;
+        if let Progress { urgent: true, span: Some(Ok(span)), .. } = &*trip.borrow() {
+            self.courier.keep(span.clone());
+        }
+        self.courier.trips.lock().remove(&id);
+        trip.send_modify(|progress| progress.whole = Some(whole));
+    }
+
+    /// Returns whether every local disk now holds its block.
+    async fn bring(&self, id: SpanId, origin: RegionId, trip: &Trip) -> bool {
+        let site = self.mirror.site(id.volume, self.region).map(|(_, site)| site);
+        let holding = match &site {
+            Ok(site) => self.holding(id, site, site.epoch).await,
+            Err(_) => Holding { unable: 1, ..Holding::default() },
+        };
+        // Blocks that are too few to be read would only have to cross the link again.
+        let readable = holding.present + holding.lacking.len() >= id.geometry.data();
+        if !trip.borrow().urgent && (holding.lacking.is_empty() || !readable) {
+            return holding.lacking.is_empty() && holding.unable == 0;
+        }
+        let here = (holding.present >= id.geometry.data()).then_some(self.region);
+        let sources = here.into_iter().chain(self.other_regions(origin)).collect();
+        let (span, _turn) = match self.obtain(id, origin, sources, trip).await {
+            Ok((span, turn)) => (Arc::new(span), turn),
+            Err(setback) => {
+                tracing::debug!(?id, %setback, "a span cannot be brought now");
+                trip.send_modify(|progress| progress.span = Some(Err(setback)));
+                return false;
+            }
+        };
+        trip.send_modify(|progress| progress.span = Some(Ok(span.clone())));
+        let Ok(site) = site else { return false };
+        self.store(&span, site, holding).await
+    }
+
+    /// Reads a span from the first of `sources` that has it.
+    async fn obtain(
+        &self,
+        id: SpanId,
+        origin: RegionId,
+        sources: Vec<RegionId>,
+        trip: &Trip,
+    ) -> Result<(CodedSpan, Option<SemaphorePermit<'_>>), Setback> {
+        let mut turn = None;
+        for region in sources {
+            // What is likely to fail must find that out before it takes a turn from what is not.
+            let Ok((_, site)) = self.mirror.site(id.volume, region) else { continue };
+            let likely = match region == origin || region == self.region {
+                true => site.holders().filter(|(_, at)| !self.mirror.is_silent(at.node)).count(),
+                false => self.holding(id, &site, Epoch::ANY).await.present,
+            };
+            if likely < id.geometry.data() {
+                continue;
+            }
+            if turn.is_none() {
+                turn = self.courier.turn(id, trip).await;
+            }
+            let lane = if trip.borrow().urgent { Lane::Urgent } else { self.lane_to(region) };
+            if let Ok(span) = self.gather(id, region, lane).await {
+                return Ok((span, turn));
+            }
+        }
+        Err(Setback::TooFewBlocks)
+    }
+
+    /// Writes the blocks that are lacking. Returns whether all are then held under one epoch.
+    async fn store(&self, span: &CodedSpan, mut site: Site, mut holding: Holding) -> bool {
+        for _ in 0..STORE_ATTEMPTS {
+            let write = |&(index, at): &(usize, DiskAt)| {
+                self.store_block(at, site.epoch, &span.blocks()[index], identity)
+            };
+            let written = join_all(holding.lacking.iter().map(write)).await;
+            if !written.contains(&Err(Refusal::StaleEpoch.into())) {
+                return holding.unable == 0 && written.iter().all(Result::is_ok);
+            }
+            sleep(POLL_PERIOD).await;
+            site = self.mirror.site(span.id().volume, self.region).map_or(site, |(_, site)| site);
+            holding = Holding { lacking: site.holders().collect(), ..Holding::default() };
+        }
+        false
+    }
+
+    async fn holding(&self, id: SpanId, site: &Site, epoch: Epoch) -> Holding {
+        let confirm = |(index, at): (usize, DiskAt)| async move {
+            let call = ConfirmBlock { disk: at.disk, epoch, block: id.block(index) };
+            (index, at, self.ask(at, call).await)
+        };
+        let mut holding = Holding::default();
+        for (index, at, confirmed) in join_all(site.holders().map(confirm)).await {
+            match confirmed {
+                Ok(()) => holding.present += 1,
+                Err(Setback::Disk(Refusal::Missing)) => holding.lacking.push((index, at)),
+                Err(_) => holding.unable += 1,
+            }
+        }
+        holding
+    }
+}
+
+/// Waits a little for a trip's span.
+async fn read_from(mut trip: watch::Receiver<Progress>) -> Result<Arc<CodedSpan>, Refusal> {
+    let has_news = |progress: &Progress| progress.span.is_some() || progress.whole.is_some();
+    _ = timeout(READER_PATIENCE, trip.wait_for(has_news)).await;
+    // A trip may end without reading the span, if it saw no need just before the reader joined.
+    trip.borrow().span.clone().ok_or(Refusal::Pending)?.map_err(|_| Refusal::Missing)
+}

@@ -1,0 +1,181 @@
+//! Giving one of this node's disks every block that it should hold of one volume.
+//!
+//! What it should hold is the union of what the volume's disks do hold. The shards cannot say, since
+//! they know nothing of a file that is still open, whose writer has been promised its blocks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tidewater_blocks::Block;
+use tidewater_protocol::block::{BlockId, Refusal, SpanId};
+use tidewater_protocol::upkeep::Fates;
+use tidewater_protocol::volume::{DiskAt, Epoch, Site};
+use tidewater_protocol::{FileId, Layout, RegionId, ShardId};
+use tokio::time::{Instant, sleep};
+
+use crate::gather::Lane;
+use crate::inventory::Inventory;
+use crate::keeper::{Keeper, Place, Setback};
+
+/// How many blocks of one volume are restored at once.
+const BLOCKS_AT_ONCE: usize = 8;
+
+/// While users are using this node, mending rests this many times as long as it works.
+const REST_PER_WORK: u32 = 3;
+const MAX_REST: Duration = Duration::from_secs(1);
+
+/// The most files in one call about their fates. A file's layout can take most of a megabyte.
+const FATES_AT_ONCE: usize = 128;
+
+/// How many such calls are made at once.
+const FATE_CALLS_AT_ONCE: usize = 16;
+
+/// What the disks of this region said of one span.
+struct Sighting {
+    /// How many of the other listed disks hold their block of it.
+    held: usize,
+    /// How many of them answered.
+    asked: usize,
+    /// The disk that is being relieved, if it holds the very block that is wanted.
+    twin: Option<DiskAt>,
+}
+
+impl Keeper {
+    /// Restores whatever the disk in `place` lacks of what is in `inventory`, which includes it.
+    /// What can be restored is, even if something else cannot.
+    pub async fn fill(
+        &self,
+        place: Place,
+        site: &Site,
+        inventory: &mut Inventory,
+    ) -> Result<(), Setback> {
+        let own = DiskAt { node: self.node, disk: place.disk };
+        let is_peer = |at: &DiskAt| *at != own && site.disks.contains(at);
+        let mut outcome = Ok(());
+        while let Some(page) = inventory.next(self).await {
+            if !inventory.has_heard(own) {
+                return Err(Refusal::Broken.into());
+            }
+            let asked = inventory.disks.iter().filter(|(_, at)| is_peer(at)).count();
+            let lacking = page.into_iter().filter(|(_, holders)| !holders.contains(&own));
+            let lacking: Vec<_> = lacking
+                .map(|(span, holders)| {
+                    let held = holders.iter().filter(|at| is_peer(at)).count();
+                    let twin = holders.into_iter().find(|&at| at == site.disks[place.index]);
+                    (span, Sighting { held, asked, twin })
+                })
+                .collect();
+            let restore = |(span, seen): (SpanId, Sighting)| self.restore(place, span, seen);
+            let results = stream::iter(lacking).map(restore).buffer_unordered(BLOCKS_AT_ONCE);
+            outcome = results.fold(outcome, async |outcome, result| outcome.and(result)).await;
+        }
+        outcome
+    }
+
+    /// Restores one block, or finds that nobody can want it.
+    async fn restore(&self, place: Place, span: SpanId, seen: Sighting) -> Result<(), Setback> {
+        let block = span.block(place.index);
+        let worth_reading = seen.twin.is_some() || seen.held >= span.geometry.data();
+        if worth_reading && self.mend(place, span, self.read_nearby(block, seen.twin)).await.is_ok()
+        {
+            return Ok(());
+        }
+        let Some(origin) = self.origin_if_saved(span).await? else {
+            // A span that a writer was promised is on every disk. One that is not, and has no record,
+            // was cut short or is being erased. Any other may yet be saved, so it is not given up.
+            let is_debris = seen.held < seen.asked || seen.held == 0;
+            return if is_debris { Ok(()) } else { Err(Setback::TooFewBlocks) };
+        };
+        // The courier restores the span for every disk that lacks it, with one crossing of the link.
+        _ = self.send_for(span, origin).await;
+        if self.on_disk(place.disk, move |disk| disk.confirm(block, Epoch::ANY)).await.is_ok() {
+            return Ok(());
+        }
+        self.mend(place, span, self.read_abroad(block, origin)).await
+    }
+
+    /// Stores the block that `read` gives, within the keeper's memory and behind this node's users.
+    pub async fn mend(
+        &self,
+        place: Place,
+        span: SpanId,
+        read: impl Future<Output = Result<Block, Setback>>,
+    ) -> Result<(), Setback> {
+        self.behind_users(span, async {
+            let block = read.await?;
+            self.on_disk(place.disk, move |disk| disk.replace(&block, Epoch::ANY)).await
+        })
+        .await
+    }
+
+    /// Runs `work` on a span when there is memory for it. Then, if users have used this node
+    /// meanwhile, it rests. Their load is spread evenly, so this node's tells of its peers' too.
+    pub async fn behind_users<T>(&self, span: SpanId, work: impl Future<Output = T>) -> T {
+        let _memory = self.mending_bytes.acquire_many(span.len).await;
+        let (began, user_calls) = (Instant::now(), self.storage.user_calls());
+        let result = work.await;
+        if self.storage.user_calls() != user_calls {
+            sleep((began.elapsed() * REST_PER_WORK).min(MAX_REST)).await;
+        }
+        result
+    }
+
+    /// Copies a block from its `twin`, or failing that rebuilds it from the rest of its span.
+    pub async fn read_nearby(
+        &self,
+        block: BlockId,
+        twin: Option<DiskAt>,
+    ) -> Result<Block, Setback> {
+        if let Some(twin) = twin
+            && let Ok(copy) = self.read_block(twin, block, Lane::Local).await
+        {
+            return Ok(copy);
+        }
+        let span = self.gather(block.span, self.region, Lane::Local).await?;
+        Ok(span.blocks()[usize::from(block.index)].clone())
+    }
+
+    pub async fn read_abroad(&self, block: BlockId, origin: RegionId) -> Result<Block, Setback> {
+        let span = self.gather_abroad(block.span, origin).await?;
+        Ok(span.blocks()[usize::from(block.index)].clone())
+    }
+
+    /// Where a span's file was written, if that file's record names the span.
+    pub async fn origin_if_saved(&self, span: SpanId) -> Result<Option<RegionId>, Setback> {
+        let records = self.records(vec![span.file]).await?;
+        Ok(records.get(&span.file).filter(|layout| names(layout, span)).map(|layout| layout.origin))
+    }
+
+    /// The layouts of those of `files` that have a record, as far as this region knows.
+    pub async fn records(&self, files: Vec<FileId>) -> Result<BTreeMap<FileId, Layout>, Setback> {
+        let ask = |(shard, files): (ShardId, Vec<FileId>)| async move {
+            let call = Fates { shard, files };
+            let fates = self.client.call_replica(shard.into(), &call).await;
+            fates.map(|fates| call.files.into_iter().zip(fates))
+        };
+        let mut replies =
+            stream::iter(self.by_home(files)).map(ask).buffer_unordered(FATE_CALLS_AT_ONCE);
+        let mut records = BTreeMap::new();
+        while let Some(fates) = replies.next().await {
+            records.extend(fates?.filter_map(|(file, layout)| Some((file, layout?))));
+        }
+        Ok(records)
+    }
+
+    /// Sorts files into batches by their home shards. One whose id names no shard is left out.
+    pub fn by_home(&self, mut files: Vec<FileId>) -> Vec<(ShardId, Vec<FileId>)> {
+        let shards = self.client.map().shards;
+        files.retain(|file| shards.contains(file.home()));
+        files.sort_unstable_by_key(|&file| (file.home(), file));
+        files.dedup();
+        let homes = files.chunk_by(|a, b| a.home() == b.home());
+        let batches = homes.flat_map(|files| files.chunks(FATES_AT_ONCE));
+        batches.map(|files| (files[0].home(), files.to_vec())).collect()
+    }
+}
+
+/// Whether `span` is the one that `layout` has in its place.
+pub fn names(layout: &Layout, span: SpanId) -> bool {
+    layout.spans.get(span.number as usize) == Some(&span.span())
+}

@@ -1,0 +1,154 @@
+//! What all of a keeper's work shares, and the heartbeat that tells the registry of its disks.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidewater_blocks::Disk;
+use tidewater_client::Client;
+use tidewater_net::Peer;
+use tidewater_protocol::block::Refusal;
+use tidewater_protocol::registry::{DiskReport, Heartbeat};
+use tidewater_protocol::volume::DiskAt;
+use tidewater_protocol::{Call, DiskId, Failure, GroupId, NodeId, RegionId, VolumeId};
+use tidewater_storage::{Storage, Urgency};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use crate::courier::Courier;
+use crate::mirror::Mirror;
+
+/// How many bytes of spans repair and scrub may hold in memory.
+const MENDING_BYTES: usize = 128 << 20;
+
+/// Volumes share this many locks.
+const VOLUME_LOCKS: usize = 1024;
+
+/// Why a piece of work was not done. It is only ever logged: the work is tried again later.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Setback {
+    #[error(transparent)]
+    Disk(#[from] Refusal),
+    #[error(transparent)]
+    Node(#[from] Failure),
+    #[error(transparent)]
+    Metadata(#[from] tidewater_client::Error),
+    #[error("the volume has no known site in that region")]
+    NoSite,
+    #[error("too few of the volume's disks answer")]
+    TooFewDisks,
+    #[error("too few of the span's blocks can be read")]
+    TooFewBlocks,
+}
+
+/// One of this node's disks, in its place in one volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub volume: VolumeId,
+    pub index: usize,
+    pub disk: DiskId,
+}
+
+pub struct Keeper {
+    pub node: NodeId,
+    pub region: RegionId,
+    pub client: Client,
+    pub storage: Arc<Storage>,
+    pub mirror: Mirror,
+    pub courier: Courier,
+    pub mending_bytes: Semaphore,
+    /// The disks that worked at the last heartbeat.
+    working: Mutex<Vec<DiskId>>,
+    /// The disks that have been compared with their peers since the boot.
+    pub checked: Mutex<BTreeSet<DiskId>>,
+    volume_locks: Vec<tokio::sync::Mutex<()>>,
+}
+
+impl Keeper {
+    pub fn new(node: NodeId, client: Client, storage: Arc<Storage>) -> Arc<Keeper> {
+        Arc::new(Keeper {
+            node,
+            region: client.region(),
+            mirror: Mirror::new(node),
+            courier: Courier::new(),
+            mending_bytes: Semaphore::new(MENDING_BYTES),
+            working: Mutex::default(),
+            checked: Mutex::default(),
+            volume_locks: (0..VOLUME_LOCKS).map(|_| Default::default()).collect(),
+            client,
+            storage,
+        })
+    }
+
+    /// Does all of the keeper's work, for good.
+    pub async fn run(self: &Arc<Self>) {
+        let keeper = || self.clone();
+        let loops = [
+            keeper().beat().boxed(),
+            keeper().follow_registry().boxed(),
+            keeper().follow_chores().boxed(),
+            keeper().repair().boxed(),
+            keeper().mend_reported().boxed(),
+            keeper().scrub().boxed(),
+            keeper().sweep().boxed(),
+        ];
+        join_all(loops.map(|work| self.client.env().spawn_owned(work))).await;
+    }
+
+    async fn beat(self: Arc<Self>) {
+        loop {
+            let usage = self.storage.usage().await;
+            *self.working.lock() = usage.iter().map(|&(id, _)| id).collect();
+            let disks = usage.into_iter().map(|(id, usage)| DiskReport {
+                id,
+                capacity_bytes: usage.capacity_bytes,
+                used_bytes: usage.used_bytes,
+                room_bytes: usage.room_bytes,
+                checked: self.checked.lock().contains(&id),
+            });
+            let heartbeat = Heartbeat { node: self.node, disks: disks.collect() };
+            let map = self.client.map();
+            let replicas = map.region_ids().flat_map(|id| map.replicas(GroupId::Registry, id));
+            for replica in replicas.filter_map(|&node| self.peer(node).ok()) {
+                replica.notify(&heartbeat);
+            }
+            self.courier.expire();
+            sleep(Heartbeat::PERIOD).await;
+        }
+    }
+
+    pub fn disks(&self) -> Vec<DiskId> {
+        self.working.lock().clone()
+    }
+
+    /// The way to a node. One that is known to be silent is not waited for.
+    pub fn peer(&self, node: NodeId) -> Result<Peer, Failure> {
+        let map = self.client.map();
+        let known = map.nodes.get(&node).filter(|_| !self.mirror.is_silent(node));
+        Ok(self.client.peers().node(node, &known.ok_or(Failure::Unreachable)?.address))
+    }
+
+    /// Makes a call about a disk, at that disk's node.
+    pub async fn ask<T, C>(&self, at: DiskAt, call: C) -> Result<T, Setback>
+    where
+        C: Call<Reply = Result<T, Refusal>>,
+    {
+        Ok(self.peer(at.node)?.call(&call).await??)
+    }
+
+    /// Runs `work` on one of this node's disks, behind what users want of it.
+    pub async fn on_disk<T: Send + 'static>(
+        &self,
+        disk: DiskId,
+        work: impl FnOnce(&Disk) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Setback> {
+        Ok(self.storage.on_disk(disk, Urgency::Background, work).await?)
+    }
+
+    /// Keeps this node from filling a successor while it erases what an earlier role left there.
+    pub async fn lock_volume(&self, volume: VolumeId) -> tokio::sync::MutexGuard<'_, ()> {
+        self.volume_locks[volume.0 as usize % VOLUME_LOCKS].lock().await
+    }
+}

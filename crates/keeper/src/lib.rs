@@ -1,0 +1,25 @@
+//! Background work on blocks. One keeper runs inside each storage node, and none is in charge.
+//!
+//! | Work | Who does it | What makes it resumable |
+//! |---|---|---|
+//! | follow a shard's `chores` | the live node with the best claim to the shard | a chore stays queued until it is done |
+//! | bring a span from another region (`courier`) | the live node with the best claim to the span | the disks are asked first |
+//! | `fill` a successor, or a disk that has booted | that disk's node | the disks are listed first |
+//! | `scrub` and sweep (`reap`) a disk | that disk's node | the time says where it had got to |
+//!
+//! So a keeper stores nothing of its own, and two that disagree about who is alive only repeat work.
+//! Every erasure is in `reap`, and each rests on a logged decision.
+
+mod chores;
+mod courier;
+mod fill;
+mod gather;
+mod inventory;
+mod keeper;
+mod mirror;
+mod node;
+mod reap;
+mod repair;
+mod scrub;
+
+pub use node::StorageNode;

@@ -1,0 +1,114 @@
+//! The keeper's copy of the registry's volumes, and of who is silent. It may always be behind.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tidewater_protocol::registry::{Changes, VolumeChanges};
+use tidewater_protocol::volume::{Geometry, Site, Volume};
+use tidewater_protocol::{GroupId, NodeId, RegionId, VolumeId};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::keeper::{Keeper, Place, Setback};
+
+/// How often the registry is asked what has changed.
+pub const POLL_PERIOD: Duration = Duration::from_millis(250);
+
+/// How often the cluster map and the cluster's time are read again.
+const MAP_PERIOD: Duration = Duration::from_secs(1);
+
+pub struct Mirror {
+    node: NodeId,
+    state: RwLock<State>,
+    caught_up: watch::Sender<bool>,
+}
+
+#[derive(Default)]
+struct State {
+    version: u64,
+    volumes: BTreeMap<VolumeId, Arc<Volume>>,
+    /// The volumes that involve a disk of this node.
+    mine: BTreeSet<VolumeId>,
+    silent: BTreeSet<NodeId>,
+}
+
+impl Mirror {
+    pub fn new(node: NodeId) -> Mirror {
+        Mirror { node, state: RwLock::default(), caught_up: watch::Sender::new(false) }
+    }
+
+    /// Waits until all that some replica had has been read once.
+    pub async fn caught_up(&self) {
+        _ = self.caught_up.subscribe().wait_for(|&caught_up| caught_up).await;
+    }
+
+    pub fn volume(&self, id: VolumeId) -> Option<Arc<Volume>> {
+        self.state.read().volumes.get(&id).cloned()
+    }
+
+    pub fn site(&self, id: VolumeId, region: RegionId) -> Result<(Geometry, Site), Setback> {
+        let volume = self.volume(id).ok_or(Setback::NoSite)?;
+        Ok((volume.geometry, volume.sites.get(&region).ok_or(Setback::NoSite)?.clone()))
+    }
+
+    /// The places of this node's disks, as successors too, each with its volume.
+    pub fn places(&self) -> Vec<(Place, Arc<Volume>)> {
+        let state = self.state.read();
+        let mut places = Vec::new();
+        for volume in state.mine.iter().map(|id| &state.volumes[id]) {
+            let holders = volume.sites.values().flat_map(Site::holders);
+            for (index, at) in holders.filter(|(_, at)| at.node == self.node) {
+                places.push((Place { volume: volume.id, index, disk: at.disk }, volume.clone()));
+            }
+        }
+        places
+    }
+
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.state.read().silent.contains(&node)
+    }
+
+    /// Takes in a reply, and says whether it was the last.
+    fn learn(&self, Changes { volumes, version, silent }: Changes) -> bool {
+        let is_last = volumes.len() < VolumeChanges::LIMIT;
+        let mut state = self.state.write();
+        for volume in volumes {
+            if volume.sites.values().flat_map(Site::holders).any(|(_, at)| at.node == self.node) {
+                state.mine.insert(volume.id);
+            } else {
+                state.mine.remove(&volume.id);
+            }
+            state.volumes.insert(volume.id, Arc::new(volume));
+        }
+        state.version = version;
+        // A replica that does not even hear this node is no judge of the others.
+        let is_deaf = silent.contains(&self.node);
+        state.silent = silent.into_iter().filter(|_| !is_deaf).collect();
+        drop(state);
+        self.caught_up.send_if_modified(|was| is_last && !std::mem::replace(was, true));
+        is_last
+    }
+}
+
+impl Keeper {
+    pub async fn follow_registry(self: Arc<Self>) {
+        let mut map_read = Instant::now();
+        loop {
+            let call = VolumeChanges { after: self.mirror.state.read().version };
+            match self.client.call_replica(GroupId::Registry, &call).await {
+                Ok(changes) => {
+                    if !self.mirror.learn(changes) {
+                        continue;
+                    }
+                }
+                Err(_) => self.mirror.state.write().silent.clear(),
+            }
+            if map_read.elapsed() >= MAP_PERIOD && self.client.refresh_map().await.is_ok() {
+                map_read = Instant::now();
+            }
+            sleep(POLL_PERIOD).await;
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Every erasure of a block, and the logged decision that each rests on.
+//!
+//! | The block | The decision |
+//! |---|---|
+//! | belongs to a file that was purged | the purge, which left an erase chore |
+//! | belongs to a file that was never saved | a fence, after which the file never can be |
+//! | belongs to a span that its writer wrote again elsewhere | the save, whose layout never changes |
+//! | is on a disk that no longer has its place in the volume | the registry's release of that place |
+//!
+//! That a record was not found, or that a disk is not in the mirror, only ever leads to asking.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewater_protocol::block::{BlockId, EraseBlocks, Listing};
+use tidewater_protocol::registry::Release;
+use tidewater_protocol::upkeep::{Chore, Task, Upkeep};
+use tidewater_protocol::volume::DiskAt;
+use tidewater_protocol::{DiskId, GroupId, Time, VolumeId};
+use tokio::time::{Instant, sleep};
+
+use crate::fill::names;
+use crate::keeper::{Keeper, Setback};
+
+/// How often a node looks for volumes that have left its disks.
+const TICK: Duration = Duration::from_secs(1);
+
+/// A disk is swept this many times in the time that it takes for a file to be abandoned.
+const SWEEPS_PER_ABANDONMENT: u32 = 4;
+
+/// How far the sweep of one disk has got.
+#[derive(Default)]
+struct Swept {
+    /// When all of its volumes were last swept.
+    at: Option<Instant>,
+    /// Files born before this have been looked at. Blocks that come later still are the scrub's.
+    born_before: Time,
+    /// The volumes that no longer involve the disk, and have been tidied since.
+    left: BTreeSet<VolumeId>,
+}
+
+impl Keeper {
+    /// Erases the blocks of purged files, and returns for each chore whether all of them are gone.
+    pub async fn erase_purged(&self, chores: &[Chore]) -> Vec<bool> {
+        let mut done = vec![true; chores.len()];
+        let mut by_disk = BTreeMap::<DiskAt, Vec<(usize, BlockId)>>::new();
+        for (position, chore) in chores.iter().enumerate() {
+            let spans = self.spans_of(chore).inspect_err(|_| done[position] = false);
+            for span in spans.unwrap_or_default() {
+                // A volume without a site here has never had a block here.
+                let Ok((_, site)) = self.mirror.site(span.volume, self.region) else { continue };
+                for (index, at) in site.holders() {
+                    by_disk.entry(at).or_default().push((position, span.block(index)));
+                }
+            }
+        }
+        let batches = by_disk.iter().flat_map(|(&at, blocks)| {
+            blocks.chunks(Listing::MAX_BLOCKS).map(move |batch| (at, batch))
+        });
+        let mut erasures = Vec::new();
+        for (at, batch) in batches {
+            let blocks = batch.iter().map(|&(_, block)| block).collect();
+            erasures.push(async move {
+                (batch, self.ask(at, EraseBlocks { disk: at.disk, blocks }).await)
+            });
+        }
+        for (batch, _) in join_all(erasures).await.into_iter().filter(|(_, erased)| erased.is_err())
+        {
+            batch.iter().for_each(|&(position, _)| done[position] = false);
+        }
+        done
+    }
+
+    /// Looks for blocks on this node's disks that no chore will ever erase.
+    pub async fn sweep(self: Arc<Self>) {
+        self.mirror.caught_up().await;
+        let mut progress = BTreeMap::<DiskId, Swept>::new();
+        loop {
+            sleep(TICK).await;
+            for disk in self.disks() {
+                if let Err(setback) = self.sweep_disk(disk, progress.entry(disk).or_default()).await
+                {
+                    tracing::debug!(%disk, %setback, "a sweep was not completed");
+                }
+            }
+        }
+    }
+
+    async fn sweep_disk(&self, disk: DiskId, swept: &mut Swept) -> Result<(), Setback> {
+        let volumes = self.on_disk(disk, |disk| disk.volumes()).await?;
+        let has_left = |&volume: &VolumeId| {
+            !self.mirror.site(volume, self.region).is_ok_and(|(_, site)| site.involves(disk))
+        };
+        swept.left.retain(has_left);
+        for volume in volumes.iter().copied().filter(has_left) {
+            if !swept.left.contains(&volume) {
+                self.tidy(disk, volume, Time::MAX).await?;
+                swept.left.insert(volume);
+            }
+        }
+        let period = self.client.map().care.abandon_after / SWEEPS_PER_ABANDONMENT;
+        if swept.at.is_none_or(|at| at.elapsed() >= period) {
+            swept.at = Some(Instant::now());
+            let (abandoned_before, mut outcome) = (self.abandoned_before(), Ok(()));
+            for volume in volumes {
+                outcome = outcome.and(self.tidy(disk, volume, swept.born_before).await);
+            }
+            outcome?;
+            swept.born_before = abandoned_before;
+        }
+        Ok(())
+    }
+
+    /// Files born before this have been open for too long. It is the cluster's time, which no one
+    /// machine's clock can move. Even if it were wrong, a writer would be refused, and no file lost.
+    fn abandoned_before(&self) -> Time {
+        // A file's id gives its birth rounded down to the second.
+        self.client.now() - self.client.map().care.abandon_after - Duration::from_secs(1)
+    }
+
+    /// Erases what may go of one volume on one disk. Files born before `from` are not asked about.
+    pub async fn tidy(&self, disk: DiskId, volume: VolumeId, from: Time) -> Result<(), Setback> {
+        let ages = from..self.abandoned_before();
+        let mut after = None;
+        while let Some(blocks) = self.own_blocks(disk, volume, &mut after).await? {
+            let site = self.mirror.site(volume, self.region).map(|(_, site)| site);
+            let (mut placed, strays): (Vec<_>, Vec<_>) = blocks
+                .into_iter()
+                .partition(|block| site.as_ref().is_ok_and(|site| site.places(disk, block.index)));
+            self.erase_strays(disk, volume, strays).await?;
+            placed.retain(|block| ages.contains(&block.span.file.born()));
+            self.erase_unsaved(disk, placed).await?;
+        }
+        Ok(())
+    }
+
+    async fn erase_strays(
+        &self,
+        disk: DiskId,
+        volume: VolumeId,
+        mut blocks: Vec<BlockId>,
+    ) -> Result<(), Setback> {
+        let indexes: BTreeSet<u8> = blocks.iter().map(|block| block.index).collect();
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        let _lock = self.lock_volume(volume).await;
+        let call =
+            Release { volume, region: self.region, disk, indexes: indexes.into_iter().collect() };
+        let released = self.client.call_leader(GroupId::Registry, &call).await?;
+        blocks.retain(|block| released.contains(&block.index));
+        self.on_disk(disk, move |disk| disk.erase(&blocks)).await
+    }
+
+    async fn erase_unsaved(&self, disk: DiskId, mut blocks: Vec<BlockId>) -> Result<(), Setback> {
+        let files = || blocks.iter().map(|block| block.span.file);
+        let records = self.records(files().collect()).await?;
+        let mut fenced = BTreeSet::new();
+        for (shard, files) in
+            self.by_home(files().filter(|file| !records.contains_key(file)).collect())
+        {
+            let call = Upkeep { shard, task: Task::Fence(files) };
+            fenced.extend(self.client.call_leader(shard.into(), &call).await?);
+        }
+        blocks.retain(|block| match records.get(&block.span.file) {
+            Some(layout) => !names(layout, block.span),
+            None => fenced.contains(&block.span.file),
+        });
+        self.on_disk(disk, move |disk| disk.erase(&blocks)).await
+    }
+
+    /// The next page of the blocks that one of this node's disks holds of a volume, if there is one.
+    pub async fn own_blocks(
+        &self,
+        disk: DiskId,
+        volume: VolumeId,
+        after: &mut Option<BlockId>,
+    ) -> Result<Option<Vec<BlockId>>, Setback> {
+        let from = *after;
+        let listing = self.on_disk(disk, move |disk| disk.list(volume, from)).await?;
+        *after = listing.blocks.last().copied();
+        Ok(after.map(|_| listing.blocks))
+    }
+}

@@ -1,0 +1,232 @@
+//! Completing successors, and checking a disk that has booted against its peers.
+//!
+//! Both begin by enforcing the volume's epoch, and only then list what the disks hold. A writer needs
+//! every disk's acknowledgement, so after that no span can be added under an older epoch without
+//! being in the listing. Under the newer epoch, whoever writes knows of the successor.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{AbortHandle, abortable, join_all};
+use futures::stream::FuturesUnordered;
+use tidewater_protocol::GroupId;
+use tidewater_protocol::block::{EnforceEpoch, Refusal};
+use tidewater_protocol::registry::Succeed;
+use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Volume};
+use tokio::time::{Instant, sleep};
+
+use crate::inventory::Inventory;
+use crate::keeper::{Keeper, Place, Setback};
+use crate::mirror::POLL_PERIOD;
+
+/// How many volumes a node works on at once. Moves that can wait leave half of that free.
+const MAX_JOBS: usize = 8;
+
+/// The pause after a job has failed doubles from the first of these to the second.
+const MIN_PAUSE: Duration = Duration::from_millis(500);
+const MAX_PAUSE: Duration = Duration::from_secs(8);
+
+/// Work on one place.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    /// Fill the successor that was appointed in that epoch, and have it listed.
+    Succeed(Place, Epoch),
+    /// Compare a listed disk with its peers. It may be an old copy of itself.
+    Check(Place),
+}
+
+/// How soon a job is due. Those that sort first go first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    /// The volume could lose this many more disks.
+    Repair(isize),
+    Check,
+    Move,
+}
+
+/// What became of the jobs that this process has started.
+#[derive(Default)]
+struct Ledger {
+    running: BTreeMap<Job, AbortHandle>,
+    /// When each job that failed may be tried again, and how long it last waited.
+    resting: BTreeMap<Job, (Instant, Duration)>,
+    done: BTreeSet<Job>,
+}
+
+impl Keeper {
+    pub async fn repair(self: Arc<Self>) {
+        self.mirror.caught_up().await;
+        let (mut ledger, mut jobs) = (Ledger::default(), FuturesUnordered::new());
+        loop {
+            let wanted = self.wanted_jobs();
+            ledger.keep_only(&wanted);
+            self.note_checked(&wanted, &ledger);
+            let mut due: Vec<_> =
+                wanted.into_iter().filter(|(job, _)| ledger.is_due(job)).collect();
+            due.sort_by_key(|&(_, need)| need);
+            for (job, need) in due {
+                if ledger.running.len() < if need == Need::Move { MAX_JOBS / 2 } else { MAX_JOBS } {
+                    let (work, handle) = abortable(self.clone().work(job));
+                    ledger.running.insert(job, handle);
+                    jobs.push(self.client.env().spawn_owned(work));
+                }
+            }
+            tokio::select! {
+                biased;
+                Some(Ok((job, result))) = jobs.next() => ledger.finish(job, result),
+                () = sleep(POLL_PERIOD) => {}
+            }
+        }
+    }
+
+    fn wanted_jobs(&self) -> BTreeMap<Job, Need> {
+        let disks: BTreeSet<_> = self.disks().into_iter().collect();
+        let job = |(place, volume): (Place, Arc<Volume>)| {
+            let site = volume.sites.get(&self.region).filter(|_| disks.contains(&place.disk))?;
+            let Some(heir) = site.successor(place.index).filter(|next| next.at.disk == place.disk)
+            else {
+                return Some((Job::Check(place), Need::Check));
+            };
+            let is_lost = |&(index, at): &(usize, &DiskAt)| {
+                self.mirror.is_silent(at.node)
+                    || site.successor(index).is_some_and(|next| next.rebuilds)
+            };
+            let lost = site.disks.iter().enumerate().filter(is_lost).count();
+            let margin = volume.geometry.parity() as isize - lost as isize;
+            Some((
+                Job::Succeed(place, heir.since),
+                if heir.rebuilds { Need::Repair(margin) } else { Need::Move },
+            ))
+        };
+        self.mirror.places().into_iter().filter_map(job).collect()
+    }
+
+    /// A disk counts as checked from the first time that none of its places is left to check.
+    fn note_checked(&self, wanted: &BTreeMap<Job, Need>, ledger: &Ledger) {
+        let undone = wanted.keys().filter(|job| !ledger.done.contains(job));
+        let unchecked: BTreeSet<_> = undone
+            .filter_map(|job| if let Job::Check(place) = job { Some(place.disk) } else { None })
+            .collect();
+        let (disks, mut checked) = (self.disks(), self.checked.lock());
+        checked.extend(disks.into_iter().filter(|disk| !unchecked.contains(disk)));
+    }
+
+    async fn work(self: Arc<Self>, job: Job) -> (Job, Result<(), Setback>) {
+        let result = match job {
+            Job::Succeed(place, _) => self.succeed(place).await,
+            Job::Check(place) => self.check(place, false).await,
+        };
+        (job, result)
+    }
+
+    async fn succeed(&self, place: Place) -> Result<(), Setback> {
+        let _lock = self.lock_volume(place.volume).await;
+        let (geometry, site) = self.mirror.site(place.volume, self.region)?;
+        let heir = *site.successor(place.index).ok_or(Setback::NoSite)?;
+        let mut inventory = self.enforce(place, geometry, &site).await;
+        let witnesses = |inventory: &Inventory| {
+            site.disks.iter().filter(|&&at| inventory.has_heard(at)).count()
+        };
+        if witnesses(&inventory) < geometry.data() {
+            inventory.disks.extend(self.disks_abroad(place));
+        }
+        let abroad: Vec<_> = inventory
+            .disks
+            .iter()
+            .map(|&(_, at)| at)
+            .filter(|at| !site.involves(at.disk))
+            .collect();
+        self.fill(place, &site, &mut inventory).await?;
+
+        // Listing the successor lets its predecessor's blocks be erased, so it must be certain that
+        // nothing was overlooked. One listed disk is witness enough of every acknowledged span.
+        let map = self.client.map();
+        let is_gone = |&at: &DiskAt| {
+            !map.nodes.contains_key(&at.node)
+                || inventory.absent.contains(&(at, Refusal::NoSuchDisk.into()))
+        };
+        let heard_abroad = abroad.is_empty() || abroad.iter().any(|&at| inventory.has_heard(at));
+        let is_certain = match witnesses(&inventory) {
+            _ if !heir.rebuilds => inventory.has_heard(site.disks[place.index]),
+            0 => heard_abroad && site.disks.iter().all(is_gone),
+            _ => true,
+        };
+        if !is_certain {
+            return Err(Setback::TooFewDisks);
+        }
+        let call = Succeed {
+            volume: place.volume,
+            region: self.region,
+            epoch: site.epoch,
+            disk: place.disk,
+        };
+        let is_listed = self.client.call_leader(GroupId::Registry, &call).await?;
+        if is_listed { Ok(()) } else { Err(Refusal::StaleEpoch.into()) }
+    }
+
+    /// Restores what a listed disk lacks of its peers' spans, and if asked of other regions' too.
+    pub async fn check(&self, place: Place, abroad: bool) -> Result<(), Setback> {
+        let (geometry, site) = self.mirror.site(place.volume, self.region)?;
+        let mut inventory = self.enforce(place, geometry, &site).await;
+        if abroad {
+            inventory.disks.extend(self.disks_abroad(place));
+        }
+        self.fill(place, &site, &mut inventory).await?;
+        // This disk may be one failure. With a second away, any that answered has forgotten nothing.
+        let away = site.disks.iter().filter(|&&at| !inventory.has_heard(at)).count();
+        if away <= 1 { Ok(()) } else { Err(Setback::TooFewDisks) }
+    }
+
+    /// Has the site's disks enforce its epoch, and returns an inventory of those that now do.
+    async fn enforce(&self, place: Place, geometry: Geometry, site: &Site) -> Inventory {
+        let enforce = |(index, at): (usize, DiskAt)| async move {
+            let call = EnforceEpoch { disk: at.disk, volume: place.volume, epoch: site.epoch };
+            // No writer can have an epoch before the first.
+            let is_first = site.epoch == Epoch::default().next();
+            (index, at, if is_first { Ok(site.epoch) } else { self.ask(at, call).await })
+        };
+        let mut inventory = Inventory::new(place.volume, geometry, Vec::new());
+        for (index, at, enforced) in join_all(site.holders().map(enforce)).await {
+            match enforced {
+                Ok(_) => inventory.disks.push((index, at)),
+                Err(setback) => inventory.absent.push((at, setback)),
+            }
+        }
+        inventory
+    }
+
+    fn disks_abroad(&self, place: Place) -> Vec<(usize, DiskAt)> {
+        let regions = self.other_regions(self.region).into_iter();
+        let sites = regions.filter_map(|region| self.mirror.site(place.volume, region).ok());
+        sites.flat_map(|(_, site)| site.disks.into_iter().enumerate()).collect()
+    }
+}
+
+impl Ledger {
+    /// Stops and forgets the jobs that the registry has overtaken.
+    fn keep_only(&mut self, wanted: &BTreeMap<Job, Need>) {
+        let overtaken = self.running.extract_if(.., |job, _| !wanted.contains_key(job));
+        overtaken.for_each(|(_, handle)| handle.abort());
+        self.resting.retain(|job, _| wanted.contains_key(job));
+        self.done.retain(|job| wanted.contains_key(job));
+    }
+
+    fn is_due(&self, job: &Job) -> bool {
+        let has_rested = self.resting.get(job).is_none_or(|&(until, _)| until <= Instant::now());
+        has_rested && !self.running.contains_key(job) && !self.done.contains(job)
+    }
+
+    fn finish(&mut self, job: Job, result: Result<(), Setback>) {
+        self.running.remove(&job);
+        let Err(setback) = result else {
+            self.done.insert(job);
+            return;
+        };
+        let pause =
+            self.resting.get(&job).map_or(MIN_PAUSE, |&(_, last)| (last * 2).min(MAX_PAUSE));
+        self.resting.insert(job, (Instant::now() + pause, pause));
+        tracing::debug!(?job, %setback, "a repair has to wait");
+    }
+}

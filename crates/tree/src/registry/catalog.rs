@@ -1,0 +1,358 @@
+//! The replicated catalog of disks and volumes, and the rules for changing it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::registry::{Drain, Release, Succeed};
+use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Successor, Volume};
+use tidewater_protocol::{DiskId, NodeId, RegionId, VolumeId};
+use tidewater_store::{Fault, State};
+
+use crate::table::Table;
+
+const DISKS: Table<DiskId, Disk> = Table::new(b'd');
+const VOLUMES: Table<VolumeId, (u64, Volume)> = Table::new(b'v');
+
+/// A logged change to the [`Catalog`]. One that no longer fits when it is applied changes nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants describe their fields")]
+pub enum Amendment {
+    /// Takes in a disk.
+    Enrol { at: DiskAt, region: RegionId, capacity_bytes: u64 },
+    /// Drops a disk that no volume involves.
+    Forget(DiskId),
+    /// Adds a volume, if `id` is the next.
+    Open { id: VolumeId, geometry: Geometry },
+    /// Gives a volume its first disks in a region.
+    Place { volume: VolumeId, region: RegionId, disks: Vec<DiskAt> },
+    /// Replaces the successors of a site that is still at `epoch`.
+    Appoint { volume: VolumeId, region: RegionId, epoch: Epoch, successors: Vec<Successor> },
+    /// The call of that name.
+    Succeed(Succeed),
+    /// The call of that name.
+    Drain(Drain),
+    /// The call of that name. It changes nothing, but its answer has a place in the log.
+    Release(Release),
+}
+
+/// What applying an [`Amendment`] came to.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Amended {
+    /// It took effect.
+    Done,
+    /// It did not, for this reason.
+    Refused(String),
+    /// The reply to a [`Release`].
+    Released(Vec<u8>),
+}
+
+/// What is logged about a disk. Its health and use are not: see [`Census`](super::Census).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Disk {
+    pub at: DiskAt,
+    pub region: RegionId,
+    /// Its size when it was enrolled.
+    pub capacity_bytes: u64,
+    pub draining: bool,
+}
+
+/// The volumes that involve one disk.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Load {
+    pub volumes: BTreeSet<VolumeId>,
+    /// How many of each geometry it will be listed in once all successors are complete.
+    pub places: [u32; Geometry::ALL.len()],
+    /// How many it is a successor in.
+    pub incoming: u32,
+}
+
+/// Every disk and volume, in memory, with the indexes that spare the planner a scan.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Catalog {
+    disks: BTreeMap<DiskId, Disk>,
+    /// Indexed by id. Each volume comes with the version of the catalog that last changed it.
+    volumes: Vec<(u64, Volume)>,
+    by_version: BTreeMap<u64, VolumeId>,
+    by_geometry: [Vec<VolumeId>; Geometry::ALL.len()],
+    loads: BTreeMap<DiskId, Load>,
+    sites: BTreeMap<(RegionId, Geometry), usize>,
+    moving: BTreeSet<(RegionId, VolumeId)>,
+}
+
+impl Catalog {
+    /// Reads the catalog back from the keys that [`Catalog::apply`] wrote.
+    pub fn load(state: &dyn State) -> Result<Catalog, Fault> {
+        let disks = DISKS.all(state).collect::<Result<_, _>>()?;
+        let mut catalog = Catalog { disks, ..Catalog::default() };
+        for row in VOLUMES.all(state) {
+            let (_, (version, volume)) = row?;
+            if volume.id != catalog.next_id() {
+                return Err(Fault(format!("volume {} is missing", catalog.next_id())));
+            }
+            catalog.insert(version, volume);
+        }
+        Ok(catalog)
+    }
+
+    /// Applies one amendment, here and in `state`.
+    pub fn apply(&mut self, state: &mut dyn State, amendment: Amendment) -> Amended {
+        let result = match amendment {
+            Amendment::Enrol { at, region, capacity_bytes } => {
+                self.enrol(state, Disk { at, region, capacity_bytes, draining: false })
+            }
+            Amendment::Forget(disk) => self.forget(state, disk),
+            Amendment::Open { id, geometry } => self.open(state, id, geometry),
+            Amendment::Place { volume, region, disks } => {
+                self.change_site(state, volume, region, |site| match site {
+                    None => Ok((disks, Vec::new())),
+                    Some(_) => Err("the volume has its disks already"),
+                })
+            }
+            Amendment::Appoint { volume, region, epoch, successors } => {
+                self.change_site(state, volume, region, |site| {
+                    let site =
+                        site.filter(|site| site.epoch == epoch).ok_or("the epoch is over")?;
+                    Ok((site.disks.clone(), successors))
+                })
+            }
+            Amendment::Succeed(call) => {
+                self.change_site(state, call.volume, call.region, |site| succeed(site, &call))
+            }
+            Amendment::Drain(call) => self.drain(state, &call),
+            Amendment::Release(call) => return Amended::Released(self.release(call)),
+        };
+        result.map_or_else(Amended::Refused, |()| Amended::Done)
+    }
+
+    fn enrol(&mut self, state: &mut dyn State, disk: Disk) -> Result<(), String> {
+        // A disk that was carried to another machine could put two blocks of a span on one. It is
+        // treated as dead, and enrolled afresh once it has been forgotten.
+        if self.disks.contains_key(&disk.at.disk) {
+            return Err(format!("disk {} is enrolled already", disk.at.disk));
+        }
+        self.store_disk(state, disk);
+        Ok(())
+    }
+
+    fn forget(&mut self, state: &mut dyn State, disk: DiskId) -> Result<(), String> {
+        if self.loads.contains_key(&disk) {
+            return Err(format!("disk {disk} is in use"));
+        }
+        self.disks.remove(&disk);
+        DISKS.delete(state, &disk);
+        Ok(())
+    }
+
+    fn open(
+        &mut self,
+        state: &mut dyn State,
+        id: VolumeId,
+        geometry: Geometry,
+    ) -> Result<(), String> {
+        if id != self.next_id() {
+            return Err(format!("the next volume is {}", self.next_id()));
+        }
+        self.store_volume(state, Volume { id, geometry, sites: BTreeMap::new() });
+        Ok(())
+    }
+
+    /// Every change to a site comes through here, so each gets a new epoch and the same checks.
+    fn change_site(
+        &mut self,
+        state: &mut dyn State,
+        id: VolumeId,
+        region: RegionId,
+        change: impl FnOnce(Option<&Site>) -> Result<(Vec<DiskAt>, Vec<Successor>), &'static str>,
+    ) -> Result<(), String> {
+        let mut volume = self.volume(id).ok_or("there is no such volume")?.clone();
+        let old = volume.sites.get(&region);
+        let (disks, successors) = change(old)?;
+        let epoch = old.map_or(Epoch::default(), |site| site.epoch).next();
+        let site = Site { epoch, disks, successors };
+        let enrolled = |at: DiskAt| {
+            self.disks.get(&at.disk).is_some_and(|disk| disk.at == at && disk.region == region)
+        };
+        if !site.holders().all(|(_, at)| enrolled(at)) || !is_sound(&site, volume.geometry) {
+            return Err(
+                "a site needs a disk of its region for each block, on distinct machines".into()
+            );
+        }
+        volume.sites.insert(region, site);
+        self.store_volume(state, volume);
+        Ok(())
+    }
+
+    fn drain(&mut self, state: &mut dyn State, call: &Drain) -> Result<(), String> {
+        let find = |id| self.disks.get(id).copied().ok_or_else(|| format!("there is no disk {id}"));
+        let disks = call.disks.iter().map(find).collect::<Result<Vec<_>, _>>()?;
+        if call.draining {
+            for region in disks.iter().map(|disk| disk.region).collect::<BTreeSet<_>>() {
+                self.check_machines(region, |disk| !call.disks.contains(&disk.at.disk))?;
+            }
+        }
+        for disk in disks {
+            self.store_disk(state, Disk { draining: call.draining, ..disk });
+        }
+        Ok(())
+    }
+
+    /// Checks that the disks that are `kept`, and not draining, can hold every site of `region`.
+    pub(super) fn check_machines(
+        &self,
+        region: RegionId,
+        kept: impl Fn(&Disk) -> bool,
+    ) -> Result<(), String> {
+        let kept = self.disks_in(region).filter(|disk| !disk.draining && kept(disk));
+        let machines = kept.map(|disk| disk.at.node).collect::<BTreeSet<NodeId>>().len();
+        match Geometry::ALL.into_iter().rfind(|&geometry| self.sites(region, geometry) > 0) {
+            Some(widest) if machines < widest.width() => {
+                let width = widest.width();
+                Err(format!("{widest} volumes need {width} machines, and {machines} would be left"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn release(&self, Release { volume, region, disk, mut indexes }: Release) -> Vec<u8> {
+        let site = self.site(volume, region);
+        indexes.retain(|&index| !site.is_some_and(|site| site.places(disk, index)));
+        indexes
+    }
+
+    fn store_disk(&mut self, state: &mut dyn State, disk: Disk) {
+        DISKS.put(state, &disk.at.disk, &disk);
+        self.disks.insert(disk.at.disk, disk);
+    }
+
+    fn store_volume(&mut self, state: &mut dyn State, volume: Volume) {
+        let version = self.by_version.last_key_value().map_or(0, |(&version, _)| version) + 1;
+        VOLUMES.put(state, &volume.id, &(version, volume.clone()));
+        self.insert(version, volume);
+    }
+
+    fn insert(&mut self, version: u64, volume: Volume) {
+        let id = volume.id;
+        if id == self.next_id() {
+            self.by_geometry[volume.geometry as usize].push(id);
+            self.volumes.push((version, volume.clone()));
+        } else {
+            let slot = &mut self.volumes[id.0 as usize];
+            let (old_version, old) = std::mem::replace(slot, (version, volume.clone()));
+            self.by_version.remove(&old_version);
+            self.count(&old, -1);
+        }
+        self.by_version.insert(version, id);
+        self.count(&volume, 1);
+    }
+
+    /// Adds a volume to the indexes, or with a `sign` of minus one takes it out.
+    fn count(&mut self, volume: &Volume, sign: i32) {
+        let add = |count: &mut u32| *count = count.strict_add_signed(sign);
+        for (&region, site) in &volume.sites {
+            let sites = self.sites.entry((region, volume.geometry)).or_default();
+            *sites = sites.strict_add_signed(sign as isize);
+            set_member(
+                &mut self.moving,
+                (region, volume.id),
+                sign > 0 && !site.successors.is_empty(),
+            );
+            for (index, at) in site.holders() {
+                let load = self.loads.entry(at.disk).or_default();
+                let heir = site.successor(index).map(|next| next.at);
+                if heir == Some(at) {
+                    add(&mut load.incoming);
+                }
+                if heir.is_none_or(|heir| heir == at) {
+                    add(&mut load.places[volume.geometry as usize]);
+                }
+                set_member(&mut load.volumes, volume.id, sign > 0);
+                if load.volumes.is_empty() {
+                    self.loads.remove(&at.disk);
+                }
+            }
+        }
+    }
+
+    /// The volumes that changed after `version`, each with the version that it changed in.
+    pub(super) fn changes(&self, version: u64) -> impl Iterator<Item = &(u64, Volume)> {
+        let later = self.by_version.range(version.saturating_add(1)..);
+        later.map(|(_, id)| &self.volumes[id.0 as usize])
+    }
+
+    pub(super) fn next_id(&self) -> VolumeId {
+        VolumeId(self.volumes.len() as u32)
+    }
+
+    pub(super) fn volume(&self, id: VolumeId) -> Option<&Volume> {
+        self.volumes.get(id.0 as usize).map(|(_, volume)| volume)
+    }
+
+    pub(super) fn site(&self, id: VolumeId, region: RegionId) -> Option<&Site> {
+        self.volume(id)?.sites.get(&region)
+    }
+
+    pub(super) fn volumes_of(&self, geometry: Geometry) -> &[VolumeId] {
+        &self.by_geometry[geometry as usize]
+    }
+
+    /// How many volumes of `geometry` have a site in `region`.
+    pub(super) fn sites(&self, region: RegionId, geometry: Geometry) -> usize {
+        self.sites.get(&(region, geometry)).copied().unwrap_or(0)
+    }
+
+    /// The volumes whose site in `region` has successors.
+    pub(super) fn moving(&self, region: RegionId) -> impl Iterator<Item = VolumeId> {
+        self.moving.range((region, VolumeId(0))..=(region, VolumeId(u32::MAX))).map(|&(_, id)| id)
+    }
+
+    pub(super) fn disk(&self, id: DiskId) -> Option<&Disk> {
+        self.disks.get(&id)
+    }
+
+    pub(super) fn disks(&self) -> impl Iterator<Item = &Disk> {
+        self.disks.values()
+    }
+
+    pub(super) fn disks_in(&self, region: RegionId) -> impl Iterator<Item = &Disk> {
+        self.disks().filter(move |disk| disk.region == region)
+    }
+
+    pub(super) fn load_of(&self, disk: DiskId) -> &Load {
+        static IDLE: Load = Load { volumes: BTreeSet::new(), places: [0; _], incoming: 0 };
+        self.loads.get(&disk).unwrap_or(&IDLE)
+    }
+}
+
+/// The site's disks and successors once the successor that `call` names is listed.
+fn succeed(
+    site: Option<&Site>,
+    call: &Succeed,
+) -> Result<(Vec<DiskAt>, Vec<Successor>), &'static str> {
+    let Site { mut disks, mut successors, .. } = site.ok_or("there is no such site")?.clone();
+    // Blocks may have passed the disk by if it was dismissed and appointed again since the listing.
+    let complete = |next: &Successor| next.at.disk == call.disk && next.since <= call.epoch;
+    let position = successors.iter().position(complete).ok_or("it is not that successor")?;
+    let next = successors.remove(position);
+    disks[usize::from(next.index)] = next.at;
+    Ok((disks, successors))
+}
+
+/// Whether no machine holds two different blocks of a span, now or after any successor is listed.
+fn is_sound(site: &Site, geometry: Geometry) -> bool {
+    let clash = |(i, a): (usize, DiskAt), (j, b): (usize, DiskAt)| {
+        a.disk == b.disk || (i != j && a.node == b.node)
+    };
+    let indexes: BTreeSet<_> = site.successors.iter().map(|next| next.index).collect();
+    site.disks.len() == geometry.width()
+        && indexes.len() == site.successors.len()
+        && indexes.iter().all(|&index| usize::from(index) < geometry.width())
+        && site.holders().enumerate().all(|(n, a)| site.holders().take(n).all(|b| !clash(a, b)))
+}
+
+fn set_member<T: Ord>(set: &mut BTreeSet<T>, value: T, member: bool) {
+    if member {
+        set.insert(value);
+    } else {
+        set.remove(&value);
+    }
+}

@@ -1,0 +1,320 @@
+//! What the registry's leader does next: rebuild, drain, rebalance, and keep volumes open.
+//!
+//! A plan is made afresh from the catalog and the census each time, so a new leader carries on where
+//! the old one stopped. It only appoints successors. The storage nodes do the copying.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use tidewater_protocol::volume::{DiskAt, Geometry, Site, Successor};
+use tidewater_protocol::{NodeId, RegionId, VolumeId};
+
+use super::pool::{Member, Pool};
+use super::survey::SPARE_MACHINES;
+use super::{Amendment, Survey};
+
+/// A plan stops growing at this many amendments, which keeps it to one modest log entry.
+const MAX_AMENDMENTS: usize = 2048;
+
+/// How many coded volumes each disk is listed in. That many others share in rebuilding it.
+const CODED_PLACES: usize = 80;
+
+/// How many volumes of copies each disk is listed in. They hold few of the bytes.
+const COPIES_PLACES: usize = 6;
+
+/// Even the smallest cluster has this many volumes of each geometry, to fill its disks evenly.
+const MIN_VOLUMES: usize = 64;
+
+/// A move closes its volume to writers, so those that can wait go a few at a time to each disk.
+const MAX_INCOMING: u32 = 4;
+
+/// A disk takes volumes from others while one more would leave it short of this part of its share.
+const FAIR_ENOUGH: f64 = 0.95;
+
+/// A disk this full sheds volumes to disks that are emptier by [`CROWDED_MARGIN`].
+const CROWDED: f64 = 0.9;
+const CROWDED_MARGIN: f64 = 0.1;
+
+impl Survey<'_> {
+    /// The amendments to log next, the most urgent first. `seed` makes its random choices.
+    pub fn plan(&self, seed: u64) -> Vec<Amendment> {
+        let mut plan = Plan { survey: *self, amendments: Vec::new(), touched: BTreeSet::new() };
+        plan.enrol();
+        // Disks that have just been heard should get their share of whatever is placed.
+        if !plan.amendments.is_empty() {
+            return plan.amendments;
+        }
+        let known = |&region: &RegionId| self.census.contact(region).allows_planning();
+        let regions = self.map.region_ids().filter(known);
+        let mut pools: Vec<_> = regions.map(|region| Pool::new(self, region, seed)).collect();
+        for pool in &mut pools {
+            plan.rebuild(pool);
+            plan.place_missing(pool);
+            plan.shed(pool);
+            Geometry::ALL.into_iter().for_each(|geometry| plan.rebalance(pool, geometry));
+        }
+        plan.open(&mut pools);
+        plan.amendments
+    }
+}
+
+struct Plan<'a> {
+    survey: Survey<'a>,
+    amendments: Vec<Amendment>,
+    /// The sites that this plan changes. A second change would find its epoch over.
+    touched: BTreeSet<(RegionId, VolumeId)>,
+}
+
+impl<'a> Plan<'a> {
+    fn is_full(&self) -> bool {
+        self.amendments.len() >= MAX_AMENDMENTS
+    }
+
+    fn enrol(&mut self) {
+        let Survey { map, catalog, census } = self.survey;
+        let news = census.reports().filter_map(|(at, report)| {
+            let (region, capacity_bytes) = (map.nodes.get(&at.node)?.region, report.capacity_bytes);
+            catalog.disk(at.disk).is_none().then_some(Amendment::Enrol {
+                at,
+                region,
+                capacity_bytes,
+            })
+        });
+        // A drained disk is remembered while its node is in the map, in case it is switched on again.
+        let gone = catalog.disks().filter(|disk| {
+            census.heard(disk.at).is_dead(map)
+                && catalog.load_of(disk.at.disk).volumes.is_empty()
+                && !(disk.draining && map.nodes.contains_key(&disk.at.node))
+        });
+        let gone = gone.map(|disk| Amendment::Forget(disk.at.disk));
+        self.amendments.extend(news.chain(gone).take(MAX_AMENDMENTS));
+    }
+
+    /// Appoints successors to dead disks, and dismisses those that are dead, draining or full.
+    fn rebuild(&mut self, pool: &mut Pool) {
+        let survey = self.survey;
+        let Survey { map, catalog, census } = survey;
+        let is_dead = |at: DiskAt| census.heard(at).is_dead(map);
+        let dead = catalog.disks_in(pool.region).filter(|disk| is_dead(disk.at));
+        let hit = dead.flat_map(|disk| catalog.load_of(disk.at.disk).volumes.iter().copied());
+        let hit: BTreeSet<_> = hit.chain(catalog.moving(pool.region)).collect();
+        let mut hit: Vec<_> = hit.into_iter().filter_map(|id| self.site(pool, id)).collect();
+        hit.sort_by_cached_key(|(_, geometry, site)| {
+            let silent = site.disks.iter().filter(|&&at| census.heard(at).is_silent()).count();
+            Reverse(silent as isize - geometry.parity() as isize)
+        });
+        for (id, geometry, site) in hit {
+            let mut next = site.clone();
+            next.successors.retain(|heir| {
+                let draining = catalog.disk(heir.at.disk).is_none_or(|disk| disk.draining);
+                !is_dead(heir.at) && !draining && survey.has_slack(heir.at)
+            });
+            for heir in &mut next.successors {
+                heir.rebuilds = is_dead(site.disks[usize::from(heir.index)]);
+            }
+            for (index, &at) in site.disks.iter().enumerate() {
+                if is_dead(at)
+                    && next.successor(index).is_none()
+                    && let Some(at) = pool.successor(geometry, |new| fits(&next, index, new.at))
+                {
+                    next.successors.push(successor(site, index, at, true));
+                }
+            }
+            if next != *site && !self.is_full() {
+                self.appoint(pool, id, site, next.successors);
+            }
+        }
+    }
+
+    /// Gives sites to the volumes that were opened while this region could not take them.
+    fn place_missing(&mut self, pool: &mut Pool) {
+        let (catalog, region) = (self.survey.catalog, pool.region);
+        for geometry in Geometry::ALL {
+            let all = catalog.volumes_of(geometry);
+            let missing = all.iter().filter(|&&id| catalog.site(id, region).is_none());
+            let count = all.len() - catalog.sites(region, geometry);
+            for &volume in missing.take(count) {
+                if self.is_full() || !self.place(pool, volume, geometry, &[]) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Moves volumes off draining disks, and off those that are much fuller than others.
+    fn shed(&mut self, pool: &mut Pool) {
+        let catalog = self.survey.catalog;
+        let draining = catalog.disks_in(pool.region).filter(|disk| disk.draining);
+        let draining = draining.map(|disk| (disk.at, f64::MAX, usize::MAX));
+        let crowded = pool.members.iter().filter(|member| member.fullness > CROWDED);
+        // What a crowded disk sheds shows in its use only later, so it sheds one volume at a time.
+        let crowded = crowded.map(|member| (member.at, member.fullness - CROWDED_MARGIN, 1));
+        for (from, emptier_than, at_once) in draining.chain(crowded).collect::<Vec<_>>() {
+            let takes = |new: &Member| {
+                new.has_room && new.incoming < MAX_INCOMING && new.fullness < emptier_than
+            };
+            if !pool.members.iter().any(takes) {
+                continue;
+            }
+            let places = self.places_on(pool, from);
+            let leaving =
+                places.iter().filter(|(.., site, index)| site.successor(*index).is_some());
+            let mut allowed = at_once.saturating_sub(leaving.count());
+            for (id, geometry, site, index) in places {
+                if allowed > 0
+                    && self.may_move(pool, id, site)
+                    && let Some(to) =
+                        pool.successor(geometry, |new| takes(new) && fits(site, index, new.at))
+                {
+                    self.appoint(pool, id, site, vec![successor(site, index, to, false)]);
+                    allowed -= 1;
+                }
+            }
+        }
+    }
+
+    /// Lets each disk that has less than its share of places take one from a disk that has more.
+    fn rebalance(&mut self, pool: &mut Pool, geometry: Geometry) {
+        let members = || pool.members.iter();
+        let places: f64 = members().map(|each| f64::from(each.places[geometry as usize])).sum();
+        let fair = places / members().map(|each| each.capacity_bytes as f64).sum::<f64>();
+        for position in 0..pool.members.len() {
+            let to = pool.members[position];
+            let short = to.density(geometry, 1) < fair * FAIR_ENOUGH;
+            if !short || to.fullness > CROWDED - CROWDED_MARGIN || to.incoming >= MAX_INCOMING {
+                continue;
+            }
+            // Each move leaves the giver no worse off than the taker, so none is ever undone.
+            let gives = |from: &Member| from.density(geometry, -1) >= to.density(geometry, 1);
+            let Some(&mut from) = pool.best(gives, |from| (0, -from.density(geometry, 0))) else {
+                continue;
+            };
+            let movable =
+                self.places_on(pool, from.at).into_iter().find(|&(id, of, site, index)| {
+                    of == geometry && self.may_move(pool, id, site) && fits(site, index, to.at)
+                });
+            if let Some((id, _, site, index)) = movable {
+                self.appoint(pool, id, site, vec![successor(site, index, to.at, false)]);
+                pool.members[position].places[geometry as usize] += 1;
+                pool.members[position].incoming += 1;
+                if let Some(from) = pool.members.iter_mut().find(|each| each.at == from.at) {
+                    from.places[geometry as usize] -= 1;
+                }
+            }
+        }
+    }
+
+    /// Opens volumes until each disk has its number, and no two machines can close them all.
+    fn open(&mut self, pools: &mut [Pool]) {
+        let catalog = self.survey.catalog;
+        let settled = self.amendments.is_empty()
+            && pools.iter().all(|pool| catalog.moving(pool.region).next().is_none());
+        let mut next = catalog.next_id();
+        for geometry in self.survey.geometries() {
+            let able = pools.iter().filter(|pool| pool.machines >= geometry.width());
+            let Some(disks) = able.map(|pool| pool.members.len()).max() else { continue };
+            let places = if geometry == Geometry::Copies { COPIES_PLACES } else { CODED_PLACES };
+            let wanted = (disks * places / geometry.width()).max(MIN_VOLUMES);
+            let have = catalog.volumes_of(geometry).len();
+            // New disks first take their share of the volumes that hold something. If they were
+            // given new ones instead, the numbers would be even but the bytes would not.
+            let count = if settled || have < wanted / 2 { wanted.saturating_sub(have) } else { 0 };
+            let mut avoided = vec![vec![Vec::new(); pools.len()]; count.min(MAX_AMENDMENTS)];
+            if count == 0 && have < 2 * wanted {
+                let weak: Vec<_> = pools.iter().map(|pool| self.weakness(pool, geometry)).collect();
+                if weak.iter().any(Option::is_some) {
+                    avoided.push(weak.into_iter().map(Option::unwrap_or_default).collect());
+                }
+            }
+            for avoided in avoided {
+                if self.is_full() {
+                    return;
+                }
+                self.amendments.push(Amendment::Open { id: next, geometry });
+                for (pool, avoid) in pools.iter_mut().zip(avoided) {
+                    self.place(pool, next, geometry, &avoid);
+                }
+                next.0 += 1;
+            }
+        }
+    }
+
+    /// A few machines whose death would leave the region no open volume of `geometry`, although the
+    /// rest could hold one. Writers cannot wait for the registry to notice, so it looks ahead.
+    fn weakness(&self, pool: &Pool, geometry: Geometry) -> Option<Vec<NodeId>> {
+        let Survey { catalog, .. } = self.survey;
+        let spare = pool.machines.checked_sub(geometry.width())?.min(SPARE_MACHINES);
+        if catalog.sites(pool.region, geometry) < catalog.volumes_of(geometry).len() {
+            return None;
+        }
+        let takes_files = |&at: &DiskAt| self.survey.is_in_service(at) && self.survey.has_room(at);
+        let sites =
+            catalog.volumes_of(geometry).iter().filter_map(|&id| catalog.site(id, pool.region));
+        // A site that is being moved will be open soon enough, on its successors.
+        let open = sites.map(settled_disks).filter(|disks| disks.iter().all(takes_files));
+        closers(open, Vec::new(), spare)
+    }
+
+    fn place(&mut self, pool: &mut Pool, volume: VolumeId, of: Geometry, avoid: &[NodeId]) -> bool {
+        let disks = if pool.machines >= of.width() { pool.site(of, avoid) } else { None };
+        let Some(disks) = disks else { return false };
+        self.amendments.push(Amendment::Place { volume, region: pool.region, disks });
+        true
+    }
+
+    fn appoint(&mut self, pool: &Pool, volume: VolumeId, site: &Site, successors: Vec<Successor>) {
+        let region = pool.region;
+        self.touched.insert((region, volume));
+        self.amendments.push(Amendment::Appoint { volume, region, epoch: site.epoch, successors });
+    }
+
+    fn may_move(&self, pool: &Pool, id: VolumeId, site: &Site) -> bool {
+        !self.is_full() && site.successors.is_empty() && !self.touched.contains(&(pool.region, id))
+    }
+
+    fn site(&self, pool: &Pool, id: VolumeId) -> Option<(VolumeId, Geometry, &'a Site)> {
+        let volume = self.survey.catalog.volume(id)?;
+        Some((id, volume.geometry, volume.sites.get(&pool.region)?))
+    }
+
+    /// The sites that list `at`, and where. They start at a random one.
+    fn places_on(&self, pool: &mut Pool, at: DiskAt) -> Vec<(VolumeId, Geometry, &'a Site, usize)> {
+        let volumes = self.survey.catalog.load_of(at.disk).volumes.iter();
+        let sites = volumes.filter_map(|&id| self.site(pool, id));
+        let mut places: Vec<_> = sites
+            .filter_map(|(id, geometry, site)| {
+                Some((id, geometry, site, site.disks.iter().position(|&each| each == at)?))
+            })
+            .collect();
+        let start = pool.draw() as usize % places.len().max(1);
+        places.rotate_left(start);
+        places
+    }
+}
+
+/// Whether `new` may succeed the disk at `index`. It may share a machine with that disk only.
+fn fits(site: &Site, index: usize, new: DiskAt) -> bool {
+    site.holders().all(|(other, at)| at != new && (other == index || at.node != new.node))
+}
+
+fn successor(site: &Site, index: usize, at: DiskAt, rebuilds: bool) -> Successor {
+    Successor { index: index as u8, at, since: site.epoch.next(), rebuilds }
+}
+
+/// The disks that a site will list once its successors are complete.
+fn settled_disks(site: &Site) -> Vec<DiskAt> {
+    let heir = |(index, &at)| site.successor(index).map_or(at, |next| next.at);
+    site.disks.iter().enumerate().map(heir).collect()
+}
+
+/// Adds at most `more` machines to `dead` so that every one of `sites` has a disk on one of them.
+fn closers(
+    mut sites: impl Iterator<Item = Vec<DiskAt>> + Clone,
+    dead: Vec<NodeId>,
+    more: usize,
+) -> Option<Vec<NodeId>> {
+    let survives = |disks: &Vec<DiskAt>| disks.iter().all(|at| !dead.contains(&at.node));
+    let Some(survivor) = sites.find(survives) else { return Some(dead) };
+    let more = more.checked_sub(1)?;
+    survivor.iter().find_map(|at| closers(sites.clone(), [&dead[..], &[at.node]].concat(), more))
+}

@@ -1,0 +1,206 @@
+//! Answers about disks and volumes, from the catalog and the census together.
+
+use std::collections::BTreeSet;
+
+use tidewater_protocol::registry::{Changes, DiskReport, DiskStatus, Drain, VolumeChanges};
+use tidewater_protocol::volume::{
+    DiskAt, Geometry, GetVolumes, OpenVolumes, Opening, RegionHealth, Site, Volume,
+};
+use tidewater_protocol::{ClusterMap, NodeKind, RegionId, VolumeId};
+
+use super::Census;
+use super::catalog::{Catalog, Disk};
+
+/// How many machines of a region may die without stopping its writers.
+pub(super) const SPARE_MACHINES: usize = 2;
+
+/// Less than one part in this many of a disk is as good as nothing.
+const CRUMB_PARTS: u64 = 200;
+
+/// The most volumes of one geometry that are looked at to find open ones for a writer.
+const MAX_SCANNED: usize = 8192;
+
+/// All that one replica of the registry knows about storage.
+#[derive(Clone, Copy)]
+pub struct Survey<'a> {
+    pub(super) map: &'a ClusterMap,
+    pub(super) catalog: &'a Catalog,
+    pub(super) census: &'a Census,
+}
+
+impl Survey<'_> {
+    /// Answers [`GetVolumes`].
+    pub fn volumes(&self, call: &GetVolumes) -> Vec<Volume> {
+        let first = call.around.0 - call.around.0 % GetVolumes::PAGE;
+        let page = first..=first + (GetVolumes::PAGE - 1);
+        page.filter_map(|id| self.seen_from(call.region, VolumeId(id))).collect()
+    }
+
+    /// Answers [`OpenVolumes`], with a sample that `random` picks.
+    pub fn opening(&self, call: &OpenVolumes, random: u64) -> Opening {
+        let nodes: BTreeSet<_> = call.avoid_nodes.iter().take(OpenVolumes::MAX_AVOIDED).collect();
+        let disks: BTreeSet<_> = call.avoid_disks.iter().take(OpenVolumes::MAX_AVOIDED).collect();
+        let answers = |at: &DiskAt| {
+            !nodes.contains(&at.node) && !disks.contains(&at.disk) && self.is_in_service(*at)
+        };
+        let sample = |geometry| {
+            let all = self.catalog.volumes_of(geometry);
+            let (before, after) = all.split_at(random as usize % all.len().max(1));
+            let mut met_full = false;
+            let mut is_open = |site: &Site| {
+                let usable = site.successors.is_empty() && site.disks.iter().all(answers);
+                let open = usable && site.disks.iter().all(|&at| self.has_room(at));
+                met_full |= usable && !open;
+                open
+            };
+            let open: Vec<_> = (after.iter().chain(before).take(MAX_SCANNED))
+                .filter(|&&id| self.catalog.site(id, call.region).is_some_and(&mut is_open))
+                .filter_map(|&id| self.seen_from(call.region, id))
+                .take(OpenVolumes::SAMPLE)
+                .collect();
+            (met_full && open.is_empty(), open)
+        };
+        let (copies_full, copies) = sample(Geometry::Copies);
+        let (wide_full, mut coded) = sample(Geometry::Wide);
+        let mut narrow_full = false;
+        if coded.is_empty() {
+            (narrow_full, coded) = sample(Geometry::Narrow);
+        }
+        Opening { full: copies_full || narrow_full || wide_full && coded.is_empty(), copies, coded }
+    }
+
+    /// Answers [`VolumeChanges`].
+    pub fn changes(&self, call: &VolumeChanges) -> Changes {
+        let changed = self.catalog.changes(call.after).take(VolumeChanges::LIMIT);
+        let (versions, volumes): (Vec<_>, _) = changed.cloned().unzip();
+        let version = versions.last().copied().unwrap_or(call.after);
+        Changes { volumes, version, silent: self.census.silent_nodes() }
+    }
+
+    /// Answers [`ListDisks`](tidewater_protocol::registry::ListDisks).
+    pub fn disks(&self, region: RegionId) -> Vec<DiskStatus> {
+        let status = |disk: &Disk| DiskStatus {
+            at: disk.at,
+            capacity_bytes: self.report(disk).capacity_bytes,
+            used_bytes: self.report(disk).used_bytes,
+            silence: self.census.heard(disk.at).silence,
+            draining: disk.draining,
+            volumes: self.catalog.load_of(disk.at.disk).volumes.len() as u32,
+        };
+        self.catalog.disks_in(region).map(status).collect()
+    }
+
+    /// How `region` is, as far as a replica in the region `from` can tell.
+    pub fn health(&self, region: RegionId, from: RegionId) -> RegionHealth {
+        // Hearing nothing at all from far away says more about the link than about the disks.
+        let cut_off = region != from && !self.census.contact(region).any;
+        let (mut health, mut room_bytes) = (RegionHealth::default(), 0);
+        let mut degraded = BTreeSet::<VolumeId>::new();
+        for disk in self.catalog.disks_in(region) {
+            let heard = self.census.heard(disk.at);
+            let answers = if cut_off { !heard.is_dead(self.map) } else { !heard.is_silent() };
+            if answers {
+                health.disks += 1;
+                health.capacity_bytes += self.report(disk).capacity_bytes;
+                health.used_bytes += self.report(disk).used_bytes;
+                room_bytes += self.report(disk).room_bytes;
+            }
+            if !answers || !heard.report.map_or(cut_off, |report| report.checked) {
+                degraded.extend(&self.catalog.load_of(disk.at.disk).volumes);
+            }
+        }
+        let rebuilding = |&id: &VolumeId| {
+            let site = self.catalog.site(id, region);
+            site.is_some_and(|site| site.successors.iter().any(|next| next.rebuilds))
+        };
+        degraded.extend(self.catalog.moving(region).filter(rebuilding));
+        let code = self.geometries().last().unwrap_or(Geometry::Copies);
+        RegionHealth {
+            ready: self.is_ready(region),
+            available_bytes: room_bytes / code.width() as u64 * code.data() as u64,
+            volumes: Geometry::ALL.map(|each| self.catalog.sites(region, each) as u32).iter().sum(),
+            degraded_volumes: degraded.len() as u32,
+            moving_volumes: self.catalog.moving(region).count() as u32,
+            ..health
+        }
+    }
+
+    fn is_ready(&self, region: RegionId) -> bool {
+        let placed = |geometry: Geometry| {
+            self.machines(region) < geometry.width() || self.catalog.sites(region, geometry) > 0
+        };
+        self.census.contact(region).all && self.geometries().all(placed)
+    }
+
+    /// Says why the disks that answer now could not take over from those that `call` would drain.
+    pub fn check_drain(&self, call: &Drain) -> Result<(), String> {
+        let drained = call.disks.iter().filter(|_| call.draining);
+        let regions = drained.filter_map(|&id| Some(self.catalog.disk(id)?.region));
+        for region in regions.collect::<BTreeSet<_>>() {
+            let kept =
+                |disk: &Disk| !call.disks.contains(&disk.at.disk) && self.is_in_service(disk.at);
+            self.catalog.check_machines(region, kept)?;
+            let (kept, left): (Vec<_>, Vec<_>) =
+                self.catalog.disks_in(region).partition(|disk| kept(disk));
+            let moved: u64 = left.into_iter().map(|disk| self.report(disk).used_bytes).sum();
+            let room: u64 = kept.into_iter().map(|disk| self.report(disk).room_bytes).sum();
+            if moved > room {
+                return Err(format!("{moved} bytes would have to fit in {room}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// The geometries that new volumes get: copies, and the widest code that every region can hold.
+    ///
+    /// That depends on the map alone, so it does not change when a region is cut off. A region with
+    /// too few machines for any volume has no say.
+    pub(super) fn geometries(&self) -> impl Iterator<Item = Geometry> + use<> {
+        let machines = self.map.region_ids().map(|region| self.machines(region));
+        let fewest = machines.filter(|&count| count >= Geometry::Copies.width()).min().unwrap_or(0);
+        let code = match fewest {
+            _ if fewest >= Geometry::Wide.width() + SPARE_MACHINES => Some(Geometry::Wide),
+            _ if fewest >= Geometry::Narrow.width() => Some(Geometry::Narrow),
+            _ => None,
+        };
+        [Geometry::Copies].into_iter().chain(code)
+    }
+
+    fn machines(&self, region: RegionId) -> usize {
+        self.map.nodes_in(region, NodeKind::Storage).count()
+    }
+
+    /// Whether the disk is meant to hold blocks, and has not fallen silent.
+    pub(super) fn is_in_service(&self, at: DiskAt) -> bool {
+        !self.census.heard(at).is_silent()
+            && self.catalog.disk(at.disk).is_some_and(|disk| !disk.draining)
+    }
+
+    /// Whether writers can add to the disk.
+    pub(super) fn has_room(&self, at: DiskAt) -> bool {
+        let report = self.catalog.disk(at.disk).map(|disk| self.report(disk));
+        report.is_some_and(|report| report.room_bytes > report.capacity_bytes / CRUMB_PARTS)
+    }
+
+    /// Whether repair can, which goes on where writers have to stop.
+    pub(super) fn has_slack(&self, at: DiskAt) -> bool {
+        let report = self.catalog.disk(at.disk).map(|disk| self.report(disk));
+        report.is_some_and(|it| it.used_bytes < it.capacity_bytes - it.capacity_bytes / CRUMB_PARTS)
+    }
+
+    /// The disk's last report. Until this replica has heard one, it hopes for the best.
+    pub(super) fn report(&self, disk: &Disk) -> DiskReport {
+        let Disk { at, capacity_bytes, .. } = *disk;
+        let room_bytes = capacity_bytes;
+        let empty =
+            DiskReport { id: at.disk, capacity_bytes, used_bytes: 0, room_bytes, checked: false };
+        self.census.heard(at).report.unwrap_or(empty)
+    }
+
+    /// The volume with its site in `region` only, if it has one.
+    fn seen_from(&self, region: RegionId, id: VolumeId) -> Option<Volume> {
+        let volume = self.catalog.volume(id)?;
+        let site = volume.sites.get(&region).map(|site| (region, site.clone()));
+        Some(Volume { id, geometry: volume.geometry, sites: site.into_iter().collect() })
+    }
+}

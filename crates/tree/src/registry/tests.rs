@@ -1,0 +1,381 @@
+//! A registry that hears imaginary nodes, whose successors are complete as soon as asked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_protocol::fetch::claim;
+use tidewater_protocol::registry::{
+    Care, DiskReport, Drain, Heartbeat, Release, Succeed, VolumeChanges,
+};
+use tidewater_protocol::volume::{Geometry, OpenVolumes, Opening, RegionHealth, Site};
+use tidewater_protocol::{
+    ClusterId, ClusterMap, DiskId, Node, NodeId, NodeKind, Region, RegionId, VolumeId,
+};
+use tidewater_store::MemoryState;
+
+use super::catalog::Catalog;
+use super::{Amended, Amendment, Census, Survey};
+
+const EAST: RegionId = RegionId(0);
+const WEST: RegionId = RegionId(1);
+const CAPACITY_BYTES: u64 = 1 << 30;
+
+struct World {
+    map: ClusterMap,
+    state: MemoryState,
+    catalog: Catalog,
+    census: Census,
+    nodes: BTreeMap<NodeId, Vec<DiskReport>>,
+    unheard: BTreeSet<NodeId>,
+    random: u64,
+}
+
+impl World {
+    /// Regions with these numbers of machines, none of which has been heard yet.
+    fn new(machines: &[u32], disks_each: usize) -> World {
+        let region = |_| Region { name: String::new(), sets: Vec::new() };
+        let map = ClusterMap {
+            cluster: ClusterId(1),
+            version: 1,
+            shards: 1.try_into().unwrap(),
+            retention: ClusterMap::DEFAULT_RETENTION,
+            care: Care::DEV,
+            regions: machines.iter().map(region).collect(),
+            nodes: BTreeMap::new(),
+        };
+        let (state, catalog, census, nodes, unheard) = Default::default();
+        let mut world = World { map, state, catalog, census, nodes, unheard, random: 7 };
+        for (region, &count) in world.map.region_ids().zip(machines) {
+            (0..count).for_each(|_| _ = world.add_node(region, disks_each));
+        }
+        world
+    }
+
+    fn started(machines: &[u32]) -> World {
+        let mut world = World::new(machines, 2);
+        world.run(3);
+        world
+    }
+
+    fn draw(&mut self) -> u64 {
+        self.random = claim(NodeId(9), self.random);
+        self.random
+    }
+
+    fn add_node(&mut self, region: RegionId, disks: usize) -> NodeId {
+        let id = NodeId(self.nodes.len() as u32 + 1);
+        let (name, address) = Default::default();
+        self.map.nodes.insert(id, Node { name, region, kind: NodeKind::Storage, address });
+        self.fit_new_disks(id, disks);
+        id
+    }
+
+    fn fit_new_disks(&mut self, node: NodeId, count: usize) {
+        let capacity_bytes = CAPACITY_BYTES;
+        let disk = |_| DiskReport {
+            id: DiskId(self.draw()),
+            capacity_bytes,
+            used_bytes: 0,
+            room_bytes: capacity_bytes,
+            checked: true,
+        };
+        let disks = (0..count).map(disk).collect();
+        self.nodes.insert(node, disks);
+    }
+
+    fn survey(&self) -> Survey<'_> {
+        Survey { map: &self.map, catalog: &self.catalog, census: &self.census }
+    }
+
+    fn apply(&mut self, amendment: Amendment) -> Amended {
+        self.catalog.apply(&mut self.state, amendment)
+    }
+
+    /// One tick, and plans until there is nothing to do. Returns how many amendments they held.
+    fn tick(&mut self) -> usize {
+        for (&node, disks) in self.nodes.iter().filter(|(id, _)| !self.unheard.contains(id)) {
+            self.census.hear(&self.map, &Heartbeat { node, disks: disks.clone() });
+        }
+        self.census.tick(&self.map, &self.catalog);
+        let mut count = 0;
+        loop {
+            let seed = self.draw();
+            let plan = self.survey().plan(seed);
+            if plan.is_empty() {
+                return count;
+            }
+            count += plan.len();
+            for amendment in plan {
+                assert_eq!(self.apply(amendment.clone()), Amended::Done, "{amendment:?}");
+            }
+        }
+    }
+
+    /// Lets time pass in which no successor is completed.
+    fn wait(&mut self, seconds: u64) -> usize {
+        let ticks = Duration::from_secs(seconds).div_duration_f64(Census::TICK) as u64;
+        (0..ticks).map(|_| self.tick()).sum()
+    }
+
+    /// Lets time pass in which each successor takes a second.
+    fn run(&mut self, seconds: u64) -> usize {
+        (0..seconds).map(|_| self.complete_successors() + self.wait(1)).sum()
+    }
+
+    fn complete_successors(&mut self) -> usize {
+        let calls: Vec<_> =
+            self.map.region_ids().flat_map(|region| self.successors(region)).collect();
+        for call in &calls {
+            assert_eq!(self.apply(Amendment::Succeed(call.clone())), Amended::Done);
+        }
+        calls.len()
+    }
+
+    fn successors(&self, region: RegionId) -> Vec<Succeed> {
+        let of = |(volume, site): (VolumeId, &Site)| {
+            let call = |disk| Succeed { volume, region, epoch: site.epoch, disk };
+            site.successors.iter().map(|next| call(next.at.disk)).collect::<Vec<_>>()
+        };
+        self.sites(region).flat_map(of).collect()
+    }
+
+    fn sites(&self, region: RegionId) -> impl Iterator<Item = (VolumeId, &Site)> {
+        let ids = (0..self.catalog.next_id().0).map(VolumeId);
+        ids.filter_map(move |id| Some((id, self.catalog.site(id, region)?)))
+    }
+
+    fn places_on(&self, node: u32) -> usize {
+        let disks = self.sites(EAST).flat_map(|(_, site)| &site.disks);
+        disks.filter(|at| at.node == NodeId(node)).count()
+    }
+
+    fn opening(&self, region: RegionId, avoid: &[u32]) -> Opening {
+        let avoid_nodes = avoid.iter().copied().map(NodeId).collect();
+        self.survey().opening(&OpenVolumes { region, avoid_nodes, avoid_disks: Vec::new() }, 5)
+    }
+
+    fn health(&self, region: RegionId) -> RegionHealth {
+        self.survey().health(region, EAST)
+    }
+
+    fn silence(&mut self, nodes: impl IntoIterator<Item = u32>) {
+        self.unheard = nodes.into_iter().map(NodeId).collect();
+    }
+
+    fn drain(&self, nodes: &[u32]) -> Drain {
+        let disks = nodes.iter().flat_map(|&node| &self.nodes[&NodeId(node)]);
+        Drain { disks: disks.map(|disk| disk.id).collect(), draining: true }
+    }
+
+    fn assert_any_two_can_die(&self) {
+        for (a, b) in (1..=8).flat_map(|a| (1..a).map(move |b| (a, b))) {
+            let opening = self.opening(EAST, &[a, b]);
+            assert!(!opening.coded.is_empty() && !opening.copies.is_empty(), "without {a} and {b}");
+        }
+    }
+}
+
+fn fill(disk: &mut DiskReport, percent: u64) {
+    disk.used_bytes = CAPACITY_BYTES / 100 * percent;
+    disk.room_bytes = CAPACITY_BYTES - disk.used_bytes;
+}
+
+#[test]
+fn the_code_is_the_widest_that_every_region_with_storage_can_hold() {
+    let code = |machines: &[u32]| {
+        let world = World::started(machines);
+        assert!(world.map.region_ids().all(|region| world.health(region).ready));
+        assert!(!world.opening(EAST, &[]).copies.is_empty());
+        world.opening(EAST, &[]).coded.first().map(|volume| volume.geometry)
+    };
+    assert_eq!(code(&[16, 16]), Some(Geometry::Wide));
+    assert_eq!(code(&[16, 0]), Some(Geometry::Wide));
+    assert_eq!(code(&[16, 15]), Some(Geometry::Narrow));
+    assert_eq!(code(&[6]), Some(Geometry::Narrow));
+    assert_eq!(code(&[8, 3]), None);
+}
+
+#[test]
+fn any_two_of_eight_machines_can_die_before_and_after_a_repair() {
+    for seed in 0..20 {
+        let mut world = World::new(&[8], 1);
+        world.random = seed;
+        world.run(2);
+        world.assert_any_two_can_die();
+        world.silence([1, 2]);
+        world.run(15);
+        world.silence([]);
+        world.run(60);
+        world.assert_any_two_can_die();
+    }
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_by_all_the_others_after_the_grace_period() {
+    let mut world = World::started(&[8]);
+    let places = world.places_on(1);
+    world.silence([1]);
+    world.wait(9);
+    assert_eq!(world.health(EAST).degraded_volumes as usize, places);
+    assert_eq!(world.successors(EAST), []);
+    world.wait(2);
+    let heirs: BTreeSet<_> = world.successors(EAST).iter().map(|call| call.disk).collect();
+    assert_eq!(heirs.len(), 14);
+    world.run(1);
+    assert_eq!((world.places_on(1), world.health(EAST).degraded_volumes), (0, 0));
+    assert_eq!(world.survey().disks(EAST).len(), 14);
+    assert_eq!(Catalog::load(&world.state).unwrap(), world.catalog);
+}
+
+#[test]
+fn an_emptied_node_is_refilled_even_if_there_is_no_other_machine() {
+    let mut world = World::started(&[6]);
+    world.fit_new_disks(NodeId(1), 2);
+    world.run(3);
+    assert!(world.health(EAST).degraded_volumes > 0);
+    world.run(20);
+    assert_eq!(world.health(EAST).degraded_volumes, 0);
+}
+
+#[test]
+fn a_cut_off_region_is_not_dead_and_stops_nobody() {
+    let mut world = World::new(&[8, 8], 2);
+    world.silence(9..=16);
+    world.run(2);
+    assert!(world.health(EAST).ready && !world.health(WEST).ready);
+    world.silence([]);
+    world.run(2);
+    assert_eq!(world.health(WEST).volumes, world.health(EAST).volumes);
+
+    world.silence(9..=16);
+    for _ in 0..400 {
+        assert_eq!((world.tick(), world.health(WEST).degraded_volumes), (0, 0));
+    }
+    // The nodes find their way back one by one.
+    for first in 10..=17 {
+        world.silence(first..=16);
+        world.wait(1);
+        assert_eq!(world.successors(WEST), []);
+    }
+}
+
+#[test]
+fn a_replica_that_has_just_started_waits_out_the_grace_period_itself() {
+    let mut world = World::started(&[8]);
+    world.silence([1]);
+    world.wait(9);
+    world.census = Census::default();
+    assert!(!world.opening(EAST, &[]).coded.is_empty());
+    world.wait(9);
+    assert_eq!(world.successors(EAST), []);
+    world.wait(2);
+    assert_ne!(world.successors(EAST), []);
+}
+
+#[test]
+fn a_dead_successor_is_replaced_and_cannot_succeed() {
+    let mut world = World::started(&[9]);
+    world.silence([1]);
+    world.wait(11);
+    let doomed = world.nodes[&NodeId(2)][0].id;
+    let late = world.successors(EAST).into_iter().find(|call| call.disk == doomed).unwrap();
+    world.silence([1, 2]);
+    world.wait(11);
+    assert!(matches!(world.apply(Amendment::Succeed(late)), Amended::Refused(_)));
+    world.run(1);
+    assert_eq!(world.places_on(1) + world.places_on(2), 0);
+}
+
+#[test]
+fn a_new_node_takes_its_share_of_the_old_volumes_and_then_all_is_still() {
+    let mut world = World::started(&[8]);
+    let old = world.catalog.next_id();
+    let new = world.add_node(EAST, 2);
+    world.run(40);
+    let on_new = |site: &Site| site.disks.iter().any(|at| at.node == new);
+    let taken = world.sites(EAST).filter(|(id, site)| *id < old && on_new(site)).count();
+    let places: usize =
+        world.sites(EAST).take(old.0 as usize).map(|(_, site)| site.disks.len()).sum();
+    assert!(taken * 10 >= places / 9 * 9, "{taken} of {places}");
+    assert_eq!(world.run(20), 0);
+}
+
+#[test]
+fn a_draining_disk_stays_listed_until_it_is_succeeded_and_only_then_is_released() {
+    let mut world = World::started(&[8]);
+    let disk = world.nodes[&NodeId(1)][0].id;
+    let volume = *world.catalog.load_of(disk).volumes.first().unwrap();
+    let listed = &world.catalog.site(volume, EAST).unwrap().disks;
+    let index = listed.iter().position(|at| at.disk == disk).unwrap() as u8;
+    let release =
+        Amendment::Release(Release { volume, region: EAST, disk, indexes: vec![index, 99] });
+    assert_eq!(world.apply(Amendment::Drain(world.drain(&[1]))), Amended::Done);
+    world.wait(2);
+    assert_eq!(world.apply(release.clone()), Amended::Released(vec![99]));
+    assert_eq!(world.health(EAST).degraded_volumes, 0);
+    world.run(20);
+    assert_eq!(world.apply(release), Amended::Released(vec![index, 99]));
+    assert_eq!(world.places_on(1), 0);
+}
+
+#[test]
+fn a_drain_that_leaves_too_few_machines_or_too_little_room_is_refused() {
+    let mut world = World::started(&[8]);
+    assert!(matches!(world.apply(Amendment::Drain(world.drain(&[1, 2, 3]))), Amended::Refused(_)));
+    assert_eq!(world.survey().check_drain(&world.drain(&[1, 2])), Ok(()));
+    world.nodes.values_mut().flatten().for_each(|disk| fill(disk, 90));
+    world.silence([8]);
+    world.wait(3);
+    assert!(world.survey().check_drain(&world.drain(&[1, 2])).unwrap_err().contains("machines"));
+    assert!(world.survey().check_drain(&world.drain(&[1])).unwrap_err().contains("bytes"));
+}
+
+#[test]
+fn writers_can_tell_full_disks_from_dead_ones() {
+    let mut world = World::started(&[8]);
+    world.silence(1..=3);
+    world.wait(3);
+    let opening = world.opening(EAST, &[]);
+    assert!(opening.coded.is_empty() && !opening.copies.is_empty() && !opening.full);
+    world.silence([]);
+    world.nodes.values_mut().flatten().for_each(|disk| fill(disk, 100));
+    world.wait(1);
+    assert_eq!(world.opening(EAST, &[]), Opening { full: true, ..Opening::default() });
+}
+
+#[test]
+fn a_crowded_disk_sheds_one_volume_at_a_time() {
+    let mut world = World::started(&[8]);
+    fill(&mut world.nodes.get_mut(&NodeId(1)).unwrap()[0], 95);
+    world.wait(2);
+    assert_eq!(world.successors(EAST).len(), 1);
+}
+
+#[test]
+fn following_the_changes_gives_the_whole_table() {
+    let mut world = World::started(&[8]);
+    let (mut mirror, mut after) = (BTreeMap::new(), 0);
+    world.silence([1]);
+    for _ in 0..15 {
+        world.run(1);
+        let changes = world.survey().changes(&VolumeChanges { after });
+        mirror.extend(changes.volumes.into_iter().map(|volume| (volume.id, volume)));
+        after = changes.version;
+    }
+    assert_eq!(mirror.len() as u32, world.catalog.next_id().0);
+    assert!(mirror.values().all(|volume| Some(volume) == world.catalog.volume(volume.id)));
+}
+
+#[test]
+fn twenty_thousand_disks_share_a_repair() {
+    let mut world = World::new(&[200], 100);
+    world.wait(1);
+    assert!((150_000..160_000).contains(&world.catalog.next_id().0));
+    let loads =
+        || world.catalog.disks().map(|disk| world.catalog.load_of(disk.at.disk).volumes.len());
+    assert!(loads().all(|volumes| (82..=90).contains(&volumes)));
+    world.silence([1]);
+    world.wait(11);
+    let heirs: BTreeSet<_> = world.successors(EAST).iter().map(|call| call.disk).collect();
+    assert_eq!(heirs.len(), world.places_on(1));
+}
