@@ -6,7 +6,6 @@
 //! the local disks being alive or having room.
 
 use std::collections::VecDeque;
-use std::convert::identity;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -130,14 +129,12 @@ impl Courier {
 impl Keeper {
     /// Has a span's courier store it in this region. Succeeds once every disk holds its block.
     pub async fn send_for(&self, span: SpanId, origin: RegionId) -> Result<(), Setback> {
-        let call = CopySpan { span, origin };
-        let nodes = couriers(&self.client.map(), self.region, span.file, span.number);
-        for peer in nodes.into_iter().filter_map(|node| self.peer(node).ok()) {
+        for node in couriers(&self.client.map(), self.region, span.file, span.number) {
             loop {
-                match peer.call(&call).await {
-                    Ok(Err(Refusal::Pending)) => {}
-                    Err(Failure::Unreachable | Failure::Lost) => break,
-                    reply => return Ok(reply??),
+                match self.ask(node, CopySpan { span, origin }).await {
+                    Err(Setback::Disk(Refusal::Pending)) => {}
+                    Err(Setback::Node(Failure::Unreachable | Failure::Lost)) => break,
+                    reply => return reply,
                 }
             }
         }
@@ -257,7 +254,7 @@ impl Keeper {
             if turn.is_none() {
                 turn = self.courier.turn(id, trip).await;
             }
-            let lane = if trip.borrow().urgent { Lane::Urgent } else { self.lane_to(region) };
+            let lane = if trip.borrow().urgent { Lane::Urgent } else { Lane::Background };
             if let Ok(span) = self.gather(id, region, lane).await {
                 return Ok((span, turn));
             }
@@ -269,7 +266,7 @@ impl Keeper {
     async fn store(&self, span: &CodedSpan, mut site: Site, mut holding: Holding) -> bool {
         for _ in 0..STORE_ATTEMPTS {
             let write = |&(index, at): &(usize, DiskAt)| {
-                self.store_block(at, site.epoch, &span.blocks()[index], identity)
+                self.write_block(at, site.epoch, &span.blocks()[index])
             };
             let written = join_all(holding.lacking.iter().map(write)).await;
             if !written.contains(&Err(Refusal::StaleEpoch.into())) {
@@ -285,7 +282,7 @@ impl Keeper {
     async fn holding(&self, id: SpanId, site: &Site, epoch: Epoch) -> Holding {
         let confirm = |(index, at): (usize, DiskAt)| async move {
             let call = ConfirmBlock { disk: at.disk, epoch, block: id.block(index) };
-            (index, at, self.ask(at, call).await)
+            (index, at, self.ask(at.node, call).await)
         };
         let mut holding = Holding::default();
         for (index, at, confirmed) in join_all(site.holders().map(confirm)).await {

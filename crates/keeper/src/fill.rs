@@ -81,11 +81,14 @@ impl Keeper {
         {
             return Ok(());
         }
-        let Some(origin) = self.origin_if_saved(span).await? else {
-            // A span that a writer was promised is on every disk. One that is not, and has no record,
-            // was cut short or is being erased. Any other may yet be saved, so it is not given up.
-            let is_debris = seen.held < seen.asked || seen.held == 0;
-            return if is_debris { Ok(()) } else { Err(Setback::TooFewBlocks) };
+        let origin = match self.records(vec![span.file]).await?.get(&span.file) {
+            Some(layout) if names(layout, span) => layout.origin,
+            // Its writer went on in another volume.
+            Some(_) => return Ok(()),
+            // A span that a writer was promised is on every disk. One that is not was cut short, or
+            // is being erased. Any other may yet be saved, so it is not given up.
+            None if seen.held < seen.asked || seen.held == 0 => return Ok(()),
+            None => return Err(Setback::TooFewBlocks),
         };
         // The courier restores the span for every disk that lacks it, with one crossing of the link.
         _ = self.send_for(span, origin).await;
@@ -128,11 +131,11 @@ impl Keeper {
         twin: Option<DiskAt>,
     ) -> Result<Block, Setback> {
         if let Some(twin) = twin
-            && let Ok(copy) = self.read_block(twin, block, Lane::Local).await
+            && let Ok(copy) = self.read_block(twin, block, Lane::Background).await
         {
             return Ok(copy);
         }
-        let span = self.gather(block.span, self.region, Lane::Local).await?;
+        let span = self.gather(block.span, self.region, Lane::Background).await?;
         Ok(span.blocks()[usize::from(block.index)].clone())
     }
 

@@ -1,7 +1,7 @@
-//! Reading a whole span from the disks of one region, and writing its blocks.
+//! Reading a whole span from the disks of one region.
 //!
 //! A user's reader asks for more blocks when one is slow. This never does: across a long link all are
-//! slow, and each further block is paid for.
+//! slow, and each further block is paid for. It also reads from successors, which readers leave alone.
 
 use std::time::Duration;
 
@@ -9,57 +9,28 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_blocks::{Block, CodedSpan, rebuild};
-use tidewater_protocol::block::{BlockId, ReadBlock, Refusal, ReportDamage, SpanId, WriteBlock};
+use tidewater_client::contents::BlockError;
+use tidewater_protocol::block::{BlockId, Refusal, ReportDamage, SpanId};
 use tidewater_protocol::volume::{DiskAt, Epoch};
-use tidewater_protocol::{Failure, NodeKind, RegionId};
+use tidewater_protocol::{Failure, RegionId};
 use tokio::time::sleep;
 
 use crate::keeper::{Keeper, Setback};
 
-/// One TCP stream cannot fill a long link, so a node spreads its reads over about this many.
-const STREAMS_TO_A_REGION: usize = 32;
-const MAX_STREAMS_TO_A_NODE: usize = 8;
-
-/// A node that is too busy to send a block is asked again this often, this many times.
+/// A node that is too busy for a block is asked again this often, this many times.
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 const BUSY_ATTEMPTS: usize = 50;
 
-/// Checksums and parity for less than this are computed without leaving the runtime's thread.
-const INLINE_BYTES: usize = 256 << 10;
-
-/// Which connection to a node blocks travel on. Small calls have lane 0 to themselves.
+/// Whom a read is for, which decides the connections that it takes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     /// A reader is waiting, and must not queue behind the backlog.
     Urgent,
-    /// Work within the region.
-    Local,
-    /// The backlog from a region with this many storage nodes.
-    Backlog(usize),
-}
-
-impl Lane {
-    fn number(self, random: u64) -> u8 {
-        match self {
-            Lane::Urgent => 1,
-            Lane::Local => 2,
-            Lane::Backlog(nodes) => {
-                let streams = (STREAMS_TO_A_REGION / nodes.max(1)).clamp(1, MAX_STREAMS_TO_A_NODE);
-                3 + (random % streams as u64) as u8
-            }
-        }
-    }
+    /// Nobody is.
+    Background,
 }
 
 impl Keeper {
-    /// The lane for background reads from `region`.
-    pub fn lane_to(&self, region: RegionId) -> Lane {
-        if region == self.region {
-            return Lane::Local;
-        }
-        Lane::Backlog(self.client.map().nodes_in(region, NodeKind::Storage).count())
-    }
-
     /// Reads as few blocks of a span as give all of them, data before parity, and checks the span.
     pub async fn gather(
         &self,
@@ -89,7 +60,7 @@ impl Keeper {
             }
             reads.extend(untried.find(|&(index, _)| known[index].is_none()).map(read));
         }
-        let span = self.compute(id.len as usize, move || decode(id, known)).await?;
+        let span = self.background.compute(id.len as usize, move || decode(id, known)).await?;
         for (index, at) in faulty {
             let report = ReportDamage { disk: at.disk, block: id.block(index) };
             _ = self.peer(at.node).map(|peer| peer.notify(&report));
@@ -100,7 +71,7 @@ impl Keeper {
     /// Gathers a span from the first other region that has it.
     pub async fn gather_abroad(&self, id: SpanId, origin: RegionId) -> Result<CodedSpan, Setback> {
         for region in self.other_regions(origin) {
-            if let Ok(span) = self.gather(id, region, self.lane_to(region)).await {
+            if let Ok(span) = self.gather(id, region, Lane::Background).await {
                 return Ok(span);
             }
         }
@@ -122,49 +93,43 @@ impl Keeper {
         block: BlockId,
         lane: Lane,
     ) -> Result<Block, Setback> {
-        let call = ReadBlock { disk: at.disk, block, pages: block.span.pages() };
-        for _ in 0..BUSY_ATTEMPTS {
-            let peer = self.peer(at.node)?.lane(lane.number(self.client.env().random()));
-            match peer.call_with(&call, Bytes::new()).await {
-                Err(Failure::Busy) => sleep(BUSY_PAUSE).await,
-                reply => {
-                    let (sums, data) = reply?;
-                    return Ok(self
-                        .compute(data.len(), move || Block::check(block, sums?, data))
-                        .await?);
-                }
-            }
-        }
-        Err(Failure::Busy.into())
+        let io = if lane == Lane::Urgent { &self.urgent } else { &self.background };
+        let map = self.client.map();
+        self.patiently(at, || io.read_block(&map, at, block)).await
     }
 
-    /// Stores a block on a disk of this region, by the call that `how` makes of a [`WriteBlock`].
-    pub async fn store_block<C: tidewater_protocol::Call<Reply = Result<(), Refusal>>>(
+    /// Stores a block that a disk lacks.
+    pub async fn write_block(
         &self,
         at: DiskAt,
         epoch: Epoch,
         block: &Block,
-        how: fn(WriteBlock) -> C,
     ) -> Result<(), Setback> {
-        let call =
-            how(WriteBlock { disk: at.disk, epoch, block: block.id(), sums: block.sums().clone() });
+        let map = self.client.map();
+        self.patiently(at, || self.background.write_block(&map, at, epoch, block)).await
+    }
+
+    /// Stores a block in place of a wrong one.
+    pub async fn replace_block(&self, at: DiskAt, block: &Block) -> Result<(), Setback> {
+        let map = self.client.map();
+        self.patiently(at, || self.background.replace_block(&map, at, Epoch::ANY, block)).await
+    }
+
+    /// Makes a call about a block unless its node is silent, and again while that is busy.
+    async fn patiently<T, F>(&self, at: DiskAt, call: impl Fn() -> F) -> Result<T, Setback>
+    where
+        F: Future<Output = Result<T, BlockError>>,
+    {
         for _ in 0..BUSY_ATTEMPTS {
-            let peer = self.peer(at.node)?.lane(Lane::Local.number(0));
-            match peer.call_with(&call, block.data().clone()).await {
-                Err(Failure::Busy) => sleep(BUSY_PAUSE).await,
-                reply => return Ok(reply?.0?),
+            self.peer(at.node)?;
+            match call().await {
+                Ok(reply) => return Ok(reply),
+                Err(BlockError::Refused(refusal)) => return Err(refusal.into()),
+                Err(BlockError::Failed(Failure::Busy)) => sleep(BUSY_PAUSE).await,
+                Err(BlockError::Failed(failure)) => return Err(failure.into()),
             }
         }
         Err(Failure::Busy.into())
-    }
-
-    /// Runs `work` over that many bytes, on another thread if they are many.
-    pub async fn compute<T: Send + 'static>(
-        &self,
-        bytes: usize,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        if bytes < INLINE_BYTES { work() } else { self.client.env().blocking(work).await }
     }
 }
 

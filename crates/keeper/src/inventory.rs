@@ -39,7 +39,7 @@ impl Inventory {
         }
         let (volume, after) = (self.volume, self.after);
         let list = |&(_, at): &(usize, DiskAt)| {
-            keeper.ask(at, ListBlocks { disk: at.disk, volume, after })
+            keeper.ask(at.node, ListBlocks { disk: at.disk, volume, after })
         };
         let replies = join_all(self.disks.iter().map(list)).await;
         let mut listings: Vec<(usize, DiskAt, Listing)> = Vec::new();

@@ -1,27 +1,38 @@
 //! What all of a keeper's work shares, and the heartbeat that tells the registry of its disks.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_blocks::Disk;
 use tidewater_client::Client;
+use tidewater_client::contents::BlockIo;
 use tidewater_net::Peer;
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
-use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{Call, DiskId, Failure, GroupId, NodeId, RegionId, VolumeId};
 use tidewater_storage::{Storage, Urgency};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::courier::Courier;
 use crate::mirror::Mirror;
 
 /// How many bytes of spans repair and scrub may hold in memory.
 const MENDING_BYTES: usize = 128 << 20;
+
+/// The connections to each node that carry what readers wait for. Lane 0 is left to small calls.
+const URGENT_LANES: Range<u8> = 1..3;
+
+/// Those for the rest. One TCP stream cannot fill a long link.
+const BACKGROUND_LANES: Range<u8> = 3..8;
+
+/// The longest wait for a node that is alive. Its disk may hang, or a frame be lost.
+const CALL_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Volumes share this many locks.
 const VOLUME_LOCKS: usize = 1024;
@@ -56,6 +67,8 @@ pub struct Keeper {
     pub region: RegionId,
     pub client: Client,
     pub storage: Arc<Storage>,
+    pub urgent: BlockIo,
+    pub background: BlockIo,
     pub mirror: Mirror,
     pub courier: Courier,
     pub mending_bytes: Semaphore,
@@ -68,7 +81,10 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn new(node: NodeId, client: Client, storage: Arc<Storage>) -> Arc<Keeper> {
+        let io = BlockIo::new(client.env().clone(), client.peers().clone()).unhurried();
         Arc::new(Keeper {
+            urgent: io.clone().on_lanes(URGENT_LANES),
+            background: io.on_lanes(BACKGROUND_LANES),
             node,
             region: client.region(),
             mirror: Mirror::new(node),
@@ -130,12 +146,13 @@ impl Keeper {
         Ok(self.client.peers().node(node, &known.ok_or(Failure::Unreachable)?.address))
     }
 
-    /// Makes a call about a disk, at that disk's node.
-    pub async fn ask<T, C>(&self, at: DiskAt, call: C) -> Result<T, Setback>
+    /// Makes a short call to a storage node.
+    pub async fn ask<T, C>(&self, node: NodeId, call: C) -> Result<T, Setback>
     where
         C: Call<Reply = Result<T, Refusal>>,
     {
-        Ok(self.peer(at.node)?.call(&call).await??)
+        let reply = timeout(CALL_PATIENCE, self.peer(node)?.call(&call)).await;
+        Ok(reply.unwrap_or(Err(Failure::Lost))??)
     }
 
     /// Runs `work` on one of this node's disks, behind what users want of it.

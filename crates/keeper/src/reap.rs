@@ -63,7 +63,7 @@ impl Keeper {
         for (at, batch) in batches {
             let blocks = batch.iter().map(|&(_, block)| block).collect();
             erasures.push(async move {
-                (batch, self.ask(at, EraseBlocks { disk: at.disk, blocks }).await)
+                (batch, self.ask(at.node, EraseBlocks { disk: at.disk, blocks }).await)
             });
         }
         for (batch, _) in join_all(erasures).await.into_iter().filter(|(_, erased)| erased.is_err())

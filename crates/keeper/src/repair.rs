@@ -185,7 +185,7 @@ impl Keeper {
             let call = EnforceEpoch { disk: at.disk, volume: place.volume, epoch: site.epoch };
             // No writer can have an epoch before the first.
             let is_first = site.epoch == Epoch::default().next();
-            (index, at, if is_first { Ok(site.epoch) } else { self.ask(at, call).await })
+            (index, at, if is_first { Ok(site.epoch) } else { self.ask(at.node, call).await })
         };
         let mut inventory = Inventory::new(place.volume, geometry, Vec::new());
         for (index, at, enforced) in join_all(site.holders().map(enforce)).await {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use tidewater_blocks::CodedSpan;
-use tidewater_protocol::block::{BlockId, Refusal, ReplaceBlock, SpanId};
+use tidewater_protocol::block::{BlockId, Refusal, SpanId};
 use tidewater_protocol::fetch::claim;
 use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{DiskId, Time};
@@ -82,7 +82,7 @@ impl Keeper {
     async fn audit(&self, id: SpanId) -> Result<(), Setback> {
         let (_, site) = self.mirror.site(id.volume, self.region)?;
         let read =
-            |(index, &at): (usize, &DiskAt)| self.read_block(at, id.block(index), Lane::Local);
+            |(index, &at): (usize, &DiskAt)| self.read_block(at, id.block(index), Lane::Background);
         let blocks = join_all(site.disks.iter().enumerate().map(read)).await;
         let found: Vec<_> =
             blocks.into_iter().map(|block| Some(block.ok()?.data().clone())).collect();
@@ -91,18 +91,21 @@ impl Keeper {
             return Ok(());
         }
         let known = found.clone();
-        let right =
-            match self.compute(id.len as usize, move || decode_despite_errors(id, &known)).await {
-                Some(right) => right,
-                None => match self.origin_if_saved(id).await? {
-                    Some(origin) => self.gather_abroad(id, origin).await?,
-                    None => return Ok(()),
-                },
-            };
+        let right = match self
+            .background
+            .compute(id.len as usize, move || decode_despite_errors(id, &known))
+            .await
+        {
+            Some(right) => right,
+            None => match self.origin_if_saved(id).await? {
+                Some(origin) => self.gather_abroad(id, origin).await?,
+                None => return Ok(()),
+            },
+        };
         for ((found, right), &at) in found.iter().zip(right.blocks()).zip(&site.disks) {
             if found.as_ref().is_some_and(|found| found != right.data()) {
                 tracing::warn!(block = ?right.id(), "a block disagrees with the rest of its span");
-                self.store_block(at, Epoch::ANY, right, ReplaceBlock).await?;
+                self.replace_block(at, right).await?;
             }
         }
         Ok(())

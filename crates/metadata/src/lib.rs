@@ -75,13 +75,17 @@ impl MetadataServer {
         {
             routes(&node, &mut router);
         }
-        let mut tasks = vec![env.spawn_owned(node.clone().follow_registry())];
+        let mut tasks = vec![
+            env.spawn_owned(node.clone().follow_registry()),
+            env.spawn_owned(node.clone().take_census()),
+        ];
         if node.is_primary() {
             ticks::routes(&node, &mut router);
             tasks.push(env.spawn_owned(node.clone().log_ticks()));
             tasks.push(env.spawn_owned(node.clone().ask_for_ticks()));
             tasks.push(env.spawn_owned(node.clone().coordinate()));
             tasks.push(env.spawn_owned(node.clone().keep_up()));
+            tasks.push(env.spawn_owned(node.clone().plan_volumes()));
         } else {
             tide::routes(&node, &mut router);
             tasks.push(env.spawn_owned(node.clone().follow_tide()));

@@ -10,6 +10,7 @@ use tidewater_protocol::{
     ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardCount, Time, User, codec,
 };
 use tidewater_store::{Fault, State};
+use tidewater_tree::registry::Census;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -36,6 +37,8 @@ pub struct Node {
     pub tide: watch::Sender<Tide>,
     pub waiters: Waiters,
     pub map: RwLock<Arc<ClusterMap>>,
+    /// What this node has heard from the storage nodes.
+    pub census: RwLock<Census>,
     peers: Peers,
     /// A fault that a read ran into. The host reports its own.
     fault: watch::Sender<Option<Fault>>,
@@ -64,6 +67,7 @@ impl Node {
             tide: watch::Sender::new(Tide::new(tokio::time::Instant::now())),
             waiters: Waiters::default(),
             map: RwLock::new(map),
+            census: RwLock::default(),
             peers,
             fault: watch::Sender::new(None),
         })

@@ -1,20 +1,86 @@
-//! Calls to the registry.
+//! Calls to the registry, the census of disks that each replica takes, and its leader's planning.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::SetMap;
-use tidewater_protocol::{Failure, GroupId};
-use tidewater_tree::registry::{Command, Output};
+use tidewater_protocol::registry::{Drain, Heartbeat, ListDisks, Release, Succeed, VolumeChanges};
+use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes};
+use tidewater_protocol::{Call, Failure, GroupId, Role};
+use tidewater_tree::registry::{Amended, Amendment, Census, Command, Output, Survey};
+use tokio::time::sleep;
 
 use crate::machine::TheRegistry;
 use crate::node::Node;
 
+/// How long the leader waits after a plan that had nothing in it, or could not be carried out.
+const PLAN_PERIOD: Duration = Duration::from_millis(250);
+
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, Node::set_map);
+    router.on(node, Node::set_map).on(node, Node::drain);
+    router.on(node, Node::succeed).on(node, Node::release);
+    answer(node, router, |_, survey, call: GetVolumes| survey.volumes(&call));
+    answer(node, router, |_, survey, call: VolumeChanges| survey.changes(&call));
+    answer(node, router, |_, survey, ListDisks(region)| survey.disks(region));
+    answer(node, router, |node, survey, call: OpenVolumes| {
+        survey.opening(&call, node.env.random())
+    });
+    answer(node, router, |node, survey, Health| {
+        node.map().region_ids().map(|region| survey.health(region, node.region)).collect()
+    });
+    let node = node.clone();
+    router.on_notice(move |context, heartbeat: Heartbeat| {
+        if *context.role == Role::Node(heartbeat.node) {
+            let map = node.map();
+            node.census.write().hear(&map, &heartbeat);
+        }
+    });
+}
+
+/// Answers a call from this replica alone, however far behind it is.
+fn answer<C: Call>(node: &Arc<Node>, router: &mut Router, reply: fn(&Node, Survey, C) -> C::Reply) {
+    router.on(node, move |node, _, call| async move { node.survey(|it| reply(&node, it, call)) });
 }
 
 impl Node {
+    fn survey<R>(&self, read: impl FnOnce(Survey) -> R) -> Result<R, Failure> {
+        self.read(TheRegistry, |registry, _, _| Ok(read(registry.survey(&self.census.read()))))
+    }
+
+    pub async fn take_census(self: Arc<Self>) {
+        loop {
+            sleep(Census::TICK).await;
+            // A node that holds no replica of the registry has nothing to count.
+            _ = self.read(TheRegistry, |registry, _, _| {
+                registry.tick(&mut self.census.write());
+                Ok(())
+            });
+        }
+    }
+
+    /// Logs plans for as long as this node leads the registry, and they get somewhere.
+    pub async fn plan_volumes(self: Arc<Self>) {
+        loop {
+            if self.log_plan().await != Ok(true) {
+                sleep(PLAN_PERIOD).await;
+            }
+        }
+    }
+
+    async fn log_plan(&self) -> Result<bool, Failure> {
+        self.require_leader(GroupId::Registry)?;
+        let plan = self.survey(|survey| survey.plan(self.env.random()))?;
+        Ok(!plan.is_empty() && self.amend(plan).await?.contains(&Amended::Done))
+    }
+
+    async fn amend(&self, amendments: Vec<Amendment>) -> Result<Vec<Amended>, Failure> {
+        match self.propose(TheRegistry, &Command::Amend(amendments)).await? {
+            Output::Amended(results) => Ok(results),
+            other => unreachable!("amendments are answered with their results, not {other:?}"),
+        }
+    }
+
     async fn set_map(
         self: Arc<Self>,
         _: Context,
@@ -23,7 +89,44 @@ impl Node {
         if !self.is_primary() {
             return self.forward(GroupId::Registry, &call).await;
         }
-        let Output::Verdict(verdict) = self.propose(TheRegistry, &Command::SetMap(call.0)).await?;
-        Ok(verdict)
+        match self.propose(TheRegistry, &Command::SetMap(call.0)).await? {
+            Output::Verdict(verdict) => Ok(verdict),
+            other => unreachable!("a new map is answered with a verdict, not {other:?}"),
+        }
+    }
+
+    async fn drain(
+        self: Arc<Self>,
+        _: Context,
+        call: Drain,
+    ) -> Result<Result<(), String>, Failure> {
+        if !self.is_primary() {
+            return self.forward(GroupId::Registry, &call).await;
+        }
+        self.require_leader(GroupId::Registry)?;
+        if let Err(objection) = self.survey(|survey| survey.check_drain(&call))? {
+            return Ok(Err(objection));
+        }
+        Ok(match self.amend(vec![Amendment::Drain(call)]).await?.pop() {
+            Some(Amended::Refused(objection)) => Err(objection),
+            _ => Ok(()),
+        })
+    }
+
+    async fn succeed(self: Arc<Self>, _: Context, call: Succeed) -> Result<bool, Failure> {
+        if !self.is_primary() {
+            return self.forward(GroupId::Registry, &call).await;
+        }
+        Ok(self.amend(vec![Amendment::Succeed(call)]).await? == [Amended::Done])
+    }
+
+    async fn release(self: Arc<Self>, _: Context, call: Release) -> Result<Vec<u8>, Failure> {
+        if !self.is_primary() {
+            return self.forward(GroupId::Registry, &call).await;
+        }
+        Ok(match self.amend(vec![Amendment::Release(call)]).await?.pop() {
+            Some(Amended::Released(indexes)) => indexes,
+            _ => Vec::new(),
+        })
     }
 }

@@ -210,7 +210,7 @@ impl BlockIo {
     }
 
     /// Codes or checks that many bytes, on another thread if that would hold up other tasks.
-    pub(super) async fn compute<T: Send + 'static>(
+    pub async fn compute<T: Send + 'static>(
         &self,
         bytes: usize,
         work: impl FnOnce() -> T + Send + 'static,

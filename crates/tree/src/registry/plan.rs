@@ -28,9 +28,6 @@ const MIN_VOLUMES: usize = 64;
 /// A move closes its volume to writers, so those that can wait go a few at a time to each disk.
 const MAX_INCOMING: u32 = 4;
 
-/// A disk takes volumes from others while one more would leave it short of this part of its share.
-const FAIR_ENOUGH: f64 = 0.95;
-
 /// A disk this full sheds volumes to disks that are emptier by [`CROWDED_MARGIN`].
 const CROWDED: f64 = 0.9;
 const CROWDED_MARGIN: f64 = 0.1;
@@ -51,7 +48,9 @@ impl Survey<'_> {
             plan.rebuild(pool);
             plan.place_missing(pool);
             plan.shed(pool);
-            Geometry::ALL.into_iter().for_each(|geometry| plan.rebalance(pool, geometry));
+            if pool.is_nearly_whole {
+                Geometry::ALL.into_iter().for_each(|geometry| plan.rebalance(pool, geometry));
+            }
         }
         plan.open(&mut pools);
         plan.amendments
@@ -175,12 +174,10 @@ impl<'a> Plan<'a> {
 
     /// Lets each disk that has less than its share of places take one from a disk that has more.
     fn rebalance(&mut self, pool: &mut Pool, geometry: Geometry) {
-        let members = || pool.members.iter();
-        let places: f64 = members().map(|each| f64::from(each.places[geometry as usize])).sum();
-        let fair = places / members().map(|each| each.capacity_bytes as f64).sum::<f64>();
+        let is_short = pool.is_short(geometry);
         for position in 0..pool.members.len() {
             let to = pool.members[position];
-            let short = to.density(geometry, 1) < fair * FAIR_ENOUGH;
+            let short = is_short(&to);
             if !short || to.fullness > CROWDED - CROWDED_MARGIN || to.incoming >= MAX_INCOMING {
                 continue;
             }
@@ -207,8 +204,14 @@ impl<'a> Plan<'a> {
     /// Opens volumes until each disk has its number, and no two machines can close them all.
     fn open(&mut self, pools: &mut [Pool]) {
         let catalog = self.survey.catalog;
-        let settled = self.amendments.is_empty()
-            && pools.iter().all(|pool| catalog.moving(pool.region).next().is_none());
+        // New disks first take their share of the volumes that hold something. If they were given
+        // new ones instead, the numbers would be even but the bytes would not.
+        let is_growing = |pool: &Pool| {
+            let moves = self.touched.iter().any(|&(region, _)| region == pool.region)
+                || catalog.moving(pool.region).next().is_some();
+            moves && pool.members.iter().any(pool.is_short(self.survey.code()))
+        };
+        let settled = !pools.iter().any(is_growing);
         let mut next = catalog.next_id();
         for geometry in self.survey.geometries() {
             let able = pools.iter().filter(|pool| pool.machines >= geometry.width());
@@ -216,8 +219,6 @@ impl<'a> Plan<'a> {
             let places = if geometry == Geometry::Copies { COPIES_PLACES } else { CODED_PLACES };
             let wanted = (disks * places / geometry.width()).max(MIN_VOLUMES);
             let have = catalog.volumes_of(geometry).len();
-            // New disks first take their share of the volumes that hold something. If they were
-            // given new ones instead, the numbers would be even but the bytes would not.
             let count = if settled || have < wanted / 2 { wanted.saturating_sub(have) } else { 0 };
             let mut avoided = vec![vec![Vec::new(); pools.len()]; count.min(MAX_AMENDMENTS)];
             if count == 0 && have < 2 * wanted {

@@ -11,6 +11,12 @@ use super::Survey;
 /// Each choice is the best of this many disks, so its cost does not grow with the region.
 const SAMPLE: usize = 64;
 
+/// A disk is short of places while one more would leave it under this part of its share.
+const FAIR_ENOUGH: f64 = 0.95;
+
+/// A region is nearly whole while this part of its disks answer.
+const NEARLY_WHOLE: f64 = 0.9;
+
 /// A disk that answers and is not draining.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Member {
@@ -38,6 +44,8 @@ pub(super) struct Pool {
     pub members: Vec<Member>,
     /// How many machines have a disk with room.
     pub machines: usize,
+    /// Whether few enough disks are silent for the shares of the others to mean anything.
+    pub is_nearly_whole: bool,
     draws: u64,
 }
 
@@ -64,7 +72,18 @@ impl Pool {
             .collect();
         let with_room =
             members.iter().filter(|member| member.has_room).map(|member| member.at.node);
-        Pool { region, machines: with_room.collect::<BTreeSet<_>>().len(), members, draws: seed }
+        let machines = with_room.collect::<BTreeSet<_>>().len();
+        let disks = survey.catalog.disks_in(region).filter(|disk| !disk.draining).count();
+        let is_nearly_whole = members.len() as f64 >= disks as f64 * NEARLY_WHOLE;
+        Pool { region, members, machines, is_nearly_whole, draws: seed }
+    }
+
+    /// A test of whether a member has less than its share of the places in volumes of `geometry`.
+    pub fn is_short(&self, geometry: Geometry) -> impl Fn(&Member) -> bool + use<> {
+        let members = || self.members.iter();
+        let places: f64 = members().map(|each| f64::from(each.places[geometry as usize])).sum();
+        let fair = places / members().map(|each| each.capacity_bytes as f64).sum::<f64>();
+        move |member| member.density(geometry, 1) < fair * FAIR_ENOUGH
     }
 
     /// Disks for a new site, on distinct machines and none in `avoid`.

@@ -114,7 +114,7 @@ impl Survey<'_> {
             site.is_some_and(|site| site.successors.iter().any(|next| next.rebuilds))
         };
         degraded.extend(self.catalog.moving(region).filter(rebuilding));
-        let code = self.geometries().last().unwrap_or(Geometry::Copies);
+        let code = self.code();
         RegionHealth {
             ready: self.is_ready(region),
             available_bytes: room_bytes / code.width() as u64 * code.data() as u64,
@@ -151,19 +151,20 @@ impl Survey<'_> {
         Ok(())
     }
 
-    /// The geometries that new volumes get: copies, and the widest code that every region can hold.
-    ///
-    /// That depends on the map alone, so it does not change when a region is cut off. A region with
-    /// too few machines for any volume has no say.
+    /// The geometries that new volumes get.
     pub(super) fn geometries(&self) -> impl Iterator<Item = Geometry> + use<> {
+        BTreeSet::from([Geometry::Copies, self.code()]).into_iter()
+    }
+
+    /// The geometry for large files: the widest that every region can hold. It depends on the map
+    /// alone, so cutting off a region changes nothing. One too small for any volume has no say.
+    pub(super) fn code(&self) -> Geometry {
         let machines = self.map.region_ids().map(|region| self.machines(region));
-        let fewest = machines.filter(|&count| count >= Geometry::Copies.width()).min().unwrap_or(0);
-        let code = match fewest {
-            _ if fewest >= Geometry::Wide.width() + SPARE_MACHINES => Some(Geometry::Wide),
-            _ if fewest >= Geometry::Narrow.width() => Some(Geometry::Narrow),
-            _ => None,
-        };
-        [Geometry::Copies].into_iter().chain(code)
+        match machines.filter(|&count| count >= Geometry::Copies.width()).min().unwrap_or(0) {
+            fewest if fewest >= Geometry::Wide.width() + SPARE_MACHINES => Geometry::Wide,
+            fewest if fewest >= Geometry::Narrow.width() => Geometry::Narrow,
+            _ => Geometry::Copies,
+        }
     }
 
     fn machines(&self, region: RegionId) -> usize {

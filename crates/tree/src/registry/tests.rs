@@ -139,6 +139,12 @@ impl World {
         self.sites(region).flat_map(of).collect()
     }
 
+    /// The disks that are being filled because another is given up for dead.
+    fn rebuilders(&self, region: RegionId) -> BTreeSet<DiskId> {
+        let successors = self.sites(region).flat_map(|(_, site)| &site.successors);
+        successors.filter(|next| next.rebuilds).map(|next| next.at.disk).collect()
+    }
+
     fn sites(&self, region: RegionId) -> impl Iterator<Item = (VolumeId, &Site)> {
         let ids = (0..self.catalog.next_id().0).map(VolumeId);
         ids.filter_map(move |id| Some((id, self.catalog.site(id, region)?)))
@@ -219,8 +225,7 @@ fn a_dead_node_is_rebuilt_by_all_the_others_after_the_grace_period() {
     assert_eq!(world.health(EAST).degraded_volumes as usize, places);
     assert_eq!(world.successors(EAST), []);
     world.wait(2);
-    let heirs: BTreeSet<_> = world.successors(EAST).iter().map(|call| call.disk).collect();
-    assert_eq!(heirs.len(), 14);
+    assert_eq!(world.rebuilders(EAST).len(), 14);
     world.run(1);
     assert_eq!((world.places_on(1), world.health(EAST).degraded_volumes), (0, 0));
     assert_eq!(world.survey().disks(EAST).len(), 14);
@@ -255,7 +260,7 @@ fn a_cut_off_region_is_not_dead_and_stops_nobody() {
     for first in 10..=17 {
         world.silence(first..=16);
         world.wait(1);
-        assert_eq!(world.successors(WEST), []);
+        assert!(world.rebuilders(WEST).is_empty());
     }
 }
 
@@ -376,6 +381,5 @@ fn twenty_thousand_disks_share_a_repair() {
     assert!(loads().all(|volumes| (82..=90).contains(&volumes)));
     world.silence([1]);
     world.wait(11);
-    let heirs: BTreeSet<_> = world.successors(EAST).iter().map(|call| call.disk).collect();
-    assert_eq!(heirs.len(), world.places_on(1));
+    assert_eq!(world.rebuilders(EAST).len(), world.places_on(1));
 }
