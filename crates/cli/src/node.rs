@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use tidewater_consensus::{Limits, OpenError};
 use tidewater_deploy::{Disk, NodeConfig, Work};
+use tidewater_keeper::StorageNode;
 use tidewater_metadata::MetadataServer;
 use tidewater_net::Env;
 use tidewater_storage::{DiskConfig, Storage};
@@ -85,7 +86,8 @@ async fn serve_storage(env: &Env, config: &NodeConfig, disks: &[Disk]) -> Result
     let disks = disks.collect::<Result<_, _>>().map_err(Exit::usage)?;
     let storage = Storage::open(env, config.cluster.id, disks).await.map_err(Exit::usage)?;
     let listen = &config.listen;
-    let _node = tidewater_net::serve(env, listen, storage.router())
+    let metadata = config.cluster.region(Some(&config.region))?.metadata.clone();
+    let _node = StorageNode::start(env, config.id()?, listen, storage, &config.region, metadata)
         .with_context(|| format!("cannot listen at {listen}"))?;
     announce(config)?.await;
     Ok(())
