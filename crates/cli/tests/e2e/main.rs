@@ -1,6 +1,7 @@
 //! Real processes, driven through the `tidewater` binary as a user or a script would.
 
 mod commands;
+mod contents;
 mod dev;
 mod harness;
 mod metadata_faults;
