@@ -19,7 +19,8 @@ by reasoning, not by a test.
 
 **Silence is counted in ping intervals, not in seconds**, so that a process which was itself paused does not
 blame its peers. A long frame on a slow link holds up the pings behind it, so its receiver sends signs of
-life unasked.
+life unasked. At first it did so only within one long frame. But a backlog of short notices, which get no replies, hides
+pings just as well, and a learner that was catching up would have been hung up on every two seconds.
 
 **Certificates are valid from 1970 to 9999** unless an expiry is asked for. The promises must hold when a
 wall clock jumps, and with any ordinary period a wrong clock locks its machine out. The price is that

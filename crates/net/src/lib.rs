@@ -15,6 +15,7 @@ mod exchange;
 mod link;
 mod peer;
 mod platform;
+mod pulse;
 mod repeats;
 mod router;
 mod server;

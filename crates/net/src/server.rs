@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use crate::budget::{Budget, Charge};
 use crate::exchange::{Outbox, exchange};
 use crate::link::MAX_OPEN_CALLS;
+use crate::pulse::Pulse;
 use crate::repeats::Repeats;
 use crate::{Connection, Env, Frame, FrameKind, Listener, Router, Task};
 
@@ -83,8 +84,14 @@ async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<R
         });
         env.spawn(async move {
             let may_read = || !session.outbox.holds(MAX_UNSENT_FRAMES, MAX_UNSENT_BYTES);
-            let mut repeats = Repeats::default();
-            let deliver = |frames| session.deliver(frames, &mut repeats);
+            let (mut repeats, mut pulse) = (Repeats::default(), Pulse::new());
+            let deliver = |frames: Vec<Frame>| {
+                if pulse.is_due(&frames) {
+                    session.outbox.push(Frame::empty(FrameKind::Pong, 0));
+                }
+                let new = frames.into_iter().filter(|frame| repeats.is_new(frame.id));
+                new.for_each(|frame| session.deliver(frame));
+            };
             tokio::select! {
                 biased;
                 _ = stopped.changed() => {}
@@ -107,22 +114,16 @@ struct Session {
 }
 
 impl Session {
-    fn deliver(self: &Arc<Self>, frames: Vec<Frame>, repeats: &mut Repeats) {
-        // The caller's pings are stuck behind a long frame, so it gets a sign of life unasked.
-        if frames.is_empty() {
-            self.outbox.push(Frame::empty(FrameKind::Pong, 0));
-        }
-        for frame in frames.into_iter().filter(|frame| repeats.is_new(frame.id)) {
-            match frame.kind {
-                FrameKind::Call => self.start(frame),
-                FrameKind::Ping => self.outbox.push(Frame::empty(FrameKind::Pong, frame.id)),
-                FrameKind::Notice => {
-                    if let Err(failure) = self.router.notice(&self.role, frame) {
-                        tracing::debug!(role = ?self.role, %failure, "dropped a notice");
-                    }
+    fn deliver(self: &Arc<Self>, frame: Frame) {
+        match frame.kind {
+            FrameKind::Call => self.start(frame),
+            FrameKind::Ping => self.outbox.push(Frame::empty(FrameKind::Pong, frame.id)),
+            FrameKind::Notice => {
+                if let Err(failure) = self.router.notice(&self.role, frame) {
+                    tracing::debug!(role = ?self.role, %failure, "dropped a notice");
                 }
-                FrameKind::Reply | FrameKind::Failure | FrameKind::Pong => {}
             }
+            FrameKind::Reply | FrameKind::Failure | FrameKind::Pong => {}
         }
     }
 

@@ -108,6 +108,16 @@ async fn a_long_frame_on_a_slow_link_is_not_silence_and_delays_no_other_lane() {
 }
 
 #[tokio::test]
+async fn a_backlog_of_notices_on_a_slow_link_is_not_silence() {
+    let fixture = Fixture::new();
+    let (peer, _cut) = proxied(&fixture, Duration::from_millis(25)).await;
+    let payload = Bytes::from(vec![7; 64 << 10]);
+    assert!((0..128).all(|number| peer.notify_with(&Note(number), payload.clone())));
+    assert_eq!(echo(&peer).await, Ok(()));
+    assert_eq!(fixture.service.notes.lock().len(), 128);
+}
+
+#[tokio::test]
 async fn another_node_at_the_address_is_not_called() {
     let fixture = Fixture::new();
     let peers = Peers::new(Env::real(&fixture.file(&Role::Host)).unwrap());
