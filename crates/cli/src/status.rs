@@ -1,25 +1,19 @@
 //! `status` and `sync`.
 
-use std::time::Duration;
-
-use anyhow::{Result, bail};
+use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Serialize;
-use tidewater_client::{Client, ClusterStatus};
+use tidewater_client::ClusterStatus;
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
-use tokio::time::{Instant, sleep};
 
 use crate::options::Options;
 use crate::output::{self, or_dash};
-use crate::process::Exit;
-
-const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Wait until this region has caught up with the primary
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater --region west sync --contents")]
 pub struct Sync {
-    /// Also wait until no contents are left to copy here, for as long as copying makes progress
+    /// Also wait until those files' contents are here, for as long as copying makes progress
     #[arg(long)]
     contents: bool,
 }
@@ -27,30 +21,11 @@ pub struct Sync {
 impl Sync {
     pub async fn run(self, options: &Options) -> Result<()> {
         let client = options.reader().await?;
-        client.sync().await?;
-        if self.contents {
-            until_copied(&client).await?;
-        }
+        match self.contents {
+            true => client.sync_contents().await?,
+            false => client.sync().await?,
+        };
         Ok(())
-    }
-}
-
-async fn until_copied(client: &Client) -> Result<()> {
-    let (mut least_bytes, mut progressed) = (u64::MAX, Instant::now());
-    loop {
-        let status = client.status().await?;
-        let is_known = |shard| status.leader(GroupId::Shard(shard)).is_some();
-        let backlog_bytes = status.backlog_bytes(client.region());
-        if backlog_bytes == 0 && status.map.shards.all().all(is_known) {
-            return Ok(());
-        }
-        if backlog_bytes < least_bytes {
-            (least_bytes, progressed) = (backlog_bytes, Instant::now());
-        }
-        if progressed.elapsed() > client.timeout() {
-            bail!(Exit(75, format!("{} have yet to be copied here", ByteSize(backlog_bytes))));
-        }
-        sleep(BACKLOG_POLL_INTERVAL).await;
     }
 }
 

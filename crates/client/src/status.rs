@@ -1,19 +1,22 @@
 //! How the cluster is, put together from what each metadata node says.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tidewater_protocol::node::{NodeStatus, ReplicaStatus, Status};
 use tidewater_protocol::volume::{Health, RegionHealth};
-use tidewater_protocol::{ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId};
-use tokio::time::timeout;
+use tidewater_protocol::{ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardId, Time};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Error, Result};
 
 /// Enough to connect to a node on another continent and ask it.
 const PATIENCE: Duration = Duration::from_millis(1500);
+
+const COPY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the nodes that answered in time said.
 #[derive(Debug, Clone)]
@@ -44,6 +47,34 @@ impl Client {
         }
         Ok(ClusterStatus { map, nodes, storage: health.unwrap_or_default() })
     }
+
+    /// Like [`Client::sync`], and also waits until the contents of the files that the primary had
+    /// at the call are in this region. It gives up once none has arrived for the whole timeout.
+    pub async fn sync_contents(&self) -> Result<Time> {
+        let time = self.sync().await?;
+        // For each shard that is not done, the chore that copying must reach, once that is known.
+        let mut goals: BTreeMap<_, _> = self.map().shards.all().map(|id| (id, None)).collect();
+        let (mut least_left, mut progressed) = (u64::MAX, Instant::now());
+        loop {
+            let (status, mut left) = (self.status().await?, 0);
+            goals.retain(|&shard, goal| {
+                let Some(uncopied) = status.uncopied(shard, self.region()) else { return true };
+                let goal = *goal.get_or_insert(uncopied.end);
+                left += goal.saturating_sub(uncopied.start);
+                uncopied.start < goal
+            });
+            if goals.is_empty() {
+                return Ok(time);
+            }
+            if left < least_left {
+                (least_left, progressed) = (left, Instant::now());
+            }
+            if progressed.elapsed() > self.timeout {
+                return Err(Error::RetryLater(Failure::Behind));
+            }
+            sleep(COPY_POLL_INTERVAL).await;
+        }
+    }
 }
 
 impl ClusterStatus {
@@ -65,6 +96,16 @@ impl ClusterStatus {
             newest.backlog_bytes.get(index(region))
         };
         self.map.shards.all().filter_map(backlog).sum()
+    }
+
+    /// The chores of `shard` that `region` has not finished copying, by a majority of its replicas
+    /// there. One of those has what the region has caught up with.
+    fn uncopied(&self, shard: ShardId, region: RegionId) -> Option<Range<u64>> {
+        let set = self.map.replicas(shard.into(), region);
+        let all = set.iter().filter_map(|id| self.nodes.get(id)).flat_map(|node| &node.replicas);
+        let heard: Vec<_> = all.filter(|replica| replica.group == shard.into()).collect();
+        let newest = heard.iter().max_by_key(|replica| replica.time)?;
+        (heard.len() > set.len() / 2).then(|| newest.uncopied.clone())
     }
 
     /// How many of the region's volumes have lost a disk.

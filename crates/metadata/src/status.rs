@@ -28,12 +28,15 @@ impl Node {
 
     async fn status(self: Arc<Self>, _: Context, _: Status) -> Result<NodeStatus, Failure> {
         let replicas = self.host.status().await.into_iter().filter_map(|status| {
-            let work = self.host.read(status.group, |machine, _, _| match machine {
-                Machine::Shard(shard) => (shard.intents(), shard.files().backlog_bytes().to_vec()),
-                Machine::Coordinator(coordinator) => (coordinator.open(), Vec::new()),
-                Machine::Registry(_) => (0, Vec::new()),
+            let work = self.host.read(status.group, |machine, state, _| match machine {
+                Machine::Shard(shard) => {
+                    let uncopied = shard.files().uncopied(state, self.region).ok()?;
+                    Some((shard.intents(), shard.files().backlog_bytes().to_vec(), uncopied))
+                }
+                Machine::Coordinator(coordinator) => Some((coordinator.open(), Vec::new(), 0..0)),
+                Machine::Registry(_) => Some((0, Vec::new(), 0..0)),
             });
-            let (pending, backlog_bytes) = work.ok()?;
+            let (pending, backlog_bytes, uncopied) = work.ok()??;
             Some(ReplicaStatus {
                 group: status.group,
                 leader: status.seat.leader,
@@ -43,6 +46,7 @@ impl Node {
                 time: status.time,
                 pending: pending as u32,
                 backlog_bytes,
+                uncopied,
             })
         });
         let replicas = replicas.collect();

@@ -1,5 +1,7 @@
 //! Calls about the cluster as a whole, which any metadata node answers.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, GroupId, NodeId, Time, call};
@@ -78,6 +80,9 @@ pub struct ReplicaStatus {
     pub pending: u32,
     /// For each region, the bytes of this shard's files that have yet to be copied there.
     pub backlog_bytes: Vec<u64>,
+    /// The numbers of this shard's chores from the first that the node's region may still have to
+    /// copy, up to the one that comes next.
+    pub uncopied: Range<u64>,
 }
 
 /// Replaces the map, if this one's version is the next. It is routed like a

@@ -72,6 +72,26 @@ fn a_pid_that_has_passed_to_another_process_is_left_alone() {
 }
 
 #[test]
+fn sync_waits_for_earlier_contents_but_not_for_later_ones() {
+    let cluster = Cluster::up("--regions 2 --storage-nodes 3 --shards 2 --rtt 200");
+    let (east, contents) = (cluster.client("east"), noise(1, 3_000_000));
+    let west_storage = ["west-storage-1", "west-storage-2", "west-storage-3"];
+    west_storage.iter().for_each(|node| cluster.kill(node));
+    cluster.put("/early", &contents);
+    cluster.fails("--region west sync --contents --timeout 3s", 75, "retry later");
+
+    let _writing = east.env().clone().spawn_owned(async move {
+        loop {
+            east.replace("/late", noise(2, 5000)).await.unwrap();
+        }
+    });
+    cluster.settle();
+    cluster.ok("--region west sync --contents");
+    cluster.ok("dev cut tw west");
+    assert!(cluster.get("--region west /early") == contents);
+}
+
+#[test]
 fn regions_are_apart_and_can_be_cut_and_healed() {
     let cluster = Cluster::up("--storage-nodes 3 --shards 8 --rtt 200,20,20");
     let (west, contents) = (cluster.client("west"), noise(1, 300_000));

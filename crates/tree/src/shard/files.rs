@@ -3,6 +3,7 @@
 //! There are two such decisions, and each is final: a file with a record is *purged*, and an id without
 //! one is *fenced*, so that its writer can never save it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,9 @@ use crate::table::{Cell, Table, due_keys};
 
 /// How long a writer may keep a file open. Older ids are all fenced, so no fence is kept for longer.
 const MAX_OPEN: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
+/// How many erasures are read past in search of the first copy.
+const MAX_SKIPPED_CHORES: usize = 64;
 
 const RECORDS: Table<FileId, Record> = Table::new(b'r');
 const FENCES: Table<FileId, ()> = Table::new(b'f');
@@ -75,6 +79,21 @@ impl Files {
     /// For each region, the bytes that it has yet to copy.
     pub fn backlog_bytes(&self) -> &[u64] {
         &self.counts.backlog_bytes
+    }
+
+    /// The numbers from the first chore that `region` may still have to copy, up to the next chore.
+    pub fn uncopied(&self, state: &dyn State, region: RegionId) -> Result<Range<u64>, Fault> {
+        let mut first = self.counts.next_chore;
+        if self.counts.backlog_bytes.get(usize::from(region.0)).is_some_and(|&bytes| bytes > 0) {
+            for chore in self.chores(state, region, 0).take(MAX_SKIPPED_CHORES) {
+                let chore = chore?;
+                first = chore.number;
+                if chore.kind == ChoreKind::Copy {
+                    break;
+                }
+            }
+        }
+        Ok(first..self.counts.next_chore)
     }
 
     /// A batch of the files whose purge must be relayed to their homes.
