@@ -24,6 +24,8 @@ mod message;
 mod node;
 mod real;
 mod replica;
+#[cfg(test)]
+mod tests;
 
 pub use clock::Clock;
 pub use config::{Config, Limits};

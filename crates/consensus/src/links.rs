@@ -94,6 +94,14 @@ impl Links {
         }
     }
 
+    /// Like [`Links::send`], but a stranger is greeted, so that a later attempt can get through.
+    pub fn call_on(&mut self, to: NodeId, group: GroupId, message: Message) {
+        if to != self.me {
+            self.links.entry(to).or_default().owes_envelope = true;
+            self.send(to, group, message);
+        }
+    }
+
     /// Takes in an envelope's head. Returns whether another process sent it than the one before.
     ///
     /// Nonces have no order, so a late envelope can bring back a process that has ended. That only

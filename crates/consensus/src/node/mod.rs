@@ -96,7 +96,8 @@ impl<M: Machine> Node<M> {
         self.cx.pulse += 1;
         self.cx.links.handle_pulse();
         self.schedule.handle_pulse();
-        self.cx.willing = self.leaving.is_none() && !self.schedule.is_log_stalled();
+        self.cx.is_log_stalled = self.schedule.is_log_stalled();
+self.cx.willing = self.leaving.is_none() && !self.cx.is_log_stalled;
         if std::mem::take(&mut self.cx.members_changed) {
             self.find_partners();
         }

@@ -61,7 +61,7 @@ impl<M: Machine> Replica<M> {
 
     /// How many entries could be applied now.
     fn backlog(&self) -> u64 {
-        let mut ready = self.committed_index().min(self.raft.raft_log.persisted);
+        let mut ready = self.safe_index();
         if !self.is_voter() {
             ready = ready.min(self.durability.synced_commit);
         }

@@ -31,6 +31,7 @@ pub struct Context<M> {
     pub pulse: u64,
     /// Whether this node wants to lead.
     pub willing: bool,
+    pub is_log_stalled: bool,
     /// Where each group should be.
     pub wanted: HashMap<GroupId, Placement>,
     pub download_slots: Arc<Semaphore>,
@@ -67,6 +68,7 @@ impl<M> Context<M> {
             links: Links::new(me, boot, config.addresses.get(&me).cloned()),
             pulse: 0,
             willing: true,
+is_log_stalled: false,
             wanted: HashMap::default(),
             download_slots: Arc::new(Semaphore::new(MAX_DOWNLOADS)),
             fetches: VecDeque::new(),

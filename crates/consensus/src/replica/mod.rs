@@ -196,6 +196,11 @@ impl<M: Machine> Replica<M> {
         self.raft.raft_log.committed
     }
 
+    /// How far the log is both committed and synced here.
+    fn safe_index(&self) -> u64 {
+        self.committed_index().min(self.raft.raft_log.persisted)
+    }
+
     fn tail(&self) -> &tail::Tail {
         self.raft.store()
     }

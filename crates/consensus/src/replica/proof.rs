@@ -52,7 +52,7 @@ impl<M: Machine> Replica<M> {
         let is_repeat = self.leader().is_none() && cx.pulse.is_multiple_of(RESURVEY_PULSES);
         for node in self.witnesses() {
             if is_repeat || !self.reports.contains_key(&node) {
-                cx.links.send(node, self.group, Message::Inquire);
+                cx.links.call_on(node, self.group, Message::Inquire);
             }
         }
         self.conclude_survey(cx);

@@ -27,7 +27,7 @@ pub struct Reign {
     term: u64,
     pub followers: BTreeMap<NodeId, Follower>,
     announced_commit: u64,
-    /// How far the log is both committed and synced, and the last pulse at which that was not stuck.
+    /// The safe index, and the last pulse at which that was not stuck.
     safe_index: u64,
     moved_at: u64,
     /// The latest stamp on an entry of this term.
@@ -56,7 +56,7 @@ impl<M: Machine> Replica<M> {
         if self.reign.as_ref().map(|reign| reign.term) == term {
             return;
         }
-        self.proposals.abandon_after(self.committed_index());
+        self.proposals.abandon_after(self.safe_index());
         self.reign = term.map(|term| Reign {
             term,
             followers: BTreeMap::new(),
@@ -248,7 +248,7 @@ impl<M: Machine> Replica<M> {
     }
 
     pub(super) fn is_stuck(&mut self, cx: &Context<M>) -> bool {
-        let safe = self.committed_index().min(self.raft.raft_log.persisted);
+        let safe = self.safe_index();
         let is_idle = safe == self.tail().last().index;
         let Some(reign) = &mut self.reign else { return false };
         if std::mem::replace(&mut reign.safe_index, safe) < safe || is_idle {

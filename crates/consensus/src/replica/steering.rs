@@ -31,7 +31,7 @@ impl<M: Machine> Replica<M> {
     pub(super) fn steer(&mut self, cx: &mut Context<M>) {
         if self.is_unwanted(cx) && cx.pulse.is_multiple_of(LEAVE_PULSES) {
             let voters = self.wanted(cx).voters.clone();
-            voters.into_iter().for_each(|node| cx.links.send(node, self.group, Message::Inquire));
+            voters.into_iter().for_each(|node| cx.links.call_on(node, self.group, Message::Inquire));
         }
         let Some(reign) = &mut self.reign else { return };
         let is_late = |hand_over: &mut HandOver| cx.pulse - hand_over.started_at > HAND_OVER_PULSES;
@@ -54,12 +54,13 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Tells the successor to stand, once it has the whole log and every proposer has an answer.
+    /// A leader whose disk hangs cannot give those, and does not wait to.
     pub(super) fn finish_hand_over(&mut self, cx: &mut Context<M>) {
         let (last, applied) = (self.tail().last().index, self.applied_index());
         if let Some(reign) = &mut self.reign
             && let Some(HandOver { to, is_sent: is_sent @ false, .. }) = &mut reign.hand_over
             && reign.followers.get(to).is_some_and(|follower| follower.holds == last)
-            && applied == last
+            && (applied == last || cx.is_log_stalled)
         {
             *is_sent = true;
             cx.links.send(*to, self.group, Message::Succeed { term: self.raft.term });

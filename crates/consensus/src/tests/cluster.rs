@@ -1,0 +1,206 @@
+//! Nodes, their disks and the network between them, a millisecond at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tidewater_protocol::{GroupId, NodeId, ShardId, Time, codec};
+use tidewater_store::Fault;
+use tokio::runtime::{Builder, Runtime};
+
+use super::ledger::{Ledger, Witness};
+use crate::group::Shared;
+use crate::job::Job;
+use crate::links::PULSE;
+use crate::memory::MemoryDisks;
+use crate::message::Envelope;
+use crate::node::Node;
+use crate::{Config, Disks, Limits, Placement};
+
+/// The true wall time when a test starts.
+pub const EPOCH: Time = Time(1_800_000_000_000_000_000);
+
+pub const TINY: Limits =
+    Limits { min_log_entries: 2, max_log_entries: 12, flush_bytes: 1024, chunk_bytes: 256 };
+
+/// Nodes are named by plain numbers here, which keeps the scenarios short.
+pub struct Cluster {
+    pub now_ms: u64,
+    pub groups: Vec<GroupId>,
+    pub limits: Limits,
+    pub witness: Witness,
+    pub rng: StdRng,
+    pub servers: BTreeMap<u32, Server>,
+    /// Pairs of sender and receiver between which nothing passes.
+    pub cuts: BTreeSet<(u32, u32)>,
+    /// The chances that an envelope is lost, and that it comes again up to a second later.
+    pub loss: f64,
+    pub repeats: f64,
+    /// If present, gathers every envelope that is delivered.
+    pub tape: Option<Vec<Parcel>>,
+    /// By when each is due, and then in the order of sending.
+    wire: BTreeMap<(u64, u64), Parcel>,
+    pub envelopes_sent: u64,
+    founders: Placement,
+    /// Only for its paused clock.
+    pub runtime: Runtime,
+}
+
+#[derive(Clone)]
+pub struct Parcel {
+    pub from: u32,
+    pub to: u32,
+    pub envelope: Envelope,
+}
+
+#[derive(Default)]
+pub struct Server {
+    pub disks: MemoryDisks,
+    pub process: Option<Process>,
+    pub is_paused: bool,
+    pub wall_error_s: i64,
+    /// Added to each envelope to or from it, and to each job.
+    pub distance_ms: u64,
+    pub disk_delay_ms: u64,
+    /// What stopped its last process.
+    pub fault: Option<Fault>,
+}
+
+pub struct Process {
+    pub node: Node<Ledger>,
+    pub shared: Arc<Shared<Ledger>>,
+    disks: Disks,
+    inbox: Vec<Parcel>,
+    jobs: Vec<(u64, Job)>,
+    next_pulse_ms: u64,
+}
+
+pub fn placement(version: u64, voters: &[u32], learners: &[u32]) -> Placement {
+    let [voters, learners] = [voters, learners].map(|ids| ids.iter().copied().map(NodeId).collect());
+    Placement { version, voters, learners }
+}
+
+impl Cluster {
+    /// A cluster of which no node has been started.
+    pub fn plan(founders: Placement, groups: u16, seed: u64) -> Cluster {
+        Cluster {
+            now_ms: 0,
+            groups: (0..groups).map(|shard| ShardId(shard).into()).collect(),
+            limits: Limits::default(),
+            witness: Witness::default(),
+            rng: StdRng::seed_from_u64(seed),
+            servers: founders.nodes().map(|node| (node.0, Server::default())).collect(),
+            cuts: BTreeSet::new(),
+            loss: 0.0,
+            repeats: 0.0,
+            tape: None,
+            wire: BTreeMap::new(),
+            envelopes_sent: 0,
+            founders,
+            runtime: Builder::new_current_thread().enable_time().start_paused(true).build().unwrap(),
+        }
+    }
+
+    pub fn server(&mut self, id: u32) -> &mut Server {
+        self.servers.entry(id).or_default()
+    }
+
+    /// Starts a process, in place of any that is running there.
+    pub fn start(&mut self, id: u32) {
+        let handle = self.runtime.handle().clone();
+        let _virtual_time = handle.enter();
+        let founding = self.groups.iter().map(|&group| (group, self.founders.clone())).collect();
+        let config =
+            Config { node: NodeId(id), addresses: BTreeMap::new(), founding, limits: self.limits };
+        let (disks, shared) = (self.server(id).disks.open(), Arc::new(Shared::new()));
+        let (boot, load) = (self.rng.random(), self.witness.loader());
+        let node = Node::recover(&config, &disks, boot, shared.clone(), load).unwrap();
+        let (inbox, jobs, next_pulse_ms) = (Vec::new(), Vec::new(), self.now_ms);
+        let server = self.server(id);
+        server.process = Some(Process { node, shared, disks, inbox, jobs, next_pulse_ms });
+        server.is_paused = false;
+    }
+
+    /// Hands an envelope to whichever process runs at its destination.
+    pub fn deliver(&mut self, parcel: Parcel) {
+        if let Some(process) = &mut self.server(parcel.to).process {
+            process.inbox.push(parcel);
+        }
+    }
+
+    pub fn step(&mut self) {
+        self.runtime.block_on(tokio::time::advance(Duration::from_millis(1)));
+        self.now_ms += 1;
+        while let Some(due) = self.wire.first_entry().filter(|due| due.key().0 <= self.now_ms) {
+            let parcel = due.remove();
+            if !self.cuts.contains(&(parcel.from, parcel.to)) {
+                self.tape.iter_mut().for_each(|tape| tape.push(parcel.clone()));
+                self.deliver(parcel);
+            }
+        }
+        let handle = self.runtime.handle().clone();
+        let _virtual_time = handle.enter();
+        let mut sent = Vec::new();
+        for (&id, server) in self.servers.iter_mut().filter(|(_, server)| !server.is_paused) {
+            if let Err(fault) = server.turn(id, self.now_ms, &mut self.rng, &mut sent) {
+                (server.process, server.fault) = (None, Some(fault));
+            }
+        }
+        sent.into_iter().for_each(|parcel| self.post(parcel));
+    }
+
+    fn post(&mut self, parcel: Parcel) {
+        let delay_ms = 1 + self.server(parcel.from).distance_ms + self.server(parcel.to).distance_ms;
+        if self.rng.random_bool(self.repeats) {
+            self.put_on_wire(parcel.clone(), delay_ms..=delay_ms + 1000);
+        }
+        if !self.rng.random_bool(self.loss) {
+            self.put_on_wire(parcel, delay_ms..=delay_ms);
+        }
+    }
+
+    fn put_on_wire(&mut self, parcel: Parcel, delay_ms: RangeInclusive<u64>) {
+        self.envelopes_sent += 1;
+        let due_ms = self.now_ms + self.rng.random_range(delay_ms);
+        self.wire.insert((due_ms, self.envelopes_sent), parcel);
+    }
+}
+
+impl Server {
+    /// Does what the driver does.
+    fn turn(
+        &mut self,
+        id: u32,
+        now_ms: u64,
+        rng: &mut StdRng,
+        sent: &mut Vec<Parcel>,
+    ) -> Result<(), Fault> {
+        let Some(Process { node, disks, inbox, jobs, next_pulse_ms, .. }) = &mut self.process else {
+            return Ok(());
+        };
+        let wall = EPOCH + Duration::from_millis(now_ms);
+        let wall = Time(wall.0.saturating_add_signed(self.wall_error_s * 1_000_000_000));
+        for (_, job) in jobs.extract_if(.., |(due_ms, _)| *due_ms <= now_ms) {
+            node.handle_done(job.run(disks)?)?;
+        }
+        for Parcel { from, envelope, .. } in inbox.drain(..) {
+            node.handle_envelope(NodeId(from), codec::decode(&codec::encode(&envelope)).unwrap());
+        }
+        if now_ms >= *next_pulse_ms {
+            *next_pulse_ms = now_ms + PULSE.as_millis() as u64;
+            node.handle_pulse(wall);
+        }
+        node.turn()?;
+        while let Some(job) = node.poll_job() {
+            jobs.push((now_ms + self.disk_delay_ms + rng.random_range(1..=3), job));
+        }
+        while let Some((to, envelope)) = node.poll_envelope(wall) {
+            assert!(envelope.messages.iter().all(|(_, m)| m.is_well_formed()), "{envelope:?}");
+            sent.push(Parcel { from: id, to: to.0, envelope });
+        }
+        Ok(())
+    }
+}

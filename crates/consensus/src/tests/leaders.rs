@@ -1,0 +1,186 @@
+//! Elections, failover, and the spread of leaders.
+
+use tidewater_protocol::{Failure, NodeId, Time};
+use tokio::sync::oneshot;
+
+use super::cluster::{Cluster, placement};
+use super::script::{FIRST, poll};
+use crate::Limits;
+use crate::message::{Message, Position};
+use crate::node::Request;
+
+fn many_groups(voters: &[u32]) -> Cluster {
+    Cluster::found(placement(1, voters, &[]), 258, Limits::default())
+}
+
+fn led(cluster: &Cluster, id: u32) -> usize {
+    cluster.groups.iter().filter(|&&group| cluster.leader_of(group) == Some(id)).count()
+}
+
+fn is_spread_over(cluster: &Cluster, ids: &[u32]) -> bool {
+    let shares: Vec<_> = ids.iter().map(|&id| led(cluster, id)).collect();
+    let fair = cluster.groups.len() / ids.len();
+    shares.iter().sum::<usize>() == cluster.groups.len()
+        && shares.iter().all(|share| share.abs_diff(fair) <= 3)
+}
+
+#[test]
+fn a_dead_nodes_groups_are_shared_out_within_600_ms_in_one_term() {
+    for voters in [&[1, 2, 3][..], &[1, 2, 3, 4, 5]] {
+        let mut cluster = many_groups(voters);
+        assert!(is_spread_over(&cluster, voters));
+        let before = cluster.statuses(2);
+        cluster.kill(1);
+        cluster.run(600);
+        assert!(is_spread_over(&cluster, &voters[1..]));
+        let after = cluster.statuses(2);
+        assert!(before.iter().zip(after).all(|(old, new)| new.seat.term <= old.seat.term + 1));
+    }
+}
+
+#[test]
+fn leaders_move_back_to_a_returning_node_without_losing_a_call() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 30, Limits::default());
+    cluster.kill(1);
+    cluster.run(1000);
+    cluster.start(1);
+    let mut pending = Vec::new();
+    while !is_spread_over(&cluster, &[1, 2, 3]) {
+        for group in cluster.groups.clone() {
+            let leader = cluster.leader_of(group);
+            pending.extend(leader.map(|leader| cluster.propose(leader, group, "line")));
+        }
+        cluster.step();
+        assert!(cluster.now_ms < 8000);
+    }
+    let redirected = Failure::NotLeader { hint: Some(NodeId(1)) };
+    let failures: Vec<_> = pending.into_iter().filter_map(|p| cluster.answer(p).err()).collect();
+    assert!(!failures.is_empty() && failures.iter().all(|f| *f == redirected), "{failures:?}");
+}
+
+#[test]
+fn a_node_that_is_stopping_hands_over_all_its_groups() {
+    let mut cluster = many_groups(&[1, 2, 3]);
+    let (reply, mut done) = oneshot::channel();
+    cluster.ask(1, Request::HandOver(reply));
+    cluster.run(100);
+    assert_eq!(done.try_recv(), Err(oneshot::error::TryRecvError::Closed));
+    assert!(is_spread_over(&cluster, &[2, 3]));
+    cluster.run(5000);
+    assert!(is_spread_over(&cluster, &[2, 3]));
+}
+
+#[test]
+fn idle_groups_cost_no_envelopes_and_no_elections() {
+    let mut cluster = many_groups(&[1, 2, 3]);
+    let (sent, before) = (cluster.envelopes_sent, cluster.statuses(1));
+    cluster.run(5000);
+    assert_eq!(cluster.envelopes_sent - sent, 3 * 2 * 50, "ten beats a second on each link");
+    assert_eq!(cluster.statuses(1), before);
+}
+
+#[test]
+fn a_leader_that_can_only_hear_or_only_speak_is_replaced_and_says_so() {
+    for is_deaf in [true, false] {
+        let mut cluster = Cluster::of(3);
+        let [leader, second, third] = cluster.cast();
+        let cut = |other| if is_deaf { (other, leader) } else { (leader, other) };
+        cluster.cuts.extend([cut(second), cut(third)]);
+        let mut pending = cluster.propose(leader, FIRST, "doubtful");
+        cluster.run(1100);
+        assert_eq!(poll(&mut pending), Some(Err(Failure::Lost)));
+        assert!(cluster.leader_of(FIRST).is_some_and(|new| new != leader));
+    }
+}
+
+#[test]
+fn a_follower_that_loses_only_its_leader_disturbs_nobody() {
+    let mut cluster = Cluster::of(3);
+    let [leader, follower] = cluster.cast();
+    let seat = cluster.status(leader).seat;
+    cluster.cuts.extend([(leader, follower), (follower, leader)]);
+    cluster.run(5000);
+    cluster.cuts.clear();
+    cluster.run(1000);
+    assert_eq!(cluster.status(leader).seat, seat);
+}
+
+#[test]
+fn a_pause_of_all_nodes_at_once_starts_no_election() {
+    let mut cluster = Cluster::of(3);
+    let seat = cluster.status(1).seat;
+    for is_paused in [true, false] {
+        (1..=3).for_each(|id| cluster.server(id).is_paused = is_paused);
+        cluster.run(3000);
+    }
+    assert_eq!(cluster.status(1).seat, seat);
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_is_replaced() {
+    let mut cluster = Cluster::of(3);
+    let [leader] = cluster.cast();
+    cluster.server(leader).disk_delay_ms = 60_000;
+    drop(cluster.propose(leader, FIRST, "first"));
+    cluster.run(1300);
+    assert!(cluster.leader_of(FIRST).is_some_and(|new| new != leader));
+    cluster.write("second");
+}
+
+#[test]
+fn slow_disks_everywhere_still_elect_a_leader() {
+    let mut cluster = Cluster::of(3);
+    let [leader] = cluster.cast();
+    (1..=3).for_each(|id| cluster.server(id).disk_delay_ms = 400);
+    cluster.kill(leader);
+    cluster.write("line");
+}
+
+#[test]
+fn a_leader_that_cannot_commit_says_busy_instead_of_growing() {
+    let mut cluster = Cluster::of(3);
+    let [leader] = cluster.cast();
+    let mut pending: Vec<_> = (0..10_000).map(|_| cluster.propose(leader, FIRST, "x")).collect();
+    assert_eq!(poll(&mut pending[9_999]), Some(Err(Failure::Busy)));
+    assert!(cluster.answer(pending.remove(0)).is_ok());
+}
+
+#[test]
+fn a_tick_moves_log_time_on_every_member_and_not_the_machine() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4]), 1, Limits::default());
+    let [leader] = cluster.cast();
+    let at_least = Time(cluster.write("line").0 + 5_000_000_000);
+    let applied = cluster.status(leader).applied;
+    (0..3).for_each(|_| cluster.ask(leader, Request::Tick(None, at_least)));
+    cluster.run(20);
+    for id in 1..=4 {
+        let status = cluster.status(id);
+        assert!(status.time >= at_least && status.applied == applied + 1, "{status:?}");
+        assert_eq!(cluster.held(id, FIRST).unwrap(), ["line"]);
+    }
+}
+
+#[test]
+fn impossible_messages_are_dropped() {
+    let mut cluster = Cluster::of(3);
+    cluster.tape = Some(Vec::new());
+    cluster.write("before");
+    let (term, far) = (cluster.status(1).seat.term, u64::MAX);
+    let at = |term, index| Position { term, index };
+    let messages = [
+        Message::Append { term, after: at(0, 1 << 40), entries: Vec::new(), commit: far },
+        Message::Append { term, after: at(term, far), entries: vec![(term, "x".into())], commit: 0 },
+        Message::Canvass { term: 0, trial: false, last: at(far, far), commit: at(far, far) },
+        Message::Lead { term: far, commit: far, everywhere: far },
+        Message::Accepted { term, index: far, unproven_at: None },
+        Message::Rejected { term, index: far, hint: at(far, 1 << 40) },
+        Message::Offer { term, cut: at(0, 0) },
+    ];
+    for mut parcel in cluster.tape.take().unwrap() {
+        parcel.envelope.messages = messages.iter().map(|m| (FIRST, m.clone())).collect();
+        parcel.envelope.received_bytes = far;
+        cluster.deliver(parcel);
+    }
+    cluster.write("after");
+    (1..=3).for_each(|id| cluster.expect(id, &["before", "after"]));
+}

@@ -1,0 +1,113 @@
+//! Moving groups between nodes.
+
+use tidewater_protocol::{Failure, NodeId};
+
+use super::cluster::{Cluster, TINY, placement};
+use super::script::FIRST;
+use crate::Placement;
+use crate::memory::Image;
+
+/// Starts the nodes that are new, and waits until all of `wanted` go by it.
+fn move_to(cluster: &mut Cluster, wanted: &Placement) {
+    let known = cluster.ids();
+    wanted.nodes().filter(|node| !known.contains(&node.0)).for_each(|node| cluster.start(node.0));
+    cluster.place(wanted);
+    cluster.wait(|cluster| has_arrived(cluster, wanted));
+}
+
+fn has_arrived(cluster: &mut Cluster, wanted: &Placement) -> bool {
+    wanted.nodes().all(|node| {
+        let statuses = cluster.statuses(node.0);
+        statuses.len() == cluster.groups.len() && statuses.iter().all(|s| s.members == *wanted)
+    })
+}
+
+#[test]
+fn a_busy_group_moves_to_other_nodes_and_the_old_ones_drop_it() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 4, TINY);
+    cluster.fill(30);
+    let wanted = placement(2, &[4, 5, 6], &[7]);
+    (4..=7).for_each(|id| cluster.start(id));
+    cluster.place(&wanted);
+    while !has_arrived(&mut cluster, &wanted) {
+        cluster.write("meanwhile");
+        assert!(cluster.now_ms < 10_000);
+    }
+    (4..=7).for_each(|id| cluster.catch_up(id));
+    for id in 1..=3 {
+        cluster.wait(|cluster| cluster.server(id).disks.stored_keys() == cluster.groups.len());
+        cluster.start(id);
+        assert_eq!(cluster.read(id), Err(Failure::NotHere));
+    }
+}
+
+#[test]
+fn a_dead_voter_is_replaced() {
+    let mut cluster = Cluster::of(3);
+    cluster.write("before");
+    cluster.kill(3);
+    move_to(&mut cluster, &placement(2, &[1, 2, 4], &[]));
+    cluster.kill(1);
+    cluster.expect(4, &["before"]);
+}
+
+#[test]
+fn no_voter_goes_while_its_replacement_has_not_come() {
+    let mut cluster = Cluster::of(3);
+    cluster.place(&placement(2, &[1, 2, 4], &[]));
+    cluster.run(5000);
+    assert_eq!(cluster.status(3).members, placement(2, &[1, 2, 3], &[4]));
+}
+
+#[test]
+fn voters_and_learners_change_places_and_a_removed_node_comes_back() {
+    let mut cluster = Cluster::found(placement(1, &[1], &[2]), 1, TINY);
+    cluster.write("first");
+    move_to(&mut cluster, &placement(2, &[2, 3], &[1]));
+    move_to(&mut cluster, &placement(3, &[3], &[]));
+    cluster.wait(|cluster| cluster.statuses(1).is_empty());
+    cluster.write("second");
+    move_to(&mut cluster, &placement(4, &[1, 2, 3], &[]));
+    cluster.expect(1, &["first", "second"]);
+}
+
+#[test]
+fn a_leader_with_an_old_placement_does_not_undo_a_change() {
+    let mut cluster = Cluster::of(3);
+    let wanted = placement(2, &[1, 2, 3], &[4]);
+    move_to(&mut cluster, &wanted);
+    (1..=4).for_each(|id| cluster.start(id));
+    cluster.place(&placement(1, &[1, 2, 3], &[]));
+    cluster.run(5000);
+    assert!(has_arrived(&mut cluster, &wanted));
+}
+
+#[test]
+fn an_emptied_founder_does_not_found_the_group_again_with_those_who_left() {
+    let mut cluster = Cluster::of(3);
+    move_to(&mut cluster, &placement(2, &[3, 4, 5], &[]));
+    cluster.write("precious");
+    cluster.wait(|cluster| cluster.statuses(1).is_empty() && cluster.statuses(2).is_empty());
+
+    cluster.isolate(&[4, 5]);
+    [2, 3].into_iter().for_each(|id| cluster.server(id).disks.restore(Image::default()));
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.expect_no_service(&[2, 3]);
+
+    cluster.cuts.clear();
+    cluster.expect(3, &["precious"]);
+    assert!(cluster.status(3).members.voters.contains(&NodeId(5)));
+}
+
+#[test]
+fn later_members_that_have_lost_their_disks_recover_from_the_one_that_has_not() {
+    let mut cluster = Cluster::of(1);
+    move_to(&mut cluster, &placement(2, &[2, 3, 4], &[]));
+    cluster.kill(1);
+    cluster.write("precious");
+    cluster.catch_up(2);
+    (3..=4).for_each(|id| cluster.server(id).disks.restore(Image::default()));
+    (2..=4).for_each(|id| cluster.start(id));
+    cluster.catch_up(4);
+    assert_eq!(cluster.held(4, FIRST).unwrap(), ["precious"]);
+}

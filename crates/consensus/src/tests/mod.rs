@@ -1,0 +1,14 @@
+//! Scenarios for whole nodes: in virtual time, except for those about real disks and sockets.
+
+mod clocks;
+mod cluster;
+mod leaders;
+mod ledger;
+mod membership;
+mod old_disks;
+mod random;
+mod reads;
+mod real_disks;
+mod real_hosts;
+mod script;
+mod snapshots;

@@ -1,0 +1,250 @@
+//! Nodes that come back having forgotten things, or unable to show that they have not.
+
+use tidewater_protocol::Failure;
+
+use super::cluster::{Cluster, TINY, placement};
+use super::script::{FIRST, poll};
+use crate::memory::Image;
+use crate::node::Request;
+
+#[derive(Debug, Clone, Copy)]
+enum Harm {
+    OldDisk,
+    EmptyDisk,
+    OldLog,
+    NoLog,
+}
+
+/// Runs a scenario with three voters and five, each harm, and with and without the high-water mark.
+/// It is given a bare majority, the leader first, which alone holds the line "precious". The last of
+/// them has been harmed, and nobody is running.
+fn after_harm(scenario: impl Fn(&mut Cluster, &[u32], &[u32])) {
+    for voters in [3, 5] {
+        for harm in [Harm::OldDisk, Harm::EmptyDisk, Harm::OldLog, Harm::NoLog] {
+            for keeps_mark in [true, false] {
+                println!("{voters} voters, {harm:?}, high-water mark kept: {keeps_mark}");
+                let mut cluster = Cluster::of(voters);
+                cluster.write("old");
+                let [leader] = cluster.cast();
+                let mut ids = cluster.ids();
+                ids.sort_by_key(|&id| id != leader);
+                let (holders, others) = ids.split_at(ids.len() / 2 + 1);
+                let harmed = holders[holders.len() - 1];
+                cluster.run(1000);
+                let old = cluster.server(harmed).disks.image();
+
+                others.iter().for_each(|&id| cluster.kill(id));
+                cluster.write("precious");
+                holders.iter().for_each(|&id| cluster.kill(id));
+                if !keeps_mark {
+                    cluster.cut_power(harmed);
+                }
+                let disks = &cluster.server(harmed).disks;
+                match harm {
+                    Harm::OldDisk => disks.restore(old),
+                    Harm::EmptyDisk => disks.restore(Image::default()),
+                    Harm::OldLog => disks.restore_log(old),
+                    Harm::NoLog => disks.restore_log(Image::default()),
+                }
+                scenario(&mut cluster, holders, others);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_majority_that_leans_on_an_old_disk_elects_nobody() {
+    after_harm(|cluster, holders, others| {
+        let (&harmed, sound) = holders.split_last().unwrap();
+        let ignorant = [others, &[harmed]].concat();
+        ignorant.iter().for_each(|&id| cluster.start(id));
+        cluster.expect_no_service(&ignorant);
+
+        sound.iter().for_each(|&id| cluster.start(id));
+        cluster.write("new");
+        cluster.expect(harmed, &["old", "precious", "new"]);
+    });
+}
+
+#[test]
+fn having_heard_everyone_an_old_disk_votes_for_no_log_behind_the_best() {
+    after_harm(|cluster, holders, others| {
+        let (&harmed, sound) = holders.split_last().unwrap();
+        cluster.ids().into_iter().for_each(|id| cluster.start(id));
+        cluster.wait(|cluster| cluster.status(harmed).proven);
+        cluster.run(10);
+        sound.iter().for_each(|&id| cluster.kill(id));
+        // What it heard outlasts a restart.
+        cluster.start(harmed);
+        assert!(cluster.status(harmed).proven);
+        cluster.expect_no_service(&[others, &[harmed]].concat());
+
+        cluster.start(sound[0]);
+        cluster.expect(others[0], &["old", "precious"]);
+    });
+}
+
+#[test]
+fn an_unproven_voter_does_not_count_toward_a_commit() {
+    let mut cluster = Cluster::of(3);
+    let [leader, rebooted, away] = cluster.cast();
+    cluster.kill(away);
+    cluster.cut_power(rebooted);
+    cluster.start(rebooted);
+    let pending = cluster.propose(leader, FIRST, "doubtful");
+    assert_eq!(cluster.answer(pending), Err(Failure::Lost));
+    assert!(cluster.witness.lines(FIRST).is_empty());
+    cluster.expect_no_service(&[leader, rebooted]);
+}
+
+#[test]
+fn a_leader_stops_counting_what_a_rebooted_follower_acknowledged() {
+    let mut cluster = Cluster::of(5);
+    let [leader, forgetful, late, fourth, fifth] = cluster.cast();
+    let old = cluster.server(forgetful).disks.image();
+    cluster.kill(fourth);
+    cluster.kill(fifth);
+    cluster.server(late).disk_delay_ms = 300;
+    let mut pending = cluster.propose(leader, FIRST, "on two disks only");
+    cluster.run(20);
+    cluster.server(forgetful).disks.restore(old);
+    cluster.start(forgetful);
+    cluster.run(1000);
+    assert_eq!(poll(&mut pending), None);
+}
+
+#[test]
+fn a_working_majority_proves_an_empty_disk_while_another_voter_is_away() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3, 4, 5], &[]), 1, TINY);
+    let [leader, emptied, away, fourth] = cluster.cast();
+    cluster.kill(away);
+    cluster.fill(40);
+    cluster.run(1000);
+    cluster.server(emptied).disks.restore(Image::default());
+    cluster.start(emptied);
+    assert_eq!(cluster.read(emptied), Err(Failure::Behind));
+    cluster.wait(|cluster| cluster.status(emptied).proven);
+
+    cluster.kill(fourth);
+    cluster.write("needs the emptied node");
+    assert_eq!(cluster.read(emptied), cluster.read(leader));
+    assert_eq!(cluster.read(emptied).unwrap().len(), 41);
+}
+
+#[test]
+fn an_old_disk_does_not_vote_twice_in_a_term() {
+    let mut cluster = Cluster::of(3);
+    let [first, second, third] = cluster.cast();
+    let old = [second, third].map(|id| cluster.server(id).disks.image());
+    cluster.isolate(&[first]);
+    cluster.wait(|cluster| cluster.leader_of(FIRST) != Some(first));
+    let [winner] = cluster.cast();
+    let (voter, old) = if winner == second { (third, &old[1]) } else { (second, &old[0]) };
+    let term = cluster.status(winner).seat.term;
+
+    cluster.server(voter).disks.restore(old.clone());
+    cluster.start(voter);
+    cluster.cuts = [(first, winner), (winner, first)].into();
+    for _ in 0..5000 {
+        cluster.step();
+        let seat = cluster.status(first).seat;
+        assert!(!(seat.leading && seat.term == term), "two leaders in term {term}");
+    }
+    assert!(cluster.status(voter).proven);
+}
+
+#[test]
+fn killing_two_of_three_and_restarting_one_restores_service() {
+    let mut cluster = Cluster::of(3);
+    cluster.write("before");
+    let [leader, follower] = cluster.cast();
+    cluster.kill(leader);
+    cluster.kill(follower);
+    cluster.run(2000);
+    cluster.start(follower);
+    cluster.write("after");
+    cluster.expect(follower, &["before", "after"]);
+}
+
+#[test]
+fn after_a_power_cut_of_all_service_returns_with_the_last_node() {
+    for voters in [1, 3, 5] {
+        let mut cluster = Cluster::of(voters);
+        cluster.write("before");
+        (1..=voters).for_each(|id| cluster.cut_power(id));
+        (2..=voters).for_each(|id| cluster.start(id));
+        cluster.expect_no_service(&cluster.ids()[1..]);
+        cluster.start(1);
+        cluster.expect(voters, &["before"]);
+    }
+}
+
+#[test]
+fn an_operator_can_vouch_for_nodes_when_one_never_returns() {
+    let mut cluster = Cluster::of(3);
+    cluster.write("before");
+    (1..=3).for_each(|id| cluster.cut_power(id));
+    (1..=2).for_each(|id| cluster.start(id));
+    cluster.run(1000);
+    (1..=2).for_each(|id| cluster.ask(id, Request::Vouch));
+    cluster.expect(1, &["before"]);
+}
+
+#[test]
+fn a_floor_falls_when_the_only_log_that_reached_it_is_lost() {
+    let mut cluster = Cluster::of(3);
+    cluster.write("committed");
+    let [leader, second, third] = cluster.cast();
+    cluster.isolate(&[leader]);
+    drop(cluster.propose(leader, FIRST, "only on the leader"));
+    cluster.run(10);
+    (1..=3).for_each(|id| cluster.cut_power(id));
+    cluster.cuts.clear();
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.wait(|cluster| cluster.status(second).proven && cluster.status(third).proven);
+
+    cluster.server(leader).disks.restore(Image::default());
+    cluster.start(leader);
+    cluster.expect(leader, &["committed"]);
+}
+
+#[test]
+fn a_store_that_is_behind_the_start_of_the_log_makes_a_node_unproven() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 1, TINY);
+    cluster.fill(40);
+    cluster.run(1000);
+    cluster.server(2).disks.restore_store(Image::default());
+    cluster.start(2);
+    assert!(!cluster.status(2).proven);
+    cluster.catch_up(2);
+}
+
+#[test]
+fn a_full_disk_stops_the_node_and_loses_nothing() {
+    let mut cluster = Cluster::of(3);
+    let [leader, follower, away] = cluster.cast();
+    cluster.kill(away);
+    cluster.write("before");
+    cluster.server(follower).disks.set_full(true);
+    let pending = cluster.propose(leader, FIRST, "never acknowledged");
+    assert_eq!(cluster.answer(pending), Err(Failure::Lost));
+    assert!(cluster.server(follower).fault.is_some());
+
+    cluster.kill(leader);
+    cluster.server(follower).disks.set_full(false);
+    cluster.start(follower);
+    cluster.start(away);
+    cluster.expect(away, &["before"]);
+}
+
+#[test]
+fn a_learner_applies_again_after_a_power_cut_all_that_it_had_applied() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4]), 1, TINY);
+    for count in 1..20 {
+        cluster.write("line");
+        cluster.wait(|cluster| cluster.held(4, FIRST).unwrap().len() == count);
+        cluster.cut_power(4);
+        cluster.start(4);
+        assert_eq!(cluster.held(4, FIRST).unwrap().len(), count);
+    }
+}

@@ -1,0 +1,227 @@
+//! Every kind of fault at random, under load. The ledgers check that no replica ever forks.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use tidewater_protocol::{GroupId, Time};
+
+use super::cluster::{Cluster, TINY, placement};
+use super::script::{Pending, poll};
+use crate::Placement;
+use crate::memory::Image;
+use crate::node::Request;
+
+const NODES: u32 = 7;
+const FAULTY_MS: u64 = 15_000;
+
+/// Set `CONSENSUS_SEEDS` to a range such as `0..5000` to try others.
+#[test]
+fn no_answer_is_wrong_and_service_returns() {
+    let seeds = std::env::var("CONSENSUS_SEEDS").unwrap_or("0..60".into());
+    let (from, to) = seeds.split_once("..").unwrap();
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
+        println!("seed {seed}");
+        Run::new(seed).finish();
+    }
+}
+
+#[test]
+fn a_seed_repeats_itself() {
+    assert_eq!(Run::new(1).finish(), Run::new(1).finish());
+}
+
+struct Run {
+    cluster: Cluster,
+    wanted: Placement,
+    /// Earlier contents of each node's disk, and the one node that has yet to recover from such.
+    images: BTreeMap<u32, Vec<Image>>,
+    harmed: Option<u32>,
+    writes: Vec<(GroupId, String, Pending<(usize, Time)>)>,
+    /// Each with the least that it may see.
+    reads: Vec<(u32, GroupId, usize, Pending<()>)>,
+    /// How many lines of each group some answer has shown.
+    shown: BTreeMap<GroupId, usize>,
+    refused: Vec<(GroupId, String)>,
+}
+
+impl Run {
+    fn new(seed: u64) -> Run {
+        let voters: &[u32] = if seed.is_multiple_of(2) { &[1, 2, 3] } else { &[1, 2, 3, 4, 5] };
+        let wanted = placement(1, voters, &[6]);
+        let mut cluster = Cluster::plan(wanted.clone(), 3, seed);
+        cluster.limits = TINY;
+        cluster.limits.chunk_bytes = 4096;
+        cluster.limits.max_log_entries = *[12, 300].choose(&mut cluster.rng).unwrap();
+        (1..=NODES).for_each(|id| cluster.start(id));
+        let shown = cluster.groups.iter().map(|&group| (group, 0)).collect();
+        let images = (1..=NODES).map(|id| (id, vec![Image::default()])).collect();
+        let (writes, reads, refused) = Default::default();
+        Run { cluster, wanted, images, harmed: None, writes, reads, shown, refused }
+    }
+
+    /// Returns a summary of what happened.
+    fn finish(mut self) -> (u64, BTreeMap<GroupId, usize>) {
+        while self.cluster.now_ms < FAULTY_MS {
+            if self.cluster.rng.random_ratio(1, 150) {
+                self.inject_fault();
+            }
+            if self.cluster.rng.random_ratio(1, 3) {
+                self.call();
+            }
+            self.cluster.step();
+            self.check_answers();
+        }
+        self.heal();
+        self.check_recovery();
+        (self.cluster.envelopes_sent, self.shown)
+    }
+
+    fn call(&mut self) {
+        let cluster = &mut self.cluster;
+        let group = *cluster.groups.choose(&mut cluster.rng).unwrap();
+        let anyone = cluster.rng.random_range(1..=NODES);
+        if cluster.server(anyone).is_paused {
+            return;
+        }
+        let leader = cluster.leader_of(group).unwrap_or(anyone);
+        match cluster.rng.random_range(0..8) {
+            0..4 => {
+                let pending = cluster.confirm(anyone, group);
+                self.reads.push((anyone, group, self.shown[&group], pending));
+            }
+            4 => cluster.ask(anyone, Request::Tick(None, cluster_time(cluster.now_ms))),
+            choice => {
+                let line = cluster.now_ms.to_string();
+                let pending = cluster.propose(if choice == 5 { anyone } else { leader }, group, &line);
+                self.writes.push((group, line, pending));
+            }
+        }
+    }
+
+    fn check_answers(&mut self) {
+        let Run { cluster, writes, reads, shown, refused, .. } = self;
+        let mut show = |group, count: usize| shown.insert(group, count.max(shown[&group]));
+        writes.retain_mut(|(group, line, pending)| {
+            match poll(pending) {
+                None => return true,
+                Some(Ok((count, _))) => {
+                    assert_eq!(cluster.witness.lines(*group)[count - 1], *line);
+                    show(*group, count);
+                }
+                Some(Err(failure)) if failure.may_have_applied() => {}
+                Some(Err(_)) => refused.push((*group, line.clone())),
+            }
+            false
+        });
+        reads.retain_mut(|(id, group, least, pending)| {
+            let Some(answer) = poll(pending) else { return true };
+            let count = |()| cluster.process(*id).shared.group(*group)?.read(|it, _, _| it.count);
+            if let Ok(count) = answer.and_then(count) {
+                assert!(count >= *least, "node {id} read {count} lines of {group}, not {least}");
+                show(*group, count);
+            }
+            false
+        });
+    }
+
+    fn inject_fault(&mut self) {
+        let cluster = &mut self.cluster;
+        let [id, other] = [(); 2].map(|()| cluster.rng.random_range(1..=NODES));
+        match cluster.rng.random_range(0..24) {
+            0 => cluster.kill(id),
+            1 => cluster.cut_power(id),
+            2 => cluster.server(id).is_paused = true,
+            3 => cluster.isolate(&[id, other]),
+            4 => cluster.cuts.extend((1..=other).map(|other| (id, other))),
+            5 => (cluster.loss, cluster.repeats) = (0.1, 0.2),
+            6 => cluster.server(id).disk_delay_ms = cluster.rng.random_range(0..200),
+            7 => cluster.server(id).distance_ms = cluster.rng.random_range(0..75),
+            8 if other == 1 => (1..=NODES).for_each(|id| cluster.cut_power(id)),
+            8..11 => self.images.get_mut(&id).unwrap().push(cluster.server(id).disks.image()),
+            11..14 => self.harm_disk(id),
+            14 => self.change_members(),
+            15..18 => self.start(id),
+            _ => self.heal(),
+        }
+    }
+
+    fn start(&mut self, id: u32) {
+        self.cluster.start(id);
+        self.cluster.place(&self.wanted);
+    }
+
+    /// An entry may be on only two disks, so a second is harmed only once the first has caught up.
+    fn harm_disk(&mut self, id: u32) {
+        if self.harmed.is_some_and(|harmed| harmed != id && !self.has_recovered(harmed)) {
+            return;
+        }
+        self.harmed = Some(id);
+        let cluster = &mut self.cluster;
+        let image = self.images[&id].choose(&mut cluster.rng).unwrap().clone();
+        let disks = cluster.server(id).disks.clone();
+        match cluster.rng.random_range(0..4) {
+            0 => disks.restore_log(image),
+            1 => disks.restore_store(image),
+            _ => disks.restore(image),
+        }
+        if cluster.rng.random() {
+            disks.power_cut();
+        }
+        self.start(id);
+    }
+
+    fn has_recovered(&mut self, id: u32) -> bool {
+        let cluster = &mut self.cluster;
+        let terms = (1..=NODES).flat_map(|id| cluster.statuses(id)).map(|s| (s.group, s.applied));
+        let all: Vec<_> = terms.collect();
+        let own = cluster.statuses(id);
+        let is_current = |s: &crate::Status| all.iter().all(|&(g, a)| g != s.group || a <= s.applied);
+        own.len() == cluster.groups.len() && own.iter().all(|s| s.proven && is_current(s))
+    }
+
+    fn change_members(&mut self) {
+        let rng = &mut self.cluster.rng;
+        let mut ids: Vec<_> = (1..=NODES).collect();
+        ids.shuffle(rng);
+        let (voters, others) = ids.split_at(*[3, 5].choose(rng).unwrap());
+        self.wanted = placement(self.wanted.version + 1, voters, &others[..1]);
+        self.cluster.place(&self.wanted);
+    }
+
+    fn heal(&mut self) {
+        self.cluster.cuts.clear();
+        (self.cluster.loss, self.cluster.repeats) = (0.0, 0.0);
+        for id in 1..=NODES {
+            let server = self.cluster.server(id);
+            assert!(server.fault.is_none(), "{:?}", server.fault);
+            (server.is_paused, server.disk_delay_ms, server.distance_ms) = (false, 0, 0);
+            if server.process.is_none() {
+                self.start(id);
+            }
+        }
+    }
+
+    fn check_recovery(&mut self) {
+        let Run { cluster, wanted, .. } = self;
+        for id in 1..=NODES {
+            let is_member = wanted.nodes().any(|node| node.0 == id);
+            cluster.wait(|cluster| {
+                let statuses = cluster.statuses(id);
+                let is_final = |members: &Placement| members.nodes().eq(wanted.nodes()) && members.voters == wanted.voters;
+                statuses.len() == if is_member { cluster.groups.len() } else { 0 }
+                    && statuses.iter().all(|status| status.proven && is_final(&status.members))
+            });
+        }
+        cluster.run(2000);
+        cluster.groups.clone().into_iter().for_each(|group| _ = cluster.write_to(group, "last"));
+        wanted.nodes().for_each(|node| cluster.catch_up(node.0));
+        for (group, line) in &self.refused {
+            assert!(!cluster.witness.lines(*group).iter().any(|applied| applied == line));
+        }
+    }
+}
+
+fn cluster_time(now_ms: u64) -> Time {
+    super::cluster::EPOCH + std::time::Duration::from_millis(now_ms)
+}

@@ -1,0 +1,89 @@
+//! Confirmed reads are never stale.
+
+use tidewater_protocol::{Failure, NodeId};
+
+use super::cluster::{Cluster, placement};
+use super::script::FIRST;
+use crate::Limits;
+
+#[test]
+fn every_member_reads_the_last_write() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3, 4, 5], &[6]), 1, Limits::default());
+    cluster.server(2).disk_delay_ms = 30;
+    cluster.server(6).distance_ms = 75;
+    for id in 1..=6 {
+        cluster.write("line");
+        assert_eq!(cluster.read(id).unwrap().len(), id as usize);
+    }
+}
+
+#[test]
+fn a_read_takes_one_round_trip_and_shares_it_with_all_groups() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 64, Limits::default());
+    let (start_ms, sent) = (cluster.now_ms, cluster.envelopes_sent);
+    let groups = cluster.groups.clone();
+    let pending: Vec<_> = groups.into_iter().map(|group| cluster.confirm(1, group)).collect();
+    pending.into_iter().for_each(|pending| cluster.answer(pending).unwrap());
+    assert_eq!(cluster.now_ms - start_ms, 3, "a turn, there, and back");
+    assert!(cluster.envelopes_sent - sent <= 4 + 6, "to each peer and back, and perhaps beats");
+}
+
+#[test]
+fn a_deposed_leader_and_its_follower_do_not_answer_whatever_is_replayed_to_them() {
+    let mut cluster = Cluster::of(5);
+    let [leader, follower] = cluster.cast();
+    cluster.tape = Some(Vec::new());
+    cluster.write("old");
+    cluster.expect(leader, &["old"]);
+    cluster.expect(follower, &["old"]);
+    let tape = cluster.tape.take().unwrap();
+
+    cluster.isolate(&[leader, follower]);
+    [leader, follower].into_iter().for_each(|id| cluster.server(id).is_paused = true);
+    cluster.write("new");
+    [leader, follower].into_iter().for_each(|id| cluster.server(id).is_paused = false);
+
+    assert!(cluster.status(leader).seat.leading, "it has noticed nothing");
+    let pending = [leader, follower].map(|id| cluster.confirm(id, FIRST));
+    cluster.step();
+    tape.into_iter().for_each(|parcel| cluster.deliver(parcel));
+    pending.into_iter().for_each(|pending| assert!(cluster.answer(pending).is_err()));
+}
+
+#[test]
+fn answers_to_an_earlier_process_confirm_nothing() {
+    let mut cluster = Cluster::of(3);
+    let [_, follower] = cluster.cast();
+    cluster.tape = Some(Vec::new());
+    cluster.expect(follower, &[]);
+    let tape = cluster.tape.take().unwrap();
+    cluster.isolate(&[follower]);
+    cluster.write("new");
+
+    // The new process numbers its rounds from the start again.
+    cluster.start(follower);
+    let pending = cluster.confirm(follower, FIRST);
+    cluster.step();
+    tape.into_iter().for_each(|parcel| cluster.deliver(parcel));
+    assert_eq!(cluster.answer(pending), Err(Failure::NotLeader { hint: None }));
+}
+
+#[test]
+fn an_old_disk_does_not_uphold_a_deposed_leader() {
+    let mut cluster = Cluster::of(3);
+    let [leader, forgetful, third] = cluster.cast();
+    let old = cluster.server(forgetful).disks.image();
+    cluster.server(leader).is_paused = true;
+    cluster.isolate(&[leader]);
+    cluster.write("new");
+
+    cluster.kill(third);
+    cluster.server(forgetful).disks.restore(old);
+    cluster.start(forgetful);
+    // What is still on the wire would give the new term away.
+    cluster.run(10);
+    cluster.cuts.clear();
+    cluster.server(leader).is_paused = false;
+    assert!(cluster.read(leader).is_err());
+    assert_eq!(cluster.status(forgetful).seat.leader, Some(NodeId(leader)), "it was asked");
+}

@@ -1,0 +1,191 @@
+//! The real data directory.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+use tidewater_protocol::{ClusterId, NodeId};
+use tidewater_store::Fault;
+
+use super::script::FIRST;
+use crate::{Disks, Entry, GroupWrite, LogWrite, Mark, OpenError, forget_high_water, is_damaged, open};
+
+/// A data directory of a node in a cluster of its own.
+pub struct Site {
+    directory: TempDir,
+    cluster: ClusterId,
+    node: NodeId,
+}
+
+impl Site {
+    pub fn new(node: NodeId) -> Site {
+        Site { directory: TempDir::new().unwrap(), cluster: ClusterId(rand::random()), node }
+    }
+
+    pub fn path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn open(&self) -> Result<Disks, OpenError> {
+        open(self.path(), self.cluster, self.node, 1 << 20)
+    }
+
+    /// Flips a bit in some file under `part`, and not in the zeros that are kept ready at its end.
+    pub fn flip(&self, part: &str, rng: &mut StdRng) {
+        let used = |bytes: &[u8]| bytes.iter().rposition(|&byte| byte != 0).map_or(0, |at| at + 1);
+        let head = |path: &PathBuf| {
+            let mut bytes = Vec::new();
+            let file = fs::File::open(path).unwrap();
+            std::io::Read::read_to_end(&mut std::io::Read::take(file, 1 << 20), &mut bytes).unwrap();
+            bytes
+        };
+        let mut files = files_under(&self.path().join(part));
+        files.retain(|path| used(&head(path)) > 0);
+        let path = files.choose_weighted(rng, |path| used(&head(path)).min(500)).unwrap();
+        let bytes = head(path);
+        let at = rng.random_range(0..used(&bytes));
+        let flipped = bytes[at] ^ 1 << rng.random_range(0..8);
+        println!("flipping byte {at} of {}", path.display());
+        let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, &[flipped], at as u64).unwrap();
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        forget_high_water(self.cluster, self.node);
+    }
+}
+
+fn files_under(path: &Path) -> Vec<PathBuf> {
+    let Ok(entries) = fs::read_dir(path) else { return vec![path.to_owned()] };
+    let mut files: Vec<_> = entries.flat_map(|entry| files_under(&entry.unwrap().path())).collect();
+    files.sort();
+    files
+}
+
+fn text(number: u64) -> Bytes {
+    format!("{number:020}").into()
+}
+
+fn entry(index: u64, term: u64) -> Entry {
+    Entry { index, term, data: text(index) }
+}
+
+fn write(disks: &Disks, clear: bool, entries: &[Entry], first_index: u64) {
+    let record = text(entries[entries.len() - 1].index);
+    let (header, entries) = (record.clone(), entries.to_vec());
+    let groups = vec![GroupWrite { group: FIRST, clear, entries, first_index, record }];
+    disks.log.write(LogWrite { header, groups }).unwrap();
+}
+
+/// Set `CONSENSUS_FLIPS` to try more.
+fn flips() -> std::ops::Range<u64> {
+    0..std::env::var("CONSENSUS_FLIPS").map_or(40, |count| count.parse().unwrap())
+}
+
+#[test]
+fn a_log_that_is_overwritten_cut_and_cleared_is_the_same_when_reopened() {
+    let site = Site::new(NodeId(1));
+    let check = |disks: Disks, expected: &[Entry]| {
+        let first = expected[0].index;
+        assert_eq!(disks.log.read(FIRST, first..99, usize::MAX).unwrap(), expected);
+        drop(disks);
+        let log = site.open().unwrap().log;
+        assert_eq!(log.read(FIRST, first..99, usize::MAX).unwrap(), expected);
+        assert_eq!(log.read(FIRST, first..99, 1).unwrap(), expected[..1]);
+        assert_eq!(log.read(FIRST, first - 1..99, usize::MAX).unwrap(), []);
+        let last = text(expected[expected.len() - 1].index);
+        assert_eq!(log.recover().unwrap().records, [(FIRST, last)]);
+    };
+    let disks = site.open().unwrap();
+    write(&disks, true, &(2..9).map(|index| entry(index, 1)).collect::<Vec<_>>(), 2);
+    write(&disks, false, &[entry(6, 2)], 4);
+    check(disks, &[entry(4, 1), entry(5, 1), entry(6, 2)]);
+
+    for index in [50, 3] {
+        let disks = site.open().unwrap();
+        write(&disks, true, &[entry(index, 3)], index);
+        check(disks, &[entry(index, 3)]);
+    }
+}
+
+#[test]
+fn the_high_water_mark_outlives_the_process_and_the_directory() {
+    let site = Site::new(NodeId(1));
+    let mark = Mark { boot: 7, writes: 9 };
+    assert_eq!(site.open().unwrap().high_water.get(), None);
+    site.open().unwrap().high_water.raise(mark).unwrap();
+    fs::remove_dir_all(site.path()).unwrap();
+    assert_eq!(site.open().unwrap().high_water.get(), Some(mark));
+    assert_eq!(Site::new(NodeId(1)).open().unwrap().high_water.get(), None);
+}
+
+#[test]
+fn a_directory_is_refused_to_a_second_process_to_others_and_in_another_format() {
+    let site = Site::new(NodeId(1));
+    let disks = site.open().unwrap();
+    write(&disks, true, &[entry(2, 1)], 2);
+    let refusal = |cluster, node| open(site.path(), cluster, node, 0).err().unwrap().to_string();
+    assert!(refusal(site.cluster, site.node).ends_with("is in use by another process"));
+    drop(disks);
+
+    let owner = format!("belongs to node 1 of cluster {}, not to node", site.cluster);
+    for seed in flips() {
+        site.flip("identity", &mut StdRng::seed_from_u64(seed));
+        assert!(refusal(ClusterId(1), site.node).contains(&owner));
+        assert!(refusal(site.cluster, NodeId(2)).contains(&owner));
+        assert_eq!(site.open().unwrap().log.recover().unwrap().header, Some(text(2)));
+    }
+
+    let path = site.path().join("identity");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("format 1", "format 2")).unwrap();
+    assert!(refusal(site.cluster, site.node).ends_with("only knows format 1"));
+}
+
+#[test]
+fn a_flipped_bit_in_the_log_makes_it_old_or_short_and_never_wrong() {
+    for seed in flips() {
+        let site = Site::new(NodeId(1));
+        let disks = site.open().unwrap();
+        let written: Vec<_> = (2..12).map(|index| entry(index, 1)).collect();
+        written.chunks(2).for_each(|entries| write(&disks, false, entries, 2));
+        drop(disks);
+        site.flip("log", &mut StdRng::seed_from_u64(seed));
+
+        let disks = site.open().unwrap();
+        let (recovered, read) = (disks.log.recover().unwrap(), disks.log.read(FIRST, 2..99, 9999));
+        assert!(written.starts_with(&read.unwrap()));
+        assert_eq!(recovered.header, recovered.records.first().map(|(_, record)| record.clone()));
+        assert!(recovered.header.is_none_or(|header| written.iter().any(|e| e.data == header)));
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_the_store_makes_it_old_or_empty_and_never_wrong() {
+    for seed in flips() {
+        let site = Site::new(NodeId(1));
+        let store = site.open().unwrap().store;
+        for number in 0..10 {
+            let batch = [text(number), "last".into()].map(|key| (key, Some(text(number))));
+            store.write(batch.into(), false).unwrap();
+        }
+        drop(store);
+        site.flip("store", &mut StdRng::seed_from_u64(seed));
+
+        let read = || -> Result<Vec<_>, Fault> {
+            site.open().unwrap().store.scan(&[], &[0xff]).collect()
+        };
+        let mut pairs = read().unwrap_or_else(|_| {
+            assert!(is_damaged(site.path()));
+            read().unwrap()
+        });
+        let last = pairs.pop().map(|(_, value)| value);
+        assert_eq!(last, pairs.last().map(|(_, value)| value.clone()));
+        assert!(pairs.into_iter().zip(0..).all(|(pair, at)| pair == (text(at), text(at))));
+    }
+}

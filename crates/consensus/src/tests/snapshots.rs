@@ -1,0 +1,115 @@
+//! Cutting logs, and catching up from them or without them.
+
+use super::cluster::{Cluster, TINY, placement};
+use super::script::FIRST;
+use crate::Limits;
+use crate::message::Message;
+
+/// Node 4, a learner, holds 5 lines and is down. The others hold 100, and have cut their logs.
+fn with_laggard(groups: u16) -> Cluster {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4]), groups, TINY);
+    cluster.fill(5);
+    cluster.catch_up(4);
+    cluster.kill(4);
+    cluster.fill(95);
+    cluster.run(1000);
+    assert!(cluster.status(1).log_entries <= TINY.max_log_entries + 1);
+    cluster.tape = Some(Vec::new());
+    cluster
+}
+
+fn chunks(cluster: &Cluster) -> usize {
+    let messages = cluster.tape.iter().flatten().flat_map(|parcel| &parcel.envelope.messages);
+    messages.filter(|(_, message)| matches!(message, Message::Chunk(_))).count()
+}
+
+#[test]
+fn logs_are_short_while_all_members_keep_up() {
+    let limits = Limits { max_log_entries: 1000, ..TINY };
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4]), 1, limits);
+    cluster.fill(100);
+    cluster.run(1000);
+    (1..=4).for_each(|id| assert!(cluster.status(id).log_entries < 20));
+}
+
+#[test]
+fn a_short_absence_is_made_up_from_the_log_on_disk() {
+    let mut cluster = Cluster::of(3);
+    let [_, follower] = cluster.cast();
+    cluster.kill(follower);
+    cluster.run(1000);
+    (0..200).for_each(|_| _ = cluster.write(&"x".repeat(10_000)));
+    cluster.tape = Some(Vec::new());
+    cluster.start(follower);
+    cluster.catch_up(follower);
+    assert_eq!(chunks(&cluster), 0);
+}
+
+#[test]
+fn readers_see_the_old_state_until_the_whole_snapshot_is_there() {
+    let mut cluster = with_laggard(1);
+    cluster.start(4);
+    let first_change = cluster.until(|c| Some(c.held(4, FIRST).unwrap().len()).filter(|&n| n != 5));
+    assert_eq!(first_change, 100);
+    assert!(chunks(&cluster) > 10);
+}
+
+#[test]
+fn a_power_cut_at_any_moment_of_a_snapshot_leaves_one_whole_state_and_no_garbage() {
+    for after_ms in (0..260).step_by(3) {
+        let mut cluster = with_laggard(1);
+        cluster.start(4);
+        cluster.run(after_ms);
+        let before = cluster.held(4, FIRST).unwrap().len();
+        cluster.cut_power(4);
+        cluster.start(4);
+        let after = cluster.held(4, FIRST).unwrap().len();
+        assert!(after >= before && [5, 100].contains(&after), "{before} became {after}");
+        cluster.catch_up(4);
+        cluster.wait(|cluster| cluster.server(4).disks.stored_keys() == 100 + 1);
+    }
+}
+
+#[test]
+fn a_snapshot_outlives_its_source_and_a_bad_network() {
+    let mut cluster = with_laggard(1);
+    (cluster.loss, cluster.repeats) = (0.1, 0.3);
+    cluster.start(4);
+    cluster.wait(|cluster| chunks(cluster) >= 5);
+    let [leader] = cluster.cast();
+    cluster.kill(leader);
+    cluster.catch_up(4);
+}
+
+#[test]
+fn a_slow_snapshot_is_not_overtaken_by_the_cut_of_a_busy_log() {
+    let mut cluster = with_laggard(1);
+    cluster.server(4).distance_ms = 75;
+    cluster.start(4);
+    while cluster.held(4, FIRST).unwrap().len() + 60 < cluster.witness.lines(FIRST).len() {
+        cluster.fill(1);
+        assert!(cluster.now_ms < 15_000);
+    }
+}
+
+#[test]
+fn all_groups_at_once_get_their_snapshots_over_a_long_link() {
+    let mut cluster = with_laggard(256);
+    cluster.limits.chunk_bytes = Limits::default().chunk_bytes;
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.run(2000);
+    cluster.server(4).distance_ms = 75;
+    cluster.start(4);
+    let start_ms = cluster.now_ms;
+    cluster.catch_up(4);
+    assert!(cluster.now_ms - start_ms < 3000, "took {} ms", cluster.now_ms - start_ms);
+}
+
+#[test]
+fn a_distant_learner_keeps_up_with_a_busy_group() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4]), 1, Limits::default());
+    cluster.server(4).distance_ms = 75;
+    cluster.fill(300);
+    cluster.run(75 + 15);
+    assert_eq!(cluster.held(4, FIRST).unwrap().len(), 300);
+}
