@@ -45,11 +45,15 @@ impl<M: Machine> Replica<M> {
         if !self.is_unsure() {
             return self.reports.clear();
         }
+        let is_due = cx.pulse.is_multiple_of(RESURVEY_PULSES);
+        if is_due {
+            self.tell_leader(cx);
+        }
         if !self.is_voter() && self.reports.is_empty() {
             return;
         }
         // The best log heard may since have been lost, and then no candidate would ever do.
-        let is_repeat = self.leader().is_none() && cx.pulse.is_multiple_of(RESURVEY_PULSES);
+        let is_repeat = is_due && self.leader().is_none();
         for node in self.witnesses() {
             if is_repeat || !self.reports.contains_key(&node) {
                 cx.links.call_on(node, self.group, Message::Inquire);
@@ -155,7 +159,14 @@ impl<M: Machine> Replica<M> {
         let proof = Some(Proof { lineage: cx.lineage, floor });
         let old = std::mem::replace(&mut self.proof, proof);
         self.durability.is_record_stale |= old != proof;
-        if let (None, Some(leader)) = (old, self.other_leader()) {
+        if old.is_none() {
+            self.tell_leader(cx);
+        }
+    }
+
+    /// Says whether it is proven, unasked: an idle leader goes by the last word that reached it.
+    fn tell_leader(&mut self, cx: &mut Context<M>) {
+        if let Some(leader) = self.other_leader() {
             self.acknowledge(cx, leader, self.committed_index());
         }
     }

@@ -110,7 +110,7 @@ impl<M: Machine> Replica<M> {
         if index > follower.holds {
             (follower.holds, follower.nudge_at) = (index, cx.pulse + NUDGE_PULSES);
         }
-        follower.is_proven |= unproven_at.is_none();
+        follower.is_proven = unproven_at.is_none();
         if unproven_at.is_none() || !is_voter {
             self.step(cx, from, message);
         } else if progress.state == ProgressState::Probe && index >= progress.next_idx {

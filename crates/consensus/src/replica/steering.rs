@@ -79,6 +79,7 @@ impl<M: Machine> Replica<M> {
         if self.is_unwanted(cx)
             && report.leading
             && report.term >= self.raft.term
+&& report.last >= self.tail().last()
             && report.members.index >= self.state.applied.members.index
             && report.members.placement.is_valid()
             && report.members.placement.part(cx.me) == Part::Outsider

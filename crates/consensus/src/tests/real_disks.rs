@@ -57,7 +57,7 @@ impl Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
-        forget_high_water(self.cluster, self.node);
+        forget_high_water(self.cluster, self.node).unwrap();
     }
 }
 
