@@ -33,9 +33,12 @@ impl Trouble {
 
 impl From<io::Error> for Trouble {
     fn from(error: io::Error) -> Trouble {
-        use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
-        let is_damage =
-            matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof);
+        use ErrorKind::{AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof};
+        // A file that is in the way was left by a creation that was cut short.
+        let is_damage = matches!(
+            error.kind(),
+            AlreadyExists | InvalidData | InvalidInput | NotFound | UnexpectedEof
+        );
         Trouble { is_damage, reason: error.to_string() }
     }
 }

@@ -1,5 +1,6 @@
 //! The real store: fjall, with a cache in front that also remembers which keys are absent.
 
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward};
 
@@ -79,9 +81,11 @@ impl DiskStore {
 }
 
 fn recover(directory: &Path, cache_bytes: u64) -> Result<(Database, Keyspace, u64), Trouble> {
+    check_manifests(directory)?;
     let builder = Database::builder(directory).cache_size(cache_bytes);
     let database = builder.max_journaling_size(JOURNAL_BYTES).open().map_err(trouble)?;
-    let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+    let memtable_bytes = MEMTABLE_BYTES.min(cache_bytes);
+    let options = || KeyspaceCreateOptions::default().max_memtable_size(memtable_bytes);
     let keys = database.keyspace("state", options).map_err(trouble)?;
     if keys.is_empty().map_err(trouble)? {
         keys.insert(serial_key(0), []).map_err(trouble)?;
@@ -97,6 +101,23 @@ fn recover(directory: &Path, cache_bytes: u64) -> Result<(Database, Keyspace, u6
     // After a kill, the last writes may be only in the page cache, yet they count as synced now.
     database.persist(PersistMode::SyncAll).map_err(trouble)?;
     Ok((database, keys, serial))
+}
+
+/// fjall stores a checksum of each keyspace's manifest but never checks it, and it panics on some
+/// damaged ones. The file `current` holds the manifest's number and then that checksum.
+fn check_manifests(directory: &Path) -> Result<(), Trouble> {
+    for keyspace in fs::read_dir(directory.join("keyspaces")).into_iter().flatten() {
+        let keyspace = keyspace?.path();
+        // Without one, its creation was cut short, which fjall deals with.
+        let Ok(current) = fs::read(keyspace.join("current")) else { continue };
+        let damage = || Trouble::damage(format!("the manifest in {} is wrong", keyspace.display()));
+        let (number, checksum) = current.split_first_chunk().ok_or_else(damage)?;
+        let manifest = fs::read(keyspace.join(format!("v{}", u64::from_le_bytes(*number))))?;
+        if !checksum.starts_with(&xxh3_128(&manifest).to_le_bytes()) {
+            return Err(damage());
+        }
+    }
+    Ok(())
 }
 
 fn serial_key(serial: u64) -> Vec<u8> {

@@ -97,7 +97,7 @@ impl<M: Machine> Node<M> {
         self.cx.links.handle_pulse();
         self.schedule.handle_pulse();
         self.cx.is_log_stalled = self.schedule.is_log_stalled();
-self.cx.willing = self.leaving.is_none() && !self.cx.is_log_stalled;
+        self.cx.willing = self.leaving.is_none() && !self.cx.is_log_stalled;
         if std::mem::take(&mut self.cx.members_changed) {
             self.find_partners();
         }

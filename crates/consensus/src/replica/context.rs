@@ -68,7 +68,7 @@ impl<M> Context<M> {
             links: Links::new(me, boot, config.addresses.get(&me).cloned()),
             pulse: 0,
             willing: true,
-is_log_stalled: false,
+            is_log_stalled: false,
             wanted: HashMap::default(),
             download_slots: Arc::new(Semaphore::new(MAX_DOWNLOADS)),
             fetches: VecDeque::new(),

@@ -31,7 +31,9 @@ impl<M: Machine> Replica<M> {
     pub(super) fn steer(&mut self, cx: &mut Context<M>) {
         if self.is_unwanted(cx) && cx.pulse.is_multiple_of(LEAVE_PULSES) {
             let voters = self.wanted(cx).voters.clone();
-            voters.into_iter().for_each(|node| cx.links.call_on(node, self.group, Message::Inquire));
+            voters
+                .into_iter()
+                .for_each(|node| cx.links.call_on(node, self.group, Message::Inquire));
         }
         let Some(reign) = &mut self.reign else { return };
         let is_late = |hand_over: &mut HandOver| cx.pulse - hand_over.started_at > HAND_OVER_PULSES;
@@ -79,7 +81,7 @@ impl<M: Machine> Replica<M> {
         if self.is_unwanted(cx)
             && report.leading
             && report.term >= self.raft.term
-&& report.last >= self.tail().last()
+            && report.last >= self.tail().last()
             && report.members.index >= self.state.applied.members.index
             && report.members.placement.is_valid()
             && report.members.placement.part(cx.me) == Part::Outsider

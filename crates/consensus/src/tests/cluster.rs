@@ -79,7 +79,8 @@ pub struct Process {
 }
 
 pub fn placement(version: u64, voters: &[u32], learners: &[u32]) -> Placement {
-    let [voters, learners] = [voters, learners].map(|ids| ids.iter().copied().map(NodeId).collect());
+    let [voters, learners] =
+        [voters, learners].map(|ids| ids.iter().copied().map(NodeId).collect());
     Placement { version, voters, learners }
 }
 
@@ -100,7 +101,11 @@ impl Cluster {
             wire: BTreeMap::new(),
             envelopes_sent: 0,
             founders,
-            runtime: Builder::new_current_thread().enable_time().start_paused(true).build().unwrap(),
+            runtime: Builder::new_current_thread()
+                .enable_time()
+                .start_paused(true)
+                .build()
+                .unwrap(),
         }
     }
 
@@ -153,7 +158,8 @@ impl Cluster {
     }
 
     fn post(&mut self, parcel: Parcel) {
-        let delay_ms = 1 + self.server(parcel.from).distance_ms + self.server(parcel.to).distance_ms;
+        let delay_ms =
+            1 + self.server(parcel.from).distance_ms + self.server(parcel.to).distance_ms;
         if self.rng.random_bool(self.repeats) {
             self.put_on_wire(parcel.clone(), delay_ms..=delay_ms + 1000);
         }
@@ -178,7 +184,8 @@ impl Server {
         rng: &mut StdRng,
         sent: &mut Vec<Parcel>,
     ) -> Result<(), Fault> {
-        let Some(Process { node, disks, inbox, jobs, next_pulse_ms, .. }) = &mut self.process else {
+        let Some(Process { node, disks, inbox, jobs, next_pulse_ms, .. }) = &mut self.process
+        else {
             return Ok(());
         };
         let wall = EPOCH + Duration::from_millis(now_ms);

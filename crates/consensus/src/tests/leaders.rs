@@ -169,7 +169,12 @@ fn impossible_messages_are_dropped() {
     let at = |term, index| Position { term, index };
     let messages = [
         Message::Append { term, after: at(0, 1 << 40), entries: Vec::new(), commit: far },
-        Message::Append { term, after: at(term, far), entries: vec![(term, "x".into())], commit: 0 },
+        Message::Append {
+            term,
+            after: at(term, far),
+            entries: vec![(term, "x".into())],
+            commit: 0,
+        },
         Message::Canvass { term: 0, trial: false, last: at(far, far), commit: at(far, far) },
         Message::Lead { term: far, commit: far, everywhere: far },
         Message::Accepted { term, index: far, unproven_at: None },

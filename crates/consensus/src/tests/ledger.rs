@@ -13,7 +13,9 @@ use crate::group::Loader;
 
 /// What any replica has ever applied at each place of each group.
 #[derive(Clone, Default)]
-pub struct Witness(Arc<Mutex<BTreeMap<GroupId, Vec<(Bytes, Time)>>>>);
+pub struct Witness(Arc<Mutex<BTreeMap<GroupId, Vec<Line>>>>);
+
+type Line = (Bytes, Time);
 
 /// Numbers its commands, and keeps each under its number.
 pub struct Ledger {

@@ -7,7 +7,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tidewater_protocol::{GroupId, Time};
 
 use super::cluster::{Cluster, TINY, placement};
-use super::script::{Pending, poll};
+use super::script::{Pending, Written, poll, seeds};
 use crate::Placement;
 use crate::memory::Image;
 use crate::node::Request;
@@ -15,12 +15,9 @@ use crate::node::Request;
 const NODES: u32 = 7;
 const FAULTY_MS: u64 = 15_000;
 
-/// Set `CONSENSUS_SEEDS` to a range such as `0..5000` to try others.
 #[test]
 fn no_answer_is_wrong_and_service_returns() {
-    let seeds = std::env::var("CONSENSUS_SEEDS").unwrap_or("0..60".into());
-    let (from, to) = seeds.split_once("..").unwrap();
-    for seed in from.parse().unwrap()..to.parse().unwrap() {
+    for seed in seeds("CONSENSUS_SEEDS", 0..60) {
         println!("seed {seed}");
         Run::new(seed).finish();
     }
@@ -37,7 +34,7 @@ struct Run {
     /// Earlier contents of each node's disk, and the one node that has yet to recover from such.
     images: BTreeMap<u32, Vec<Image>>,
     harmed: Option<u32>,
-    writes: Vec<(GroupId, String, Pending<(usize, Time)>)>,
+    writes: Vec<(GroupId, String, Written)>,
     /// Each with the least that it may see.
     reads: Vec<(u32, GroupId, usize, Pending<()>)>,
     /// How many lines of each group some answer has shown.
@@ -93,7 +90,8 @@ impl Run {
             4 => cluster.ask(anyone, Request::Tick(None, cluster_time(cluster.now_ms))),
             choice => {
                 let line = cluster.now_ms.to_string();
-                let pending = cluster.propose(if choice == 5 { anyone } else { leader }, group, &line);
+                let pending =
+                    cluster.propose(if choice == 5 { anyone } else { leader }, group, &line);
                 self.writes.push((group, line, pending));
             }
         }
@@ -176,7 +174,8 @@ impl Run {
         let terms = (1..=NODES).flat_map(|id| cluster.statuses(id)).map(|s| (s.group, s.applied));
         let all: Vec<_> = terms.collect();
         let own = cluster.statuses(id);
-        let is_current = |s: &crate::Status| all.iter().all(|&(g, a)| g != s.group || a <= s.applied);
+        let is_current =
+            |s: &crate::Status| all.iter().all(|&(g, a)| g != s.group || a <= s.applied);
         own.len() == cluster.groups.len() && own.iter().all(|s| s.proven && is_current(s))
     }
 
@@ -208,7 +207,9 @@ impl Run {
             let is_member = wanted.nodes().any(|node| node.0 == id);
             cluster.wait(|cluster| {
                 let statuses = cluster.statuses(id);
-                let is_final = |members: &Placement| members.nodes().eq(wanted.nodes()) && members.voters == wanted.voters;
+                let is_final = |members: &Placement| {
+                    members.nodes().eq(wanted.nodes()) && members.voters == wanted.voters
+                };
                 statuses.len() == if is_member { cluster.groups.len() } else { 0 }
                     && statuses.iter().all(|status| status.proven && is_final(&status.members))
             });

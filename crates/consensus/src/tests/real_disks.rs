@@ -11,8 +11,10 @@ use tempfile::TempDir;
 use tidewater_protocol::{ClusterId, NodeId};
 use tidewater_store::Fault;
 
-use super::script::FIRST;
-use crate::{Disks, Entry, GroupWrite, LogWrite, Mark, OpenError, forget_high_water, is_damaged, open};
+use super::script::{FIRST, seeds};
+use crate::{
+    Disks, Entry, GroupWrite, LogWrite, Mark, OpenError, forget_high_water, is_damaged, open,
+};
 
 /// A data directory of a node in a cluster of its own.
 pub struct Site {
@@ -30,8 +32,9 @@ impl Site {
         self.directory.path()
     }
 
+    /// With so little memory that the store soon has tables as well as a journal.
     pub fn open(&self) -> Result<Disks, OpenError> {
-        open(self.path(), self.cluster, self.node, 1 << 20)
+        open(self.path(), self.cluster, self.node, 2048)
     }
 
     /// Flips a bit in some file under `part`, and not in the zeros that are kept ready at its end.
@@ -40,7 +43,8 @@ impl Site {
         let head = |path: &PathBuf| {
             let mut bytes = Vec::new();
             let file = fs::File::open(path).unwrap();
-            std::io::Read::read_to_end(&mut std::io::Read::take(file, 1 << 20), &mut bytes).unwrap();
+            std::io::Read::read_to_end(&mut std::io::Read::take(file, 1 << 20), &mut bytes)
+                .unwrap();
             bytes
         };
         let mut files = files_under(&self.path().join(part));
@@ -83,9 +87,8 @@ fn write(disks: &Disks, clear: bool, entries: &[Entry], first_index: u64) {
     disks.log.write(LogWrite { header, groups }).unwrap();
 }
 
-/// Set `CONSENSUS_FLIPS` to try more.
 fn flips() -> std::ops::Range<u64> {
-    0..std::env::var("CONSENSUS_FLIPS").map_or(40, |count| count.parse().unwrap())
+    seeds("CONSENSUS_FLIPS", 0..40)
 }
 
 #[test]
@@ -172,14 +175,13 @@ fn a_flipped_bit_in_the_store_makes_it_old_or_empty_and_never_wrong() {
         let store = site.open().unwrap().store;
         for number in 0..10 {
             let batch = [text(number), "last".into()].map(|key| (key, Some(text(number))));
-            store.write(batch.into(), false).unwrap();
+            store.write(batch.into(), true).unwrap();
         }
         drop(store);
         site.flip("store", &mut StdRng::seed_from_u64(seed));
 
-        let read = || -> Result<Vec<_>, Fault> {
-            site.open().unwrap().store.scan(&[], &[0xff]).collect()
-        };
+        let read =
+            || -> Result<Vec<_>, Fault> { site.open().unwrap().store.scan(&[], &[0xff]).collect() };
         let mut pairs = read().unwrap_or_else(|_| {
             assert!(is_damaged(site.path()));
             read().unwrap()

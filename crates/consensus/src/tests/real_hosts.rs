@@ -56,8 +56,10 @@ impl Hosts {
     }
 
     async fn start(&mut self, id: u32) {
-        let (node, east) = (NodeId(id), RegionEntry { name: "east".into(), metadata: vec!["h:1".into()] });
-        let env = Env::real(&self.authority.issue(&Role::Node(node), None, vec![east]).unwrap()).unwrap();
+        let (node, east) =
+            (NodeId(id), RegionEntry { name: "east".into(), metadata: vec!["h:1".into()] });
+        let env =
+            Env::real(&self.authority.issue(&Role::Node(node), None, vec![east]).unwrap()).unwrap();
         let founding = [(FIRST, placement(1, &[1, 2, 3], &[]))].into();
         let config = Config { node, addresses: BTreeMap::new(), founding, limits: TINY };
         let (disks, peers) = (self.sites[&id].open().unwrap(), Peers::new(env.clone()));
@@ -82,7 +84,8 @@ impl Hosts {
     }
 
     async fn write(&self, line: &'static str) -> (usize, Time) {
-        eventually(async || self.host(self.leader().await).propose(FIRST, line.into()).await.ok()).await
+        eventually(async || self.host(self.leader().await).propose(FIRST, line.into()).await.ok())
+            .await
     }
 
     async fn expect_all(&self, id: u32, count: usize) {
@@ -96,7 +99,8 @@ impl Hosts {
 async fn hosts_write_read_wait_hand_over_and_restart() {
     let mut hosts = Hosts::found().await;
     let (_, first) = hosts.write("first").await;
-    let (woken, (count, second)) = tokio::join!(hosts.host(2).wait_past(FIRST, first), hosts.write("second"));
+    let (woken, (count, second)) =
+        tokio::join!(hosts.host(2).wait_past(FIRST, first), hosts.write("second"));
     assert!(woken.unwrap() > first && second > first);
     let huge = vec![0; MAX_COMMAND_BYTES + 1].into();
     assert!(matches!(hosts.host(1).propose(FIRST, huge).await, Err(Failure::Malformed(_))));
@@ -119,7 +123,8 @@ async fn hosts_write_read_wait_hand_over_and_restart() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_host_whose_log_or_store_is_damaged_catches_up() {
     let (mut hosts, mut rng) = (Hosts::found().await, StdRng::seed_from_u64(0));
-    for (id, part) in [(1, "log"), (2, "store"), (3, "log"), (1, "store"), (2, "log"), (3, "store")] {
+    for (id, part) in [(1, "log"), (2, "store"), (3, "log"), (1, "store"), (2, "log"), (3, "store")]
+    {
         for _ in 0..20 {
             hosts.write("line").await;
         }

@@ -1,5 +1,6 @@
 //! The words that scenarios are written in. Unless one names a group, it means the first.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,6 +21,9 @@ pub const LONG_MS: u64 = 20_000;
 
 pub type Pending<T> = oneshot::Receiver<Result<T, Failure>>;
 
+/// Yields the number of the line, and its log time.
+pub type Written = Pending<(usize, Time)>;
+
 /// The answer, if it has come. A process that has died gives none.
 pub fn poll<T>(pending: &mut Pending<T>) -> Option<Result<T, Failure>> {
     match pending.try_recv() {
@@ -27,6 +31,13 @@ pub fn poll<T>(pending: &mut Pending<T>) -> Option<Result<T, Failure>> {
         Err(TryRecvError::Closed) => Some(Err(Failure::Lost)),
         Err(TryRecvError::Empty) => None,
     }
+}
+
+/// The usual seeds, unless the environment variable gives others, as in `0..5000`.
+pub fn seeds(variable: &str, usual: Range<u64>) -> Range<u64> {
+    let Ok(range) = std::env::var(variable) else { return usual };
+    let (from, to) = range.split_once("..").unwrap();
+    from.parse().unwrap()..to.parse().unwrap()
 }
 
 impl Cluster {
@@ -121,10 +132,11 @@ impl Cluster {
 
     /// The running node that leads `group` in the latest term.
     pub fn leader_of(&self, group: GroupId) -> Option<u32> {
-        let seats = self.servers.iter().filter(|(_, s)| !s.is_paused).filter_map(|(&id, server)| {
-            let seat = *server.process.as_ref()?.shared.seats.borrow().get(&group)?;
-            seat.leading.then_some((seat.term, id))
-        });
+        let seats =
+            self.servers.iter().filter(|(_, s)| !s.is_paused).filter_map(|(&id, server)| {
+                let seat = *server.process.as_ref()?.shared.seats.borrow().get(&group)?;
+                seat.leading.then_some((seat.term, id))
+            });
         seats.max().map(|(_, id)| id)
     }
 
@@ -137,7 +149,7 @@ impl Cluster {
         ids[..N].try_into().unwrap()
     }
 
-    pub fn propose(&mut self, id: u32, group: GroupId, line: &str) -> Pending<(usize, Time)> {
+    pub fn propose(&mut self, id: u32, group: GroupId, line: &str) -> Written {
         let room = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
         let (proposal, outcome) = Proposal::new(line.to_owned().into(), room);
         self.ask(id, Request::Propose(group, proposal));
