@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::fetch::claim;
 use tidewater_protocol::upkeep::{Chore, ChoreKind, Chores, Task, Upkeep};
-use tidewater_protocol::{NodeId, NodeKind, ShardId};
+use tidewater_protocol::{FileId, NodeId, NodeKind, ShardId, Span};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -39,11 +39,13 @@ const CLAIM_PERIOD: Duration = Duration::from_millis(500);
 /// How often finished chores are logged. Each time costs a log entry on each shard that has any.
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 
+/// The most chores in one such entry.
+const MAX_REPORTED: usize = 4096;
+
 /// The most finished chores remembered for one shard. Any more are found to be done a second time.
 const MAX_UNREPORTED: usize = 65_536;
 
-/// The pause before failed chores are tried again is this, and as long as the last pass took if
-/// that got nowhere. So a long outage is not hammered.
+/// The pause before failed chores are tried again is this, and as long again as the last pass took.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(10);
 
@@ -54,9 +56,29 @@ struct Queue {
     next: u64,
     /// The lowest number that has failed since the second cursor last set out.
     failed: Option<u64>,
-    under_way: BTreeSet<u64>,
+    under_way: BTreeMap<u64, FileId>,
     /// Those that are done, until the shard has logged that.
     unreported: BTreeSet<u64>,
+}
+
+impl Queue {
+    /// Marks a chore as under way, unless it is so already, is done, or has to wait.
+    fn begin(&mut self, chore: &Chore) -> bool {
+        if self.unreported.contains(&chore.number) || self.under_way.contains_key(&chore.number) {
+            return false;
+        }
+        // A copy that is overtaken by its file's erasure would leave its blocks behind.
+        if chore.kind == ChoreKind::Erase && self.under_way.values().any(|&file| file == chore.file) {
+            self.fail(chore.number);
+            return false;
+        }
+        self.under_way.insert(chore.number, chore.file);
+        true
+    }
+
+    fn fail(&mut self, number: u64) {
+        self.failed = Some(self.failed.map_or(number, |failed| failed.min(number)));
+    }
 }
 
 /// Follows those shards of one replica set that are this node's.
@@ -64,7 +86,6 @@ struct Follower {
     keeper: Arc<Keeper>,
     queues: Mutex<BTreeMap<ShardId, Queue>>,
     allowances: [Arc<Semaphore>; 2],
-    successes: Mutex<u64>,
 }
 
 impl Keeper {
@@ -75,8 +96,7 @@ impl Keeper {
             let sets = self.client.map().sets(self.region).len();
             let follow = |set| {
                 let (keeper, allowances) = (self.clone(), allowances.clone());
-                let (queues, successes) = Default::default();
-                Arc::new(Follower { keeper, queues, allowances, successes }).run(set, sets)
+                                Arc::new(Follower { keeper, queues: Mutex::default(), allowances }).run(set, sets)
             };
             join_all((0..sets).map(follow)).await;
         }
@@ -95,7 +115,7 @@ impl Keeper {
 
     /// The spans of a chore's file.
     pub fn spans_of(&self, chore: &Chore) -> Result<Vec<SpanId>, Setback> {
-        let id = |(number, &span): (usize, &tidewater_protocol::Span)| {
+        let id = |(number, &span): (usize, &Span)| {
             let volume = self.mirror.volume(span.volume).ok_or(Setback::NoSite)?;
             Ok(SpanId::new(chore.file, number, span, volume.geometry))
         };
@@ -160,12 +180,12 @@ impl Follower {
 
     async fn take_failed(self: &Arc<Self>) {
         loop {
-            let (began, successes) = (Instant::now(), *self.successes.lock());
+            let began = Instant::now();
             let failed = |(&id, queue): (&ShardId, &mut Queue)| Some((id, queue.failed.take()?));
             let mut cursors: Vec<_> = self.queues.lock().iter_mut().filter_map(failed).collect();
             while !cursors.is_empty() {
                 let Some(pages) = self.read(cursors.clone()).await else {
-                    cursors.iter().for_each(|&(shard, number)| self.finish(shard, number, false));
+                    for (shard, number) in cursors { self.queues.lock().entry(shard).and_modify(|queue| queue.fail(number)); }
                     break;
                 };
                 cursors.clear();
@@ -177,9 +197,7 @@ impl Follower {
                     self.start(shard, chores, &self.allowances[1]).await;
                 }
             }
-            let in_vain =
-                if *self.successes.lock() == successes { began.elapsed() } else { Duration::ZERO };
-            sleep((RETRY_PAUSE + in_vain).min(MAX_RETRY_PAUSE)).await;
+            sleep((RETRY_PAUSE + began.elapsed()).min(MAX_RETRY_PAUSE)).await;
         }
     }
 
@@ -198,11 +216,8 @@ impl Follower {
         mut chores: Vec<Chore>,
         allowance: &Arc<Semaphore>,
     ) {
-        let is_new = |queue: &mut Queue, number| {
-            !queue.unreported.contains(&number) && queue.under_way.insert(number)
-        };
         match self.queues.lock().get_mut(&shard) {
-            Some(queue) => chores.retain(|chore| is_new(queue, chore.number)),
+            Some(queue) => chores.retain(|chore| queue.begin(chore)),
             None => return,
         }
         let (copies, erasures): (Vec<_>, Vec<_>) =
@@ -229,14 +244,13 @@ impl Follower {
     }
 
     fn finish(&self, shard: ShardId, number: u64, done: bool) {
-        *self.successes.lock() += u64::from(done);
-        let mut queues = self.queues.lock();
-        let Some(queue) = queues.get_mut(&shard) else { return };
-        queue.under_way.remove(&number);
-        if done && queue.unreported.len() < MAX_UNREPORTED {
-            queue.unreported.insert(number);
-        } else {
-            queue.failed = Some(queue.failed.map_or(number, |failed| failed.min(number)));
+        if let Some(queue) = self.queues.lock().get_mut(&shard) {
+            queue.under_way.remove(&number);
+            if done && queue.unreported.len() < MAX_UNREPORTED {
+                queue.unreported.insert(number);
+            } else {
+                queue.fail(number);
+            }
         }
     }
 
@@ -248,7 +262,7 @@ impl Follower {
             let done: Vec<(ShardId, Vec<u64>)> = (self.queues.lock().iter())
                 .filter(|(_, queue)| !queue.unreported.is_empty())
                 .map(|(&shard, queue)| {
-                    (shard, queue.unreported.iter().copied().take(MAX_UNDER_WAY * 4).collect())
+                    (shard, queue.unreported.iter().copied().take(MAX_REPORTED).collect())
                 })
                 .collect();
             let log = |(shard, numbers): (ShardId, Vec<u64>)| async move {
