@@ -68,7 +68,8 @@ impl Queue {
             return false;
         }
         // A copy that is overtaken by its file's erasure would leave its blocks behind.
-        if chore.kind == ChoreKind::Erase && self.under_way.values().any(|&file| file == chore.file) {
+        if chore.kind == ChoreKind::Erase && self.under_way.values().any(|&file| file == chore.file)
+        {
             self.fail(chore.number);
             return false;
         }
@@ -96,7 +97,7 @@ impl Keeper {
             let sets = self.client.map().sets(self.region).len();
             let follow = |set| {
                 let (keeper, allowances) = (self.clone(), allowances.clone());
-                                Arc::new(Follower { keeper, queues: Mutex::default(), allowances }).run(set, sets)
+                Arc::new(Follower { keeper, queues: Mutex::default(), allowances }).run(set, sets)
             };
             join_all((0..sets).map(follow)).await;
         }
@@ -185,7 +186,9 @@ impl Follower {
             let mut cursors: Vec<_> = self.queues.lock().iter_mut().filter_map(failed).collect();
             while !cursors.is_empty() {
                 let Some(pages) = self.read(cursors.clone()).await else {
-                    for (shard, number) in cursors { self.queues.lock().entry(shard).and_modify(|queue| queue.fail(number)); }
+                    for (shard, number) in cursors {
+                        self.queues.lock().entry(shard).and_modify(|queue| queue.fail(number));
+                    }
                     break;
                 };
                 cursors.clear();

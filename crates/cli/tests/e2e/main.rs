@@ -4,6 +4,7 @@ mod commands;
 mod contents;
 mod dev;
 mod harness;
+mod keeping;
 mod metadata_faults;
 mod mistakes;
 mod roles;
