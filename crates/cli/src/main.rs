@@ -3,7 +3,9 @@
 //! Each command is a struct of its arguments with a `run` method, and one line in [`Command`]. Its
 //! doc comment is its help. [`process::report`] turns its error into an exit code.
 
+mod bench;
 mod change;
+mod demo;
 mod deploy;
 mod dev;
 mod get;
@@ -67,6 +69,8 @@ enum Command {
     Touch(change::Touch),
     Sync(status::Sync),
     Status(status::Status),
+    Bench(bench::Bench),
+    Demo(demo::Demo),
     Dev(dev::Dev),
     Init(deploy::Init),
     Issue(deploy::Issue),
@@ -92,6 +96,8 @@ impl Command {
             Command::Touch(command) => block_on(command.run(options)),
             Command::Sync(command) => block_on(command.run(options)),
             Command::Status(command) => block_on(command.run(options)),
+            Command::Bench(command) => block_on(command.run(options)),
+            Command::Demo(command) => block_on(command.run()),
             Command::Dev(command) => block_on(command.run()),
             Command::Init(command) => command.run(),
             Command::Issue(command) => command.run(),

@@ -19,7 +19,7 @@ use crate::retry::{Purpose, SILENCE_LIMIT};
 use crate::{Error, Result};
 
 /// For how long a node that failed a request comes after the others, for every group.
-const SHUN_FOR: Duration = Duration::from_secs(1);
+const SHUN_FOR: Duration = Duration::from_secs(3);
 
 /// The least time between two refreshes of the map that failures set off.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);

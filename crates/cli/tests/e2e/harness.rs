@@ -215,13 +215,13 @@ pub fn copy_dir(from: &Path, to: &Path) {
 }
 
 /// Leave to run a cluster. Only so many run at once as the machine can carry.
-struct Turn;
+pub struct Turn;
 
 static RUNNING: Mutex<usize> = Mutex::new(0);
 static ENDED: Condvar = Condvar::new();
 
 impl Turn {
-    fn wait() -> Turn {
+    pub fn wait() -> Turn {
         let most = std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_CLUSTER);
         *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
         Turn

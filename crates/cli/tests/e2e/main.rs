@@ -1,10 +1,13 @@
 //! Real processes, driven through the `tidewater` binary as a user or a script would.
 
+mod bench;
 mod commands;
 mod contents;
+mod demo;
 mod dev;
 mod harness;
 mod keeping;
+mod library;
 mod metadata_faults;
 mod mistakes;
 mod roles;
