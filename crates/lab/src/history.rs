@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -93,8 +94,8 @@ pub struct Stat {
 }
 
 impl Stat {
-    /// Users choose times below this, which tells them from those that the cluster sets.
-    pub const CHOSEN_MTIMES_NS: i64 = 1_000_000_000;
+    /// Users choose times in this range, which tells them from those that the cluster sets.
+    pub const CHOSEN_MTIMES_NS: Range<i64> = 1..1_000_000_000;
 }
 
 /// The type of an entry.
@@ -139,6 +140,39 @@ impl Op {
     /// Whether it may change the tree.
     pub fn is_write(&self) -> bool {
         !matches!(self, Op::Stat { .. } | Op::Get { .. } | Op::List { .. })
+    }
+}
+
+/// Reads a line of a scenario, such as `mv /a/x /b/x` or `put /a/x 7`, where 7 numbers the contents.
+///
+/// # Panics
+/// If the line is not one that it knows.
+impl From<&str> for Op {
+    fn from(line: &str) -> Op {
+        let save = |path: &str, number: &str, replace| {
+            let number = number.parse().expect("contents are given as a number");
+            let data = Data { number, size: Data::MIN_SIZE + number % 1000 };
+            Op::Save { path: path.into(), data, mode: 0o644, replace }
+        };
+        match line.split(' ').collect::<Vec<_>>()[..] {
+            ["put", path, number] => save(path, number, false),
+            ["put", "--replace", path, number] => save(path, number, true),
+            ["rm", path] => Op::Remove { path: path.into() },
+            ["mkdir", path] => Op::MakeDir { path: path.into(), mode: 0o755 },
+            ["rmdir", path] => Op::RemoveDir { path: path.into() },
+            ["mv", from, to] => Op::Move { from: from.into(), to: to.into(), replace: true },
+            ["stat", path] => Op::Stat { path: path.into() },
+            ["get", path] => Op::Get { path: path.into() },
+            ["ls", path] => Op::List { path: path.into(), recursive: false },
+            ["ls", "-R", path] => Op::List { path: path.into(), recursive: true },
+            _ => panic!("`{line}` is no call"),
+        }
+    }
+}
+
+impl From<String> for Op {
+    fn from(line: String) -> Op {
+        line.as_str().into()
     }
 }
 

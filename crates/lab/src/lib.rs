@@ -1,10 +1,19 @@
 //! Where Tidewater is put to the test.
 //!
-//! A [`history`] is what clients asked and were told. The checkers in [`check`] hold it against the
-//! reference file system in [`model`]. None of the three knows how the history came about.
+//! A [`workload`] draws calls, [`drive`] makes them through the real client, and a [`history`] is
+//! what was asked and answered. The checkers in [`check`] hold it against the reference file system
+//! in [`model`]. None of these knows whether the cluster is real.
+//!
+//! [`sim`] is machines and a network that one number controls. On it runs a [`cluster`] of the real
+//! servers, which [`faults`] strike. A [`seed`] draws all of that, and a [`sweep`] runs many.
 
 pub mod check;
+pub mod cluster;
+pub mod drive;
+pub mod faults;
 pub mod history;
 pub mod model;
+pub mod seed;
 pub mod sim;
+pub mod sweep;
 pub mod workload;

@@ -2,6 +2,10 @@
 //!
 //! It shares no rule with the servers, not even the test of permission bits, so that one mistake
 //! cannot be made on both sides.
+//!
+//! Where POSIX allows either of two errors, Tidewater differs from Linux in two cases, and so does
+//! this: a file never takes a directory's place, whoever owns that; and a move onto an ancestor
+//! checks permissions and types before it finds the ancestor not empty.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -63,7 +67,7 @@ impl Tree {
                 self.create(user, path, link, false)
             }
             Op::MakeDir { path, mode } => {
-                self.create(user, path, Node::new(Kind::Directory, 0, *mode, user), false)
+                self.create(user, path, Node::new(Kind::Directory, 0, mode & !SET_GID, user), false)
             }
             Op::Remove { path } => self.remove(user, path, false),
             Op::RemoveDir { path } => self.remove(user, path, true),
@@ -85,7 +89,7 @@ impl Tree {
         let mut dirs = vec![(String::new(), self.find(user, path)?)];
         while let Some((prefix, dir)) = dirs.pop() {
             require(dir.is_dir(), No::NotDirectory)?;
-            dir.permit(user, READ)?;
+            dir.permit(user, READ | SEARCH)?;
             for (name, node) in &dir.entries {
                 listing.insert(format!("{prefix}{name}"), (!node.is_dir()).then_some(node.stat));
                 if recursive && node.is_dir() {
@@ -133,7 +137,6 @@ impl Tree {
         let replaced = target_dir.entries.get(target.name);
         require(replace || replaced.is_none(), No::Exists)?;
         require(!target.dir.starts_with(&names(from)), No::IntoItself)?;
-        require(!source.dir.starts_with(&names(to)), No::NotEmpty)?;
         if from == to {
             return Ok(());
         }
@@ -186,10 +189,11 @@ impl Tree {
     fn restore(&mut self, user: &User, path: &str) -> Result<(), No> {
         let place = self.walk(user, path)?;
         let dir = self.node(&place.dir);
+        dir.permit(user, READ)?;
         let file =
             dir.removed.get(place.name).and_then(|files| files.last()).ok_or(No::NotFound)?;
-        require(!dir.entries.contains_key(place.name), No::Exists)?;
         dir.may_put(user, place.name, file)?;
+        dir.may_delete(user, file, false)?;
         let dir = self.node_mut(&place.dir);
         let file = dir.removed.get_mut(place.name).and_then(Vec::pop);
         dir.set(place.name, file);
@@ -260,9 +264,10 @@ impl Node {
     /// Whether `victim` may be taken out of this directory by a call that expects `is_dir`.
     fn may_delete(&self, user: &User, victim: &Node, is_dir: bool) -> Result<(), No> {
         self.permit(user, WRITE)?;
+        require(is_dir || !victim.is_dir(), No::IsDirectory)?;
         let is_guarded = self.stat.mode & STICKY != 0 && !self.is_owned_by(user);
         require(!is_guarded || victim.is_owned_by(user), No::NotPermitted)?;
-        require(victim.is_dir() == is_dir, if is_dir { No::NotDirectory } else { No::IsDirectory })
+        require(!is_dir || victim.is_dir(), No::NotDirectory)
     }
 
     fn may_put(&self, user: &User, name: &str, node: &Node) -> Result<(), No> {

@@ -8,11 +8,14 @@ use rand::{RngExt, SeedableRng};
 use tidewater_protocol::User;
 use tidewater_protocol::write::{Change, SetTime};
 
-use crate::history::{Data, Op, Stat};
+use crate::history::{Data, Listing, Op, Stat};
 use crate::model::Tree;
 
 const DIRECTORIES: &[&str] = &["a", "b", "c"];
 const FILES: &[&str] = &["x", "y", "z"];
+
+/// Only these are restored, since it takes many steps to restore a directory.
+const NEVER_DIRECTORIES: &[&str] = &["y", "z"];
 
 /// Links keep to names of their own. Following one takes several steps, in POSIX too, and so is not
 /// linearizable: no path leads through a link.
@@ -20,6 +23,10 @@ const LINKS: &[&str] = &["k", "l"];
 
 const DIRECTORY_MODES: &[u16] = &[0o777, 0o777, 0o777, 0o1777, 0o2775, 0o755, 0o711, 0o766, 0o700];
 const FILE_MODES: &[u16] = &[0o666, 0o644, 0o640, 0o600, 0o060];
+
+/// The most directories above an entry, and the most entries, that the draws aim for.
+const MAX_DEPTH: usize = 3;
+const MAX_ENTRIES: usize = 24;
 
 /// Most calls that are drawn blindly fail, so each gets this many draws to find one that would not.
 const DRAWS: usize = 12;
@@ -101,7 +108,7 @@ impl Workload {
         let draws = if self.chance.random_bool(BLIND_SHARE) { 1 } else { DRAWS };
         let mut op = self.draw_op(verb);
         for _ in 1..draws {
-            if self.guess.clone().apply(&user, &op).is_ok() {
+            if self.is_promising(&user, &op) {
                 break;
             }
             op = self.draw_op(verb);
@@ -112,6 +119,15 @@ impl Workload {
     /// Tells the workload of a write that was applied.
     pub fn applied(&mut self, user: &User, op: &Op) {
         drop(self.guess.apply(user, op));
+    }
+
+    /// Whether it would succeed, and leave a tree that is still small and all within reach.
+    fn is_promising(&self, user: &User, op: &Op) -> bool {
+        let mut tree = self.guess.clone();
+        let is_near = |path: &String| path.matches('/').count() <= MAX_DEPTH;
+        let is_small = |all: Listing| all.len() <= MAX_ENTRIES && all.keys().all(is_near);
+        let may_grow = matches!(op, Op::MakeDir { .. } | Op::Move { .. });
+        tree.apply(user, op).is_ok() && (!may_grow || tree.list(&User::ROOT, "/", true).is_ok_and(is_small))
     }
 
     fn draw_op(&mut self, verb: Verb) -> Op {
@@ -135,12 +151,15 @@ impl Workload {
             Verb::MoveFile if self.chance.random_bool(0.1) => {
                 Op::Move { from: self.path(LINKS), to: self.path(LINKS), replace }
             }
-            Verb::MoveFile => Op::Move { from: self.path(FILES), to: self.mostly(FILES), replace },
+            Verb::MoveFile => {
+                let (from, to) = (self.path(FILES), self.mostly(FILES));
+                Op::Move { from, to, replace }
+            }
             Verb::MoveDir => {
                 Op::Move { from: self.path(DIRECTORIES), to: self.mostly(DIRECTORIES), replace }
             }
             Verb::Change => self.draw_change(),
-            Verb::Restore => Op::Restore { path: self.path(FILES) },
+            Verb::Restore => Op::Restore { path: self.path(NEVER_DIRECTORIES) },
             Verb::Stat => Op::Stat { path: self.any_path() },
             Verb::Get => Op::Get { path: self.mostly(FILES) },
             Verb::List | Verb::ListTree => {
@@ -158,7 +177,7 @@ impl Workload {
             2 => change.uid = Some(self.chance.random_range(0..4)),
             3 => change.gid = Some(self.chance.random_range(0..4)),
             kind => {
-                let chosen = SetTime::To(self.chance.random_range(0..Stat::CHOSEN_MTIMES_NS));
+                let chosen = SetTime::To(self.chance.random_range(Stat::CHOSEN_MTIMES_NS));
                 change.mtime = Some(if kind == 4 { chosen } else { SetTime::Now });
                 change.atime = change.mtime;
             }
@@ -174,14 +193,14 @@ impl Workload {
     /// A path that ends in one of `names`, or now and then in the name of the other kind of entry.
     fn mostly(&mut self, names: &[&'static str]) -> String {
         let names = match self.chance.random_bool(0.05) {
-            true => self.pick(&[FILES, DIRECTORIES]),
+            true => self.pick(&[&FILES[..1], DIRECTORIES]),
             false => names,
         };
         self.path(names)
     }
 
     fn path(&mut self, names: &[&'static str]) -> String {
-        let depth = self.pick(&[0, 0, 1, 1, 1, 1, 2, 2, 2, 3]);
+        let depth = self.pick(&[0, 0, 1, 1, 1, 1, 2, 2, 2, MAX_DEPTH]);
         let dirs: String = (0..depth).map(|_| format!("/{}", self.pick(DIRECTORIES))).collect();
         format!("{dirs}/{}", self.pick(names))
     }

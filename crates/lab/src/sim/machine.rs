@@ -141,7 +141,8 @@ impl Machine {
         self.0.index
     }
 
-    pub(super) fn world(&self) -> &World {
+    /// The world that it is in.
+    pub fn world(&self) -> &World {
         &self.0.world
     }
 
@@ -176,10 +177,6 @@ impl Machine {
             Some((steps, _)) => *steps -= 1,
             None => {}
         }
-    }
-
-    pub(super) fn scrap(&self) {
-        self.stop(Death::Kill);
     }
 }
 

@@ -10,6 +10,6 @@ mod world;
 
 pub use files::{Files, Harm};
 pub use machine::{Death, Machine};
-pub use network::{Network, Route, Side, Trouble, TroubleId};
+pub use network::{ABOVE_IT_ALL, Route, Side, Trouble, TroubleId};
 pub use trace::Detail;
 pub use world::{Report, World};

@@ -1,6 +1,7 @@
 //! The state of the network: distances, and the troubles that it has at the moment.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,6 +12,9 @@ use super::machine::Machine;
 
 /// Round trips between the first three regions: 0 and 1, 0 and 2, 1 and 2.
 const ROUND_TRIPS_MS: [u64; 3] = [60, 100, 150];
+
+/// The region of a machine that is near to all others, and that no trouble reaches.
+pub const ABOVE_IT_ALL: RegionId = RegionId(u8::MAX);
 
 /// What lies between the machines.
 #[derive(Default)]
@@ -60,21 +64,22 @@ pub enum Trouble {
 pub struct TroubleId(u64);
 
 impl Network {
-    /// Begins a trouble.
-    pub fn afflict(&self, route: Route, trouble: Trouble) -> TroubleId {
+    pub(super) fn afflict(&self, route: Route, trouble: Trouble) -> TroubleId {
         let mut troubles = self.troubles.lock();
         let id = TroubleId(troubles.last_key_value().map_or(0, |(last, _)| last.0 + 1));
         troubles.insert(id, (route, trouble));
         id
     }
 
-    /// Ends a trouble.
-    pub fn mend(&self, id: TroubleId) {
-        self.troubles.lock().remove(&id);
+    pub(super) fn mend(&self, id: TroubleId) -> Option<(Route, Trouble)> {
         self.wake();
+        self.troubles.lock().remove(&id)
     }
 
     pub(super) fn troubles(&self, from: &Machine, to: &Machine) -> Vec<Trouble> {
+        if [from.region(), to.region()].contains(&ABOVE_IT_ALL) {
+            return Vec::new();
+        }
         let troubles = self.troubles.lock();
         let on_the_way = troubles.values().filter(|(route, _)| route.covers(from, to));
         on_the_way.map(|&(_, trouble)| trouble).collect()
@@ -83,7 +88,7 @@ impl Network {
     /// The time that one batch takes if nothing is wrong.
     pub(super) fn latency(from: &Machine, to: &Machine) -> Duration {
         let distance_ms = match (from.region().0, to.region().0) {
-            (from, to) if from == to => 0,
+            (from, to) if from == to || from.max(to) == ABOVE_IT_ALL.0 => 0,
             (from, to) => ROUND_TRIPS_MS[usize::from(from + to - 1)] / 2,
         };
         from.world().draw_ms(distance_ms + 1..=distance_ms + 2)
@@ -148,6 +153,22 @@ impl Side {
             Side::Machines(names) => names.iter().any(|name| **name == **machine.name()),
             Side::Region(region) => machine.region() == *region,
             Side::Rest => false,
+        }
+    }
+}
+
+impl fmt::Display for Route {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {} {}", self.from, if self.both_ways { "<->" } else { "->" }, self.to)
+    }
+}
+
+impl fmt::Display for Side {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Side::Machines(names) => f.write_str(&names.join(", ")),
+            Side::Region(region) => write!(f, "region {region}"),
+            Side::Rest => f.write_str("all others"),
         }
     }
 }

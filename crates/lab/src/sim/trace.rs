@@ -29,6 +29,14 @@ pub enum Detail {
     Frames,
 }
 
+impl Detail {
+    /// What `TIDEWATER_DETAIL` says, for tests, which have no command line of their own.
+    pub fn from_environment() -> Detail {
+        let named = |name: String| clap::ValueEnum::from_str(&name, true).ok();
+        std::env::var("TIDEWATER_DETAIL").ok().and_then(named).unwrap_or(Detail::Calls)
+    }
+}
+
 pub struct Trace {
     detail: Detail,
     start: Instant,

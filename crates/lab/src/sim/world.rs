@@ -1,9 +1,11 @@
 //! One run: a runtime whose clock moves only when every task waits, and one source of chance.
 
 use std::fmt::Display;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -13,8 +15,9 @@ use tokio::runtime::{Builder, RngSeed};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::machine::Machine;
-use super::network::Network;
+use super::machine::{Death, Machine};
+use super::network::{Network, Route, Trouble, TroubleId};
+use super::process::panic_message;
 use super::trace::{Detail, Trace};
 use crate::check::Violation;
 
@@ -75,18 +78,21 @@ impl World {
             let world = World::new(seed, detail);
             let _logs = world.0.trace.capture_logs();
             let mut violation = world.0.violation.subscribe();
+            let scenario = AssertUnwindSafe(scenario(world.clone())).catch_unwind();
             let result = tokio::select! {
                 biased;
                 _ = violation.changed() => Ok(()),
-                ended = timeout(MAX_RUN, scenario(world.clone())) => {
-                    ended.unwrap_or_else(|_| Err(Violation("the run never ended".into())))
+                ended = timeout(MAX_RUN, scenario) => match ended {
+                    Ok(Ok(result)) => result,
+                    Ok(Err(panic)) => Err(Violation(panic_message(&*panic).into())),
+                    Err(_) => Err(Violation("the run never ended".into())),
                 }
             };
             let result = violation.borrow().clone().map_or(result, Err);
             let (trace, digest) = world.0.trace.take();
             // Machines and the world hold each other, so they must be parted to be freed.
             let machines = std::mem::take(&mut *world.0.machines.lock());
-            machines.iter().for_each(Machine::scrap);
+            machines.iter().for_each(|machine| machine.stop(Death::Kill));
             Report { trace, digest, result }
         })
     }
@@ -116,9 +122,17 @@ impl World {
         self.0.machines.lock().clone()
     }
 
-    /// What lies between the machines.
-    pub fn network(&self) -> &Network {
-        &self.0.network
+    /// Begins a trouble on the network.
+    pub fn afflict(&self, route: Route, trouble: Trouble) -> TroubleId {
+        self.note(format_args!("{trouble:?} begins: {route}"));
+        self.0.network.afflict(route, trouble)
+    }
+
+    /// Ends it.
+    pub fn mend(&self, id: TroubleId) {
+        if let Some((route, trouble)) = self.0.network.mend(id) {
+            self.note(format_args!("{trouble:?} ends: {route}"));
+        }
     }
 
     /// The time since the run began.
@@ -172,6 +186,10 @@ impl World {
     /// One of `choices`, which must not be empty.
     pub fn pick<T: Clone>(&self, choices: &[T]) -> T {
         choices[self.draw(0..choices.len())].clone()
+    }
+
+    pub(super) fn network(&self) -> &Network {
+        &self.0.network
     }
 
     pub(super) fn trace(&self) -> &Trace {

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use porcupine_rs::{CheckResult, Model, Operation};
-use tidewater_protocol::User;
+use tidewater_protocol::{RegionId, User};
 
-use crate::history::{Answer, Listing, Op, Record};
+use super::timeline::unknowns_that_applied;
+use super::{Violation, mismatch, replay};
+use crate::history::{Answer, Listing, Op, Outcome, Record};
 use crate::model::Tree;
 
 /// The search is exponential in the number of unknown outcomes. One that takes this long fails.
@@ -16,9 +18,28 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// Later than every call.
 const END: i64 = i64::MAX - 1;
 
+/// Every write, and every answer in the primary region, took effect at one instant during its call.
+///
+/// A listing counts as one read of each name here. That it is a snapshot is for the timeline.
+pub fn linearizable(history: &[Record]) -> Result<(), Violation> {
+    // An order that does without some of the unknown writes is an order in which they never applied.
+    // Log times tell which to try without, and are not otherwise believed.
+    if let Ok(applied) = unknowns_that_applied(history)
+        && Search::new(history, applied).run() == CheckResult::Ok
+    {
+        return Ok(());
+    }
+    let unknown = history.iter().filter(|record| record.outcome == Outcome::Unknown);
+    let search = Search::new(history, unknown.collect());
+    match search.run() {
+        CheckResult::Ok => Ok(()),
+        CheckResult::Illegal => Err(Violation(format!("not linearizable:{}", search.explain()))),
+        CheckResult::Unknown => Err(Violation(format!("no order was found:{}", search.explain()))),
+    }
+}
+
 /// The calls to explain.
-#[derive(Default)]
-pub struct Search(Vec<Operation<Reference>>);
+struct Search(Vec<Operation<Reference>>);
 
 #[derive(Debug, Clone)]
 enum Step {
@@ -53,41 +74,42 @@ struct Watched {
 }
 
 impl Search {
-    /// An answered call, which took effect between two ticks.
-    pub fn between(&mut self, from: i64, to: i64, record: &Record) {
-        self.push(from, to, Step::Answered(Arc::new(record.clone())));
+    fn new(history: &[Record], unknown: Vec<&Record>) -> Search {
+        // A call that begins at the instant when another ends comes after it.
+        let tick = |instant: Duration| 2 * instant.as_nanos() as i64;
+        let mut search = Search(Vec::new());
+        for record in history.iter().filter(|record| record.result().is_some()) {
+            // Other regions may lag, and a no can come from their own copy of the tree.
+            if record.region == RegionId::PRIMARY || record.is_applied() {
+                let began = tick(record.began) + 1;
+                search.push_answered(began, tick(record.ended).max(began + 1), record.clone());
+            }
+        }
+        for record in unknown {
+            search.push(tick(record.began) + 1, END + 1, Step::Unknown(record.clone().into()));
+        }
+        search.push(END, END, Step::End);
+        search
     }
 
-    /// A write that took effect after that tick, or never.
-    pub fn perhaps_after(&mut self, from: i64, record: &Record) {
-        self.push(from, END + 1, Step::Unknown(Arc::new(record.clone())));
-    }
-
-    /// A listing that read each name at some time between two ticks.
-    pub fn name_by_name(&mut self, from: i64, to: i64, record: &Record) {
+    fn push_answered(&mut self, began: i64, ended: i64, record: Record) {
         let (Op::List { path, recursive }, Some(Ok(Answer::Listing(listing)))) =
             (record.op.clone(), record.result().cloned())
         else {
-            return self.between(from, to, record);
+            return self.push(began, ended, Step::Answered(record.into()));
         };
         let (id, user, listing) = (self.0.len(), record.user.clone(), Arc::new(listing));
         let watched = Watched { user, path, recursive, listing, disputed: None };
-        self.push(from, from, Step::ListingBegins(id, watched));
-        self.push(to.max(from + 1), to.max(from + 1), Step::ListingEnds(id, record.clone().into()));
+        self.push(began, began, Step::ListingBegins(id, watched));
+        self.push(ended, ended, Step::ListingEnds(id, record.into()));
     }
 
     fn push(&mut self, call_time: i64, return_time: i64, op: Step) {
         self.0.push(Operation { client_id: None, call_time, return_time, op, metadata: None });
     }
 
-    /// Says which call cannot be explained, if there is one.
-    pub fn run(mut self) -> Result<(), String> {
-        self.push(END, END, Step::End);
-        match porcupine_rs::check_operations_timeout(&self.0, PATIENCE) {
-            CheckResult::Ok => Ok(()),
-            CheckResult::Illegal => Err(self.explain()),
-            CheckResult::Unknown => Err(format!("undecided, but probably {}", self.explain())),
-        }
+    fn run(&self) -> CheckResult {
+        porcupine_rs::check_operations_timeout(&self.0, PATIENCE)
     }
 
     /// Follows the order that got furthest, and describes the first call that it left out.
@@ -96,17 +118,13 @@ impl Search {
         let orders = info.partial_linearizations.into_iter().flatten();
         let order = orders.max_by_key(Vec::len).unwrap_or_default();
         let step = |state, &index: &usize| Reference::step(&state, &self.0[index].op).1;
-        let mut state = order.iter().fold(State::default(), step);
+        let state = order.iter().fold(State::default(), step);
         let left_out = self.0.iter().enumerate().filter(|(index, _)| !order.contains(index));
         match left_out.min_by_key(|(_, operation)| operation.return_time).map(|(_, o)| &o.op) {
             Some(Step::Answered(record) | Step::ListingEnds(_, record)) => {
-                let expected = match state.tree.apply(&record.user, &record.op) {
-                    Ok(answer) => answer.to_string(),
-                    Err(no) => format!("{no:?}"),
-                };
-                format!("\n  {record}\n  where the model says {expected}")
+                mismatch(state.tree, record)
             }
-            _ => "the search ran out of time".into(),
+            _ => " the search ran out of time".into(),
         }
     }
 }
@@ -135,7 +153,7 @@ impl Model for Reference {
 impl State {
     fn take(&mut self, step: &Step) -> bool {
         match step {
-            Step::Answered(record) => self.explains(record),
+            Step::Answered(record) => replay(&mut self.tree, record),
             // One that would have been told no changes nothing, and can as well wait for the end.
             Step::Unknown(record) => {
                 self.has_ended || self.tree.apply(&record.user, &record.op).is_ok()
@@ -146,17 +164,6 @@ impl State {
             Step::ListingEnds(id, _) => !self.listings.contains_key(id),
             Step::End => !std::mem::replace(&mut self.has_ended, true),
         }
-    }
-
-    fn explains(&mut self, record: &Record) -> bool {
-        // A move walks its two paths one after the other, as on Linux. What stopped the second
-        // walk is a true answer even if the first would fail by now.
-        if let (Op::Move { to, .. }, Some(Err(no))) = (&record.op, record.result())
-            && self.tree.obstacle(&record.user, to) == Some(*no)
-        {
-            return true;
-        }
-        record.result() == Some(&self.tree.apply(&record.user, &record.op))
     }
 }
 

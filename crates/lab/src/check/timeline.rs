@@ -1,0 +1,118 @@
+//! Replays a history in the order of its log times.
+//!
+//! Only writes with unknown outcomes have no time. The replay leaves them out until an answer does
+//! not fit, then tries each at every earlier place, and goes on with the attempt that gets furthest.
+//! It would come to every combination in the end, but few histories need more than the first.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use tidewater_protocol::{HashSet, Time};
+
+use super::{Violation, mismatch, replay};
+use crate::history::{Outcome, Record};
+use crate::model::Tree;
+
+/// The search gives up, and so fails, once it has seen this many states besides one for each call.
+const MAX_STATES: usize = 500_000;
+
+/// Replaying the writes in the order of their log times explains every answer in every region, as
+/// of that answer's log time. So each listing is one cut through the tree, with each file once.
+pub fn one_timeline(history: &[Record]) -> Result<(), Violation> {
+    unknowns_that_applied(history).map(drop)
+}
+
+/// Some writes with unknown outcomes which, with the answered ones, make a timeline.
+pub(super) fn unknowns_that_applied(history: &[Record]) -> Result<Vec<&Record>, Violation> {
+    let mut answered: Vec<_> = history.iter().filter(|record| record.time().is_some()).collect();
+    // Whatever only looks sees the writes that have its own time.
+    answered.sort_by_key(|record| (record.time(), !record.is_applied()));
+    let unknown = history.iter().filter(|record| record.outcome == Outcome::Unknown);
+    let search = Search {
+        instants: answered.chunk_by(|a, b| a.time() == b.time()).collect(),
+        unknown: unknown.map(|record| (seen_before(history, record), record)).collect(),
+        visited: HashSet::default(),
+        attempts: BTreeMap::new(),
+    };
+    search.run()
+}
+
+/// The highest time that the client of `record` had seen when it made that call.
+fn seen_before(history: &[Record], record: &Record) -> Option<Time> {
+    let before = |other: &&Record| other.client == record.client && other.ended <= record.began;
+    history.iter().filter(before).filter_map(Record::time).max()
+}
+
+struct Search<'a, 'h> {
+    /// The answered calls, in groups that have the same time.
+    instants: Vec<&'a [&'h Record]>,
+    /// Each with a time that it would have come after.
+    unknown: Vec<(Option<Time>, &'h Record)>,
+    /// Hashes of the states that some attempt has gone on from.
+    visited: HashSet<u64>,
+    /// The best is last: it got furthest, with the fewest guesses. The number keeps keys apart.
+    attempts: BTreeMap<(usize, Reverse<usize>, usize), Attempt<'h>>,
+}
+
+/// A replay that guesses nothing more after its start.
+struct Attempt<'h> {
+    /// Which of the unknown writes have been applied, in the order of their numbers.
+    guessed: Vec<usize>,
+    /// The instant that it started at, and the tree before that and each later one that it reached.
+    start: usize,
+    trees: Vec<Tree>,
+    /// The answer that stopped it, and the tree then.
+    misfit: Option<(Tree, &'h Record)>,
+}
+
+impl<'h> Search<'_, 'h> {
+    fn run(mut self) -> Result<Vec<&'h Record>, Violation> {
+        self.attempt(Vec::new(), 0, Tree::default());
+        let mut furthest = (0, String::new());
+        while let Some(((reached, ..), attempt)) = self.attempts.pop_last() {
+            if reached == self.instants.len() {
+                return Ok(attempt.guessed.iter().map(|&number| self.unknown[number].1).collect());
+            }
+            if let Some((tree, record)) = attempt.misfit.clone().filter(|_| reached >= furthest.0) {
+                furthest = (reached + 1, mismatch(tree, record));
+            }
+            if self.visited.len() > MAX_STATES + self.instants.len() {
+                return Err(Violation(format!("no timeline was found:{}", furthest.1)));
+            }
+            self.guess_once_more(attempt);
+        }
+        Err(Violation(format!("no timeline fits:{}", furthest.1)))
+    }
+
+    fn guess_once_more(&mut self, Attempt { guessed, start, trees, .. }: Attempt) {
+        for (offset, tree) in trees.into_iter().enumerate().rev() {
+            let (instant, time) = (start + offset, self.instants[start + offset][0].time());
+            for number in (0..self.unknown.len()).filter(|number| !guessed.contains(number)) {
+                let ((after, record), mut tree) = (self.unknown[number], tree.clone());
+                if after < time && tree.apply(&record.user, &record.op).is_ok() {
+                    let mut guessed = [&guessed[..], &[number]].concat();
+                    guessed.sort_unstable();
+                    self.attempt(guessed, instant, tree);
+                }
+            }
+        }
+    }
+
+    fn attempt(&mut self, guessed: Vec<usize>, start: usize, mut tree: Tree) {
+        let (mut trees, mut misfit, mut reached) = (Vec::new(), None, start);
+        while let Some(records) = self.instants.get(reached)
+            && misfit.is_none()
+            && self.visited.insert(self.visited.hasher().hash_one((&guessed, reached, &tree)))
+        {
+            trees.push(tree.clone());
+            misfit = records.iter().find_map(|&record| {
+                let before = tree.clone();
+                (!replay(&mut tree, record)).then_some((before, record))
+            });
+            reached += usize::from(misfit.is_none());
+        }
+        let rank = (reached, Reverse(guessed.len()), self.visited.len());
+        self.attempts.entry(rank).or_insert(Attempt { guessed, start, trees, misfit });
+    }
+}

@@ -1,0 +1,101 @@
+//! The real client on a machine of its own, with every call recorded.
+
+use std::time::Duration;
+
+use tidewater_client::{Client, Settings};
+use tidewater_net::Env;
+use tidewater_protocol::{DirId, NodeKind, RegionId, Role, ShardId, User};
+
+use super::{Cluster, PATIENCE};
+use crate::check::Violation;
+use crate::drive::perform;
+use crate::history::{Answer, Listing, Op, Record};
+use crate::sim::Machine;
+
+/// One client. It makes one call at a time.
+pub struct Caller<'a> {
+    /// Its machine, which can be paused and cut off like any other.
+    pub machine: Machine,
+    /// What is done through this directly is not recorded, so it must change nothing.
+    pub client: Client,
+    cluster: &'a Cluster,
+    env: Env,
+    number: u32,
+}
+
+impl Cluster {
+    /// Starts a new client in `region`.
+    pub async fn caller(&self, region: RegionId) -> Result<Caller<'_>, Violation> {
+        let (map, number) = (self.map(), self.world.machines().len() as u32);
+        let machine = self.world.add_machine(&format!("client-{number}"), region);
+        let env = machine.boot(Role::Host, drop);
+        let settings = Settings {
+            region: map.regions[usize::from(region.0)].name.clone(),
+            addresses: map
+                .nodes_in(region, NodeKind::Meta)
+                .map(|(_, it)| it.address.clone())
+                .collect(),
+            user: User::ROOT,
+            timeout: PATIENCE,
+        };
+        let connected = env.spawn_owned(Client::connect(env.clone(), settings)).await;
+        let client = connected.map_err(|error| Violation(format!("{machine} got: {error}")))?;
+        Ok(Caller { machine, client, cluster: self, env, number })
+    }
+}
+
+impl Caller<'_> {
+    /// Makes a call for `user`, which gives up after `timeout`.
+    pub async fn call_as(&self, user: User, op: Op, timeout: Duration) -> Record {
+        let world = &self.cluster.world;
+        let (client, asked) = (self.client.as_user(user.clone()).with_timeout(timeout), op.clone());
+        let began = world.now();
+        let outcome = self.env.spawn_owned(async move { perform(&client, &asked).await }).await;
+        let (client, region, ended) = (self.number, self.machine.region(), world.now());
+        let record = Record { client, region, user, op, began, ended, outcome };
+        world.note(&record);
+        self.cluster.history.lock().push(record.clone());
+        record
+    }
+
+    /// Makes a call for root, with all the patience that a cluster gets.
+    pub async fn call(&self, op: impl Into<Op>) -> Record {
+        self.call_as(User::ROOT, op.into(), PATIENCE).await
+    }
+
+    /// Makes a call that has to succeed.
+    pub async fn must(&self, op: impl Into<Op>) -> Result<Answer, Violation> {
+        let record = self.call(op).await;
+        let answer = record.result().cloned().and_then(Result::ok);
+        answer.ok_or_else(|| Violation(format!("this should have succeeded:\n  {record}")))
+    }
+
+    /// Lists the whole tree.
+    pub async fn tree(&self) -> Result<Listing, Violation> {
+        let Answer::Listing(listing) = self.must("ls -R /").await? else {
+            unreachable!("a listing is answered with one");
+        };
+        Ok(listing)
+    }
+
+    /// Makes these calls one after the other. All have to succeed.
+    pub async fn script(&self, lines: &[&str]) -> Result<(), Violation> {
+        for &line in lines {
+            self.must(line).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes a directory again and again until it lands on `shard`.
+    pub async fn mkdir_on(&self, path: &str, shard: ShardId) -> Result<DirId, Violation> {
+        loop {
+            self.must(format!("mkdir {path}")).await?;
+            let listing = self.client.list(path).await;
+            let dir = listing.map_err(|error| Violation(error.to_string()))?.dir;
+            if self.cluster.map().shards.of(dir) == shard {
+                return Ok(dir);
+            }
+            self.must(format!("rmdir {path}")).await?;
+        }
+    }
+}

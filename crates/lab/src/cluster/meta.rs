@@ -1,0 +1,29 @@
+//! The metadata server, on disks that are kept in memory.
+
+use futures::future::BoxFuture;
+use tidewater_consensus::memory::MemoryDisks;
+use tidewater_metadata::{Config, MetadataServer};
+use tidewater_net::Env;
+
+use super::Program;
+
+pub struct MetaServer {
+    pub config: Config,
+    pub disks: MemoryDisks,
+}
+
+impl Program for MetaServer {
+    fn run(&self, env: Env) -> BoxFuture<'static, String> {
+        let (config, disks) = (self.config.clone(), self.disks.open());
+        Box::pin(async move {
+            match MetadataServer::start(&env, config, disks).await {
+                Ok(server) => server.failed().await.to_string(),
+                Err(error) => error.to_string(),
+            }
+        })
+    }
+
+    fn power_cut(&self) {
+        self.disks.power_cut();
+    }
+}

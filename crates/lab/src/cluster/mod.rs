@@ -1,0 +1,191 @@
+//! A whole cluster in a simulated world, and the record of what its clients were told.
+
+mod caller;
+mod meta;
+mod node;
+mod observer;
+mod shape;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_consensus::memory::MemoryDisks;
+use tidewater_protocol::node::SetMap;
+use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionId};
+
+pub use self::caller::Caller;
+use self::meta::MetaServer;
+pub use self::node::{Node, Program};
+pub use self::observer::{Observer, Survey};
+pub use self::shape::{Shape, add_node};
+use crate::check::{self, Violation};
+use crate::history::{Kind, Record};
+use crate::sim::{Detail, Report, World};
+
+/// How long a cluster gets to do anything, once no fault is in its way.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Servers, an observer, and any number of clients.
+pub struct Cluster {
+    /// The world that it is in.
+    pub world: World,
+    /// What it was founded as.
+    pub shape: Shape,
+    /// Reaches every node, whatever the faults.
+    pub observer: Observer,
+    map: Mutex<ClusterMap>,
+    nodes: Mutex<BTreeMap<NodeId, Node>>,
+    meta_disks: Mutex<BTreeMap<NodeId, MemoryDisks>>,
+    history: Mutex<Vec<Record>>,
+}
+
+impl Cluster {
+    /// Runs `scenario` on a new cluster, and then [`Cluster::verify`].
+    pub fn run(
+        seed: u64,
+        shape: Shape,
+        scenario: impl AsyncFnOnce(&Cluster) -> Result<(), Violation>,
+    ) -> Report {
+        World::run(seed, Detail::from_environment(), async |world| {
+            let cluster = Cluster::found(world, shape).await?;
+            scenario(&cluster).await?;
+            cluster.verify().await
+        })
+    }
+
+    /// Starts every node, and waits until all are ready.
+    pub async fn found(world: World, shape: Shape) -> Result<Cluster, Violation> {
+        world.note(format_args!("{shape:?}"));
+        let (observer, map) = (Observer::new(&world), Mutex::new(shape.map()));
+        let (nodes, meta_disks, history) = Default::default();
+        let cluster = Cluster { world, shape, observer, map, nodes, meta_disks, history };
+        cluster.start_new_nodes(&cluster.map());
+        cluster.until_caught_up().await?;
+        Ok(cluster)
+    }
+
+    /// The newest map.
+    pub fn map(&self) -> ClusterMap {
+        self.map.lock().clone()
+    }
+
+    /// One node, which may have left the map.
+    pub fn node(&self, id: NodeId) -> Node {
+        self.nodes.lock()[&id].clone()
+    }
+
+    /// The nodes of one kind in one region.
+    pub fn nodes(&self, region: RegionId, kind: NodeKind) -> Vec<Node> {
+        self.map().nodes_in(region, kind).map(|(id, _)| self.node(id)).collect()
+    }
+
+    /// The nodes that vote in `group`.
+    pub fn voters(&self, group: GroupId) -> Vec<Node> {
+        self.map().replicas(group, RegionId::PRIMARY).iter().map(|&id| self.node(id)).collect()
+    }
+
+    /// The disks of a metadata node.
+    pub fn meta_disks(&self, id: NodeId) -> MemoryDisks {
+        self.meta_disks.lock()[&id].clone()
+    }
+
+    /// Every call that has ended so far.
+    pub fn history(&self) -> Vec<Record> {
+        self.history.lock().clone()
+    }
+
+    /// Asks every metadata node how it is.
+    pub async fn survey(&self) -> Survey {
+        self.observer.survey(self.map()).await
+    }
+
+    /// Surveys the nodes until `condition` has a value.
+    pub async fn until<T>(
+        &self,
+        condition: impl Fn(&Survey) -> Result<T, String>,
+    ) -> Result<T, Violation> {
+        self.world.until(PATIENCE, async || condition(&self.survey().await)).await
+    }
+
+    /// Waits until the group has a leader that is running.
+    pub async fn leader(&self, group: GroupId) -> Result<Node, Violation> {
+        self.until(|survey| {
+            let leader = survey.leader(group).map(|id| self.node(id));
+            leader.filter(|node| node.machine.is_running()).ok_or(format!("{group} has no leader"))
+        })
+        .await
+    }
+
+    /// Starts the nodes that `map` adds, and has the registry take it as the next version.
+    pub async fn set_map(&self, mut map: ClusterMap) -> Result<(), Violation> {
+        map.version += 1;
+        self.world.note(format_args!("map {} has {:?}", map.version, map.regions));
+        self.start_new_nodes(&map);
+        let offer = async || {
+            let survey = self.survey().await;
+            if survey.map_version() == map.version {
+                return Ok(());
+            }
+            let leader = self.node(survey.leader(GroupId::Registry).ok_or("no registry")?);
+            let reply = self.observer.call(leader.machine.name(), &SetMap(map.clone())).await;
+            reply.map_err(|failure| format!("the map was not taken: {failure}"))?
+        };
+        self.world.until(PATIENCE, offer).await?;
+        *self.map.lock() = map;
+        Ok(())
+    }
+
+    /// Waits until every node has all that any has now.
+    pub async fn until_caught_up(&self) -> Result<(), Violation> {
+        let now = self.survey().await;
+        self.until(|survey| survey.all_have_caught_up(&now)).await
+    }
+
+    /// The same, and until nothing is pending.
+    pub async fn until_at_rest(&self) -> Result<(), Violation> {
+        let now = self.survey().await;
+        self.until(|survey| survey.all_have_caught_up(&now).and(survey.is_settled())).await
+    }
+
+    /// What must hold once all faults are over: the cluster comes to rest, each region takes a write
+    /// and shows every file, and the checkers accept the whole history.
+    pub async fn verify(&self) -> Result<(), Violation> {
+        self.world.note("verifying");
+        self.until_at_rest().await?;
+        for region in self.map().region_ids() {
+            self.read_everything(region).await?;
+        }
+        self.until_at_rest().await?;
+        check::all(&self.history())
+    }
+
+    async fn read_everything(&self, region: RegionId) -> Result<(), Violation> {
+        let caller = self.caller(region).await?;
+        caller.must(format!("mkdir /healed-{region}")).await?;
+        for (path, stat) in caller.tree().await? {
+            let is_file = stat.is_some_and(|stat| stat.kind == Kind::File);
+            caller.must(format!("{} /{path}", if is_file { "get" } else { "stat" })).await?;
+        }
+        Ok(())
+    }
+
+    fn start_new_nodes(&self, map: &ClusterMap) {
+        for (&id, entry) in &map.nodes {
+            if !self.nodes.lock().contains_key(&id) {
+                let machine = self.world.add_machine(&entry.address, entry.region);
+                let node = Node::new(id, machine, self.program(id, map));
+                node.start();
+                self.nodes.lock().insert(id, node);
+            }
+        }
+    }
+
+    fn program(&self, id: NodeId, map: &ClusterMap) -> Arc<dyn Program> {
+        let disks = self.meta_disks.lock().entry(id).or_default().clone();
+        let (listen, limits) = (map.nodes[&id].address.clone(), self.shape.limits);
+        let config = tidewater_metadata::Config { node: id, listen, map: map.clone(), limits };
+        Arc::new(MetaServer { config, disks })
+    }
+}

@@ -1,0 +1,63 @@
+//! A server on its machine.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::future::BoxFuture;
+use tidewater_net::Env;
+use tidewater_protocol::{NodeId, Role};
+
+use crate::sim::{Death, Machine};
+
+/// One kind of server, with the disks that outlive its processes.
+pub trait Program: Send + Sync {
+    /// Serves for as long as it can, and then says what stopped it.
+    fn run(&self, env: Env) -> BoxFuture<'static, String>;
+
+    /// Loses what the disks had not made durable.
+    fn power_cut(&self);
+}
+
+/// One node of a simulated cluster. Cheap to clone.
+#[derive(Clone)]
+pub struct Node {
+    /// Its id in the map.
+    pub id: NodeId,
+    /// Its machine, through which it is stopped and paused.
+    pub machine: Machine,
+    program: Arc<dyn Program>,
+    may_give_up: Arc<AtomicBool>,
+}
+
+impl Node {
+    pub(super) fn new(id: NodeId, machine: Machine, program: Arc<dyn Program>) -> Node {
+        Node { id, machine, program, may_give_up: Arc::default() }
+    }
+
+    /// Starts the server, unless it is running.
+    pub fn start(&self) {
+        if self.machine.is_running() {
+            return;
+        }
+        let (node, program) = (self.clone(), self.program.clone());
+        self.machine.world().note(format_args!("{} starts", self.machine));
+        let env = self.machine.boot(Role::Node(self.id), move |death| match death {
+            Death::PowerCut => program.power_cut(),
+            Death::Kill => {}
+        });
+        let serving = self.program.run(env.clone());
+        env.spawn(async move {
+            let why = format!("{} gave up: {}", node.machine, serving.await);
+            match node.may_give_up.load(Ordering::Relaxed) {
+                true => node.machine.world().note(why),
+                false => node.machine.world().fail(why),
+            }
+            node.machine.stop(Death::Kill);
+        });
+    }
+
+    /// A server that stops by itself fails the run, unless a fault has given it a reason to.
+    pub fn allow_giving_up(&self, is_allowed: bool) {
+        self.may_give_up.store(is_allowed, Ordering::Relaxed);
+    }
+}

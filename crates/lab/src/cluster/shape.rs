@@ -1,0 +1,103 @@
+//! How large a simulated cluster is.
+
+use std::time::Duration;
+
+use tidewater_consensus::Limits;
+use tidewater_protocol::registry::Care;
+use tidewater_protocol::{ClusterId, ClusterMap, Node, NodeId, NodeKind, Region, RegionId};
+
+use crate::sim::World;
+
+const REGION_NAMES: [&str; 3] = ["east", "west", "north"];
+
+/// The cluster to found.
+#[derive(Debug, Clone)]
+pub struct Shape {
+    /// How many regions, up to three.
+    pub regions: usize,
+    /// How many replica sets the primary has. Other regions have one.
+    pub sets: usize,
+    /// How many nodes each of the primary's sets has.
+    pub voters: usize,
+    /// How many metadata nodes each other region has.
+    pub learners: usize,
+    /// How many shards.
+    pub shards: u16,
+    /// How long removed files are kept.
+    pub retention: Duration,
+    /// How soon logs are cut, and snapshots therefore needed.
+    pub limits: Limits,
+}
+
+impl Default for Shape {
+    /// Three nodes in one region, whose logs are so short that any absence takes a snapshot.
+    fn default() -> Shape {
+        Shape {
+            regions: 1,
+            sets: 1,
+            voters: 3,
+            learners: 3,
+            shards: 4,
+            retention: ClusterMap::DEFAULT_RETENTION,
+            limits: Limits {
+                min_log_entries: 2,
+                max_log_entries: 8,
+                flush_bytes: 2048,
+                chunk_bytes: 1024,
+            },
+        }
+    }
+}
+
+impl Shape {
+    /// A shape drawn at random. Small ones come more often, since they cost less.
+    pub fn draw(world: &World) -> Shape {
+        let min_log_entries = world.pick(&[1, 4, 32]);
+        Shape {
+            regions: world.pick(&[1, 1, 1, 2, 2, 3]),
+            sets: world.pick(&[1, 1, 2]),
+            voters: world.pick(&[3, 3, 5]),
+            learners: world.pick(&[1, 3, 3]),
+            shards: world.draw(2..=8),
+            limits: Limits {
+                min_log_entries,
+                max_log_entries: min_log_entries * world.pick(&[2, 8, 100]),
+                flush_bytes: world.pick(&[256, 4096, 1 << 20]),
+                chunk_bytes: world.pick(&[512, 4096, 1 << 20]),
+            },
+            ..Shape::default()
+        }
+    }
+
+    /// The map that such a cluster is founded with.
+    pub fn map(&self) -> ClusterMap {
+        let region = |name: &&str| Region { name: name.to_string(), sets: Vec::new() };
+        let mut map = ClusterMap {
+            cluster: ClusterId(1),
+            version: 1,
+            shards: self.shards.try_into().expect("a shape has a few shards"),
+            retention: self.retention,
+            care: Care::DEV,
+            regions: REGION_NAMES[..self.regions].iter().map(region).collect(),
+            nodes: Default::default(),
+        };
+        for region in map.region_ids() {
+            let is_primary = region == RegionId::PRIMARY;
+            let (sets, size) =
+                if is_primary { (self.sets, self.voters) } else { (1, self.learners) };
+            for _ in 0..sets {
+                let set = (0..size).map(|_| add_node(&mut map, region, NodeKind::Meta)).collect();
+                map.regions[usize::from(region.0)].sets.push(set);
+            }
+        }
+        map
+    }
+}
+
+/// Adds a node to the map, under an id above all that are in it, and in no replica set yet.
+pub fn add_node(map: &mut ClusterMap, region: RegionId, kind: NodeKind) -> NodeId {
+    let id = NodeId(map.nodes.keys().last().map_or(1, |last| last.0 + 1));
+    let name = format!("{}-{id}", map.regions[usize::from(region.0)].name);
+    map.nodes.insert(id, Node { address: name.clone(), name, region, kind });
+    id
+}

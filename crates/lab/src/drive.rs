@@ -1,0 +1,82 @@
+//! Makes a call through the real client, and puts its result in the words of a history.
+
+use tidewater_client::{Client, Error, Result};
+use tidewater_protocol::read::Listed;
+use tidewater_protocol::{self as protocol, Time};
+
+use crate::history::{Answer, Data, Kind, Op, Outcome, Stat};
+
+/// Makes one call.
+///
+/// # Panics
+/// If the client's credential or configuration is wrong, which no history can express.
+pub async fn perform(client: &Client, op: &Op) -> Outcome {
+    match ask(client, op).await {
+        Ok((time, answer)) => Outcome::Answered(time, Ok(answer)),
+        Err(Error::No(no, time)) => Outcome::Answered(time, Err(no)),
+        Err(Error::Refused(_)) if op.is_write() => Outcome::Refused,
+        Err(Error::OutcomeUnknown(_)) if op.is_write() => Outcome::Unknown,
+        Err(Error::RetryLater(_)) if !op.is_write() => Outcome::RetryLater,
+        Err(error) => panic!("{op} ended in: {error}"),
+    }
+}
+
+async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
+    let applied_at = match op {
+        Op::Stat { path } => {
+            let stat = client.lstat(path).await?;
+            return Ok((stat.as_of, Answer::Stat(timeless(stat))));
+        }
+        Op::Get { path } => {
+            let mut file = client.open(path).await?;
+            let data = Data::recognise(&file.read_to_end().await?);
+            return Ok((file.stat().as_of, Answer::Data(data)));
+        }
+        Op::List { path, recursive: false } => {
+            let listing = client.list(path).await?;
+            let entries =
+                listing.entries.iter().map(|(name, listed)| entry(name.as_bytes(), listed));
+            return Ok((listing.time, Answer::Listing(entries.collect())));
+        }
+        Op::List { path, recursive: true } => {
+            let tree = client.list_tree(path).await?;
+            let entries = tree.value.iter().map(|it| entry(&it.path, &it.listed));
+            return Ok((tree.time, Answer::Listing(entries.collect())));
+        }
+        Op::Save { path, data, mode, replace } => {
+            let mut file = client.create(path).await?;
+            file.set_mode(*mode).set_replace(*replace).write(data.bytes()).await?;
+            file.close().await?.time
+        }
+        Op::Symlink { path, target } => client.symlink(target, path).await?.time,
+        Op::Remove { path } => client.remove(path).await?,
+        Op::MakeDir { path, mode } => client.make_dir(path, *mode).await?.time,
+        Op::RemoveDir { path } => client.remove_dir(path).await?,
+        Op::Move { from, to, replace: true } => client.rename(from, to).await?,
+        Op::Move { from, to, replace: false } => client.rename_no_replace(from, to).await?,
+        Op::Change { path, change } => client.lchange(path, *change).await?,
+        Op::Restore { path } => client.restore(path).await?.time,
+    };
+    Ok((applied_at, Answer::Done))
+}
+
+fn entry(path: &[u8], listed: &Listed) -> (String, Option<Stat>) {
+    let stat = match *listed {
+        Listed::Directory(_) => None,
+        Listed::File(file) => Some(timeless(tidewater_client::Stat::of_file(file, Time::ZERO))),
+    };
+    (String::from_utf8_lossy(path).into(), stat)
+}
+
+fn timeless(stat: tidewater_client::Stat) -> Stat {
+    let protocol::Access { mode, uid, gid } = stat.access;
+    let kind = match stat.kind {
+        protocol::Kind::Directory => Kind::Directory,
+        protocol::Kind::File => Kind::File,
+        protocol::Kind::Symlink => Kind::Symlink,
+        protocol::Kind::Special(special) => panic!("no call in a history makes a {special:?}"),
+    };
+    let chosen = Stat::CHOSEN_MTIMES_NS;
+    let chosen_mtime_ns = Some(stat.times.mtime_ns).filter(|mtime_ns| chosen.contains(mtime_ns));
+    Stat { kind, size: stat.size, mode, uid, gid, chosen_mtime_ns }
+}

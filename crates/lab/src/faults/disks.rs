@@ -1,0 +1,74 @@
+//! Faults of the metadata nodes' disks.
+
+use tidewater_consensus::memory::{Image, MemoryDisks};
+use tidewater_protocol::NodeKind;
+
+use super::{Claim, Nemesis, Struck};
+use crate::cluster::Node;
+use crate::sim::{Death, Machine};
+
+impl Nemesis<'_> {
+    /// Makes a disk take up to two seconds for each sync.
+    pub(super) async fn slow_disk(&self) {
+        let machine = self.victim().await.machine;
+        machine.set_disk_latency(1..=self.world.pick(&[30, 300, 2_000]));
+        self.linger().await;
+        machine.set_disk_latency(Machine::DISK_LATENCY_MS);
+    }
+
+    /// Fails every write. The server may stop, and is started again when there is room.
+    pub(super) async fn full_disk(&self) -> Struck {
+        let Some(claim) = self.claim_meta(self.victim().await) else { return Ok(()) };
+        let Ok(_unproven) = self.unproven.try_read() else { return Ok(()) };
+        let (node, disks) = (&claim.node, self.cluster.meta_disks(claim.node.id));
+        self.world.note(format_args!("{}'s disk is full", node.machine));
+        node.allow_giving_up(true);
+        disks.set_full(true);
+        self.linger().await;
+        node.machine.stop(Death::Kill);
+        disks.set_full(false);
+        node.allow_giving_up(false);
+        self.recover(claim).await
+    }
+
+    /// Brings a node back with its disk as it was a while ago.
+    pub(super) async fn old_disk(&self) -> Struck {
+        let Some(claim) = self.claim_meta(self.victim().await) else { return Ok(()) };
+        let image = self.cluster.meta_disks(claim.node.id).image();
+        self.linger().await;
+        self.swap_disk(claim, image, "old").await
+    }
+
+    /// Brings a node back with nothing.
+    pub(super) async fn empty_disk(&self) -> Struck {
+        let Some(claim) = self.claim_meta(self.victim().await) else { return Ok(()) };
+        self.swap_disk(claim, Image::default(), "empty").await
+    }
+
+    /// A killed process leaves its high-water mark behind, and a power cut does not.
+    async fn swap_disk(&self, claim: Claim<'_>, image: Image, age: &str) -> Struck {
+        let machine = &claim.node.machine;
+        let Ok(_loss) = self.losses[usize::from(machine.region().0)].try_acquire() else {
+            return Ok(());
+        };
+        let Ok(_unproven) = self.unproven.try_read() else { return Ok(()) };
+        self.stop_mid_stride(machine, self.any_death()).await;
+        let whole = ("disk", MemoryDisks::restore as fn(&MemoryDisks, Image));
+        let parts = [
+            whole,
+            whole,
+            ("log", MemoryDisks::restore_log),
+            ("store", MemoryDisks::restore_store),
+        ];
+        let (part, restore) = self.world.pick(&parts);
+        self.world.note(format_args!("{machine} gets an {age} {part}"));
+        restore(&self.cluster.meta_disks(claim.node.id), image);
+        self.linger().await;
+        self.recover(claim).await
+    }
+
+    pub(super) fn claim_meta(&self, node: Node) -> Option<Claim<'_>> {
+        let is_meta = self.cluster.map().nodes.get(&node.id)?.kind == NodeKind::Meta;
+        self.claim(is_meta.then_some(node)?)
+    }
+}

@@ -1,0 +1,88 @@
+//! Nodes that come back, with all that they had or with less.
+
+use std::time::Duration;
+
+use tidewater_lab::cluster::{Node, Shape};
+use tidewater_lab::history::Outcome;
+use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_protocol::{GroupId, User};
+
+use crate::{EAST, check};
+
+/// Long enough for many elections.
+const A_WHILE: Duration = Duration::from_secs(10);
+
+fn stop(nodes: &[Node], death: Death) {
+    nodes.iter().for_each(|node| node.machine.stop(death));
+}
+
+#[test]
+fn one_of_two_killed_processes_restores_service() {
+    check(0..8, Shape::default(), async |cluster| {
+        let (caller, nodes) = (cluster.caller(EAST).await?, cluster.voters(GroupId::Coordinator));
+        caller.script(&["mkdir /a", "put /a/x 1"]).await?;
+        stop(&nodes[..2], Death::Kill);
+        assert_eq!(
+            caller.call_as(User::ROOT, "get /a/x".into(), A_WHILE).await.outcome,
+            Outcome::RetryLater
+        );
+        nodes[0].start();
+        caller.script(&["get /a/x", "mv /a/x /x"]).await?;
+        nodes[1].start();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_power_cut_of_all_loses_nothing() {
+    for voters in [3, 5] {
+        check(0..8, Shape { voters, ..Shape::default() }, async |cluster| {
+            let (caller, nodes) =
+                (cluster.caller(EAST).await?, cluster.voters(GroupId::Coordinator));
+            caller.script(&["mkdir /a", "put /x 1", "mv /x /a/x"]).await?;
+            stop(&nodes, Death::PowerCut);
+            nodes.iter().for_each(Node::start);
+            caller.script(&["get /a/x", "mv /a/x /x"]).await
+        });
+    }
+}
+
+/// A bare majority saves a file. One of them forgets it, and the others go away. Those who are left
+/// are a majority too, and none of them has the file, so they must not serve.
+fn old_disk_while_the_other_holders_are_away(voters: usize, death: Death) {
+    check(0..8, Shape { voters, ..Shape::default() }, async |cluster| {
+        let (caller, nodes) = (cluster.caller(EAST).await?, cluster.voters(GroupId::Coordinator));
+        let (left_out, holders) = nodes.split_at(voters / 2);
+        let (forgetful, away) = holders.split_first().unwrap();
+        let disks = cluster.meta_disks(forgetful.id);
+        let old = disks.image();
+
+        let left_out = Side::of(left_out.iter().map(|node| &node.machine));
+        let cut = cluster.world.afflict(Route::around(left_out), Trouble::Cut);
+        caller.must("put /x 1").await?;
+        forgetful.machine.stop(death);
+        stop(away, Death::PowerCut);
+        disks.restore(old);
+        forgetful.start();
+        cluster.world.mend(cut);
+
+        assert_eq!(
+            caller.call_as(User::ROOT, "get /x".into(), A_WHILE).await.outcome,
+            Outcome::RetryLater
+        );
+        away.iter().for_each(Node::start);
+        caller.must("get /x").await.map(drop)
+    });
+}
+
+#[test]
+fn an_old_disk_with_its_high_water_mark() {
+    old_disk_while_the_other_holders_are_away(3, Death::Kill);
+    old_disk_while_the_other_holders_are_away(5, Death::Kill);
+}
+
+#[test]
+fn an_old_disk_without_its_high_water_mark() {
+    old_disk_while_the_other_holders_are_away(3, Death::PowerCut);
+    old_disk_while_the_other_holders_are_away(5, Death::PowerCut);
+}

@@ -1,0 +1,166 @@
+//! Other regions lag, are cut off, and catch up.
+
+use std::time::Duration;
+
+use futures::future::{try_join, try_join_all};
+use tidewater_lab::check::Violation;
+use tidewater_lab::cluster::{Caller, Cluster, Node, PATIENCE, Shape};
+use tidewater_lab::faults::{Fault, Nemesis};
+use tidewater_lab::history::{Listing, Outcome};
+use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_protocol::{NodeKind, RegionId, ShardId};
+use tokio::time::sleep;
+
+use crate::{EAST, NORTH, WEST, check};
+
+/// Simulated time, so it does not depend on the machine. It is less than any timeout or election.
+const AT_ONCE: Duration = Duration::from_millis(50);
+
+const FILES: usize = 3;
+
+fn three_regions() -> Shape {
+    Shape { regions: 3, ..Shape::default() }
+}
+
+/// Makes `/s` and `/t` on different shards, and in `/s` some files and a directory with one more.
+async fn plant(cluster: &Cluster) -> Result<(), Violation> {
+    let caller = cluster.caller(EAST).await?;
+    caller.mkdir_on("/s", ShardId(1)).await?;
+    caller.mkdir_on("/t", ShardId(2)).await?;
+    caller.script(&["put /s/x 1", "put /s/y 2", "mkdir /s/dir", "put /s/dir/z 3"]).await?;
+    for region in [WEST, NORTH] {
+        cluster.caller(region).await?.client.sync().await.unwrap();
+    }
+    Ok(())
+}
+
+/// Moves what is in `/s` to `/t` and back, and lists the tree in each of `regions` all the while,
+/// until `events` are over. Returns how many different trees the last region showed.
+async fn move_and_list(
+    cluster: &Cluster,
+    regions: &[RegionId],
+    events: impl Future<Output = Result<(), Violation>>,
+) -> Result<usize, Violation> {
+    let is_over = std::cell::Cell::new(false);
+    let mover = async |name| {
+        let caller = cluster.caller(EAST).await?;
+        while !is_over.get() {
+            caller.must(format!("mv /s/{name} /t/{name}")).await?;
+            sleep(cluster.world.draw_ms(0..100)).await;
+            caller.must(format!("mv /t/{name} /s/{name}")).await?;
+        }
+        Ok(())
+    };
+    let lister = async |&region| {
+        let (caller, mut trees) = (cluster.caller(region).await?, Vec::new());
+        while !is_over.get() {
+            let tree = caller.tree().await?;
+            assert_each_file_once(&tree);
+            trees.extend(Some(tree).filter(|tree| !trees.contains(tree)));
+            sleep(cluster.world.draw_ms(0..40)).await;
+        }
+        Ok(trees.len())
+    };
+    let moves = try_join(try_join_all(["x", "y", "dir"].map(mover)), async {
+        events.await.map(|()| is_over.set(true))
+    });
+    let (_, mut trees) = try_join(moves, try_join_all(regions.iter().map(lister))).await?;
+    Ok(trees.pop().unwrap())
+}
+
+fn assert_each_file_once(tree: &Listing) {
+    let mut sizes: Vec<_> = tree.values().flatten().map(|file| file.size).collect();
+    sizes.sort_unstable();
+    assert!(sizes.len() == FILES && sizes.is_sorted_by(|a, b| a < b), "torn: {tree:?}");
+}
+
+#[test]
+fn under_constant_moves_and_uneven_lag_every_listing_holds_each_file_once() {
+    check(0..8, three_regions(), async |cluster| {
+        plant(cluster).await?;
+        let nemesis = Nemesis::new(cluster);
+        let lags = nemesis.rage(&[Fault::Lag], 24, Duration::from_secs(8));
+        let trees = move_and_list(cluster, &[EAST, NORTH, WEST], lags).await?;
+        assert!(trees > 3, "west hardly saw anything move");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_region_that_was_away_past_compaction_never_shows_a_torn_tree() {
+    check(0..8, three_regions(), async |cluster| {
+        plant(cluster).await?;
+        let away = async {
+            let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+            // Every shard logs many times more entries meanwhile than it keeps.
+            sleep(Duration::from_secs(6)).await;
+            cluster.world.mend(cut);
+            cluster.until_caught_up().await?;
+            sleep(Duration::from_secs(2)).await;
+            Ok(())
+        };
+        assert!(move_and_list(cluster, &[WEST], away).await? > 1, "west never caught up");
+        Ok(())
+    });
+}
+
+async fn read_at_once(caller: &Caller<'_>) -> Result<(), Violation> {
+    for call in ["get /s/dir/z", "ls -R /"] {
+        let read = caller.call(call).await;
+        assert!(
+            matches!(read.result(), Some(Ok(_))) && read.ended - read.began < AT_ONCE,
+            "{read}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn without_the_primary_writes_are_refused_and_reads_go_on() {
+    check(0..8, three_regions(), async |cluster| {
+        plant(cluster).await?;
+        let (world, west) = (&cluster.world, cluster.caller(WEST).await?);
+        let cut = world.afflict(Route::around(Side::Region(EAST)), Trouble::Cut);
+        let three_seconds_on = world.now() + Duration::from_secs(3);
+        while world.now() < three_seconds_on {
+            read_at_once(&west).await?;
+        }
+        for write in ["put /s/refused 4", "mv /s/x /t/x", "mkdir /refused", "rm /s/y"] {
+            let write = west.call(write).await;
+            assert!(
+                write.outcome == Outcome::Refused && write.ended - write.began < AT_ONCE,
+                "{write}"
+            );
+        }
+        cluster.caller(EAST).await?.script(&["put /t/new 5", "mv /t/new /s/new"]).await?;
+        read_at_once(&cluster.caller(WEST).await?).await?;
+        world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn without_the_primary_reads_outlive_one_local_node_and_a_restart_of_all() {
+    for death in [Death::Kill, Death::PowerCut] {
+        check(0..8, three_regions(), async |cluster| {
+            plant(cluster).await?;
+            let (west, nodes) = (cluster.caller(WEST).await?, cluster.nodes(WEST, NodeKind::Meta));
+            west.must("put /t/own 4").await?;
+            let cut = cluster.world.afflict(Route::around(Side::Region(EAST)), Trouble::Cut);
+            let goes_on = async || {
+                for caller in [&west, &cluster.caller(WEST).await?] {
+                    caller.script(&["get /t/own", "ls -R /"]).await?;
+                }
+                Ok::<_, Violation>(())
+            };
+            cluster.world.pick(&nodes).machine.stop(death);
+            goes_on().await?;
+            nodes.iter().for_each(|node| node.machine.stop(death));
+            nodes.iter().for_each(Node::start);
+            goes_on().await?;
+            assert!(cluster.world.now() < PATIENCE / 4, "the reads waited for the primary");
+            cluster.world.mend(cut);
+            Ok(())
+        });
+    }
+}

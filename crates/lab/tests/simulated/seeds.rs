@@ -1,0 +1,83 @@
+//! Seeds pass, repeat themselves, and fail when a bug is planted.
+
+use std::ops::{ControlFlow, Range};
+use std::process::Command;
+
+use tidewater_lab::seed::{repeat_command, run};
+use tidewater_lab::sim::Detail;
+use tidewater_lab::sweep::{cores, sweep};
+use tidewater_protocol::planted::{Bug, plant};
+
+/// The seeds that pass. A planted bug must fail one of these same seeds.
+const SEEDS: u64 = 2_000;
+
+fn first_failure(seeds: Range<u64>, bug: Option<Bug>) -> Option<String> {
+    let run = |seed| {
+        plant(bug);
+        run(seed, Detail::Calls).result
+    };
+    sweep(seeds, cores(), run, |seed, result| match result {
+        Ok(()) => ControlFlow::Continue(()),
+        Err(why) => ControlFlow::Break(format!("seed {seed}: {why}")),
+    })
+}
+
+fn passes(quarter: u64) {
+    if let Some(failure) = first_failure(quarter * SEEDS / 4..(quarter + 1) * SEEDS / 4, None) {
+        panic!("{failure}\nto repeat a seed: {}", repeat_command("SEED"));
+    }
+}
+
+fn is_caught(bug: Bug) {
+    let failure = first_failure(0..SEEDS, Some(bug));
+    println!("{}", failure.unwrap_or_else(|| panic!("no seed catches {bug:?}")));
+}
+
+macro_rules! tests {
+    ($($name:ident: $body:expr,)*) => {$(
+        #[test]
+        fn $name() {
+            $body
+        }
+    )*};
+}
+
+tests! {
+    the_first_quarter_passes: passes(0),
+    the_second_quarter_passes: passes(1),
+    the_third_quarter_passes: passes(2),
+    the_fourth_quarter_passes: passes(3),
+    catches_answer_before_fsync: is_caught(Bug::AnswerBeforeFsync),
+    catches_vote_while_unproven: is_caught(Bug::VoteWhileUnproven),
+    catches_read_without_confirming: is_caught(Bug::ReadWithoutConfirming),
+    catches_forget_outcomes: is_caught(Bug::ForgetOutcomes),
+    catches_read_past_intent: is_caught(Bug::ReadPastIntent),
+    catches_accept_late_prepare: is_caught(Bug::AcceptLatePrepare),
+    catches_trust_stale_path: is_caught(Bug::TrustStalePath),
+    catches_mark_past_intent: is_caught(Bug::MarkPastIntent),
+}
+
+#[test]
+fn a_seed_gives_the_same_trace_twice() {
+    let twice = |seed| [(); 2].map(|()| run(seed, Detail::Calls));
+    let mut digests = Vec::new();
+    sweep(0..32, cores(), twice, |seed, [first, second]| {
+        assert_eq!(first.trace, second.trace, "seed {seed}");
+        assert_eq!(first.digest, second.digest, "seed {seed} sent other frames");
+        assert!(!digests.contains(&first.digest), "seed {seed} repeats another");
+        digests.push(first.digest);
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+#[test]
+fn no_build_but_that_of_the_tests_has_planted_bugs() {
+    let has_them = |edges| {
+        let args = ["tree", "--offline", "--workspace", "--format", "{p} {f}", "--edges", edges];
+        let tree = Command::new(env!("CARGO")).args(args).output().unwrap();
+        assert!(tree.status.success(), "{}", String::from_utf8_lossy(&tree.stderr));
+        String::from_utf8_lossy(&tree.stdout).contains("planted")
+    };
+    assert!(has_them("normal,build,dev"));
+    assert!(!has_them("normal,build"));
+}
