@@ -25,7 +25,7 @@ use tidewater_store::{Fault, State};
 
 use crate::locks::{self, Locks};
 use crate::outcomes;
-use crate::rules::{Case, changed_access, narrows_search};
+use crate::rules::{Case, changed_access, alters_search};
 use crate::table::Table;
 pub use dirs::resolve;
 pub use driver::Driver;
@@ -262,7 +262,7 @@ fn locks_for(state: &dyn State, begin: &mut Begin) -> Result<Vec<Lock>, Fault> {
         }
         Op::ChangeDir { dir, change } => {
             if let Some(old) = dirs::access(state, dir.id)?
-                && changed_access(old, user, change, true).is_ok_and(|new| narrows_search(old, new))
+                && changed_access(old, user, change, true).is_ok_and(|new| alters_search(old, new))
             {
                 locks.push(Lock::PathsThrough(dir.id));
             }

@@ -71,12 +71,12 @@ pub fn changed_times(old: Times, change: &Change, now: Time) -> Times {
     }
 }
 
-/// Whether someone who could search a directory may no longer, so that cached paths through it
-/// must be checked again.
-pub fn narrows_search(old: Access, new: Access) -> bool {
+/// Whether it changes who may search a directory. All shards must then log it: those who lose the
+/// right have cached paths, and those who gain it must not be answered as of an earlier time.
+pub fn alters_search(old: Access, new: Access) -> bool {
     let same_people = (old.uid, old.gid) == (new.uid, new.gid);
-    let lost_bits = old.mode & !new.mode & ALL_SEARCH;
-    new.mode & ALL_SEARCH != ALL_SEARCH && (!same_people || lost_bits != 0)
+    let (old_bits, new_bits) = (old.mode & ALL_SEARCH, new.mode & ALL_SEARCH);
+    old_bits != new_bits || (!same_people && new_bits != ALL_SEARCH)
 }
 
 fn permit(permitted: bool) -> Result<(), No> {

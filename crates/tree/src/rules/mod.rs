@@ -13,7 +13,7 @@ use tidewater_protocol::{
     Times, User,
 };
 
-pub use access::{changed_access, changed_times, narrows_search};
+pub use access::{changed_access, changed_times, alters_search};
 pub use validate::validate;
 
 /// The root's permissions until someone changes them. As in `/tmp`, anyone can make a start.
@@ -147,11 +147,12 @@ impl Case<'_> {
     fn change_dir(&self, dir: DirId, change: &Change) -> Verdict {
         let old = self.access(dir)?;
         let new = changed_access(old, self.user, change, true)?;
-        let break_paths = narrows_search(old, new).then_some(Effect::BreakPaths(dir));
+        let break_paths = alters_search(old, new).then_some(Effect::BreakPaths(dir));
         Ok(break_paths.into_iter().chain([Effect::ChangeDir(dir, new, *change)]).collect())
     }
 
     fn restore(&self, from: &Removed, to: &Place, replace: bool) -> Verdict {
+        self.require(to.dir.id, Access::READ)?;
         let restorable = self.facts.iter().find_map(|fact| match fact {
             Fact::Restorable(file) => Some(file),
             _ => None,

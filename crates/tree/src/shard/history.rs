@@ -31,10 +31,19 @@ pub struct Past {
 /// Every file has one owner at a time: its live entry, or one version that ended as `Removed`.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
-    /// It was moved, amended or restored. A later version owns the file.
+    /// It was moved or amended. A later version owns the file.
     LivesOn,
     /// It was removed or replaced. When this version is pruned, the file is purged.
     Removed,
+    /// It was removed or replaced, and at that later time handed its file to a new entry.
+    Restored(Time),
+}
+
+impl Ending {
+    /// Whether a version that had ended by `time` could be restored then.
+    pub fn was_restorable_at(self, time: Time) -> bool {
+        self == Ending::Removed || matches!(self, Ending::Restored(since) if time < since)
+    }
 }
 
 pub fn add_entry(
@@ -96,11 +105,23 @@ pub fn owned(state: &dyn State, removed: &Removed) -> Result<Option<File>, Fault
     })
 }
 
+/// Whether a version can be restored, and no later one of its name can.
+pub fn is_last_removed(state: &dyn State, removed: &Removed) -> Result<bool, Fault> {
+    let mut last = None;
+    for row in PAST_ENTRIES.scan(state, &removed.dir, &removed.until) {
+        let ((_, until, name), past) = row?;
+        if name == removed.name && past.ending == Ending::Removed {
+            last = Some(until);
+        }
+    }
+    Ok(last == Some(removed.until))
+}
+
 /// Hands a removed version's file to a new entry. The version stays, for reads at its time.
-pub fn disown(state: &mut dyn State, removed: &Removed) -> Result<(), Fault> {
+pub fn disown(state: &mut dyn State, time: Time, removed: &Removed) -> Result<(), Fault> {
     let past = PAST_ENTRIES.get(state, &key(removed))?;
     let past = past.ok_or_else(|| Fault("a version is restored, but was pruned".into()))?;
-    PAST_ENTRIES.put(state, &key(removed), &Past { ending: Ending::LivesOn, ..past });
+    PAST_ENTRIES.put(state, &key(removed), &Past { ending: Ending::Restored(time), ..past });
     Ok(())
 }
 

@@ -159,6 +159,13 @@ impl Shard {
                 None => return Ok(Err(dir.gone())),
             }
         }
+        // A version that goes back to its own name was chosen for being the last one there.
+        if let Op::Restore { from, to, .. } = op
+            && (from.dir, &from.name) == (to.dir.id, &to.name)
+            && !history::is_last_removed(state, from)?
+        {
+            return Ok(Err(No::StalePath));
+        }
         let facts = &self.facts(state, now, &locks::needed_by(op))?;
         Ok(Case { op, user, now, facts, dirs: &dirs, new_dir: None, makes_cycle: None }.decide())
     }
@@ -222,7 +229,7 @@ impl Shard {
             Effect::Remove(dir, name) => dirs::set(state, time, dir, name, None, Removed),
             Effect::MoveOut(dir, name) => dirs::set(state, time, dir, name, None, LivesOn),
             Effect::Amend(dir, name, entry) => dirs::amend(state, time, dir, name, entry),
-            Effect::Reclaim(removed) => history::disown(state, &removed),
+            Effect::Reclaim(removed) => history::disown(state, time, &removed),
             Effect::Record(file, layout) => self.files.record(state, file, layout),
             Effect::MakeDir(dir, access) => dirs::make(state, time, dir, access),
             Effect::ChangeDir(dir, access, change) => {

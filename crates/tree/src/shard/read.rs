@@ -9,8 +9,7 @@ use tidewater_protocol::read::{
 use tidewater_protocol::{Access, Call, DirId, Directory, Name, No, Time, Timed};
 use tidewater_store::{Fault, State};
 
-use super::history::{self, Ending};
-use super::{Shard, dirs};
+use super::{Shard, dirs, history};
 use crate::rules::times_at;
 
 /// A read of one directory.
@@ -19,7 +18,7 @@ pub trait Query: Call<Reply = Answer<Self::Value>> {
     type Value;
     /// The permissions that it needs on the directory.
     const NEEDS: u16;
-    /// Whether it can read a directory that has been removed.
+    /// Whether it can read a directory that has been removed, by its handle.
     const READS_REMOVED: bool = false;
 
     /// Who reads which directory, and as of when.
@@ -127,7 +126,9 @@ fn answer<Q: Query>(
     if read_at != Time::MAX && read_at < history::begins(state)? {
         return Ok(Timed { time, value: Err(No::Pruned) });
     }
-    let value = match View::of(state, dir.id, read_at, Q::READS_REMOVED)? {
+    // The path to a removed directory may lead to another one by now.
+    let even_removed = Q::READS_REMOVED && dir.via.is_empty();
+    let value = match View::of(state, dir.id, read_at, even_removed)? {
         Some(view) if view.directory.access.allows(user, Q::NEEDS) => query.read(&view)?,
         Some(_) => Err(No::AccessDenied),
         None => Err(dir.gone()),
@@ -264,7 +265,7 @@ impl Query for ListRemoved {
                 page.next = Some((until, name));
                 break;
             }
-            if past.ending == Ending::Removed {
+            if past.ending.was_restorable_at(view.time) {
                 page.entries.push((until, name, Listed::from(&past.found)));
             }
         }
