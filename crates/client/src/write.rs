@@ -287,8 +287,8 @@ impl Walk<'_> {
         let to = match target.place(No::Invalid).await {
             Err(no @ Error::No(..)) => {
                 // What is wrong with the source comes first, and no shard has checked its path yet.
-                self.stat_dir(from.dir).await?;
-                return Err(no);
+                let found = self.lookup(from, self.path.before(self.path.end())).await;
+                return Err(found.err().filter(|error| !error.is(No::NotFound)).unwrap_or(no));
             }
             to => to?,
         };
