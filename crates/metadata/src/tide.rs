@@ -152,9 +152,15 @@ impl Node {
 
     fn take_report(&self, from: NodeId, report: Report) {
         let map = self.map();
+        let sets = map.sets(self.region);
         self.tide.send_if_modified(|tide| {
             let before = (tide.mark, tide.known_to_all);
-            tide.handle_report(from, report, map.sets(self.region), Instant::now());
+            match sets.iter().any(|set| set.contains(&self.id)) {
+                true => tide.handle_report(from, report, sets, Instant::now()),
+                // A node that has been replaced hears no more of the mark. If it kept the last one
+                // it would serve that for ever, and every write in the region would wait for it.
+                false => *tide = Tide::new(Instant::now()),
+            }
             before != (tide.mark, tide.known_to_all)
         });
     }
