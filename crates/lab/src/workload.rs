@@ -14,9 +14,6 @@ use crate::model::Tree;
 const DIRECTORIES: &[&str] = &["a", "b", "c"];
 const FILES: &[&str] = &["x", "y", "z"];
 
-/// Only these are restored, since it takes many steps to restore a directory.
-const NEVER_DIRECTORIES: &[&str] = &["y", "z"];
-
 /// Links keep to names of their own. Following one takes several steps, in POSIX too, and so is not
 /// linearizable: no path leads through a link.
 const LINKS: &[&str] = &["k", "l"];
@@ -127,7 +124,8 @@ impl Workload {
         let is_near = |path: &String| path.matches('/').count() <= MAX_DEPTH;
         let is_small = |all: Listing| all.len() <= MAX_ENTRIES && all.keys().all(is_near);
         let may_grow = matches!(op, Op::MakeDir { .. } | Op::Move { .. });
-        tree.apply(user, op).is_ok() && (!may_grow || tree.list(&User::ROOT, "/", true).is_ok_and(is_small))
+        tree.apply(user, op).is_ok()
+            && (!may_grow || tree.list(&User::ROOT, "/", true).is_ok_and(is_small))
     }
 
     fn draw_op(&mut self, verb: Verb) -> Op {
@@ -137,7 +135,7 @@ impl Workload {
                 self.saves += 1;
                 let size = self.chance.random_range(self.mix.sizes.clone());
                 let (data, mode) = (Data { number: self.saves, size }, self.pick(FILE_MODES));
-                Op::Save { path: self.mostly(FILES), data, mode, replace }
+                Op::Save { path: self.file_path(), data, mode, replace }
             }
             Verb::Symlink => {
                 let target = "t".repeat(self.chance.random_range(1..100));
@@ -145,25 +143,25 @@ impl Workload {
             }
             Verb::Remove => Op::Remove { path: self.any_path() },
             Verb::MakeDir => {
-                Op::MakeDir { path: self.mostly(DIRECTORIES), mode: self.pick(DIRECTORY_MODES) }
+                Op::MakeDir { path: self.path(DIRECTORIES), mode: self.pick(DIRECTORY_MODES) }
             }
-            Verb::RemoveDir => Op::RemoveDir { path: self.mostly(DIRECTORIES) },
+            Verb::RemoveDir => Op::RemoveDir { path: self.path(DIRECTORIES) },
             Verb::MoveFile if self.chance.random_bool(0.1) => {
                 Op::Move { from: self.path(LINKS), to: self.path(LINKS), replace }
             }
             Verb::MoveFile => {
-                let (from, to) = (self.path(FILES), self.mostly(FILES));
+                let (from, to) = (self.path(FILES), self.file_path());
                 Op::Move { from, to, replace }
             }
             Verb::MoveDir => {
-                Op::Move { from: self.path(DIRECTORIES), to: self.mostly(DIRECTORIES), replace }
+                Op::Move { from: self.path(DIRECTORIES), to: self.path(DIRECTORIES), replace }
             }
             Verb::Change => self.draw_change(),
-            Verb::Restore => Op::Restore { path: self.path(NEVER_DIRECTORIES) },
+            Verb::Restore => Op::Restore { path: self.path(FILES) },
             Verb::Stat => Op::Stat { path: self.any_path() },
-            Verb::Get => Op::Get { path: self.mostly(FILES) },
+            Verb::Get => Op::Get { path: self.file_path() },
             Verb::List | Verb::ListTree => {
-                let path = if self.chance.random() { "/".into() } else { self.mostly(DIRECTORIES) };
+                let path = if self.chance.random() { "/".into() } else { self.path(DIRECTORIES) };
                 Op::List { path, recursive: verb == Verb::ListTree }
             }
         }
@@ -190,12 +188,10 @@ impl Workload {
         self.path(names)
     }
 
-    /// A path that ends in one of `names`, or now and then in the name of the other kind of entry.
-    fn mostly(&mut self, names: &[&'static str]) -> String {
-        let names = match self.chance.random_bool(0.05) {
-            true => self.pick(&[&FILES[..1], DIRECTORIES]),
-            false => names,
-        };
+    /// Now and then a file gets a directory's name, and so gets in the way of paths and of moves.
+    /// Never the other way round: it takes many steps to restore a directory.
+    fn file_path(&mut self) -> String {
+        let names = if self.chance.random_bool(0.05) { DIRECTORIES } else { FILES };
         self.path(names)
     }
 

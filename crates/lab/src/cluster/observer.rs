@@ -6,9 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewater_net::{Env, Peers};
 use tidewater_protocol::node::{NodeStatus, ReplicaStatus, Status};
-use tidewater_protocol::{
-    Call, ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, Role,
-};
+use tidewater_protocol::{Call, ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, Role};
 use tokio::time::timeout;
 
 use crate::sim::{ABOVE_IT_ALL, World};

@@ -25,7 +25,7 @@ use tidewater_store::{Fault, State};
 
 use crate::locks::{self, Locks};
 use crate::outcomes;
-use crate::rules::{Case, changed_access, alters_search};
+use crate::rules::{Case, alters_search, changed_access};
 use crate::table::Table;
 pub use dirs::resolve;
 pub use driver::Driver;

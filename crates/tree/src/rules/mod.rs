@@ -13,7 +13,7 @@ use tidewater_protocol::{
     Times, User,
 };
 
-pub use access::{changed_access, changed_times, alters_search};
+pub use access::{alters_search, changed_access, changed_times};
 pub use validate::validate;
 
 /// The root's permissions until someone changes them. As in `/tmp`, anyone can make a start.
