@@ -30,6 +30,12 @@ pub struct ClusterStatus {
 }
 
 impl Client {
+    /// How much room this region's storage has.
+    pub async fn space(&self) -> Result<RegionHealth> {
+        let regions = self.call_replica(GroupId::Registry, &Health).await?;
+        Ok(regions.get(index(self.region())).cloned().unwrap_or_default())
+    }
+
     /// Asks every metadata node of every region how it is.
     pub async fn status(&self) -> Result<ClusterStatus> {
         let (map, patience) = (self.map(), PATIENCE.min(self.timeout));

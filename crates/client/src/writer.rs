@@ -1,8 +1,10 @@
 //! Making files. A file is written once, and nobody sees it until it is closed.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidewater_protocol::write::{Change, NewContents, NewFile, Op};
-use tidewater_protocol::{FileId, MAX_SYMLINK_BYTES, No, Special, Timed};
+use tidewater_protocol::{FileId, MAX_SYMLINK_BYTES, No, Special, Time, Timed, User};
 
 use crate::contents::Upload;
 use crate::path::Path;
@@ -27,6 +29,16 @@ impl Client {
     /// Begins a file. Whether its name is free is decided only when it is closed. A symbolic link
     /// of that name is an entry like any other, and is not followed.
     pub async fn create(&self, path: impl AsPath) -> Result<Writer> {
+        self.begin(path, self.env().random(), Time::ZERO).await
+    }
+
+    /// Like [`Client::create`], for a file that was begun as `earlier` and never saved. Its id is
+    /// new but has the same random part, so the file keeps its inode number.
+    pub async fn create_again(&self, path: impl AsPath, earlier: FileId) -> Result<Writer> {
+        self.begin(path, earlier.random(), earlier.born() + Duration::from_secs(1)).await
+    }
+
+    async fn begin(&self, path: impl AsPath, random: u64, not_before: Time) -> Result<Writer> {
         let path = Path::new(path)?;
         let mut walk = self.walk_to_write(&path)?;
         let place = loop {
@@ -36,7 +48,7 @@ impl Client {
             }
         };
         let home = self.shared.routing.shards.of(place.dir.id);
-        let id = FileId::new(home, self.checked_now(walk.deadline).await?, self.env().random());
+        let id = FileId::new(home, self.checked_now(walk.deadline).await?.max(not_before), random);
         Ok(Writer {
             client: self.clone(),
             id,
@@ -106,6 +118,12 @@ impl Writer {
     pub fn set_path(&mut self, path: impl AsPath) -> Result<&mut Writer> {
         self.path = Path::new(path)?;
         Ok(self)
+    }
+
+    /// Has the file saved by another user than its creator.
+    pub fn set_user(&mut self, user: User) -> &mut Writer {
+        self.client = self.client.as_user(user);
+        self
     }
 
     /// Sets the permission bits, which are otherwise `0o644`.

@@ -16,5 +16,5 @@ mod table;
 
 pub use coordinator::Coordinator;
 pub use registry::Registry;
-pub use rules::validate;
+pub use rules::{access, validate};
 pub use shard::Shard;

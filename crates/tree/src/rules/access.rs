@@ -1,4 +1,4 @@
-//! POSIX's rules for owners and permission bits.
+//! POSIX's rules for owners and permission bits. A mount applies them to unsaved files too.
 
 use tidewater_protocol::write::{Change, SetTime};
 use tidewater_protocol::{Access, No, Time, Times, User};
@@ -10,11 +10,13 @@ const STICKY: u16 = 0o1000;
 const ALL_SEARCH: u16 = 0o111;
 const GROUP_RUNS: u16 = 0o010;
 
+/// The owner and permissions of a file that `user` makes in a directory.
 pub fn of_new_file(parent: Access, user: &User, mode: u16) -> Access {
     let gid = inherited_gid(parent, user);
     Access { mode: settable_mode(mode, gid, user), uid: user.uid, gid }
 }
 
+/// The same, of a directory.
 pub fn of_new_dir(parent: Access, user: &User, mode: u16) -> Access {
     let mode = mode & (0o777 | STICKY) | parent.mode & SET_GID;
     Access { mode, uid: user.uid, gid: inherited_gid(parent, user) }
@@ -60,6 +62,7 @@ pub fn changed_access(
     Ok(Access { mode, uid, gid })
 }
 
+/// Applies the times of a `change` that is made at `now`.
 pub fn changed_times(old: Times, change: &Change, now: Time) -> Times {
     let ns = |time| match time {
         SetTime::Now => now.0.cast_signed(),

@@ -1,0 +1,152 @@
+//! Which close is the last, and whether the file was finished.
+//!
+//! The kernel sends a *flush* for every descriptor that is closed: by `close`, `dup2`, `exec` or
+//! death, in any process. Its *release* follows the last one, but too late to hold up that close or
+//! to give it an error. However, a descriptor leaves its table before its flush is sent. So a flush
+//! is the last if `/proc` shows no other descriptor that could write to the file.
+//!
+//! When in doubt, the answer is that it is not the last. The release then saves the file.
+
+mod births;
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+
+pub use births::{Census, Moment};
+
+use crate::process::{Hold, Killed, Pid, Thread};
+
+/// What one flush means.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    /// Nothing can write to the file any more.
+    Last,
+    /// Something still can, or may.
+    NotLast,
+    /// A writer has closed it. It is still held by children that will lose it when they `exec`,
+    /// as happens whenever another thread starts a program.
+    LastButForExec,
+    /// The file is unfinished, because a writer was killed.
+    WriterKilled,
+}
+
+/// The processes that have one draft open for writing.
+pub struct Holders {
+    inode: u64,
+    opened: Moment,
+    /// The threads that opened it or wrote to it, and their processes, until those let go of it.
+    writers: HashMap<Pid, Pid>,
+    /// Whether any of them is in a pid namespace that the mount cannot see.
+    has_unseen_writer: bool,
+    /// Whether a program that had been handed the file was killed before it wrote.
+    lost_a_program: bool,
+    is_written: bool,
+    was_closed: bool,
+}
+
+impl Holders {
+    pub fn new(inode: u64, opened: Moment) -> Holders {
+        Holders {
+            inode,
+            opened,
+            writers: HashMap::new(),
+            has_unseen_writer: false,
+            lost_a_program: false,
+            is_written: false,
+            was_closed: false,
+        }
+    }
+
+    pub fn opened_by(&mut self, thread: Pid) {
+        if !self.writers.contains_key(&thread) {
+            let found = Thread::find(thread);
+            self.has_unseen_writer |= found.is_none();
+            self.writers.extend(found.map(|found| (thread, found.process)));
+        }
+    }
+
+    pub fn written_by(&mut self, thread: Pid) {
+        self.opened_by(thread);
+        self.is_written = true;
+    }
+
+    /// Whether the thread's process has the draft open for writing.
+    pub fn include(&self, thread: Pid) -> bool {
+        Thread::find(thread).is_some_and(|thread| {
+            self.is_writer(thread.process) || thread.hold(self.inode).is_ok_and(|h| h > Hold::None)
+        })
+    }
+
+    /// Judges a flush. The flushes of one draft must be judged, and answered, one at a time.
+    pub fn flushed_by(&mut self, thread: Pid) -> Verdict {
+        self.was_closed = true;
+        let Some(closer) = Thread::find(thread) else { return Verdict::NotLast };
+        let is_writer = self.is_writer(closer.process);
+        match closer.killed() {
+            Some(_) if is_writer => return Verdict::WriterKilled,
+            killed => self.lost_a_program |= killed == Some(Killed::Program),
+        }
+        if !matches!(closer.hold(self.inode), Ok(Hold::None)) {
+            return Verdict::NotLast;
+        }
+        self.writers.retain(|_, process| *process != closer.process);
+        match self.hold_of_others(&closer) {
+            Ok(Hold::None) if self.is_a_writer_dying() => Verdict::WriterKilled,
+            Ok(Hold::None) if !self.has_unseen_writer => self.released(),
+            Ok(Hold::UntilExec) if is_writer => Verdict::LastButForExec,
+            _ => Verdict::NotLast,
+        }
+    }
+
+    /// Judges the file once it is certain that nothing holds it.
+    pub fn released(&self) -> Verdict {
+        // The first is `program > file`, killed before it printed. The second is an open that failed.
+        let is_unfinished = (self.lost_a_program && !self.is_written) || !self.was_closed;
+        if is_unfinished { Verdict::WriterKilled } else { Verdict::Last }
+    }
+
+    fn is_writer(&self, process: Pid) -> bool {
+        self.writers.values().any(|writer| *writer == process)
+    }
+
+    /// One that was killed together with the closer holds nothing, but its flush is yet to come.
+    fn is_a_writer_dying(&self) -> bool {
+        self.writers.values().any(|&id| Thread::find(id).is_some_and(|it| it.killed().is_some()))
+    }
+
+    /// A descriptor can slip past one look, by being duplicated or forked to where the look has
+    /// been, and closed where it has not. But that close then waits for its own flush, which waits
+    /// for this one. So it cannot slip past a second look.
+    fn hold_of_others(&self, closer: &Thread) -> io::Result<Hold> {
+        match self.look(closer)? {
+            Hold::None => self.look(closer),
+            hold => Ok(hold),
+        }
+    }
+
+    fn look(&self, closer: &Thread) -> io::Result<Hold> {
+        let writers: BTreeSet<_> = self.writers.values().copied().collect();
+        for writer in writers.into_iter().filter_map(Thread::find) {
+            if writer.hold(self.inode)? > Hold::None {
+                return Ok(Hold::Firm);
+            }
+        }
+        let mut firmest = Hold::None;
+        for id in self.opened.born_since()? {
+            let is_other_process = |thread: &Thread| thread.process == id && id != closer.process;
+            let Some(heir) = Thread::find(id).filter(is_other_process) else { continue };
+            let is_family = heir.parent == closer.process || self.is_writer(heir.parent);
+            firmest = firmest.max(match heir.hold(self.inode) {
+                // A mount without privileges sees into no other user's process, nor into `sudo`.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied && !is_family => {
+                    Hold::None
+                }
+                hold => hold?,
+            });
+            if firmest == Hold::Firm {
+                break;
+            }
+        }
+        Ok(firmest)
+    }
+}

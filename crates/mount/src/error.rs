@@ -1,0 +1,56 @@
+//! An error as a system call returns it.
+
+use std::{fmt, io};
+
+use tidewater_client::No;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// An errno.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Error(pub i32);
+
+impl Error {
+    /// Has the kernel walk the path again, and repeat the call. It does that once.
+    pub const WALK_AGAIN: Error = Error(libc::ESTALE);
+
+    /// A saved file cannot be modified.
+    pub const IMMUTABLE: Error = Error(libc::EPERM);
+
+    /// A process was killed while it wrote the file.
+    pub const WRITER_KILLED: Error = Error(libc::ECANCELED);
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        io::Error::from_raw_os_error(self.0).fmt(f)
+    }
+}
+
+impl From<tidewater_client::Error> for Error {
+    fn from(error: tidewater_client::Error) -> Error {
+        if !matches!(error, tidewater_client::Error::No(..)) {
+            // An errno has no room for the reason.
+            tracing::warn!(%error, "a call failed");
+        }
+        Error(error.errno())
+    }
+}
+
+impl From<No> for Error {
+    fn from(no: No) -> Error {
+        tidewater_client::Error::from(no).into()
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Error {
+        Error(error.raw_os_error().unwrap_or(libc::EIO))
+    }
+}
+
+impl From<Error> for fuser::Errno {
+    fn from(error: Error) -> fuser::Errno {
+        fuser::Errno::from_i32(error.0)
+    }
+}

@@ -1,0 +1,111 @@
+//! Reading, checking and changing attributes.
+
+use std::time::{Duration, Instant};
+
+use tidewater_client::{Change, Id, Kind, No, Time};
+use tidewater_protocol::Access;
+use tidewater_tree::access::{changed_access, changed_times};
+
+use super::{FileSystem, Handle};
+use crate::attributes::Attributes;
+use crate::caller::Caller;
+use crate::error::{Error, Result};
+use crate::inodes::{Ino, Inode};
+
+/// For how long a directory's permissions are trusted to let a draft in. Its save checks them again.
+const TRUST_DIRECTORY_FOR: Duration = Duration::from_secs(1);
+
+const ANYONE_RUNS: u16 = 0o111;
+
+impl FileSystem {
+    /// A directory is asked about. A file need not be: a call by path has just looked it up, and an
+    /// open file must answer whatever has become of its name.
+    pub async fn attributes(&self, caller: &Caller, ino: Ino) -> Result<Attributes> {
+        let known = self.inodes.lock().get(ino)?.attributes(ino);
+        let Id::Directory(dir) = known.stat.id else { return Ok(known) };
+        let stat = match caller.client.stat(dir).await {
+            Err(error) if error.is(No::NotFound) => {
+                return Ok(Attributes { has_name: false, ..known });
+            }
+            stat => stat?,
+        };
+        let mut inodes = self.inodes.lock();
+        let inode = inodes.get(ino)?;
+        let as_of = std::mem::replace(&mut inode.stat, stat).as_of;
+        // That time dates its place, which another shard keeps.
+        (inode.stat.as_of, inode.read_at) = (as_of, Some(Instant::now()));
+        Ok(Attributes { ino, stat, has_name: true })
+    }
+
+    /// Checks that the caller has the `wanted` permissions.
+    pub async fn access(&self, caller: &Caller, ino: Ino, wanted: u16) -> Result<()> {
+        let stat = self.attributes(caller, ino).await?.stat;
+        let runs = wanted & Access::SEARCH != 0 && stat.kind != Kind::Directory;
+        if runs && stat.access.mode & ANYONE_RUNS == 0 {
+            return Err(No::AccessDenied.into());
+        }
+        caller.require(stat.access, wanted)
+    }
+
+    /// Checks that the caller may put a draft in a directory, and returns its permissions.
+    pub(super) async fn require_writable(&self, caller: &Caller, dir: Ino) -> Result<Access> {
+        let (Inode { stat, read_at, .. }, wanted) =
+            (self.inode(dir)?, Access::WRITE | Access::SEARCH);
+        let is_recent = read_at.is_some_and(|at| at.elapsed() < TRUST_DIRECTORY_FOR);
+        if is_recent && stat.access.allows(caller.user(), wanted) {
+            return Ok(stat.access);
+        }
+        let Attributes { stat, has_name: true, .. } = self.attributes(caller, dir).await? else {
+            return Err(No::NotFound.into());
+        };
+        caller.require(stat.access, wanted).map(|()| stat.access)
+    }
+
+    pub async fn truncate(
+        &self,
+        caller: &Caller,
+        ino: Ino,
+        handle: Option<Handle>,
+        size: u64,
+    ) -> Result<()> {
+        if let Some(handle) = handle {
+            return self.written(handle)?.resize(|_| size).await;
+        }
+        let inode = self.inode(ino)?;
+        caller.require(inode.attributes(ino).stat.access, Access::WRITE)?;
+        self.draft_meant(caller, &inode).await.ok_or(Error::IMMUTABLE)?.resize(|_| size).await
+    }
+
+    pub async fn change(&self, caller: &Caller, ino: Ino, change: Change) -> Result<Attributes> {
+        let is_done = change == Change::default()
+            || match self.draft_meant(caller, &self.inode(ino)?).await {
+                Some(draft) => draft.change(caller, &change).await?,
+                None => false,
+            };
+        if !is_done {
+            let time = self.change_saved(caller, self.inode(ino)?, change).await?;
+            let mut inodes = self.inodes.lock();
+            let stat = &mut inodes.get(ino)?.stat;
+            let is_dir = stat.kind == Kind::Directory;
+            let access = changed_access(stat.access, caller.user(), &change, is_dir);
+            stat.access = access.unwrap_or(stat.access);
+            (stat.times, stat.ctime) = (changed_times(stat.times, &change, time), time);
+            if !is_dir {
+                stat.as_of = time;
+            }
+        }
+        Ok(self.inodes.lock().get(ino)?.attributes(ino))
+    }
+
+    async fn change_saved(&self, caller: &Caller, inode: Inode, change: Change) -> Result<Time> {
+        let changed = match (inode.stat.id, inode.place.filter(|_| inode.has_name)) {
+            (Id::Directory(dir), _) => caller.client.change(dir, change).await,
+            (Id::File(file), Some(place)) => caller.client.change_file(place, file, change).await,
+            (Id::File(_), None) => return Err(Error::WALK_AGAIN),
+        };
+        match changed {
+            Err(error) if error.is(No::NotFound) => Err(Error::WALK_AGAIN),
+            changed => Ok(changed?),
+        }
+    }
+}

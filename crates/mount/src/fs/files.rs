@@ -1,0 +1,161 @@
+//! Opening, reading, writing and closing files.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_client::{Found, Id, No, Reader, Stat, Timed};
+use tidewater_protocol::{Access, Entry, File};
+use tidewater_tree::access::{check_sticky, of_new_file};
+
+use super::{FileSystem, Handle};
+use crate::attributes::Attributes;
+use crate::caller::Caller;
+use crate::draft::{Draft, Outline};
+use crate::error::{Error, Result};
+use crate::inodes::{Ino, Inode, Place, number_of};
+use crate::process::Pid;
+
+/// The flag by which the kernel says that it opens a file to run it.
+const FMODE_EXEC: i32 = 0x20;
+
+/// The bits that a file hands on to the one that replaces it. The set-id bits are not among them.
+const INHERITED_MODE: u16 = 0o777;
+
+pub enum OpenFile {
+    Saved(Box<Reader>),
+    ReadingDraft(Arc<Draft>),
+    Writing(Arc<Draft>),
+}
+
+impl FileSystem {
+    pub async fn create(
+        &self,
+        caller: &Caller,
+        (parent, place): (Ino, Place),
+        mode: u16,
+        flags: i32,
+    ) -> Result<(Attributes, Handle)> {
+        self.detours.end(caller.thread);
+        let access = of_new_file(self.require_writable(caller, parent).await?, caller.user(), mode);
+        // Only `O_TRUNC` asks to be rid of a file that someone else saves in the meantime.
+        let replace = flags & (libc::O_TRUNC | libc::O_EXCL) == libc::O_TRUNC;
+        let draft = Draft::new(&self.desk, Outline::new(caller, place, access, replace))?;
+        draft.open(caller.thread).await?;
+        let attributes = self.inodes.lock().found_draft(&draft);
+        Ok((attributes, self.files.insert((draft.ino, OpenFile::Writing(draft)))))
+    }
+
+    pub async fn open(&self, caller: &Caller, ino: Ino, flags: i32) -> Result<OpenFile> {
+        let (inode, led_to) = (self.inode(ino)?, self.detours.end(caller.thread));
+        let (wanted, truncates) = (permissions_for(flags), flags & libc::O_TRUNC != 0);
+        // A thread that is led to a draft was checked against the file that it first found.
+        if led_to.as_ref().is_none_or(|draft| draft.ino != ino) {
+            self.access(caller, ino, wanted).await?;
+        }
+        if wanted & Access::WRITE == 0 {
+            return match inode.draft {
+                Some(draft) => Ok(OpenFile::ReadingDraft(draft)),
+                None => Ok(OpenFile::Saved(Box::new(self.reader(caller, ino, inode.stat).await?))),
+            };
+        }
+        let draft = match &inode.draft {
+            // Writers that each mean to replace a file must not mix their bytes. But a path such as
+            // `/dev/stdout` comes back from its detour to the same draft, and means that one.
+            Some(draft) if !(truncates && draft.replaces()) || led_to.is_some() => draft.clone(),
+            _ if truncates => {
+                let replacement = self.replacement(caller, ino, &inode).await?;
+                return Err(self.detours.begin(caller.thread, replacement));
+            }
+            _ => {
+                let draft = self.draft_meant(caller, &inode).await.ok_or(Error::IMMUTABLE)?;
+                return Err(self.detours.begin(caller.thread, draft));
+            }
+        };
+        if truncates && draft.size() > 0 {
+            draft.resize(|_| 0).await.map_err(|_| Error::WALK_AGAIN)?;
+        }
+        draft.open(caller.thread).await?;
+        Ok(OpenFile::Writing(draft))
+    }
+
+    pub fn keep_open(&self, ino: Ino, file: OpenFile) -> Handle {
+        self.files.insert((ino, file))
+    }
+
+    async fn reader(&self, caller: &Caller, ino: Ino, stat: Stat) -> Result<Reader> {
+        let Stat { id: Id::File(id), access, times, .. } = stat else {
+            return Err(No::IsDirectory.into());
+        };
+        let file = File { id, access, times, contents: self.contents(caller, ino).await? };
+        let value = Found { since: stat.ctime, entry: Entry::File(file) };
+        Ok(caller.client.open_found(Timed { time: stat.as_of, value }).await?)
+    }
+
+    /// An empty draft to take the place of `old`, and as much of its ownership as the caller may give.
+    async fn replacement(&self, caller: &Caller, ino: Ino, old: &Inode) -> Result<Arc<Draft>> {
+        let place = old.draft.as_ref().map_or_else(|| old.place.clone(), |draft| draft.place());
+        let (place, user) = (place.ok_or(Error::WALK_AGAIN)?, caller.user());
+        let directory = self.require_writable(caller, number_of(Id::Directory(place.dir))).await?;
+        let old = old.attributes(ino).stat.access;
+        check_sticky(directory, old, user)?;
+        let mut access = of_new_file(directory, user, old.mode & INHERITED_MODE);
+        if user.is_root() {
+            access.uid = old.uid;
+        }
+        if user.is_root() || user.is_in(old.gid) {
+            access.gid = old.gid;
+        }
+        Draft::new(&self.desk, Outline::new(caller, place, access, true))
+    }
+
+    /// The draft that a caller means by an inode: that one, or its own that is to replace that one.
+    pub(super) async fn draft_meant(&self, caller: &Caller, inode: &Inode) -> Option<Arc<Draft>> {
+        match (&inode.draft, &inode.place) {
+            (None, Some(place)) if inode.has_name => self.hidden_drafts(caller, place).await.pop(),
+            (draft, _) => draft.clone(),
+        }
+    }
+
+    pub async fn read(&self, handle: Handle, offset: u64, len: u32) -> Result<Bytes> {
+        match &self.files.get(handle)?.1 {
+            OpenFile::Saved(reader) => Ok(reader.read_at(offset, len as usize).await?),
+            OpenFile::ReadingDraft(draft) | OpenFile::Writing(draft) => {
+                draft.read(offset, len).await
+            }
+        }
+    }
+
+    /// The draft that is being written through `handle`.
+    pub fn written(&self, handle: Handle) -> Result<Arc<Draft>> {
+        match &self.files.get(handle)?.1 {
+            OpenFile::Writing(draft) => Ok(draft.clone()),
+            _ => Err(Error(libc::EBADF)),
+        }
+    }
+
+    pub async fn sync(&self, handle: Handle) -> Result<()> {
+        let Ok(draft) = self.written(handle) else { return Ok(()) };
+        draft.check().await
+    }
+
+    pub async fn flush(&self, thread: Pid, handle: Handle) -> Result<()> {
+        let Ok(draft) = self.written(handle) else { return Ok(()) };
+        draft.flush(thread).await
+    }
+
+    pub async fn release(&self, handle: Handle) {
+        if let Some((_, OpenFile::Writing(draft))) = self.files.remove(handle).as_deref() {
+            draft.release().await;
+        }
+    }
+}
+
+fn permissions_for(flags: i32) -> u16 {
+    let truncating = if flags & libc::O_TRUNC == 0 { 0 } else { Access::WRITE };
+    match flags & libc::O_ACCMODE {
+        _ if flags & FMODE_EXEC != 0 => Access::SEARCH,
+        libc::O_RDONLY => Access::READ | truncating,
+        libc::O_WRONLY => Access::WRITE,
+        _ => Access::READ | Access::WRITE,
+    }
+}

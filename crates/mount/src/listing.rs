@@ -1,0 +1,82 @@
+//! An open directory: a snapshot that is read a page at a time, with this mount's drafts among it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewater_client::{Client, DirId, Listing, Name, Stat};
+
+use crate::draft::{Desk, Draft};
+use crate::error::Result;
+use crate::inodes::stat_of;
+
+/// What a name in a listing leads to.
+pub enum Item {
+    Saved(Stat),
+    Draft(Arc<Draft>),
+}
+
+pub struct Cursor {
+    /// Acts for whoever opened the directory.
+    client: Client,
+    dir: DirId,
+    /// The drafts that there were when the snapshot was taken.
+    drafts: BTreeMap<Name, Arc<Draft>>,
+    page: Option<Page>,
+}
+
+struct Page {
+    /// How many items come before it.
+    start: u64,
+    items: Vec<(Name, Item)>,
+    listing: Listing,
+}
+
+impl Cursor {
+    pub fn new(client: Client, dir: DirId) -> Cursor {
+        Cursor { client, dir, drafts: BTreeMap::new(), page: None }
+    }
+
+    /// Takes a new snapshot.
+    pub async fn rewind(&mut self, desk: &Desk) -> Result<()> {
+        // Drafts come first, so that one which is saved meanwhile is in one or the other.
+        self.drafts = desk.drafts.lock().within(self.dir);
+        let listing = self.client.list_page(self.dir, None).await?;
+        self.page = Some(self.page(0, None, listing));
+        Ok(())
+    }
+
+    /// Some items from `position` on. None only at the end.
+    pub async fn items(&mut self, desk: &Desk, position: u64) -> Result<&[(Name, Item)]> {
+        loop {
+            let Some(Page { start, items, listing }) = &self.page else {
+                self.rewind(desk).await?;
+                continue;
+            };
+            let end = start + items.len() as u64;
+            let next = if position < *start {
+                self.page(0, None, self.client.at(listing.time).list_page(self.dir, None).await?)
+            } else if position >= end
+                && let Some(next) = self.client.next_page(listing).await?
+            {
+                self.page(end, listing.entries.last().map(|(name, _)| name), next)
+            } else {
+                break;
+            };
+            self.page = Some(next);
+        }
+        let page = self.page.as_ref();
+        Ok(page.and_then(|it| it.items.get((position - it.start) as usize..)).unwrap_or_default())
+    }
+
+    fn page(&self, start: u64, after: Option<&Name>, listing: Listing) -> Page {
+        let until = listing.entries.last().filter(|_| listing.more).map(|(name, _)| name);
+        let belongs = |name| Some(name) > after && until.is_none_or(|until| name <= until);
+        let drafts = self.drafts.iter().filter(|(name, _)| belongs(*name));
+        let mut items: BTreeMap<_, _> =
+            drafts.map(|(name, draft)| (name.clone(), Item::Draft(draft.clone()))).collect();
+        for (name, listed) in &listing.entries {
+            items.insert(name.clone(), Item::Saved(stat_of(*listed, listing.time)));
+        }
+        Page { start, items: items.into_iter().collect(), listing }
+    }
+}

@@ -1,0 +1,161 @@
+//! Mounting, serving and unmounting.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::asynchronous::AsyncAdapter;
+use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
+use rustix::mount::{UnmountFlags, unmount};
+use tidewater_client::{Client, Id};
+use tidewater_net::Task;
+use tidewater_protocol::Role;
+
+use crate::fs::FileSystem;
+use crate::fuse::Fuse;
+use crate::inodes::number_of;
+
+/// The most threads that take requests from the kernel. They only hand them to the runtime.
+const MAX_THREADS: usize = 4;
+
+/// How far the kernel reads ahead, if the mount is allowed to say. It also bounds a read's size.
+const READ_AHEAD_KIB: &str = "4096";
+
+/// The kernel forgets inodes only when the machine runs short of memory. Beyond this many files,
+/// the mount asks it to.
+const MAX_KNOWN_FILES: usize = 100_000;
+const TRIM_EVERY: Duration = Duration::from_millis(250);
+
+/// How long the files that are open at an unmount go on working.
+const GRACE: Duration = Duration::from_secs(3);
+
+/// How to mount.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// What the table of mounts shows as the source.
+    pub source: String,
+    /// The role of the client's credential.
+    pub role: Role,
+    /// A local directory, for the bytes of files that are not closed yet.
+    pub spool: PathBuf,
+    /// Lets in other users than the one who mounts. Root's mount does anyway, if its credential can
+    /// tell them apart.
+    pub allow_other: bool,
+    /// Refuses every change.
+    pub read_only: bool,
+    /// Refuses to run programs.
+    pub no_exec: bool,
+}
+
+/// A mounted file system.
+pub struct Mount {
+    fs: Arc<FileSystem>,
+    unmounter: SessionUnmounter,
+    session: Task<io::Result<()>>,
+    _trimming: Task,
+}
+
+impl Mount {
+    /// Mounts the cluster at `directory`, to be served by the current tokio runtime.
+    pub async fn new(client: Client, directory: &Path, options: Options) -> io::Result<Mount> {
+        let (env, directory) = (client.env().clone(), directory.to_owned());
+        let spool = usable_spool(&options.spool, &directory)?;
+        let fs = Arc::new(FileSystem::new(client, spool));
+        let fuse = Fuse { fs: fs.clone(), speaks_for_anyone: options.speaks_for_anyone() };
+        let adapter = AsyncAdapter::with_runtime(fuse, tokio::runtime::Handle::current());
+        let at = directory.clone();
+        let mut session =
+            env.blocking(move || Session::new(adapter, at, &options.config())).await?;
+        let mount = Mount {
+            unmounter: session.unmount_callable(),
+            _trimming: env.spawn_owned(trim(fs.clone(), session.notifier())),
+            session: env.blocking(move || session.run()),
+            fs,
+        };
+        if let Err(error) = env.blocking(move || widen_read_ahead(&directory)).await {
+            tracing::debug!(%error, "the kernel's read-ahead stays as it is");
+        }
+        Ok(mount)
+    }
+
+    /// Serves until someone unmounts it, or until `stop`, and then unmounts it. A file that is still
+    /// being written shortly after that is not saved, and its writer gets an error.
+    pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
+        let Mount { fs, mut unmounter, mut session, _trimming } = self;
+        tokio::select! {
+            ended = &mut session => return ended,
+            () = stop => fs.client.env().blocking(move || unmounter.unmount()).await?,
+        }
+        let ended = tokio::time::timeout(GRACE, session).await;
+        fs.desk.finish_saves().await;
+        ended.unwrap_or(Ok(()))
+    }
+}
+
+impl Options {
+    fn speaks_for_anyone(&self) -> bool {
+        !matches!(self.role, Role::User(_) | Role::ReadOnly(_))
+    }
+
+    fn config(&self) -> Config {
+        let read_only = self.read_only || matches!(self.role, Role::ReadOnly(_));
+        let is_shared = rustix::process::geteuid().is_root() && self.speaks_for_anyone();
+        let mut config = Config::default();
+        config.mount_options = vec![
+            MountOption::FSName(self.source.clone()),
+            MountOption::Subtype("tidewater".into()),
+            if read_only { MountOption::RO } else { MountOption::RW },
+            if self.no_exec { MountOption::NoExec } else { MountOption::Exec },
+            // Any machine with a host's credential can make files that belong to root.
+            MountOption::NoSuid,
+            MountOption::NoDev,
+            MountOption::NoAtime,
+        ];
+        config.acl =
+            if is_shared || self.allow_other { SessionACL::All } else { SessionACL::Owner };
+        config.n_threads =
+            std::thread::available_parallelism().ok().map(|n| n.get().min(MAX_THREADS));
+        config
+    }
+}
+
+/// Also clears away a mount at `directory` whose process has died, if that is allowed.
+fn usable_spool(spool: &Path, directory: &Path) -> io::Result<PathBuf> {
+    if directory.metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotConnected) {
+        unmount(directory, UnmountFlags::DETACH)?;
+    }
+    let complain = |why: &dyn std::fmt::Display| {
+        io::Error::other(format!("cannot keep open files in {}: {why}", spool.display()))
+    };
+    tempfile::tempfile_in(spool).map_err(|error| complain(&error))?;
+    let spool = spool.canonicalize()?;
+    if spool.starts_with(directory.canonicalize()?) {
+        return Err(complain(&"it would be inside the mount"));
+    }
+    Ok(spool)
+}
+
+/// FUSE itself can only narrow it.
+fn widen_read_ahead(directory: &Path) -> io::Result<()> {
+    let device = directory.metadata()?.dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    std::fs::write(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"), READ_AHEAD_KIB)
+}
+
+async fn trim(fs: Arc<FileSystem>, kernel: Notifier) {
+    loop {
+        tokio::time::sleep(TRIM_EVERY).await;
+        let surplus = fs.inodes.lock().surplus(MAX_KNOWN_FILES, || fs.open_inodes());
+        let kernel = kernel.clone();
+        let drop_names = move || {
+            for place in surplus {
+                let name = std::os::unix::ffi::OsStrExt::from_bytes(place.name.as_bytes());
+                // It fails if the kernel has dropped the name already.
+                drop(kernel.inval_entry(INodeNo(number_of(Id::Directory(place.dir))), name));
+            }
+        };
+        fs.client.env().blocking(drop_names).await;
+    }
+}
