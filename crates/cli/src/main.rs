@@ -10,6 +10,8 @@ mod deploy;
 mod dev;
 mod get;
 mod list;
+mod mount;
+mod mount_helper;
 mod node;
 mod options;
 mod output;
@@ -67,6 +69,7 @@ enum Command {
     Chmod(change::Chmod),
     Chown(change::Chown),
     Touch(change::Touch),
+    Mount(mount::Mount),
     Sync(status::Sync),
     Status(status::Status),
     Bench(bench::Bench),
@@ -94,6 +97,7 @@ impl Command {
             Command::Chmod(command) => block_on(command.run(options)),
             Command::Chown(command) => block_on(command.run(options)),
             Command::Touch(command) => block_on(command.run(options)),
+            Command::Mount(command) => block_on(command.run(options)),
             Command::Sync(command) => block_on(command.run(options)),
             Command::Status(command) => block_on(command.run(options)),
             Command::Bench(command) => block_on(command.run(options)),
@@ -107,9 +111,14 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    let ended = mount_helper::Helper::invoked().map_or_else(run, mount_helper::Helper::run);
+    ended.map_or_else(|error| process::report(&error), |()| ExitCode::SUCCESS)
+}
+
+fn run() -> Result<()> {
     let Cli { command, options } = Cli::parse();
     process::prepare(matches!(command, Command::Node(_)));
-    command.run(&options).map_or_else(|error| process::report(&error), |()| ExitCode::SUCCESS)
+    command.run(&options)
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The options that every client command takes, and the values that several of them parse.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -24,9 +24,13 @@ pub struct Options {
 }
 
 impl Options {
-    pub fn cluster_file(&self) -> Result<ClusterFile> {
+    pub fn cluster_path(&self) -> Result<&Path> {
         let missing = || Exit::usage("name a cluster file by --cluster or TIDEWATER_CLUSTER");
-        Ok(ClusterFile::load(self.cluster.as_ref().ok_or_else(missing)?)?)
+        Ok(self.cluster.as_deref().ok_or_else(missing)?)
+    }
+
+    pub fn cluster_file(&self) -> Result<ClusterFile> {
+        Ok(ClusterFile::load(self.cluster_path()?)?)
     }
 
     /// Connects for a command that only reads.

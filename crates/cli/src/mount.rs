@@ -1,0 +1,54 @@
+//! `tidewater mount`.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tidewater_mount as mount;
+
+use crate::options::Options;
+use crate::process::{Exit, stop_signal};
+
+/// Mount the cluster at a directory, until SIGTERM or umount
+///
+/// A file is saved by its last close, and cannot be modified after that. Root's mount serves every
+/// user of the machine. Anyone else needs fusermount3.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater --region west mount /mnt/tw &
+
+In /etc/fstab, once /sbin/mount.tidewater is a link to this program:
+  /etc/tidewater/host.toml  /mnt/tw  tidewater  region=west,log=/var/log/tw.log,_netdev  0 0")]
+pub struct Mount {
+    /// Where to mount it
+    dir: PathBuf,
+    /// A local directory for files that are not closed yet, with room for all of them at once
+    #[arg(long, value_name = "DIR", env = "TMPDIR", default_value = "/var/tmp")]
+    spool: PathBuf,
+    /// Refuse every change
+    #[arg(long)]
+    read_only: bool,
+    /// Refuse to run programs
+    #[arg(long)]
+    no_exec: bool,
+    /// Let other users in. With one user's credential, they all act as that user
+    #[arg(long)]
+    allow_other: bool,
+}
+
+impl Mount {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let Mount { dir, spool, read_only, no_exec, allow_other } = self;
+        let (role, client) = (options.cluster_file()?.role()?, options.reader().await?);
+        let source = std::path::absolute(options.cluster_path()?)?.display().to_string();
+        let how = mount::Options { source, role, spool, allow_other, read_only, no_exec };
+        let stop = stop_signal()?;
+        let mounted = mount::Mount::new(client, &dir, how).await;
+        let mounted =
+            mounted.map_err(|e| Exit::usage(format!("cannot mount {}: {e}", dir.display())))?;
+        // Whoever started it may be waiting for this line, or may have stopped listening.
+        drop(writeln!(std::io::stdout(), "mounted at {}", dir.display()));
+        mounted.serve(async { drop(stop.await) }).await.context("the mount failed")
+    }
+}
