@@ -11,10 +11,10 @@ use tidewater_store::{Fault, Store};
 /// All of one node's storage.
 #[derive(Clone)]
 pub struct Disks {
-    /// The logs of all its groups.
-    pub log: Arc<dyn Log>,
     /// The states of all its groups.
     pub store: Arc<dyn Store>,
+    /// The logs of all its groups.
+    pub log: Arc<dyn Log>,
     /// How far the log had come.
     pub high_water: Arc<dyn HighWater>,
 }
@@ -77,7 +77,8 @@ pub trait Log: Send + Sync {
         max_bytes: usize,
     ) -> Result<Vec<Entry>, Fault>;
 
-    /// Makes all the changes or none, and returns once they would survive a power cut.
+    /// Makes all the changes or none, and returns once they would survive a power cut. One write
+    /// runs at a time.
     fn write(&self, write: LogWrite) -> Result<(), Fault>;
 
     /// Reclaims space, and names the groups whose oldest entries are in the way of that.

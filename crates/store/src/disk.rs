@@ -136,7 +136,10 @@ fn trouble(error: fjall::Error) -> Trouble {
 
 impl Tree {
     fn fault(&self, error: fjall::Error) -> Fault {
-        self.ward.report(trouble(error))
+        // A failed compaction does not say why. If it met damage, so would every later one.
+        let find_cause = || self.keys.iter().find_map(|pair| pair.into_inner().err());
+        let cause = matches!(error, fjall::Error::Poisoned).then(find_cause).flatten();
+        self.ward.report(trouble(cause.unwrap_or(error)))
     }
 
     /// Copies the value, which would otherwise keep its whole block in memory.

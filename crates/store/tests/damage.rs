@@ -1,7 +1,8 @@
 //! What is set aside, and what is not.
 
-use std::fs;
+use std::fs::{self, OpenOptions};
 use std::io::{Error, ErrorKind};
+use std::os::unix::fs::FileExt;
 
 use tempfile::TempDir;
 use tidewater_store::{DiskStore, Source, Store, Trouble, Ward};
@@ -30,4 +31,25 @@ fn a_store_whose_creation_was_cut_short_is_begun_again() {
     drop(DiskStore::open(ward.clone(), 1 << 20).unwrap());
     fs::remove_file(directory.path().join("store/version")).unwrap();
     DiskStore::open(ward, 1 << 20).unwrap();
+}
+
+#[test]
+fn damage_that_only_a_compaction_meets_is_noted_too() {
+    let directory = TempDir::new().unwrap();
+    let ward = Ward::new(directory.path().join("store"));
+    let store = DiskStore::open(ward.clone(), 2048).unwrap();
+    let write = |round: u8| store.write(vec![("key".into(), Some(vec![round; 2000].into()))], true);
+    let tables = directory.path().join("store/keyspaces/1/tables");
+    for round in (0..=u8::MAX).cycle().take(100_000) {
+        if write(round).is_err() {
+            return assert!(ward.is_damaged());
+        }
+        // The first block of a table holds data. A table may be compacted away at any moment.
+        for table in fs::read_dir(&tables).unwrap() {
+            if let Ok(file) = OpenOptions::new().write(true).open(table.unwrap().path()) {
+                file.write_all_at(b"harm", 40).unwrap();
+            }
+        }
+    }
+    panic!("the damage was never met");
 }

@@ -12,6 +12,7 @@ use raft::eraftpb;
 use raft_engine::{Command, Engine, Error, LogBatch, MessageExt, ReadableSize};
 use tidewater_protocol::GroupId;
 use tidewater_store::{Fault, Trouble, Ward};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Entry, Log, LogWrite, Recovered};
 
@@ -25,6 +26,12 @@ const HEADER: u64 = u32::MAX as u64;
 
 /// The key of a record, and of the header.
 const RECORD: &[u8] = b"r";
+
+/// The key, beside the header, of a digest of all records.
+///
+/// The engine moves the records of quiet groups to other files. If it cut those short, a group would
+/// go back in time under a header that had not, and the high-water mark would vouch for it.
+const DIGEST: &[u8] = b"d";
 
 pub struct FileLog {
     engine: Engine,
@@ -53,9 +60,11 @@ impl FileLog {
     }
 
     fn commit(&self, write: LogWrite) -> Result<(), Error> {
-        let mut batch = LogBatch::with_capacity(2 * write.groups.len() + 1);
+        let mut batch = LogBatch::with_capacity(2 * write.groups.len() + 2);
+        let mut digest = stored_digest(&self.engine);
         for write in write.groups {
             let id = write.group.number().into();
+            digest ^= record_digest(&self.engine, id) ^ xxh3_64_with_seed(&write.record, id);
             if write.clear {
                 batch.add_command(id, Command::Clean);
             }
@@ -69,6 +78,7 @@ impl FileLog {
             batch.put(id, RECORD.to_vec(), write.record.into())?;
         }
         batch.put(HEADER, RECORD.to_vec(), write.header.into())?;
+        batch.put(HEADER, DIGEST.to_vec(), digest.to_be_bytes().into())?;
         self.engine.write(&mut batch, true).map(drop)
     }
 }
@@ -83,7 +93,20 @@ fn recover(directory: &Path) -> Result<Engine, Trouble> {
         batch_compression_threshold: ReadableSize(0),
         ..Default::default()
     };
-    Engine::open(config).map_err(trouble)
+    let engine = Engine::open(config).map_err(trouble)?;
+    let groups = engine.raft_groups().into_iter().filter(|&id| id != HEADER);
+    if groups.fold(0, |digest, id| digest ^ record_digest(&engine, id)) != stored_digest(&engine) {
+        return Err(Trouble::damage("some groups' records are older than the header"));
+    }
+    Ok(engine)
+}
+
+fn record_digest(engine: &Engine, id: u64) -> u64 {
+    engine.get(id, RECORD).map_or(0, |record| xxh3_64_with_seed(&record, id))
+}
+
+fn stored_digest(engine: &Engine) -> u64 {
+    engine.get(HEADER, DIGEST).and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_be_bytes)
 }
 
 fn trouble(error: Error) -> Trouble {

@@ -101,11 +101,13 @@ fn read_tail(
         return Ok(None);
     }
     let stored = |recent| Tail::stored(record.terms.clone(), record.last_index, recent);
+    let outline = stored(Vec::new());
     // A snapshot was installed, and the process ended before the log had been told.
-    if stored(Vec::new()).term_at(applied.index) != Some(applied.term) {
+    if outline.term_at(applied.index) != Some(applied.term) {
         return Ok(Some(Tail::after(applied)));
     }
     let entries = log.read(group, applied.index + 1..record.last_index + 1, usize::MAX)?;
-    let is_whole = applied.index + entries.len() as u64 == record.last_index;
+    let found = entries.iter().filter(|entry| outline.has(entry)).count();
+    let is_whole = applied.index + found as u64 == record.last_index;
     Ok(is_whole.then(|| stored(entries)))
 }

@@ -221,6 +221,8 @@ impl<M: Machine> Replica<M> {
     }
 
     pub fn handle_fetched(&mut self, cx: &mut Context<M>, fetch: Fetch, entries: Vec<Entry>) {
+        let entries: Vec<_> =
+            entries.into_iter().take_while(|entry| self.tail().has(entry)).collect();
         let (Fetch { to, indexes, .. }, cut) = (fetch, self.tail().cut());
         let is_unreadable = entries.is_empty() && indexes.start > cut.index;
         let Some((follower, progress)) = self.follower(to) else { return };

@@ -73,6 +73,11 @@ impl Tail {
         (index <= self.last_index).then_some(run.term)
     }
 
+    /// Whether an entry from the disk is the one that this log has there, and not one it replaced.
+    pub fn has(&self, entry: &Entry) -> bool {
+        self.term_at(entry.index) == Some(entry.term)
+    }
+
     /// The index of the first entry in memory, or of the next to come.
     pub fn first_recent(&self) -> u64 {
         self.last_index + 1 - self.recent.len() as u64

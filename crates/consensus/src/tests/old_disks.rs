@@ -132,25 +132,22 @@ fn a_working_majority_proves_an_empty_disk_while_another_voter_is_away() {
 }
 
 #[test]
-fn an_old_disk_does_not_vote_twice_in_a_term() {
+fn having_heard_everyone_an_old_disk_does_not_commit_for_a_deposed_leader() {
     let mut cluster = Cluster::of(3);
-    let [first, second, third] = cluster.cast();
-    let old = [second, third].map(|id| cluster.server(id).disks.image());
-    cluster.isolate(&[first]);
-    cluster.wait(|cluster| cluster.leader_of(FIRST) != Some(first));
-    let [winner] = cluster.cast();
-    let (voter, old) = if winner == second { (third, &old[1]) } else { (second, &old[0]) };
-    let term = cluster.status(winner).seat.term;
+    let [deposed, forgetful, third] = cluster.cast();
+    let old = cluster.server(forgetful).disks.image();
+    cluster.server(deposed).is_paused = true;
+    cluster.isolate(&[deposed]);
+    cluster.write("precious");
 
-    cluster.server(voter).disks.restore(old.clone());
-    cluster.start(voter);
-    cluster.cuts = [(first, winner), (winner, first)].into();
-    for _ in 0..5000 {
-        cluster.step();
-        let seat = cluster.status(first).seat;
-        assert!(!(seat.leading && seat.term == term), "two leaders in term {term}");
-    }
-    assert!(cluster.status(voter).proven);
+    // Nobody leads the later term now, so only the survey can tell of it.
+    cluster.server(forgetful).disks.restore(old);
+    [forgetful, third].into_iter().for_each(|id| cluster.start(id));
+    cluster.cuts = [(deposed, third), (third, deposed)].into();
+    cluster.server(deposed).is_paused = false;
+    let pending = cluster.propose(deposed, FIRST, "fork");
+    assert_eq!(cluster.answer(pending), Err(Failure::Lost));
+    cluster.expect(forgetful, &["precious"]);
 }
 
 #[test]

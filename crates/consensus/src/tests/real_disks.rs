@@ -169,6 +169,18 @@ fn a_flipped_bit_in_the_log_makes_it_old_or_short_and_never_wrong() {
 }
 
 #[test]
+fn a_log_in_which_one_group_has_gone_back_is_set_aside() {
+    let site = Site::new(NodeId(1));
+    write(&site.open().unwrap(), true, &[entry(2, 1), entry(3, 1)], 2);
+    let dir = site.path().join("log").to_str().unwrap().into();
+    let engine = raft_engine::Engine::open(raft_engine::Config { dir, ..Default::default() });
+    let mut batch = raft_engine::LogBatch::default();
+    batch.put(FIRST.number().into(), b"r".to_vec(), text(2).into()).unwrap();
+    engine.unwrap().write(&mut batch, true).unwrap();
+    assert_eq!(site.open().unwrap().log.recover().unwrap().header, None);
+}
+
+#[test]
 fn a_flipped_bit_in_the_store_makes_it_old_or_empty_and_never_wrong() {
     for seed in flips() {
         let site = Site::new(NodeId(1));

@@ -13,7 +13,7 @@ use super::cluster::{TINY, placement};
 use super::ledger::{Ledger, Witness, lines};
 use super::real_disks::Site;
 use super::script::FIRST;
-use crate::{Config, Host, MAX_COMMAND_BYTES, OpenError};
+use crate::{Config, Host, MAX_COMMAND_BYTES, OpenError, is_damaged};
 
 struct Hosts {
     authority: Authority,
@@ -62,8 +62,14 @@ impl Hosts {
             Env::real(&self.authority.issue(&Role::Node(node), None, vec![east]).unwrap()).unwrap();
         let founding = [(FIRST, placement(1, &[1, 2, 3], &[]))].into();
         let config = Config { node, addresses: BTreeMap::new(), founding, limits: TINY };
-        let (disks, peers) = (self.sites[&id].open().unwrap(), Peers::new(env.clone()));
-        let host = Host::start(&env, config, disks, &peers, self.witness.loader()).await.unwrap();
+        let (site, peers) = (&self.sites[&id], Peers::new(env.clone()));
+        let start = || {
+            Host::start(&env, config.clone(), site.open().unwrap(), &peers, self.witness.loader())
+        };
+        let host = match start().await {
+            Err(_) if is_damaged(site.path()) => start().await.unwrap(),
+            started => started.unwrap(),
+        };
         let mut router = Router::new();
         host.routes(&mut router);
         let server = serve(&env, "127.0.0.1:0", router).unwrap();
