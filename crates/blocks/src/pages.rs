@@ -119,7 +119,7 @@ pub struct Block(Pages);
 
 impl Block {
     /// Computes the checksums of a block that was just coded.
-    pub(crate) fn seal(id: BlockId, data: Bytes) -> Block {
+    pub fn seal(id: BlockId, data: Bytes) -> Block {
         assert!(id.is_valid() && data.len() == id.span.block_bytes());
         let sums = sums_of(id, 0, &data).collect::<Vec<_>>().into_flattened().into();
         Block(Pages { id, range: id.span.pages(), sums, data })

@@ -6,6 +6,7 @@
 mod bench;
 mod change;
 mod demo;
+mod check;
 mod deploy;
 mod dev;
 mod get;
@@ -74,6 +75,7 @@ enum Command {
     Status(status::Status),
     Bench(bench::Bench),
     Demo(demo::Demo),
+    Check(check::Check),
     Dev(dev::Dev),
     Init(deploy::Init),
     Issue(deploy::Issue),
@@ -102,6 +104,7 @@ impl Command {
             Command::Status(command) => block_on(command.run(options)),
             Command::Bench(command) => block_on(command.run(options)),
             Command::Demo(command) => block_on(command.run()),
+            Command::Check(command) => block_on(command.run(options)),
             Command::Dev(command) => block_on(command.run()),
             Command::Init(command) => command.run(),
             Command::Issue(command) => command.run(),

@@ -11,10 +11,12 @@ use tidewater_protocol::read::{
     Answer, GetLayout, List, ListRemoved, Lookup, Resolve, StatDir, When,
 };
 use tidewater_protocol::{DirId, Failure, GroupId, Layout, No, RegionId, Time, Timed, call};
-use tidewater_tree::coordinator;
+use tidewater_protocol::inspect::{Inspect, Rows};
+use tidewater_store::{Fault, State};
+use tidewater_tree::{Inspection, coordinator};
 use tidewater_tree::shard::{Query, Reading};
 
-use crate::machine::TheCoordinator;
+use crate::machine::{Group, TheCoordinator};
 use crate::node::{Node, authorize, within};
 
 /// How long a read in the primary waits for a leader or an intent. It outlasts an election.
@@ -36,6 +38,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         .on(node, Node::query::<ListRemoved>)
         .on(node, Node::resolve)
         .on(node, Node::get_layout)
+        .on(node, Node::inspect)
         .on(node, Node::instant)
         .on(node, Node::catch_up)
         .on(node, Node::log_time);
@@ -105,6 +108,40 @@ impl Node {
         self.read_until(file.home(), self.patience(), |shard, state, now| {
             let is_final = shard.safe_time(now) >= seen;
             Ok(shard.files().layout(state, file)?.map(Ok).or(is_final.then_some(Err(No::NotFound))))
+        })
+        .await
+    }
+
+    async fn inspect(self: Arc<Self>, _: Context, call: Inspect) -> Result<Rows, Failure> {
+        match call.group {
+            GroupId::Shard(id) => {
+                self.fill_page(id, call, |shard, state, now, page| {
+                    shard.inspect(state, self.region, page).map(|()| shard.safe_time(now))
+                })
+                .await
+            }
+            GroupId::Coordinator => {
+                self.fill_page(TheCoordinator, call, |_, state, now, page| {
+                    coordinator::inspect(state, page).map(|()| now)
+                })
+                .await
+            }
+            GroupId::Registry => Err(Failure::Malformed("the registry has calls of its own".into())),
+        }
+    }
+
+    /// Waits for the time that the call has seen. `fill` returns the safe time.
+    async fn fill_page<G: Group>(
+        &self,
+        group: G,
+        Inspect { seen, from, .. }: Inspect,
+        fill: impl Fn(&G::Machine, &dyn State, Time, &mut Inspection) -> Result<Time, Fault>,
+    ) -> Result<Rows, Failure> {
+        self.tick_to(group, seen).await?;
+        self.read_until(group, PATIENCE, |machine, state, now| {
+            let mut page = Inspection::new(from.clone());
+            let safe_time = (now >= seen).then(|| fill(machine, state, now, &mut page));
+            Ok(safe_time.transpose()?.map(|safe_time| page.finish(now, safe_time)))
         })
         .await
     }

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_net::Router;
-use tidewater_protocol::{Failure, RegionId, ShardId, Time, call};
+use tidewater_protocol::{Failure, RegionId, Time, call};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::machine::Group;
 use crate::node::Node;
 
 /// How far the other regions may fall behind for want of ticks when nobody is waiting.
@@ -51,9 +52,9 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
-    /// In the primary, sees to it that `shard` will reach a time that a client wants to read at.
-    pub async fn tick_to(&self, shard: ShardId, time: Time) -> Result<(), Failure> {
-        if self.is_primary() && self.read(shard, |_, _, now| Ok(now < time))? {
+    /// In the primary, sees to it that `group` will reach a time that a client wants to read at.
+    pub async fn tick_to(&self, group: impl Group, time: Time) -> Result<(), Failure> {
+        if self.is_primary() && self.read(group, |_, _, now| Ok(now < time))? {
             self.reach(time).await?;
             // Not just `time`: if the ticks for that were lost, asking for the same again would do nothing.
             self.ticks.want(self.now());

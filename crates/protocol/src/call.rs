@@ -94,6 +94,7 @@ methods! {
     40 Chores: Node,
     41 Upkeep: Node,
     42 Fates: Admin,
+    43 Inspect: Admin,
     50 CopySpan: Node,
 
     // The registry: 60 to 79.

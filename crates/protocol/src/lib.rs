@@ -10,6 +10,7 @@ mod entry;
 mod error;
 pub mod fetch;
 mod ids;
+pub mod inspect;
 mod map;
 mod name;
 pub mod node;

@@ -7,6 +7,7 @@
 //! (when it happens), then `shard::intents` (why nobody sees it half done).
 
 pub mod coordinator;
+mod inspection;
 mod locks;
 mod outcomes;
 pub mod registry;
@@ -15,6 +16,7 @@ pub mod shard;
 mod table;
 
 pub use coordinator::Coordinator;
+pub use inspection::Inspection;
 pub use registry::Registry;
 pub use rules::{access, validate};
 pub use shard::Shard;

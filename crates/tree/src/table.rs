@@ -7,11 +7,14 @@ use std::marker::PhantomData;
 use bytes::{Buf, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewater_protocol::inspect::Row;
 use tidewater_protocol::write::RequestId;
 use tidewater_protocol::{
     ClientId, DirId, DiskId, FileId, Name, RegionId, Time, TxnId, VolumeId, codec,
 };
 use tidewater_store::{Fault, State};
+
+use crate::Inspection;
 
 /// Rows from keys `K` to values `V`.
 pub struct Table<K, V> {
@@ -58,12 +61,32 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         let mut start = self.encode(prefix);
         let end = successor(start.clone());
         from.write(&mut start);
-        state.scan(&start, &end).map(|row| {
-            let (mut key, value) = row?;
-            key.advance(1);
-            let key = K::read(&mut key).ok_or_else(|| Fault("a key cannot be decoded".into()))?;
-            Ok((key, decode(&value)?))
-        })
+        state.scan(&start, &end).map(|row| row.and_then(Self::decode_row))
+    }
+
+    /// Adds this table's part to `page`, describing each row as `describe` does.
+    pub fn inspect(
+        &self,
+        state: &dyn State,
+        page: &mut Inspection,
+        describe: impl Fn(K, V) -> Result<Option<Row>, Fault>,
+    ) -> Result<(), Fault> {
+        let Some(start) = page.start_of(self.tag) else { return Ok(()) };
+        for row in state.scan(&start, &[self.tag + 1]) {
+            let (key, value) = row?;
+            if !page.takes(&key, &value) {
+                break;
+            }
+            let (key, value) = Self::decode_row((key, value))?;
+            page.rows.extend(describe(key, value)?);
+        }
+        Ok(())
+    }
+
+    fn decode_row((mut key, value): (Bytes, Bytes)) -> Result<(K, V), Fault> {
+        key.advance(1);
+        let key = K::read(&mut key).ok_or_else(|| Fault("a key cannot be decoded".into()))?;
+        Ok((key, decode(&value)?))
     }
 
     fn encode(&self, key: &impl Key) -> Vec<u8> {

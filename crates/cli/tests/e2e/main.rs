@@ -1,6 +1,7 @@
 //! Real processes, driven through the `tidewater` binary as a user or a script would.
 
 mod bench;
+mod check;
 mod commands;
 mod contents;
 mod demo;

@@ -1,10 +1,12 @@
 //! The tree of directories, without their files, as of the coordinator's last decision.
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::inspect::Row;
 use tidewater_protocol::txn::Effect;
 use tidewater_protocol::{Access, DirId, Entry, MAX_DEPTH, Name, Resolved, Time, Timed, User};
 use tidewater_store::{Fault, State};
 
+use crate::Inspection;
 use crate::rules::ROOT_ACCESS;
 use crate::table::Table;
 
@@ -120,4 +122,12 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
         }
     }
     Ok(())
+}
+
+/// Fills `page` with the directories. One whose two rows disagree is left out, and so is missed.
+pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
+    CHILDREN.inspect(state, page, |(parent, name), id| {
+        let dir = get(state, id)?.filter(|dir| dir.parent == parent);
+        Ok(dir.map(|dir| Row::Link { id, parent, name, access: dir.access, since: dir.changed }))
+    })
 }

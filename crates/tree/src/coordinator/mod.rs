@@ -27,7 +27,7 @@ use crate::locks::{self, Locks};
 use crate::outcomes;
 use crate::rules::{Case, alters_search, changed_access};
 use crate::table::Table;
-pub use dirs::resolve;
+pub use dirs::{inspect, resolve};
 pub use driver::Driver;
 
 const TXNS: Table<TxnId, Phase> = Table::new(b't');

@@ -1,11 +1,13 @@
 //! Directories and their entries as they are now. Each change moves what it ends into the history.
 
+use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Change;
 use tidewater_protocol::{Access, DirId, Directory, Entry, Name, Time, Timed};
 use tidewater_store::{Fault, State};
 
 use super::history::{self, Ending};
+use crate::Inspection;
 use crate::rules::{ROOT_ACCESS, changed_times, times_at};
 use crate::table::Table;
 
@@ -126,4 +128,12 @@ fn existing(state: &dyn State, dir: DirId) -> Result<Timed<Directory>, Fault> {
 fn empty(time: Time, access: Access) -> Timed<Directory> {
     let value = Directory { access, times: times_at(time), ctime: time, subdirectories: Some(0) };
     Timed { time, value }
+}
+
+pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
+    let until = Time::MAX;
+    DIRS.inspect(state, page, |id, version| {
+        Ok(Some(Row::Dir { id, access: version.value.access, since: version.time, until }))
+    })?;
+    ENTRIES.inspect(state, page, |(dir, name), found| Ok(Some(Row::Entry { dir, name, found, until })))
 }

@@ -7,11 +7,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::inspect::Row;
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::upkeep::{Chore, ChoreKind, Task};
 use tidewater_protocol::{Contents, File, FileId, Layout, RegionId, ShardId, Time};
 use tidewater_store::{Fault, State};
 
+use crate::Inspection;
 use crate::locks::Locks;
 use crate::table::{Cell, Table, due_keys};
 
@@ -244,4 +246,12 @@ fn is_too_old(file: FileId, now: Time) -> bool {
 
 fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<FileId, Fault>> {
     due_keys(FENCES.all(state), move |file| is_too_old(*file, now))
+}
+
+pub fn inspect(state: &dyn State, region: RegionId, page: &mut Inspection) -> Result<(), Fault> {
+    UNRELAYED.inspect(state, page, |file, ()| Ok(Some(Row::Unrelayed(file))))?;
+    RECORDS.inspect(state, page, |file, Record { layout, chore }| {
+        let is_here = CHORES.get(state, &(region, chore))?.is_none();
+        Ok(Some(Row::Record { file, layout, is_here }))
+    })
 }

@@ -4,11 +4,13 @@
 //! what ended after T, so a day of churn does not slow a read at the tide mark.
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{DirId, Directory, Entry, File, Name, Time, Timed};
 use tidewater_store::{Fault, State};
 
+use crate::Inspection;
 use crate::table::{Cell, Table, due_keys};
 
 const PAST_ENTRIES: Table<(DirId, Time, Name), Past> = Table::new(b'h');
@@ -165,4 +167,13 @@ fn ended_by(
     time: Time,
 ) -> Result<impl Iterator<Item = Result<Ended, Fault>>, Fault> {
     Ok(due_keys(ENDED.scan(state, &(), &begins(state)?), move |ended| ended.0 <= time))
+}
+
+pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
+    PAST_DIRS.inspect(state, page, |(id, until), version| {
+        Ok(Some(Row::Dir { id, access: version.value.access, since: version.time, until }))
+    })?;
+    PAST_ENTRIES.inspect(state, page, |(dir, until, name), past| {
+        Ok(Some(Row::Entry { dir, name, found: past.found, until }))
+    })
 }

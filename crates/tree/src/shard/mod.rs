@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Steps, Vote};
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::write::{Mutate, Op, Outcome};
-use tidewater_protocol::{ClusterMap, Entry, Failure, FileId, No, ShardId, Time, Timed};
+use tidewater_protocol::{ClusterMap, Entry, Failure, FileId, No, RegionId, ShardId, Time, Timed};
 use tidewater_store::{Fault, State};
 
 use crate::rules::Case;
-use crate::{locks, outcomes};
+use crate::{Inspection, locks, outcomes};
 pub use files::Files;
 use intents::Intents;
 use paths::Breaks;
@@ -120,6 +120,13 @@ impl Shard {
         Ok(outcomes::any_expired(state, now)?
             || history::any_ended_by(state, self.prunable(now, until))?
             || self.files.any_stale_fence(state, now)?)
+    }
+
+    /// Fills `page` with rows, as a replica in `region` sees them.
+    pub fn inspect(&self, state: &dyn State, region: RegionId, page: &mut Inspection) -> Result<(), Fault> {
+        dirs::inspect(state, page)?;
+        history::inspect(state, page)?;
+        files::inspect(state, region, page)
     }
 
     fn mutate(

@@ -1,0 +1,61 @@
+//! Checks one region of a running cluster. It changes nothing, and needs an admin's credential.
+//!
+//! It reads the rows of every shard and of the coordinator, puts together the tree of one instant, and
+//! then visits every block. Much may change meanwhile: a file is purged, or a volume is repaired. So
+//! whatever looks wrong is looked for again in a second pass, and only what both find is a problem.
+
+mod blocks;
+mod problem;
+mod rows;
+mod tree;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewater_client::{Client, Result};
+use tokio::time::sleep;
+
+pub use problem::{Damage, Problem};
+
+/// Long enough for a transaction to settle, and for a change to reach another region.
+const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(1);
+
+/// How closely blocks are looked at.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Depth {
+    /// Each must be there, up to its last page.
+    Presence,
+    /// Each is read whole, and compared with its checksums, its span's and its parity.
+    Contents,
+}
+
+/// What a check saw.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Findings {
+    /// How many directories there are.
+    pub directories: u64,
+    /// How many files there are.
+    pub files: u64,
+    /// How many blocks were visited, those of removed files too.
+    pub blocks: u64,
+    /// What is wrong.
+    pub problems: BTreeSet<Problem>,
+}
+
+/// Checks the region of `client`.
+pub async fn check(client: &Client, depth: Depth) -> Result<Findings> {
+    let first = pass(client, depth).await?;
+    if first.problems.is_empty() {
+        return Ok(first);
+    }
+    sleep(PAUSE_BETWEEN_PASSES).await;
+    let second = pass(client, depth).await?;
+    Ok(Findings { problems: &first.problems & &second.problems, ..second })
+}
+
+async fn pass(client: &Client, depth: Depth) -> Result<Findings> {
+    let tree = rows::read(client).await?;
+    let mut findings = tree.findings();
+    blocks::visit(client, &tree, depth, &mut findings).await?;
+    Ok(findings)
+}

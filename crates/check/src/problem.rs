@@ -1,0 +1,66 @@
+//! All that can be wrong.
+
+use tidewater_protocol::{DirId, FileId, ShardId, VolumeId};
+
+/// One thing that is wrong. A `path` starts with an id where it does not reach the root.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Problem {
+    #[error("shard {shard} has an intent that is not being settled, so the tree cannot be checked")]
+    StrandedIntent { shard: ShardId },
+    #[error("{} and {} are the same entry", paths[0], paths[1])]
+    ListedTwice { paths: [String; 2] },
+    #[error("directory {dir} cannot be reached from the root")]
+    Unreachable { dir: DirId },
+    #[error("{path} leads to a directory that does not exist")]
+    Dangling { path: String },
+    #[error("{path} is in a directory that does not exist")]
+    Orphan { path: String },
+    #[error("the coordinator and the shards disagree about directory {dir}")]
+    Disagreement { dir: DirId },
+    #[error("{path} has blocks but no record, or one that differs from its entry")]
+    BadRecord { path: String },
+    #[error("file {file} has a record, but no entry now or in the history")]
+    Unlisted { file: FileId },
+    #[error("the bytes of {path} do not match their checksum")]
+    Garbled { path: String },
+    #[error("span {span} of file {file}, in volume {volume}: {damage}")]
+    Span { file: FileId, span: usize, volume: VolumeId, damage: Damage },
+}
+
+/// What is wrong with a span.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Damage {
+    #[error("the volume has no disks in this region")]
+    NoSite,
+    #[error("block {0} is missing")]
+    Missing(usize),
+    #[error("block {0} is damaged")]
+    Damaged(usize),
+    #[error("the disk of block {0} does not answer")]
+    Silent(usize),
+    #[error("its blocks do not match its checksum, or each other")]
+    Inconsistent,
+}
+
+impl Problem {
+    /// A word for scripts.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Problem::StrandedIntent { .. } => "stranded-intent",
+            Problem::ListedTwice { .. } => "listed-twice",
+            Problem::Unreachable { .. } => "unreachable-directory",
+            Problem::Dangling { .. } => "dangling-entry",
+            Problem::Orphan { .. } => "orphan",
+            Problem::Disagreement { .. } => "coordinator-disagrees",
+            Problem::BadRecord { .. } => "bad-record",
+            Problem::Unlisted { .. } => "unlisted-file",
+            Problem::Garbled { .. } => "garbled-file",
+            Problem::Span { damage: Damage::NoSite | Damage::Missing(_), .. } => "missing-block",
+            Problem::Span { damage: Damage::Damaged(_), .. } => "damaged-block",
+            Problem::Span { damage: Damage::Silent(_), .. } => "unreachable-block",
+            Problem::Span { damage: Damage::Inconsistent, .. } => "inconsistent-span",
+        }
+    }
+}

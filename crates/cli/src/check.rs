@@ -1,0 +1,86 @@
+//! `check`.
+
+use anyhow::{Context, Result, bail};
+use futures::future::try_join_all;
+use serde::Serialize;
+use tidewater_check::{Depth, Findings};
+use tidewater_client::Client;
+
+use crate::options::Options;
+use crate::output;
+use crate::process::Exit;
+
+/// Check, while the cluster runs, that the tree is whole and that every span has its blocks
+///
+/// Every region is checked, unless one is named. The exit code is 1 if there are problems.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater check --contents")]
+pub struct Check {
+    /// Read every block, and compare it with its checksums and its parity
+    #[arg(long)]
+    contents: bool,
+    /// Print one JSON value
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize, Default)]
+struct Report<'a> {
+    problems: Vec<Problem<'a>>,
+    regions: Vec<Region<'a>>,
+}
+
+#[derive(Serialize)]
+struct Problem<'a> {
+    region: &'a str,
+    kind: &'static str,
+    message: String,
+}
+
+#[derive(Serialize)]
+struct Region<'a> {
+    name: &'a str,
+    directories: u64,
+    files: u64,
+    blocks: u64,
+}
+
+impl Check {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let file = &options.cluster_file()?;
+        let regions = match options.region.as_deref().filter(|name| !name.is_empty()) {
+            Some(name) => vec![file.region(Some(name))?],
+            None => file.regions.iter().collect(),
+        };
+        let depth = if self.contents { Depth::Contents } else { Depth::Presence };
+        let checks = regions.iter().map(|region| async move {
+            let client = Client::from_file(file, Some(&region.name), options.timeout).await;
+            let findings = async { tidewater_check::check(&client?, depth).await };
+            findings.await.with_context(|| format!("cannot check {}", region.name))
+        });
+        let mut report = Report::default();
+        for (region, findings) in regions.iter().zip(try_join_all(checks).await?) {
+            report.add(&region.name, findings);
+        }
+        if self.json { output::json(&report)? } else { report.print()? }
+        match report.problems.len() {
+            0 => Ok(()),
+            count => bail!(Exit(1, format!("problems found: {count}"))),
+        }
+    }
+}
+
+impl<'a> Report<'a> {
+    fn add(&mut self, name: &'a str, Findings { directories, files, blocks, problems }: Findings) {
+        self.regions.push(Region { name, directories, files, blocks });
+        let described = problems.iter().map(|it| Problem { region: name, kind: it.kind(), message: it.to_string() });
+        self.problems.extend(described);
+    }
+
+    fn print(&self) -> Result<()> {
+        output::lines(self.problems.iter().map(|it| format!("{}: {}", it.region, it.message)))?;
+        output::lines(self.regions.iter().map(|Region { name, directories, files, blocks }| {
+            format!("{name}: checked {directories} directories, {files} files and {blocks} blocks")
+        }))
+    }
+}

@@ -1,0 +1,51 @@
+//! Reading a replica's rows as they are, to check that they fit together.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::read::Found;
+use crate::{Access, DirId, FileId, GroupId, Layout, Name, Time, call};
+
+/// Reads one page of the rows of a shard or of the coordinator.
+///
+/// The pages are no snapshot. But live rows come before ended ones, so as long as each page is read at
+/// a later time than the last, a version that ends meanwhile is on at least one of them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inspect {
+    /// The group.
+    pub group: GroupId,
+    /// The replica's log time must be at least this.
+    pub seen: Time,
+    /// The `next` of the previous page, or nothing.
+    pub from: Bytes,
+}
+call!(Inspect => Rows);
+
+/// The reply to [`Inspect`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows {
+    /// The replica's log time.
+    pub time: Time,
+    /// Its safe time, which an intent holds back.
+    pub safe_time: Time,
+    /// The rows.
+    pub rows: Vec<Row>,
+    /// Where the next page begins, if there is one.
+    pub next: Option<Bytes>,
+}
+
+/// One row. What is live lasts until [`Time::MAX`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants describe their fields")]
+pub enum Row {
+    /// A file's record, and whether its blocks should be in the replica's region by now.
+    Record { file: FileId, layout: Layout, is_here: bool },
+    /// A version of a directory.
+    Dir { id: DirId, access: Access, since: Time, until: Time },
+    /// A version of an entry.
+    Entry { dir: DirId, name: Name, found: Found, until: Time },
+    /// A file whose purge is on its way to its home.
+    Unrelayed(FileId),
+    /// A directory as the coordinator has it, unchanged since that time.
+    Link { id: DirId, parent: DirId, name: Name, access: Access, since: Time },
+}
