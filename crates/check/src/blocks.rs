@@ -25,7 +25,12 @@ const BYTES_AT_ONCE: usize = 128 << 20;
 const PATIENCE: Duration = Duration::from_secs(10);
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
 
-pub async fn visit(client: &Client, tree: &Tree, depth: Depth, findings: &mut Findings) -> Result<()> {
+pub async fn visit(
+    client: &Client,
+    tree: &Tree,
+    depth: Depth,
+    findings: &mut Findings,
+) -> Result<()> {
     let records = tree.records.iter().filter(|(_, (_, is_here))| *is_here);
     let spans = records.flat_map(|(&file, (layout, _))| {
         layout.spans.iter().enumerate().map(move |(number, &span)| (file, number, span))
@@ -35,12 +40,17 @@ pub async fn visit(client: &Client, tree: &Tree, depth: Depth, findings: &mut Fi
     let visitor = &Visitor { client, depth, room: Semaphore::new(BYTES_AT_ONCE) };
 
     let visits = stream::iter(spans).map(|(file, number, span)| async move {
-        let site = volumes.get(&span.volume).and_then(|it| Some((it.geometry, it.sites.get(&client.region())?)));
+        let site = volumes
+            .get(&span.volume)
+            .and_then(|it| Some((it.geometry, it.sites.get(&client.region())?)));
         let damage = match site {
-            Some((geometry, site)) => visitor.span(SpanId::new(file, number, span, geometry), site).await,
+            Some((geometry, site)) => {
+                visitor.span(SpanId::new(file, number, span, geometry), site).await
+            }
             None => vec![Damage::NoSite],
         };
-        let problem = move |damage| Problem::Span { file, span: number, volume: span.volume, damage };
+        let problem =
+            move |damage| Problem::Span { file, span: number, volume: span.volume, damage };
         (site.map_or(0, |(geometry, _)| geometry.width()), damage.into_iter().map(problem))
     });
     let mut visits = visits.buffer_unordered(SPANS_AT_ONCE);
@@ -51,7 +61,10 @@ pub async fn visit(client: &Client, tree: &Tree, depth: Depth, findings: &mut Fi
     Ok(())
 }
 
-async fn volumes(client: &Client, wanted: impl Iterator<Item = VolumeId>) -> Result<BTreeMap<VolumeId, Volume>> {
+async fn volumes(
+    client: &Client,
+    wanted: impl Iterator<Item = VolumeId>,
+) -> Result<BTreeMap<VolumeId, Volume>> {
     let mut volumes = BTreeMap::new();
     for around in wanted.collect::<BTreeSet<_>>() {
         if !volumes.contains_key(&around) {
@@ -74,8 +87,10 @@ impl Visitor<'_> {
         if !span.is_valid() {
             return vec![Damage::Inconsistent];
         }
-        let _room = self.room.acquire_many(if self.depth == Depth::Contents { span.len } else { 0 }).await;
-        let reads = site.disks.iter().enumerate().map(|(index, &at)| self.block(at, span.block(index)));
+        let _room =
+            self.room.acquire_many(if self.depth == Depth::Contents { span.len } else { 0 }).await;
+        let reads =
+            site.disks.iter().enumerate().map(|(index, &at)| self.block(at, span.block(index)));
         let (mut blocks, mut damage) = (Vec::new(), Vec::new());
         for read in join_all(reads).await {
             match read {
@@ -97,7 +112,10 @@ impl Visitor<'_> {
         }
         let map = self.client.map();
         let node = map.nodes.get(&at.node).ok_or(Damage::Silent(index))?;
-        let (peer, call) = (self.client.peers().node(at.node, &node.address), ReadBlock { disk: at.disk, block, pages });
+        let (peer, call) = (
+            self.client.peers().node(at.node, &node.address),
+            ReadBlock { disk: at.disk, block, pages },
+        );
         let read = async {
             loop {
                 match peer.call_with(&call, Default::default()).await {
@@ -108,7 +126,9 @@ impl Visitor<'_> {
         };
         match timeout(PATIENCE, read).await {
             Ok(Ok((Ok(_), _))) if self.depth == Depth::Presence => Ok(None),
-            Ok(Ok((Ok(sums), data))) => Block::check(block, sums, data).map(Some).map_err(|_| Damage::Damaged(index)),
+            Ok(Ok((Ok(sums), data))) => {
+                Block::check(block, sums, data).map(Some).map_err(|_| Damage::Damaged(index))
+            }
             Ok(Ok((Err(Refusal::Missing | Refusal::NoSuchDisk), _))) => Err(Damage::Missing(index)),
             Ok(Ok((Err(_), _))) => Err(Damage::Damaged(index)),
             Ok(Err(_)) | Err(_) => Err(Damage::Silent(index)),

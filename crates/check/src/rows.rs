@@ -24,7 +24,9 @@ pub async fn read(client: &Client) -> Result<Tree> {
     let deadline = Instant::now() + INTENT_PATIENCE;
     let groups = client.map().shards.groups().filter(|&group| group != GroupId::Registry);
     let mut read = stream::iter(groups)
-        .map(|group| async move { rows_of(client, group, time, deadline).await.map(|rows| (group, rows)) })
+        .map(|group| async move {
+            rows_of(client, group, time, deadline).await.map(|rows| (group, rows))
+        })
         .buffer_unordered(GROUPS_AT_ONCE);
     let mut tree = Tree::at(time);
     while let Some((group, rows)) = read.try_next().await? {
@@ -37,7 +39,12 @@ pub async fn read(client: &Client) -> Result<Tree> {
 }
 
 /// All rows of `group`, once its state at `time` is final. `None` if that does not come about.
-async fn rows_of(client: &Client, group: GroupId, time: Time, deadline: Instant) -> Result<Option<Vec<Row>>> {
+async fn rows_of(
+    client: &Client,
+    group: GroupId,
+    time: Time,
+    deadline: Instant,
+) -> Result<Option<Vec<Row>>> {
     let (mut call, mut rows) = (Inspect { group, seen: time, from: Bytes::new() }, Vec::new());
     loop {
         let page = client.call_replica(group, &call).await?;

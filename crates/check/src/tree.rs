@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use tidewater_blocks::crc32c;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::{
-    Access, Contents, DirId, Entry, FileId, HashMap, HashSet, Layout, MAX_DEPTH, Name, ShardId, Time,
+    Access, Contents, DirId, Entry, FileId, HashMap, HashSet, Layout, MAX_DEPTH, Name, ShardId,
+    Time,
 };
 
 use crate::{Findings, Problem};
@@ -51,7 +52,9 @@ impl Tree {
             Row::Link { id, parent, name, access, since } => {
                 self.links.insert(id, (since <= self.time).then_some(((parent, name), access)));
             }
-            Row::Record { file, layout, is_here } => drop(self.records.insert(file, (layout, is_here))),
+            Row::Record { file, layout, is_here } => {
+                drop(self.records.insert(file, (layout, is_here)))
+            }
             Row::Unrelayed(file) => drop(self.owned.insert(file)),
         }
     }
@@ -62,7 +65,9 @@ impl Tree {
         let paths = Paths::of(&self.entries);
         if problems.is_empty() {
             problems.extend(self.listed_twice(&paths));
-            problems.extend(self.entries.iter().filter_map(|(at, it)| self.check_entry(&paths, at, it)));
+            problems.extend(
+                self.entries.iter().filter_map(|(at, it)| self.check_entry(&paths, at, it)),
+            );
             problems.extend(self.check_dirs(&paths));
             let unlisted = self.records.keys().filter(|file| !self.owned.contains(file));
             problems.extend(unlisted.map(|&file| Problem::Unlisted { file }));
@@ -96,7 +101,9 @@ impl Tree {
             Entry::File(file) => file,
         };
         match &file.contents {
-            Contents::Inline { bytes, crc } => (crc32c(bytes) != *crc).then(|| Problem::Garbled { path: path() }),
+            Contents::Inline { bytes, crc } => {
+                (crc32c(bytes) != *crc).then(|| Problem::Garbled { path: path() })
+            }
             Contents::Stored(stored) => {
                 let agrees = self.records.get(&file.id).is_some_and(|(layout, _)| {
                     layout.size() == stored.size && stored.layout.iter().all(|it| it == layout)
@@ -120,7 +127,8 @@ impl Tree {
             }
             (!agrees).then_some(Problem::Disagreement { dir })
         });
-        let unknown = self.links.iter().filter(|(dir, link)| link.is_some() && !self.dirs.contains_key(dir));
+        let unknown =
+            self.links.iter().filter(|(dir, link)| link.is_some() && !self.dirs.contains_key(dir));
         known.chain(unknown.map(|(&dir, _)| Problem::Disagreement { dir }))
     }
 }
@@ -142,7 +150,8 @@ impl<'a> Paths<'a> {
 
     /// `dir` and what is above it. A cycle ends once it is longer than any true path.
     fn ancestors(&self, dir: DirId) -> impl Iterator<Item = DirId> {
-        std::iter::successors(Some(dir), |dir| self.0.get(dir).map(|place| place.0)).take(self.0.len() + 1)
+        std::iter::successors(Some(dir), |dir| self.0.get(dir).map(|place| place.0))
+            .take(self.0.len() + 1)
     }
 
     fn to(&self, (dir, name): &Place) -> String {

@@ -62,7 +62,11 @@ impl Check {
         for (region, findings) in regions.iter().zip(try_join_all(checks).await?) {
             report.add(&region.name, findings);
         }
-        if self.json { output::json(&report)? } else { report.print()? }
+        if self.json {
+            output::json(&report)?
+        } else {
+            report.print()?
+        }
         match report.problems.len() {
             0 => Ok(()),
             count => bail!(Exit(1, format!("problems found: {count}"))),
@@ -73,7 +77,11 @@ impl Check {
 impl<'a> Report<'a> {
     fn add(&mut self, name: &'a str, Findings { directories, files, blocks, problems }: Findings) {
         self.regions.push(Region { name, directories, files, blocks });
-        let described = problems.iter().map(|it| Problem { region: name, kind: it.kind(), message: it.to_string() });
+        let described = problems.iter().map(|it| Problem {
+            region: name,
+            kind: it.kind(),
+            message: it.to_string(),
+        });
         self.problems.extend(described);
     }
 

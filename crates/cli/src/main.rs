@@ -3,10 +3,11 @@
 //! Each command is a struct of its arguments with a `run` method, and one line in [`Command`]. Its
 //! doc comment is its help. [`process::report`] turns its error into an exit code.
 
+mod admin;
 mod bench;
 mod change;
-mod demo;
 mod check;
+mod demo;
 mod deploy;
 mod dev;
 mod get;
@@ -76,6 +77,7 @@ enum Command {
     Bench(bench::Bench),
     Demo(demo::Demo),
     Check(check::Check),
+    Admin(admin::Admin),
     Dev(dev::Dev),
     Init(deploy::Init),
     Issue(deploy::Issue),
@@ -105,6 +107,7 @@ impl Command {
             Command::Bench(command) => block_on(command.run(options)),
             Command::Demo(command) => block_on(command.run()),
             Command::Check(command) => block_on(command.run(options)),
+            Command::Admin(command) => block_on(command.run(options)),
             Command::Dev(command) => block_on(command.run()),
             Command::Init(command) => command.run(),
             Command::Issue(command) => command.run(),

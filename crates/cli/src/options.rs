@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use jiff::{SignedDuration, Timestamp};
 use tidewater_client::{Client, ClusterFile, Error, Time};
+use tidewater_deploy::Deployment;
 
 use crate::process::Exit;
 
@@ -31,6 +32,11 @@ impl Options {
 
     pub fn cluster_file(&self) -> Result<ClusterFile> {
         Ok(ClusterFile::load(self.cluster_path()?)?)
+    }
+
+    /// The deployment whose cluster file is in use, if it lies beside the cluster's authority.
+    pub fn deployment(&self) -> Option<Deployment> {
+        Some(Deployment::at(self.cluster.as_ref()?.parent()?)).filter(Deployment::exists)
     }
 
     /// Connects for a command that only reads.

@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::Serialize;
-use tidewater_net::{Authority, ClusterFile, ConfigError, RegionEntry};
-use tidewater_protocol::{ClusterId, ClusterMap, NodeKind, Role};
+use tidewater_net::{Authority, ClusterFile, ConfigError, RegionEntry, read_toml};
+use tidewater_protocol::{ClusterId, ClusterMap, NodeId, NodeKind, Role};
 
-use crate::{Hosts, NodeConfig};
+use crate::{Disk, Host, Hosts, NodeConfig};
 
 /// A directory with `cluster.toml`, `authority.key`, and `nodes/NAME.toml` for each node.
 #[derive(Debug, Clone)]
@@ -50,23 +50,61 @@ impl Deployment {
         std::fs::create_dir_all(&nodes).map_err(|error| ConfigError::file(&nodes, error))?;
         write_secret(&self.authority_key(), &authority.key())?;
         for (id, region, host) in hosts.nodes() {
-            let mut config = NodeConfig {
-                name: host.name.clone(),
-                region: map.regions[usize::from(region.0)].name.clone(),
-                listen: host.listen.clone().unwrap_or_else(|| host.address.clone()),
-                threads: None,
-                data_dir: host.data_dir.clone(),
-                cache: None,
-                founding: map.clone(),
-                disks: host.disks.clone(),
-                cluster: authority.issue(&Role::Node(id), None, entries(&map))?,
-            };
+            let cluster = authority.issue(&Role::Node(id), None, entries(&map))?;
+            let mut config = NodeConfig::new(host, region, &map, cluster);
             adjust(&mut config);
             write_toml(&self.node_config(&host.name), &config)?;
         }
         // This comes last, so that a founding that was interrupted can be done again.
         write_toml(&self.cluster_file(), &authority.issue(&Role::Admin, None, entries(&map))?)?;
         Ok(map)
+    }
+
+    /// Whether the directory holds an authority, and so can issue credentials.
+    pub fn exists(&self) -> bool {
+        self.authority_key().exists()
+    }
+
+    /// Writes the configuration of a node that `map` has just gained.
+    pub fn add_node(&self, id: NodeId, host: &Host, map: &ClusterMap) -> Result<(), ConfigError> {
+        let cluster = self.issue(&Role::Node(id), None)?;
+        let config = NodeConfig::new(host, map.nodes[&id].region, map, cluster);
+        write_toml(&self.node_config(&host.name), &config)
+    }
+
+    /// Gives a storage node another disk, which it takes up when it is next started.
+    pub fn add_disk(&self, name: &str, disk: Disk) -> Result<(), ConfigError> {
+        let path = self.node_config(name);
+        let mut config: NodeConfig = read_toml(&path)?;
+        if config.disks.iter().any(|other| other.path == disk.path) {
+            return Err(ConfigError::file(&path, "it has that disk already"));
+        }
+        config.disks.push(disk);
+        config.work()?;
+        write_toml(&path, &config)
+    }
+
+    /// Brings the files up to date with `map`: they name its metadata nodes, and no node that has left.
+    pub fn follow(&self, map: &ClusterMap) -> Result<(), ConfigError> {
+        for path in self.node_configs()? {
+            let mut config: NodeConfig = read_toml(&path)?;
+            config.cluster.regions = entries(map);
+            match map.nodes.contains_key(&config.id()?) {
+                true => write_toml(&path, &config)?,
+                false => std::fs::remove_file(&path).map_err(|it| ConfigError::file(&path, it))?,
+            }
+        }
+        let mut admin = ClusterFile::load(&self.cluster_file())?;
+        admin.regions = entries(map);
+        write_toml(&self.cluster_file(), &admin)
+    }
+
+    /// The configuration files of all nodes.
+    pub fn node_configs(&self) -> Result<Vec<PathBuf>, ConfigError> {
+        let dir = self.0.join("nodes");
+        let files = std::fs::read_dir(&dir).map_err(|error| ConfigError::file(&dir, error))?;
+        let paths = files.flatten().map(|file| file.path());
+        Ok(paths.filter(|path| path.extension().is_some_and(|it| it == "toml")).collect())
     }
 
     /// Makes a cluster file with a new credential.

@@ -133,7 +133,8 @@ impl Hosts {
 }
 
 impl Host {
-    fn kind(&self) -> Result<NodeKind, ConfigError> {
+    /// Checks the node, and says what it is.
+    pub fn kind(&self) -> Result<NodeKind, ConfigError> {
         let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
         if self.name.is_empty() || !self.name.chars().all(is_plain) {
             let problem = format!("`{}` may hold only letters, digits and -_.", self.name);

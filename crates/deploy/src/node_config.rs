@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use tidewater_net::{ClusterFile, ConfigError, check_address, read_toml};
-use tidewater_protocol::{ClusterMap, NodeId, NodeKind, Role};
+use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId, Role};
+
+use crate::Host;
 
 /// A node's configuration. It holds a private key, so it is a secret.
 #[derive(Clone, Serialize, Deserialize)]
@@ -24,7 +26,7 @@ pub struct NodeConfig {
     pub data_dir: Option<PathBuf>,
     /// How much memory a metadata node may use to cache them.
     pub cache: Option<ByteSize>,
-    /// The map that the cluster was founded with, which must never be edited.
+    /// The map that the cluster was founded with, or that this node joined with. It must never be edited.
     #[serde(with = "as_json")]
     pub founding: ClusterMap,
     /// Where a storage node keeps blocks.
@@ -76,6 +78,25 @@ impl<'a> Work<'a> {
 }
 
 impl NodeConfig {
+    pub(crate) fn new(
+        host: &Host,
+        region: RegionId,
+        map: &ClusterMap,
+        cluster: ClusterFile,
+    ) -> Self {
+        NodeConfig {
+            name: host.name.clone(),
+            region: map.regions[usize::from(region.0)].name.clone(),
+            listen: host.listen.clone().unwrap_or_else(|| host.address.clone()),
+            threads: None,
+            data_dir: host.data_dir.clone(),
+            cache: None,
+            founding: map.clone(),
+            disks: host.disks.clone(),
+            cluster,
+        }
+    }
+
     /// Reads and checks a configuration. Its relative paths start at the file's directory.
     pub fn load(path: &Path) -> Result<NodeConfig, ConfigError> {
         let mut config: NodeConfig = read_toml(path)?;

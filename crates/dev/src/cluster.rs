@@ -13,7 +13,7 @@ use tidewater_protocol::NodeKind;
 use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
-use crate::plan::{Plan, PlannedNode, data_dir};
+use crate::plan::{Plan, PlannedNode};
 use crate::process::Process;
 use crate::{REGIONS, Shape, Signal, ready, relay};
 
@@ -88,28 +88,28 @@ impl DevCluster {
             region: node.region.clone(),
             role: node.kind,
             pid: self.process(&node.name).pid(),
-            data_dir: self.dir.join(data_dir(&node.name)),
+            data_dir: node.data_dir.clone(),
             address: node.address.clone(),
         };
-        self.plan.nodes.iter().map(describe).collect()
+        self.planned().iter().map(describe).collect()
     }
 
     /// Starts whatever is not running, and waits until the cluster serves.
     pub async fn up(&self) -> Result<()> {
-        let peers = self.peers()?;
+        let (peers, nodes) = (self.peers()?, self.planned());
         if let Some(config) = &self.plan.relay {
             let mut command = Command::new(&self.program);
             command.args(["dev", "relay"]).arg(&self.dir);
             self.keep_starting(RELAY, command, async || relay::refresh(config).await).await?;
         }
-        try_join_all(self.plan.nodes.iter().map(|node| self.start_node(&peers, node))).await?;
+        try_join_all(nodes.iter().map(|node| self.start_node(&peers, node))).await?;
 
         // Whatever is cut off from the primary serves what it has, which is all it can do.
         let cut = relay::cut_regions(&self.dir);
         let is_joined = |node: &&PlannedNode| {
             node.region == REGIONS[0] || !(cut.contains(&node.region) || cut.contains(REGIONS[0]))
         };
-        let joined: Vec<_> = self.plan.nodes.iter().filter(is_joined).collect();
+        let joined: Vec<_> = nodes.iter().filter(is_joined).collect();
         let serves = until(START_PATIENCE, async || {
             if let Some(node) = joined.iter().find(|node| self.process(&node.name).pid().is_none())
             {
@@ -122,27 +122,27 @@ impl DevCluster {
 
     /// Starts one node unless it is running, and waits until it answers. It may still be behind.
     pub async fn start(&self, name: &str) -> Result<()> {
-        self.start_node(&self.peers()?, self.node(name)?).await
+        self.start_node(&self.peers()?, &self.node(name)?).await
     }
 
     /// Sends a signal to one node, if it is running.
     pub fn signal(&self, name: &str, signal: Signal) -> Result<()> {
-        self.process(&self.node(name)?.name).signal(signal)
+        self.process(name).signal(signal)
     }
 
     /// Kills one node, and waits until it has let go of its files.
     pub async fn kill(&self, name: &str) -> Result<()> {
-        self.stop(&[&self.node(name)?.name], Signal::KILL, KILL_PATIENCE).await
+        self.stop(&[name.to_owned()], Signal::KILL, KILL_PATIENCE).await
     }
 
     /// Stops every process. The data stays, and nothing else does, as after a reboot.
     pub async fn down(&self) -> Result<()> {
-        let all: Vec<_> = self.plan.nodes.iter().map(|node| &*node.name).chain([RELAY]).collect();
+        let all = Process::names(&self.dir);
         if self.stop(&all, Signal::TERM, STOP_PATIENCE).await.is_err() {
             self.stop(&all, Signal::KILL, KILL_PATIENCE).await?;
         }
         let cluster = self.cluster_file()?.id;
-        for node in &self.plan.nodes {
+        for node in self.planned() {
             tidewater_consensus::forget_high_water(cluster, node.id)?;
         }
         Ok(())
@@ -201,7 +201,7 @@ impl DevCluster {
         answered.await.with_context(|| format!("{name} runs but does not answer"))?
     }
 
-    async fn stop(&self, names: &[&str], signal: Signal, patience: Duration) -> Result<()> {
+    async fn stop(&self, names: &[String], signal: Signal, patience: Duration) -> Result<()> {
         for name in names {
             self.process(name).signal(signal)?;
             self.process(name).signal(Signal::CONT)?;
@@ -219,9 +219,16 @@ impl DevCluster {
         anyhow::anyhow!("{name} has ended. {}", self.process(name).last_words())
     }
 
-    fn node(&self, name: &str) -> Result<&PlannedNode, ConfigError> {
-        let found = self.plan.nodes.iter().find(|node| node.name == name);
+    fn node(&self, name: &str) -> Result<PlannedNode, ConfigError> {
+        let found = PlannedNode::load(&self.deployment().node_config(name));
         found.ok_or_else(|| ConfigError::file(&self.dir, format!("it has no node `{name}`")))
+    }
+
+    fn planned(&self) -> Vec<PlannedNode> {
+        let configs = self.deployment().node_configs().unwrap_or_default();
+        let mut nodes: Vec<_> = configs.iter().filter_map(|path| PlannedNode::load(path)).collect();
+        nodes.sort_by_key(|node| node.id);
+        nodes
     }
 
     fn process(&self, name: &str) -> Process {

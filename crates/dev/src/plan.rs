@@ -2,13 +2,13 @@
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use tidewater_deploy::{Deployment, Disk, Host, Hosts, NodeConfig, RegionHosts};
+use tidewater_deploy::{Deployment, Disk, Host, Hosts, NodeConfig, RegionHosts, Work};
 use tidewater_net::ConfigError;
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::{NodeId, NodeKind, ShardCount};
@@ -63,18 +63,34 @@ impl Default for Shape {
 /// What was decided when the cluster was founded: the contents of `dev.toml`.
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
-    pub nodes: Vec<PlannedNode>,
     /// There is none if there is only one region.
     pub relay: Option<RelayConfig>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// A node that has a configuration file. `tidewater admin` adds and removes those.
 pub struct PlannedNode {
     pub id: NodeId,
     pub name: String,
     pub region: String,
     pub kind: NodeKind,
     pub address: String,
+    pub data_dir: PathBuf,
+}
+
+impl PlannedNode {
+    pub fn load(path: &Path) -> Option<PlannedNode> {
+        let config = NodeConfig::load(path).ok()?;
+        let (kind, data_dir) = match config.work().ok()? {
+            Work::Meta(data_dir) => (NodeKind::Meta, data_dir),
+            Work::Storage(disks) => (NodeKind::Storage, disks[0].path.parent()?),
+        };
+        // Paths start at the file's directory, and this cluster's own lead out of it at once.
+        let own = data_dir.strip_prefix(path.with_file_name("..")).ok();
+        let data_dir =
+            own.map_or(Some(data_dir.into()), |own| Some(path.ancestors().nth(2)?.join(own)))?;
+        let (id, NodeConfig { name, region, listen: address, .. }) = (config.id().ok()?, config);
+        Some(PlannedNode { id, name, region, kind, address, data_dir })
+    }
 }
 
 impl Shape {
@@ -86,17 +102,10 @@ impl Shape {
         let mut addresses = Addresses::new();
         let hosts = self.hosts(&mut addresses)?;
         let links = self.links(&hosts, &mut addresses)?;
-        let map = deployment.found(&hosts, |config| self.adjust(config, &links))?;
-        let nodes = map.nodes.into_iter().map(|(id, node)| PlannedNode {
-            id,
-            name: node.name,
-            region: REGIONS[usize::from(node.region.0)].into(),
-            kind: node.kind,
-            address: node.address,
-        });
+        deployment.found(&hosts, |config| self.adjust(config, &links))?;
         let control = addresses.next()?;
         let relay = (!links.is_empty()).then_some(RelayConfig { control, links });
-        Ok(Plan { nodes: nodes.collect(), relay })
+        Ok(Plan { relay })
     }
 
     fn hosts(&self, addresses: &mut Addresses) -> Result<Hosts> {
@@ -123,7 +132,7 @@ impl Shape {
         let is_meta = kind == NodeKind::Meta;
         let name = format!("{region}-{}-{number}", if is_meta { "meta" } else { "storage" });
         // It is relative to the node's file, so that the whole directory can be moved.
-        let data_dir = PathBuf::from("..").join(data_dir(&name));
+        let data_dir = Path::new("../data").join(&name);
         let disk = |n| Disk { path: data_dir.join(format!("disk-{n}")), size: self.disk_size };
         let disks = if is_meta { Vec::new() } else { (1..=self.disks).map(disk).collect() };
         Host { name, address, listen: None, data_dir: is_meta.then_some(data_dir), disks }
@@ -156,11 +165,6 @@ impl Shape {
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         config.threads = NonZeroUsize::new(cores.div_ceil(alike));
     }
-}
-
-/// Where a node's state is, within the cluster's directory.
-pub fn data_dir(name: &str) -> PathBuf {
-    PathBuf::from("data").join(name)
 }
 
 /// Free ports on a loopback address of the cluster's own, drawn from sixteen million.

@@ -25,6 +25,14 @@ impl Process {
         Process { pid_file, log_file: dir.join(format!("logs/{name}.log")) }
     }
 
+    /// The names of all that have been started, whether or not they are still part of the cluster.
+    pub fn names(dir: &Path) -> Vec<String> {
+        let files = fs::read_dir(dir.join("run")).into_iter().flatten().flatten();
+        files
+            .filter_map(|file| Some(file.file_name().to_str()?.strip_suffix(".pid")?.into()))
+            .collect()
+    }
+
     pub fn pid(&self) -> Option<u32> {
         let remembered = fs::read_to_string(&self.pid_file).ok()?;
         let pid = remembered.split(' ').next()?.parse().ok()?;

@@ -6,15 +6,15 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
+use tidewater_protocol::inspect::{Inspect, Rows};
 use tidewater_protocol::node::{CatchUp, Instant};
 use tidewater_protocol::read::{
     Answer, GetLayout, List, ListRemoved, Lookup, Resolve, StatDir, When,
 };
 use tidewater_protocol::{DirId, Failure, GroupId, Layout, No, RegionId, Time, Timed, call};
-use tidewater_protocol::inspect::{Inspect, Rows};
 use tidewater_store::{Fault, State};
-use tidewater_tree::{Inspection, coordinator};
 use tidewater_tree::shard::{Query, Reading};
+use tidewater_tree::{Inspection, coordinator};
 
 use crate::machine::{Group, TheCoordinator};
 use crate::node::{Node, authorize, within};
@@ -126,7 +126,9 @@ impl Node {
                 })
                 .await
             }
-            GroupId::Registry => Err(Failure::Malformed("the registry has calls of its own".into())),
+            GroupId::Registry => {
+                Err(Failure::Malformed("the registry has calls of its own".into()))
+            }
         }
     }
 

@@ -4,13 +4,17 @@ use std::sync::Arc;
 
 use tidewater_net::{Context, Router};
 use tidewater_protocol::Failure;
-use tidewater_protocol::node::{Hello, NodeStatus, ReplicaStatus, Status, Welcome};
+use tidewater_protocol::node::{Hello, NodeStatus, ReplicaStatus, Status, Vouch, Welcome};
 
 use crate::machine::Machine;
 use crate::node::Node;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, Node::hello).on(node, Node::status).on(node, Node::region_mark);
+    router
+        .on(node, Node::hello)
+        .on(node, Node::status)
+        .on(node, Node::vouch)
+        .on(node, Node::region_mark);
 }
 
 impl Node {
@@ -24,6 +28,11 @@ impl Node {
             mark: self.tide.borrow().mark().unwrap_or_default(),
             leaders,
         })
+    }
+
+    async fn vouch(self: Arc<Self>, _: Context, _: Vouch) -> Result<(), Failure> {
+        self.host.vouch().await;
+        Ok(())
     }
 
     async fn status(self: Arc<Self>, _: Context, _: Status) -> Result<NodeStatus, Failure> {

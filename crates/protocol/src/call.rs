@@ -70,6 +70,7 @@ methods! {
     2 Status: Reader,
     3 Instant: Reader,
     4 CatchUp: Reader,
+    5 Vouch: Admin,
 
     // The tree.
     10 Resolve: Reader,

@@ -90,3 +90,9 @@ pub struct ReplicaStatus {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetMap(pub ClusterMap);
 call!(SetMap => Result<(), String>);
+
+/// The operator's word that this node's disk is not old, so that it need not hear from voters that are
+/// gone for good. If the word is wrong, saved files may be lost.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouch;
+call!(Vouch => ());

@@ -8,7 +8,9 @@ use tidewater_client::{Client, DirId, Name, Time};
 use tidewater_protocol::block::{EraseBlocks, ReplaceBlock, SpanId, WriteBlock};
 use tidewater_protocol::txn::{Effect, Prepare, Settle, Steps};
 use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes};
-use tidewater_protocol::{Access, Call, Contents, Entry, File, GroupId, NodeId, Role, ShardId, TxnId};
+use tidewater_protocol::{
+    Access, Call, Contents, Entry, File, GroupId, NodeId, Role, ShardId, TxnId,
+};
 
 use crate::harness::{Cluster, PATIENCE, noise};
 
@@ -72,7 +74,8 @@ impl Rogue<'_> {
         let File { id, contents: Contents::Stored(stored), .. } = self.file(path) else { panic!() };
         let (span, region) = (stored.layout.unwrap().spans[0], self.client.region());
         let call = GetVolumes { region, around: span.volume };
-        let volumes = self.cluster.block_on(self.client.call_replica(GroupId::Registry, &call)).unwrap();
+        let volumes =
+            self.cluster.block_on(self.client.call_replica(GroupId::Registry, &call)).unwrap();
         let volume = volumes.into_iter().find(|volume| volume.id == span.volume).unwrap();
         (SpanId::new(id, 0, span, volume.geometry), volume.sites[&region].disks.clone())
     }
@@ -113,7 +116,15 @@ fn a_cluster_that_is_being_changed_has_no_problems() {
         cluster.block_on(churn).unwrap();
         checks.join().unwrap()
     });
-    found.iter().for_each(|ended| assert_eq!(ended.code, Some(0), "{}{}", String::from_utf8_lossy(&ended.stdout), ended.stderr));
+    found.iter().for_each(|ended| {
+        assert_eq!(
+            ended.code,
+            Some(0),
+            "{}{}",
+            String::from_utf8_lossy(&ended.stdout),
+            ended.stderr
+        )
+    });
     cluster.ok("sync --contents --region west");
     for region in cluster.json("check")["regions"].as_array().unwrap() {
         assert_eq!((&region["directories"], &region["files"]), (&3.into(), &2.into()));
@@ -134,7 +145,8 @@ fn each_kind_of_damage_to_the_tree_is_reported() {
     let take = |dir, entry: &str| Effect::MoveOut(dir, name(entry));
     let new_id = |n| tidewater_client::FileId::new(ShardId(0), rogue.client.now(), n);
     let access = Access { mode: 0o755, uid: 0, gid: 0 };
-    let garbled = File { id: new_id(1), contents: Contents::Inline { bytes: "tinY".into(), crc: 1 }, ..tiny };
+    let garbled =
+        File { id: new_id(1), contents: Contents::Inline { bytes: "tinY".into(), crc: 1 }, ..tiny };
     let unrecorded = File { id: new_id(2), ..stored.clone() };
     let Contents::Stored(contents) = stored.contents else { panic!() };
     let unlisted = Effect::Record(new_id(3), contents.layout.unwrap());
@@ -144,7 +156,11 @@ fn each_kind_of_damage_to_the_tree_is_reported() {
         ("garbled-file", vec![put(b, Entry::File(garbled))], vec![take(b, "x")]),
         ("bad-record", vec![put(b, Entry::File(unrecorded))], vec![take(b, "x")]),
         ("dangling-entry", vec![put(b, Entry::Directory(DirId(7)))], vec![take(b, "x")]),
-        ("unreachable-directory", vec![Effect::MakeDir(DirId(8), access)], vec![Effect::RemoveDir(DirId(8))]),
+        (
+            "unreachable-directory",
+            vec![Effect::MakeDir(DirId(8), access)],
+            vec![Effect::RemoveDir(DirId(8))],
+        ),
         (
             "coordinator-disagrees",
             vec![take(root, "a"), put(b, Entry::Directory(a))],
@@ -180,9 +196,13 @@ fn each_kind_of_damage_to_blocks_is_reported() {
 
     // Wrong parity under checksums that are right, as a bug in a writer would leave it.
     let wrong = Block::seal(parity, noise(2, span.block_bytes()).into());
-    let write = WriteBlock { disk: at.disk, epoch: Epoch::ANY, block: parity, sums: wrong.sums().clone() };
+    let write =
+        WriteBlock { disk: at.disk, epoch: Epoch::ANY, block: parity, sums: wrong.sums().clone() };
     rogue.call(at, &ReplaceBlock(write), wrong.data().clone()).unwrap();
-    assert_eq!((kinds(&cluster, ""), kinds(&cluster, "--contents")), ("".into(), "inconsistent-span".into()));
+    assert_eq!(
+        (kinds(&cluster, ""), kinds(&cluster, "--contents")),
+        ("".into(), "inconsistent-span".into())
+    );
 
     let node = cluster.node(&rogue.client.map().nodes[&at.node].name);
     let files = walkdir::WalkDir::new(&node.data_dir).into_iter().flatten();
@@ -192,7 +212,9 @@ fn each_kind_of_damage_to_blocks_is_reported() {
     std::fs::write(&path, bytes).unwrap();
     assert_eq!(kinds(&cluster, "--contents"), "damaged-block");
 
-    rogue.call(at, &EraseBlocks { disk: at.disk, blocks: vec![parity] }, Default::default()).unwrap();
+    rogue
+        .call(at, &EraseBlocks { disk: at.disk, blocks: vec![parity] }, Default::default())
+        .unwrap();
     assert_eq!(kinds(&cluster, ""), "missing-block");
     cluster.kill(&node.name);
     assert_eq!(kinds(&cluster, ""), "unreachable-block");

@@ -1,5 +1,6 @@
 //! Real processes, driven through the `tidewater` binary as a user or a script would.
 
+mod admin;
 mod bench;
 mod check;
 mod commands;

@@ -135,5 +135,6 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
     DIRS.inspect(state, page, |id, version| {
         Ok(Some(Row::Dir { id, access: version.value.access, since: version.time, until }))
     })?;
-    ENTRIES.inspect(state, page, |(dir, name), found| Ok(Some(Row::Entry { dir, name, found, until })))
+    ENTRIES
+        .inspect(state, page, |(dir, name), found| Ok(Some(Row::Entry { dir, name, found, until })))
 }

@@ -123,7 +123,12 @@ impl Shard {
     }
 
     /// Fills `page` with rows, as a replica in `region` sees them.
-    pub fn inspect(&self, state: &dyn State, region: RegionId, page: &mut Inspection) -> Result<(), Fault> {
+    pub fn inspect(
+        &self,
+        state: &dyn State,
+        region: RegionId,
+        page: &mut Inspection,
+    ) -> Result<(), Fault> {
         dirs::inspect(state, page)?;
         history::inspect(state, page)?;
         files::inspect(state, region, page)

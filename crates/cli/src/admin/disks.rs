@@ -1,0 +1,146 @@
+//! `admin disks`, `add-disk` and `drain`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use bytesize::ByteSize;
+use serde::Serialize;
+use tidewater_deploy::{Deployment, Disk};
+use tidewater_protocol::registry::{self, DiskStatus, Heartbeat, ListDisks};
+use tidewater_protocol::{ClusterMap, GroupId};
+
+use super::{Cluster, refusal, wait};
+use crate::output;
+
+/// List every disk, how full it is, and whether it answers
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin disks")]
+pub struct Disks {
+    /// Print one JSON value
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Described {
+    id: String,
+    node: String,
+    state: &'static str,
+    used_bytes: u64,
+    capacity_bytes: u64,
+    volumes: u32,
+}
+
+impl Disks {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let map = cluster.client.map();
+        let disks: Vec<_> =
+            cluster.disks().await?.iter().map(|disk| describe(&map, disk)).collect();
+        if self.json {
+            return output::json(&disks);
+        }
+        let rows = disks.into_iter().map(|it| {
+            let [used, capacity] =
+                [it.used_bytes, it.capacity_bytes].map(|it| ByteSize(it).to_string());
+            [it.id, it.node, it.state.into(), used, capacity, it.volumes.to_string()]
+        });
+        let head = ["DISK", "NODE", "STATE", "USED", "CAPACITY", "VOLUMES"].map(String::from);
+        output::table([head].into_iter().chain(rows))
+    }
+}
+
+fn describe(map: &ClusterMap, disk: &DiskStatus) -> Described {
+    let state = match disk {
+        DiskStatus { draining: true, volumes: 0, .. } => "drained",
+        _ if disk.silence > Heartbeat::PERIOD * 4 => "silent",
+        DiskStatus { draining: true, .. } => "draining",
+        _ => "up",
+    };
+    Described {
+        id: disk.at.disk.to_string(),
+        node: output::or_dash(map.nodes.get(&disk.at.node).map(|node| &node.name)),
+        state,
+        used_bytes: disk.used_bytes,
+        capacity_bytes: disk.capacity_bytes,
+        volumes: disk.volumes,
+    }
+}
+
+/// Add a disk to a storage node's configuration. It takes its share once the node is restarted
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin add-disk s7 /mnt/d:8TiB")]
+pub struct AddDisk {
+    /// The node
+    node: String,
+    /// A directory on the disk, and how much of it to use
+    #[arg(value_name = "PATH:SIZE", value_parser = disk)]
+    disk: Disk,
+}
+
+impl AddDisk {
+    pub fn run(self, deployment: &Deployment) -> Result<()> {
+        deployment.add_disk(&self.node, self.disk)?;
+        let config = deployment.node_config(&self.node);
+        output::lines([format!("Restart {} with {}.", self.node, config.display())])
+    }
+}
+
+/// Parses `PATH:SIZE`.
+pub fn disk(text: &str) -> Result<Disk> {
+    let (path, size) = text.rsplit_once(':').context("expected PATH:SIZE, such as /mnt/d:8TiB")?;
+    Ok(Disk { path: PathBuf::from(path), size: size.parse().map_err(anyhow::Error::msg)? })
+}
+
+/// Move everything off a storage node or a disk, and wait until it can be switched off
+///
+/// This is refused if the rest of the region has too few machines or too little room.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin drain east-storage-3")]
+pub struct Drain {
+    /// The names of nodes, or the ids of disks
+    #[arg(required = true)]
+    what: Vec<String>,
+    /// Put them back into service instead
+    #[arg(long)]
+    cancel: bool,
+    /// Return as soon as it has begun
+    #[arg(long)]
+    no_wait: bool,
+}
+
+impl Drain {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let (map, all, mut disks) = (cluster.client.map(), cluster.disks().await?, Vec::new());
+        for what in &self.what {
+            let is_meant = |it: Described| it.id == *what || it.node == *what;
+            let meant: Vec<_> = all.iter().filter(|disk| is_meant(describe(&map, disk))).collect();
+            if meant.is_empty() {
+                bail!(refusal(format!("there is no storage node or disk {what}")));
+            }
+            disks.extend(meant.iter().map(|disk| disk.at.disk));
+        }
+        let call = registry::Drain { disks, draining: !self.cancel };
+        cluster.client.call_leader(GroupId::Registry, &call).await?.map_err(refusal)?;
+        if self.cancel || self.no_wait {
+            return Ok(());
+        }
+        wait(async || {
+            let disks =
+                cluster.disks().await?.into_iter().filter(|it| call.disks.contains(&it.at.disk));
+            let left: u32 = disks.map(|disk| disk.volumes + u32::from(!disk.draining)).sum();
+            Ok((left > 0).then(|| format!("{left} volumes are left to move")))
+        })
+        .await?;
+        output::lines([format!("{} can be switched off.", self.what.join(" and "))])
+    }
+}
+
+impl Cluster<'_> {
+    pub(super) async fn disks(&self) -> Result<Vec<DiskStatus>> {
+        let mut disks = Vec::new();
+        for region in self.client.map().region_ids() {
+            disks.extend(self.client.call_replica(GroupId::Registry, &ListDisks(region)).await?);
+        }
+        Ok(disks)
+    }
+}

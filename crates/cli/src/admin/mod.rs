@@ -1,0 +1,154 @@
+//! `admin`: changing what a running cluster is made of.
+
+mod disks;
+mod nodes;
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tidewater_client::Client;
+use tidewater_deploy::Deployment;
+use tidewater_protocol::node::SetMap;
+use tidewater_protocol::{ClusterMap, GroupId, NodeId};
+use tokio::time::sleep;
+
+use crate::options::{Options, duration};
+use crate::process::Exit;
+
+const POLL_PERIOD: Duration = Duration::from_millis(500);
+
+/// Shorter settings would fail calls that are merely under way.
+const MIN_SETTING: Duration = Duration::from_secs(1);
+
+/// Add, drain, replace and remove nodes and disks, and change settings
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin drain east-storage-3")]
+pub struct Admin {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Disks(disks::Disks),
+    Add(nodes::Add),
+    AddDisk(disks::AddDisk),
+    Drain(disks::Drain),
+    Replace(nodes::Replace),
+    Place(nodes::Place),
+    Remove(nodes::Remove),
+    Vouch(nodes::Vouch),
+    Set(Set),
+}
+
+impl Admin {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let cluster = async || Cluster::connect(options).await;
+        match self.command {
+            Command::Disks(command) => command.run(&cluster().await?).await,
+            Command::Add(command) => command.run(&cluster().await?).await,
+            Command::AddDisk(command) => command.run(&deployment(options)?),
+            Command::Drain(command) => command.run(&cluster().await?).await,
+            Command::Replace(command) => command.run(&cluster().await?).await,
+            Command::Place(command) => command.run(&cluster().await?).await,
+            Command::Remove(command) => command.run(&cluster().await?).await,
+            Command::Vouch(command) => command.run(&cluster().await?).await,
+            Command::Set(command) => command.run(&cluster().await?).await,
+        }
+    }
+}
+
+/// Change how long things are kept and waited for
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin set --retention 7d")]
+#[group(required = true, multiple = true)]
+struct Set {
+    /// How long removed and replaced files can be restored
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    retention: Option<Duration>,
+    /// How long a disk may be silent before it is rebuilt on others
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    repair_grace: Option<Duration>,
+    /// How long a file may stay open
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    abandon_after: Option<Duration>,
+    /// How often every block is read and checked
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    scrub_period: Option<Duration>,
+}
+
+impl Set {
+    async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let given = [self.retention, self.repair_grace, self.abandon_after, self.scrub_period];
+        if given.into_iter().flatten().any(|duration| duration < MIN_SETTING) {
+            bail!(Exit::usage("each of these must be a second at least"));
+        }
+        let mut map = cluster.next_map().await?;
+        map.retention = self.retention.unwrap_or(map.retention);
+        map.care.repair_grace = self.repair_grace.unwrap_or(map.care.repair_grace);
+        map.care.abandon_after = self.abandon_after.unwrap_or(map.care.abandon_after);
+        map.care.scrub_period = self.scrub_period.unwrap_or(map.care.scrub_period);
+        cluster.set_map(map).await
+    }
+}
+
+/// The cluster that is being changed.
+struct Cluster<'a> {
+    client: Client,
+    options: &'a Options,
+}
+
+impl Cluster<'_> {
+    async fn connect(options: &Options) -> Result<Cluster<'_>> {
+        Ok(Cluster { client: options.writer().await?, options })
+    }
+
+    /// The newest map that any node has, to be changed and given to [`Cluster::set_map`].
+    async fn next_map(&self) -> Result<ClusterMap> {
+        let versions = self.client.status().await?.nodes.into_values().map(|node| node.map_version);
+        let map = self.map_of_version(versions.max().unwrap_or(0)).await?;
+        Ok(ClusterMap { version: map.version + 1, ..map })
+    }
+
+    /// Returns once the change is in force, so that the next command starts from it.
+    async fn set_map(&self, map: ClusterMap) -> Result<()> {
+        let version = map.version;
+        self.client.call_leader(GroupId::Registry, &SetMap(map)).await?.map_err(refusal)?;
+        self.map_of_version(version).await.map(drop)
+    }
+
+    async fn map_of_version(&self, at_least: u64) -> Result<ClusterMap> {
+        while self.client.map().version < at_least {
+            sleep(POLL_PERIOD / 5).await;
+            self.client.refresh_map().await?;
+        }
+        Ok((*self.client.map()).clone())
+    }
+}
+
+fn deployment(options: &Options) -> Result<Deployment> {
+    let elsewhere = || Exit::usage("use the cluster file in the directory that `init` wrote");
+    Ok(options.deployment().ok_or_else(elsewhere)?)
+}
+
+fn node_named(map: &ClusterMap, name: &str) -> Result<NodeId, Exit> {
+    let found = map.nodes.iter().find(|(_, node)| node.name == name);
+    found.map(|(&id, _)| id).ok_or_else(|| refusal(format!("there is no node {name}")))
+}
+
+fn refusal(reason: String) -> Exit {
+    Exit(1, reason)
+}
+
+/// Asks until nothing is left to wait for, and says what is whenever that changes.
+async fn wait(mut awaited: impl AsyncFnMut() -> Result<Option<String>>) -> Result<()> {
+    let mut said = String::new();
+    while let Some(awaited) = awaited().await? {
+        if awaited != said {
+            eprintln!("{awaited}");
+            said = awaited;
+        }
+        sleep(POLL_PERIOD).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,223 @@
+//! `admin add`, `replace`, `place`, `remove` and `vouch`.
+//!
+//! These change only the map. The leader of each group then moves toward it one member at a time, and
+//! makes a node a voter only once it has caught up, so no command here can cost a group its majority.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use tidewater_client::ClusterStatus;
+use tidewater_deploy::{Disk, Host};
+use tidewater_protocol::{ClusterMap, GroupId, Node, NodeId, NodeKind, RegionId, node};
+
+use super::{Cluster, deployment, disks, node_named, refusal, wait};
+use crate::output;
+use crate::process::Exit;
+
+/// A node that is added gets this plus the version of the map that adds it, so no id comes twice.
+const FIRST_ADDED_ID: u32 = 100_000;
+
+/// With fewer voters, a group stops when one is lost.
+const MIN_VOTERS: usize = 3;
+
+/// Add a node to the region named by --region, and write its configuration
+///
+/// A storage node takes its share once it is started. A metadata node stands by until `replace` or
+/// `place` gives it work.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  tidewater admin add s9 10.0.0.9:7200 --disk /mnt/a:8TiB\n  \
+                        tidewater admin add m4 10.0.0.4:7100 --data-dir /var/lib/tidewater")]
+pub struct Add {
+    /// Its name
+    name: String,
+    /// The host:port at which others reach it
+    address: String,
+    /// What it binds to, if not that address
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<String>,
+    /// For a metadata node, where it keeps its replicas
+    #[arg(long, value_name = "PATH", required_unless_present = "disk", conflicts_with = "disk")]
+    data_dir: Option<PathBuf>,
+    /// For a storage node, each of its disks
+    #[arg(long, value_name = "PATH:SIZE", value_parser = disks::disk)]
+    disk: Vec<Disk>,
+}
+
+impl Add {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let Add { name, address, listen, data_dir, disk: disks } = self;
+        let host = Host { name: name.clone(), address: address.clone(), listen, data_dir, disks };
+        let (deployment, mut map) = (deployment(cluster.options)?, cluster.next_map().await?);
+        if let Some(node) = map.nodes.values().find(|it| it.name == name || it.address == address) {
+            bail!(refusal(format!("there is a node {} at {} already", node.name, node.address)));
+        }
+        let id = NodeId(FIRST_ADDED_ID + map.version as u32);
+        map.nodes.insert(
+            id,
+            Node { name, region: cluster.client.region(), kind: host.kind()?, address },
+        );
+        cluster.set_map(map.clone()).await?;
+        deployment.add_node(id, &host, &map)?;
+        deployment.follow(&map)?;
+        let config = deployment.node_config(&host.name);
+        output::lines([format!("Start it with `tidewater node {}`.", config.display())])
+    }
+}
+
+/// Put a metadata node that stands by in the place of another, dead or alive, and remove that one
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin replace m1 m4")]
+pub struct Replace {
+    /// The node that goes
+    old: String,
+    /// The node that takes its place
+    new: String,
+}
+
+impl Replace {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let map = cluster.next_map().await?;
+        let (old, new) = (node_named(&map, &self.old)?, node_named(&map, &self.new)?);
+        let region = map.nodes[&new].region;
+        let mut sets = map.sets(region).to_vec();
+        // If only the new one has a place, this has been run before, and was interrupted.
+        if !sets.iter().flatten().any(|&node| node == old || node == new) {
+            bail!(refusal(format!("{} holds nothing in the region of {}", self.old, self.new)));
+        }
+        sets.iter_mut().flatten().filter(|node| **node == old).for_each(|node| *node = new);
+        cluster.place(map, region, sets).await?;
+        cluster.remove(&self.old).await
+    }
+}
+
+/// Say which metadata nodes form the replica sets of their region, and wait until the shards have moved
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin place m1,m2,m3 m4,m5,m6")]
+pub struct Place {
+    /// Each set, as names with commas between them
+    #[arg(required = true)]
+    sets: Vec<String>,
+}
+
+impl Place {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let map = cluster.next_map().await?;
+        let set = |names: &String| names.split(',').map(|name| node_named(&map, name)).collect();
+        let sets: Vec<Vec<_>> = self.sets.iter().map(set).collect::<Result<_, Exit>>()?;
+        let region = map.nodes[&sets[0][0]].region;
+        cluster.place(map, region, sets).await
+    }
+}
+
+/// Take a node that holds nothing out of the cluster
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin drain s3 && tidewater admin remove s3")]
+pub struct Remove {
+    /// The node
+    node: String,
+}
+
+impl Remove {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        cluster.remove(&self.node).await
+    }
+}
+
+/// Swear that a metadata node's disk is not old, so that it votes without hearing from every other voter
+///
+/// After a power cut of a majority, the voters wait to hear from all of the others. If one is gone for
+/// good, vouch for the rest. If a disk was in truth rolled back, saved files may be lost.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin vouch m1 m2")]
+pub struct Vouch {
+    /// The nodes
+    #[arg(required = true)]
+    nodes: Vec<String>,
+}
+
+impl Vouch {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let map = cluster.client.map();
+        for name in &self.nodes {
+            let id = node_named(&map, name)?;
+            let told = cluster.client.peers().node(id, &map.nodes[&id].address).call(&node::Vouch);
+            told.await.map_err(|failure| refusal(format!("{name}: {failure}")))?;
+        }
+        Ok(())
+    }
+}
+
+impl Cluster<'_> {
+    async fn place(
+        &self,
+        mut map: ClusterMap,
+        region: RegionId,
+        sets: Vec<Vec<NodeId>>,
+    ) -> Result<()> {
+        let smallest = |sets: &[Vec<NodeId>]| sets.iter().map(Vec::len).min().unwrap_or(0);
+        if smallest(&sets) < smallest(map.sets(region)).min(MIN_VOTERS) {
+            bail!(refusal(format!("a replica set needs {MIN_VOTERS} nodes to survive losing one")));
+        }
+        let (status, placed) = (self.client.status().await?, map.sets(region).concat());
+        let has_majority = |set: &Vec<NodeId>| {
+            set.iter().filter(|node| status.nodes.contains_key(node)).count() > set.len() / 2
+        };
+        let is_absent = |node: &&NodeId| !placed.contains(node) && !status.nodes.contains_key(node);
+        if let Some(node) = sets.iter().flatten().find(is_absent) {
+            bail!(refusal(format!("{} does not answer; start it first", map.nodes[node].name)));
+        }
+        if !sets.iter().all(has_majority) {
+            bail!(refusal("most of a replica set would be nodes that do not answer".into()));
+        }
+        map.regions[usize::from(region.0)].sets = sets;
+        self.set_map(map).await?;
+        wait(async || {
+            let status = self.client.status().await?;
+            let moving =
+                status.map.shards.groups().filter(|&it| !has_moved(&status, it, region)).count();
+            Ok((moving > 0).then(|| format!("{moving} groups are left to move")))
+        })
+        .await
+    }
+
+    async fn remove(&self, name: &str) -> Result<()> {
+        let mut map = self.next_map().await?;
+        let id = node_named(&map, name)?;
+        let in_use = match map.nodes[&id].kind {
+            NodeKind::Storage => {
+                let mut disks = self.disks().await?.into_iter().filter(|disk| disk.at.node == id);
+                disks.any(|disk| disk.volumes > 0).then_some("has volumes; drain it first")
+            }
+            NodeKind::Meta => {
+                let (status, region) = (self.client.status().await?, map.nodes[&id].region);
+                let is_placed = map.sets(region).concat().contains(&id);
+                let is_leaving =
+                    !map.shards.groups().all(|group| has_moved(&status, group, region));
+                (is_placed || is_leaving).then_some("may hold replicas; replace it instead")
+            }
+        };
+        if let Some(reason) = in_use {
+            bail!(refusal(format!("{name} {reason}")));
+        }
+        map.nodes.remove(&id);
+        self.set_map(map.clone()).await?;
+        self.options.deployment().map(|deployment| deployment.follow(&map)).transpose()?;
+        output::lines([format!(
+            "{name} is no longer part of the cluster, and can be switched off."
+        )])
+    }
+}
+
+/// Whether `group` is held in `region` by whom the map says, as far as they answer.
+fn has_moved(status: &ClusterStatus, group: GroupId, region: RegionId) -> bool {
+    let voters = BTreeSet::from_iter(status.map.replicas(group, RegionId::PRIMARY));
+    let answering = status.map.replicas(group, region).iter().filter_map(|it| status.nodes.get(it));
+    let mut replicas =
+        answering.map(|node| node.replicas.iter().find(|it| it.group == group)).peekable();
+    replicas.peek().is_some()
+        && replicas.all(|replica| {
+            replica
+                .is_some_and(|it| it.leader.is_some() && BTreeSet::from_iter(&it.voters) == voters)
+        })
+}

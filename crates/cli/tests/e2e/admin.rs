@@ -1,0 +1,157 @@
+//! Growing, shrinking and renewing a cluster while it is written to.
+
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, eventually, noise};
+
+/// Adds a node on the cluster's own loopback address, with those options. It is not started.
+fn add(cluster: &Cluster, name: &str, options: &str) {
+    let nodes = cluster.dev.nodes();
+    let (ip, _) = nodes[0].address.rsplit_once(':').unwrap();
+    let mut addresses = (12_000..).map(|port| format!("{ip}:{port}"));
+    let is_free =
+        |it: &String| nodes.iter().all(|node| node.address != *it) && TcpListener::bind(it).is_ok();
+    cluster.ok(&format!("admin add {name} {} {options}", addresses.find(is_free).unwrap()));
+}
+
+fn add_meta(cluster: &Cluster, name: &str) {
+    add(cluster, name, &format!("--data-dir ../data/{name}"));
+    cluster.start(name);
+}
+
+/// Runs `change` while files are published and moved. No call may fail, and no file be lost.
+fn under_load(cluster: &Cluster, change: impl FnOnce() + Send) {
+    let (client, done) = (cluster.client("east"), AtomicBool::new(false));
+    let contents = |number: u64| noise(number, [100, 20_000, 1_500_000][(number % 7 % 3) as usize]);
+    let load = async {
+        client.make_dir("/shared", 0o755).await.unwrap();
+        let mut count = 0;
+        while !done.load(SeqCst) {
+            client.make_dir(format!("/job-{count}"), 0o755).await.unwrap();
+            client.put(format!("/job-{count}/f"), contents(count)).await.unwrap();
+            client.rename(format!("/job-{count}/f"), format!("/shared/{count}")).await.unwrap();
+            count += 1;
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        count
+    };
+    let count = std::thread::scope(|scope| {
+        let load = scope.spawn(|| cluster.block_on(load));
+        let changed = scope.spawn(change).join();
+        done.store(true, SeqCst);
+        changed.and(load.join()).unwrap()
+    });
+    let client = cluster.client("east");
+    for number in 0..count {
+        assert!(
+            cluster.block_on(client.get(format!("/shared/{number}"))).unwrap() == contents(number)
+        );
+    }
+    assert_eq!(cluster.paths("/shared").len() as u64, count);
+    cluster.ok("check --contents");
+}
+
+fn disks_of(cluster: &Cluster, node: &str) -> Vec<Value> {
+    let Value::Array(disks) = cluster.json("admin disks") else { panic!() };
+    disks.into_iter().filter(|disk| disk["node"] == node).collect()
+}
+
+#[test]
+fn every_metadata_node_is_replaced_one_at_a_time_and_nothing_is_lost() {
+    let cluster = Cluster::up("--regions 1 --storage-nodes 6 --shards 16");
+    under_load(&cluster, || {
+        for number in 1..=3 {
+            let (old, new) = (format!("east-meta-{number}"), format!("new-{number}"));
+            // The first is gone for good. The others are alive until they have been replaced.
+            let pid = cluster.node(&old).pid.unwrap();
+            if number == 1 {
+                cluster.kill(&old);
+                std::fs::remove_dir_all(cluster.node(&old).data_dir).unwrap();
+            }
+            add_meta(&cluster, &new);
+            cluster.ok(&format!("admin replace {old} {new}"));
+            cluster.kill(&old);
+            assert!(cluster.dev.nodes().iter().all(|node| node.pid != Some(pid)));
+        }
+    });
+    cluster.ok("dev down tw");
+    cluster.settle();
+    cluster.ok("check --contents");
+}
+
+#[test]
+fn a_second_replica_set_takes_half_of_the_shards() {
+    let cluster = Cluster::up("--regions 1 --storage-nodes 6 --shards 16");
+    under_load(&cluster, || {
+        ["a", "b", "c"].into_iter().for_each(|name| add_meta(&cluster, name));
+        cluster.ok("admin place east-meta-1,east-meta-2,east-meta-3 a,b,c");
+        eventually("the first set has let go", || {
+            let status = cluster.json("status");
+            let held = status["nodes"].as_array().unwrap().iter().map(|it| it["replicas"].as_u64());
+            held.eq([10, 10, 10, 8, 8, 8].map(Some))
+        });
+    });
+}
+
+#[test]
+fn new_storage_takes_its_share_and_drained_storage_can_be_switched_off() {
+    let cluster = Cluster::up("--regions 1 --storage-nodes 6 --shards 4");
+    under_load(&cluster, || {
+        cluster.fails("admin drain east-storage-1", 1, "need 6 machines");
+        cluster.fails("admin remove east-storage-1", 1, "drain it first");
+        add(&cluster, "new", "--disk ../data/new/a:1GiB");
+        cluster.ok("admin add-disk new ../data/new/b:1GiB");
+        cluster.start("new");
+        eventually("both new disks hold data", || {
+            let is_used = |disk: &&Value| disk["used_bytes"].as_u64() > Some(1 << 20);
+            disks_of(&cluster, "new").iter().filter(is_used).count() == 2
+        });
+
+        cluster.ok("admin drain east-storage-1");
+        assert_eq!(disks_of(&cluster, "east-storage-1")[0]["state"], "drained");
+        cluster.ok("admin remove east-storage-1");
+        cluster.kill("east-storage-1");
+    });
+}
+
+#[test]
+fn what_would_break_a_promise_is_refused() {
+    let cluster = Cluster::small();
+    cluster.fails("admin remove east-meta-1", 1, "replace it instead");
+    cluster.fails("admin place east-meta-1,east-meta-2", 1, "needs 3 nodes");
+    cluster.fails("admin replace east-meta-1 east-meta-2", 1, "two replica sets");
+    add(&cluster, "spare", "--data-dir ../data/spare");
+    cluster.fails("admin replace east-meta-1 spare", 1, "start it first");
+    cluster.ok("admin remove spare");
+    cluster.ok("issue tw host host.toml");
+    cluster.fails("admin set --retention 1s --cluster host.toml", 1, "does not allow");
+}
+
+#[test]
+fn a_shorter_retention_ends_what_can_be_restored() {
+    let cluster = Cluster::small();
+    cluster.put("/f", "once");
+    cluster.ok("rm /f");
+    cluster.ok("restore /f");
+    cluster.ok("admin set --retention 1s");
+    eventually("a removed file is purged", || {
+        cluster.ok("rm /f");
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        cluster.run("restore /f").code == Some(1)
+    });
+}
+
+#[test]
+fn after_a_power_cut_that_one_voter_does_not_survive_the_others_wait_to_be_vouched_for() {
+    let cluster = Cluster::small();
+    cluster.put("/f", "kept");
+    cluster.ok("dev down tw");
+    cluster.start("east-meta-1");
+    cluster.start("east-meta-2");
+    cluster.fails("get /f - --timeout 3s", 75, "");
+    cluster.ok("admin vouch east-meta-1 east-meta-2");
+    assert_eq!(cluster.get("/f"), b"kept");
+}
