@@ -89,6 +89,9 @@ struct ShapeArgs {
     /// How long removed and replaced files are kept [default: 24h]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     retention: Option<Duration>,
+    /// How often every block is read and checked
+    #[arg(long, value_name = "DURATION", value_parser = duration, default_value = "5m")]
+    scrub_period: Duration,
     /// How long a disk may be silent before it is rebuilt on others [default: 10s]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     repair_grace: Option<Duration>,
@@ -118,7 +121,7 @@ impl From<ShapeArgs> for Shape {
             shards: args.shards,
             round_trips: args.rtt,
             retention: args.retention,
-            care: Care { repair_grace, ..Care::DEV },
+            care: Care { repair_grace, scrub_period: args.scrub_period, ..Care::DEV },
         }
     }
 }

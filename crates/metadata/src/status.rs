@@ -1,13 +1,17 @@
 //! What a node says about itself and the cluster.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::Failure;
 use tidewater_protocol::node::{Hello, NodeStatus, ReplicaStatus, Status, Vouch, Welcome};
+use tidewater_protocol::{Failure, Time};
 
 use crate::machine::Machine;
 use crate::node::Node;
+
+/// In a new cluster a clock counts from zero, until its node has heard most of the voters.
+const LONGEST_UNSET: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router
@@ -19,6 +23,11 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 
 impl Node {
     async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, Failure> {
+        // A client would date its requests by this, and then find them all past the horizon.
+        if self.now() < Time::ZERO + LONGEST_UNSET && self.host.clock().agreed_wall_time().is_none()
+        {
+            return Err(Failure::Behind);
+        }
         let (map, seats) = (self.map(), self.host.seats());
         let leaders =
             seats.borrow().iter().filter_map(|(&group, it)| Some((group, it.leader?))).collect();

@@ -186,8 +186,7 @@ fn each_kind_of_damage_to_the_tree_is_reported() {
 
 #[test]
 fn each_kind_of_damage_to_blocks_is_reported() {
-    let cluster = Cluster::up("--regions 1 --storage-nodes 6 --shards 1");
-    cluster.ok("admin set --scrub-period 1000d");
+    let cluster = Cluster::up("--regions 1 --storage-nodes 6 --shards 1 --scrub-period 1000d");
     let rogue = Rogue::of(&cluster);
     cluster.put("/f", noise(1, 3_000_000));
     let (span, disks) = rogue.span("/f");
