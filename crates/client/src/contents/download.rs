@@ -23,8 +23,8 @@ use crate::{Client, Error, Result};
 /// A run of reads earns this many times its length in reading ahead.
 const AHEAD_FACTOR: u64 = 32;
 
-/// The most that one file is read ahead.
-const MAX_AHEAD_BYTES: u64 = 128 << 20;
+/// The most that one file is read ahead: two of the longest spans that writers make.
+const MAX_AHEAD_BYTES: u64 = 80 << 20;
 
 /// A kernel sends the reads of a run a little out of order. One this near its end still belongs to it.
 const RUN_SLACK_BYTES: u64 = 2 << 20;

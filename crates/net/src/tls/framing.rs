@@ -17,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::spares::Spares;
 use crate::link::PING_INTERVAL;
 use crate::{Connection, Frame, FrameKind, FrameReceiver, FrameSender};
 
@@ -30,12 +31,12 @@ const SHORT_BYTES: usize = 16 << 10;
 const STALL_LIMIT: Duration = Duration::from_secs(10);
 
 /// Carries frames on `stream`. Long frames wait for `room`, if given, before they are read.
-pub fn connection<S>(stream: S, role: Role, room: Option<Arc<Semaphore>>) -> Connection
+pub fn connection<S>(stream: S, role: Role, room: Option<Arc<Semaphore>>, spares: Arc<Spares>) -> Connection
 where
     S: AsyncRead + AsyncWrite + Send + 'static,
 {
     let (reader, writer) = tokio::io::split(stream);
-    let receiver = Receiver { reader, room, buffer: BytesMut::new(), long: None };
+    let receiver = Receiver { reader, room, spares, buffer: BytesMut::new(), long: None };
     Connection { role, sender: Box::new(Sender(writer)), receiver: Box::new(receiver) }
 }
 
@@ -108,6 +109,7 @@ impl<W: AsyncWrite + Unpin + Send> FrameSender for Sender<W> {
 struct Receiver<R> {
     reader: R,
     room: Option<Arc<Semaphore>>,
+    spares: Arc<Spares>,
     buffer: BytesMut,
     long: Option<LongFrame>,
 }
@@ -192,7 +194,7 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
             self.long = Some(long);
             return Ok(Vec::new());
         }
-        let mut payload = Bytes::from(long.body);
+        let mut payload = self.spares.lend(long.body);
         let message = payload.split_to(long.header.message_bytes);
         Ok(vec![long.header.with(message, payload)])
     }
@@ -203,7 +205,9 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         size: usize,
         until: Instant,
     ) -> io::Result<()> {
-        body.reserve_exact(size - body.len());
+        if body.capacity() == 0 {
+            *body = self.spares.take(size);
+        }
         body.put_slice(&self.buffer.split_to(self.buffer.len().min(size - body.len())));
         while body.len() < size {
             let missing = size - body.len();

@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 
+use super::spares::Spares;
 use super::{Identity, framing};
 use crate::{Connection, Listener};
 
@@ -37,12 +38,13 @@ pub struct TlsListener {
 
 struct Greeter {
     identity: Arc<Identity>,
+    spares: Arc<Spares>,
     room_for_nodes: Arc<Semaphore>,
     room_for_clients: Arc<Semaphore>,
 }
 
 impl TlsListener {
-    pub fn bind(address: &str, identity: Arc<Identity>) -> io::Result<TlsListener> {
+    pub fn bind(address: &str, identity: Arc<Identity>, spares: Arc<Spares>) -> io::Result<TlsListener> {
         let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -54,6 +56,7 @@ impl TlsListener {
             tcp,
             greeter: Arc::new(Greeter {
                 identity,
+                spares,
                 room_for_nodes: room(),
                 room_for_clients: room(),
             }),
@@ -87,7 +90,7 @@ impl Greeter {
             Role::Node(_) => &self.room_for_nodes,
             _ => &self.room_for_clients,
         };
-        Ok(framing::connection(stream, role, Some(room.clone())))
+        Ok(framing::connection(stream, role, Some(room.clone()), self.spares.clone()))
     }
 }
 

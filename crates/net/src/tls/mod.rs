@@ -5,6 +5,7 @@ mod framing;
 mod identity;
 mod listener;
 mod socket;
+mod spares;
 
 use std::io;
 use std::sync::Arc;
@@ -24,18 +25,20 @@ pub struct RealPlatform {
     runtime: Handle,
     identity: Arc<Identity>,
     routes: Routes,
+    spares: Arc<spares::Spares>,
 }
 
 impl RealPlatform {
     pub fn new(file: &ClusterFile) -> Result<RealPlatform, ConfigError> {
         let identity = Arc::new(Identity::new(file)?);
-        Ok(RealPlatform { runtime: Handle::current(), identity, routes: file.routes.clone() })
+        let (routes, spares) = (file.routes.clone(), Arc::default());
+        Ok(RealPlatform { runtime: Handle::current(), identity, routes, spares })
     }
 
     async fn dial(&self, address: &str) -> io::Result<Connection> {
         let routed = self.routes.get(address).map_or(address, String::as_str);
         let (stream, role) = self.identity.connect(TcpStream::connect(routed).await?).await?;
-        Ok(framing::connection(stream, role, None))
+        Ok(framing::connection(stream, role, None, self.spares.clone()))
     }
 }
 
@@ -59,7 +62,7 @@ impl Platform for RealPlatform {
 
     fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let _inside = self.runtime.enter();
-        Ok(Box::new(listener::TlsListener::bind(address, self.identity.clone())?))
+        Ok(Box::new(listener::TlsListener::bind(address, self.identity.clone(), self.spares.clone())?))
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Connection, Failure>> {
