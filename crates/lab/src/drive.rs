@@ -2,7 +2,7 @@
 
 use tidewater_client::{Client, Error, Result};
 use tidewater_protocol::read::Listed;
-use tidewater_protocol::{self as protocol, Time};
+use tidewater_protocol::{self as protocol, No, Time};
 
 use crate::history::{Answer, Data, Kind, Op, Outcome, Stat};
 
@@ -13,6 +13,8 @@ use crate::history::{Answer, Data, Kind, Op, Outcome, Stat};
 pub async fn perform(client: &Client, op: &Op) -> Outcome {
     match ask(client, op).await {
         Ok((time, answer)) => Outcome::Answered(time, Ok(answer)),
+        // The tree has no say in that, so to the model it is a write that was not taken.
+        Err(Error::No(No::NoSpace, _)) => Outcome::Refused,
         Err(Error::No(no, time)) => Outcome::Answered(time, Err(no)),
         Err(Error::Refused(_)) if op.is_write() => Outcome::Refused,
         Err(Error::OutcomeUnknown(_)) if op.is_write() => Outcome::Unknown,

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::check::Violation;
 use crate::cluster::{Cluster, PATIENCE, Shape};
 use crate::faults::{Fault, Nemesis};
-use crate::history::Outcome;
+use crate::history::{Data, Outcome};
 use crate::sim::{Detail, Report, World};
 use crate::workload::{Mix, Verb, Workload};
 
@@ -30,10 +30,17 @@ const FOR_EVER: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
 /// The chance that a client is replaced by a new one after a call.
 const TURNOVER: f64 = 0.02;
 
+/// From this seed on, clusters have storage nodes and files have blocks. That makes a run cost many
+/// times as much, and would only dilute the search for mistakes in the tree.
+pub const FIRST_WITH_STORAGE: u64 = 1_000_000_000;
+
 /// Runs one seed.
 pub fn run(seed: u64, detail: Detail) -> Report {
     World::run(seed, detail, async |world| {
-        let plan = Plan::draw(&world);
+        let mut plan = Plan::draw(&world);
+        if seed >= FIRST_WITH_STORAGE {
+            plan.add_storage(&world);
+        }
         world.note(format_args!("{} faults of {:?}", plan.fault_count, plan.faults));
         let cluster = Cluster::found(world, plan.shape).await?;
         let nemesis = Nemesis::new(&cluster);
@@ -57,12 +64,24 @@ struct Plan {
 impl Plan {
     fn draw(world: &World) -> Plan {
         let (mut shape, share) = (Shape::draw(world), world.pick(&[0.1, 0.3, 0.7]));
-        let mut faults = vec![world.pick(Fault::value_variants())];
-        faults.extend(Fault::value_variants().iter().filter(|_| world.chance(share)));
+        let mut kinds = Fault::value_variants().to_vec();
+        kinds.retain(|kind| !Fault::OF_BLOCKS.contains(kind));
+        let mut faults = vec![world.pick(&kinds)];
+        faults.extend(kinds.iter().filter(|_| world.chance(share)));
         if faults.contains(&Fault::AllClocksWrong) {
             shape.retention = FOR_EVER;
         }
         Plan { shape, faults, fault_count: world.pick(&[3, 6, 12, 20]), load: Load::draw(world) }
+    }
+
+    fn add_storage(&mut self, world: &World) {
+        self.shape.storage_nodes = world.pick(&[3, 6, 8, 8, 8, 16]);
+        self.shape.disks = world.pick(&[1, 1, 2]);
+        // Long enough to be coded, at either width, about half of the time.
+        let longest = if self.shape.storage_nodes > 8 { 1_200_000 } else { 500_000 };
+        self.load.mix.sizes = Data::MIN_SIZE..=world.pick(&[10_000, longest]);
+        let share = self.faults.len().div_ceil(2);
+        self.faults.extend((0..=share).map(|_| world.pick(&Fault::OF_BLOCKS)));
     }
 }
 

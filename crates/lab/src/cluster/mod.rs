@@ -5,6 +5,7 @@ mod meta;
 mod node;
 mod observer;
 mod shape;
+mod storage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_consensus::memory::MemoryDisks;
 use tidewater_protocol::node::SetMap;
+use tidewater_protocol::volume::Health;
 use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionId};
 
 pub use self::caller::Caller;
@@ -20,9 +22,10 @@ use self::meta::MetaServer;
 pub use self::node::{Node, Program};
 pub use self::observer::{Observer, Survey};
 pub use self::shape::{Shape, add_node};
+use self::storage::StorageServer;
 use crate::check::{self, Violation};
 use crate::history::{Kind, Record};
-use crate::sim::{Detail, Report, World};
+use crate::sim::{Detail, Files, Report, World};
 
 /// How long a cluster gets to do anything, once no fault is in its way.
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -38,6 +41,7 @@ pub struct Cluster {
     map: Mutex<ClusterMap>,
     nodes: Mutex<BTreeMap<NodeId, Node>>,
     meta_disks: Mutex<BTreeMap<NodeId, MemoryDisks>>,
+    storage_disks: Mutex<BTreeMap<NodeId, Vec<Files>>>,
     history: Mutex<Vec<Record>>,
 }
 
@@ -59,10 +63,12 @@ impl Cluster {
     pub async fn found(world: World, shape: Shape) -> Result<Cluster, Violation> {
         world.note(format_args!("{shape:?}"));
         let (observer, map) = (Observer::new(&world), Mutex::new(shape.map()));
-        let (nodes, meta_disks, history) = Default::default();
-        let cluster = Cluster { world, shape, observer, map, nodes, meta_disks, history };
+        let (nodes, meta_disks, storage_disks, history) = Default::default();
+        let cluster =
+            Cluster { world, shape, observer, map, nodes, meta_disks, storage_disks, history };
         cluster.start_new_nodes(&cluster.map());
         cluster.until_caught_up().await?;
+        cluster.until_storage_is_whole().await?;
         Ok(cluster)
     }
 
@@ -89,6 +95,11 @@ impl Cluster {
     /// The disks of a metadata node.
     pub fn meta_disks(&self, id: NodeId) -> MemoryDisks {
         self.meta_disks.lock()[&id].clone()
+    }
+
+    /// The disks of a storage node.
+    pub fn storage_disks(&self, id: NodeId) -> Vec<Files> {
+        self.storage_disks.lock()[&id].clone()
     }
 
     /// Every call that has ended so far.
@@ -149,11 +160,31 @@ impl Cluster {
         self.until(|survey| survey.all_have_caught_up(&now).and(survey.is_settled())).await
     }
 
+    /// Waits until each region that has storage nodes can take files, and has no degraded volume.
+    pub async fn until_storage_is_whole(&self) -> Result<(), Violation> {
+        let map = self.map();
+        for region in map.region_ids() {
+            let registry = &map.nodes[&map.replicas(GroupId::Registry, region)[0]].address;
+            let is_whole = async || {
+                let all =
+                    self.observer.call(registry, &Health).await.map_err(|it| it.to_string())?;
+                let health = &all[usize::from(region.0)];
+                let is_whole = health.ready && health.degraded_volumes == 0;
+                is_whole.then_some(()).ok_or_else(|| format!("region {region} has {health:?}"))
+            };
+            if map.nodes_in(region, NodeKind::Storage).next().is_some() {
+                self.world.until(PATIENCE, is_whole).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// What must hold once all faults are over: the cluster comes to rest, each region takes a write
     /// and shows every file, and the checkers accept the whole history.
     pub async fn verify(&self) -> Result<(), Violation> {
         self.world.note("verifying");
         self.until_at_rest().await?;
+        self.until_storage_is_whole().await?;
         for region in self.map().region_ids() {
             self.read_everything(region).await?;
         }
@@ -183,6 +214,13 @@ impl Cluster {
     }
 
     fn program(&self, id: NodeId, map: &ClusterMap) -> Arc<dyn Program> {
+        if map.nodes[&id].kind == NodeKind::Storage {
+            let new_disk = |_| Files::new(self.world.draw(0..=u64::MAX));
+            let disks: Vec<_> = (0..self.shape.disks).map(new_disk).collect();
+            self.storage_disks.lock().insert(id, disks.clone());
+            let disk_bytes = self.shape.disk_bytes;
+            return Arc::new(StorageServer { id, map: map.clone(), disks, disk_bytes });
+        }
         let disks = self.meta_disks.lock().entry(id).or_default().clone();
         let (listen, limits) = (map.nodes[&id].address.clone(), self.shape.limits);
         let config = tidewater_metadata::Config { node: id, listen, map: map.clone(), limits };

@@ -21,6 +21,12 @@ pub struct Shape {
     pub voters: usize,
     /// How many metadata nodes each other region has.
     pub learners: usize,
+    /// How many storage nodes each region has. Without any, files must fit in their entries.
+    pub storage_nodes: usize,
+    /// How many disks each of those has.
+    pub disks: usize,
+    /// The cap of each disk.
+    pub disk_bytes: u64,
     /// How many shards.
     pub shards: u16,
     /// How long removed files are kept.
@@ -37,6 +43,9 @@ impl Default for Shape {
             sets: 1,
             voters: 3,
             learners: 3,
+            storage_nodes: 0,
+            disks: 1,
+            disk_bytes: 1 << 30,
             shards: 4,
             retention: ClusterMap::DEFAULT_RETENTION,
             limits: Limits {
@@ -88,6 +97,9 @@ impl Shape {
             for _ in 0..sets {
                 let set = (0..size).map(|_| add_node(&mut map, region, NodeKind::Meta)).collect();
                 map.regions[usize::from(region.0)].sets.push(set);
+            }
+            for _ in 0..self.storage_nodes {
+                add_node(&mut map, region, NodeKind::Storage);
             }
         }
         map

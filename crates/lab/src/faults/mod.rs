@@ -3,6 +3,7 @@
 //! They stay within what the promises allow: in each region at most a minority of a replica set has
 //! lost data at a time. Any number of nodes may be down, paused, cut off or without power.
 
+mod blocks;
 mod clocks;
 mod disks;
 mod members;
@@ -44,6 +45,16 @@ pub enum Fault {
     AllClocksWrong,
     ChangeMembers,
     DestroyNode,
+    RotBlocks,
+    FullBlockDisk,
+    FailingBlockDisk,
+    SwapBlockDisk,
+}
+
+impl Fault {
+    /// Those that can befall only storage nodes.
+    pub const OF_BLOCKS: [Fault; 4] =
+        [Fault::RotBlocks, Fault::FullBlockDisk, Fault::FailingBlockDisk, Fault::SwapBlockDisk];
 }
 
 /// Strikes one cluster with faults.
@@ -123,6 +134,10 @@ impl<'a> Nemesis<'a> {
             Fault::AllClocksWrong => self.all_clocks_wrong().await,
             Fault::ChangeMembers => return self.change_members().await,
             Fault::DestroyNode => return self.destroy_node().await,
+            Fault::RotBlocks => self.rot_blocks(),
+            Fault::FullBlockDisk => self.full_block_disk().await,
+            Fault::FailingBlockDisk => self.failing_block_disk().await,
+            Fault::SwapBlockDisk => self.swap_block_disk().await,
         }
         Ok(())
     }

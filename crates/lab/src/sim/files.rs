@@ -126,6 +126,13 @@ impl Files {
         copy
     }
 
+    /// Replaces all that it holds by what `image` does.
+    pub fn restore(&self, image: &Files) {
+        let names = std::mem::take(&mut image.copy().0.lock().names);
+        let mut state = self.0.lock();
+        (state.durable_names, state.names) = (names.clone(), names);
+    }
+
     /// Loses some of what was not synced.
     pub fn cut_power(&self) {
         let state = &mut *self.0.lock();

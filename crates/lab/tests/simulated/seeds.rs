@@ -3,13 +3,16 @@
 use std::ops::{ControlFlow, Range};
 use std::process::Command;
 
-use tidewater_lab::seed::{repeat_command, run};
+use tidewater_lab::seed::{FIRST_WITH_STORAGE, repeat_command, run};
 use tidewater_lab::sim::Detail;
 use tidewater_lab::sweep::{cores, sweep};
 use tidewater_protocol::planted::{Bug, plant};
 
 /// The seeds that pass. A planted bug must fail one of these same seeds.
 const SEEDS: u64 = 2_000;
+
+/// How many seeds with storage nodes pass.
+const STORAGE_SEEDS: u64 = 100;
 
 fn first_failure(seeds: Range<u64>, bug: Option<Bug>) -> Option<String> {
     let run = |seed| {
@@ -23,7 +26,11 @@ fn first_failure(seeds: Range<u64>, bug: Option<Bug>) -> Option<String> {
 }
 
 fn passes(quarter: u64) {
-    if let Some(failure) = first_failure(quarter * SEEDS / 4..(quarter + 1) * SEEDS / 4, None) {
+    all_pass(quarter * SEEDS / 4..(quarter + 1) * SEEDS / 4);
+}
+
+fn all_pass(seeds: Range<u64>) {
+    if let Some(failure) = first_failure(seeds, None) {
         panic!("{failure}\nto repeat a seed: {}", repeat_command("SEED"));
     }
 }
@@ -47,6 +54,7 @@ tests! {
     the_second_quarter_passes: passes(1),
     the_third_quarter_passes: passes(2),
     the_fourth_quarter_passes: passes(3),
+    those_with_storage_pass: all_pass(FIRST_WITH_STORAGE..FIRST_WITH_STORAGE + STORAGE_SEEDS),
     catches_answer_before_fsync: is_caught(Bug::AnswerBeforeFsync),
     catches_vote_while_unproven: is_caught(Bug::VoteWhileUnproven),
     catches_read_without_confirming: is_caught(Bug::ReadWithoutConfirming),
@@ -61,13 +69,19 @@ tests! {
 fn a_seed_gives_the_same_trace_twice() {
     let twice = |seed| [(); 2].map(|()| run(seed, Detail::Calls));
     let mut digests = Vec::new();
-    sweep(0..32, cores(), twice, |seed, [first, second]| {
-        assert_eq!(first.trace, second.trace, "seed {seed}");
-        assert_eq!(first.digest, second.digest, "seed {seed} sent other frames");
-        assert!(!digests.contains(&first.digest), "seed {seed} repeats another");
-        digests.push(first.digest);
-        ControlFlow::<()>::Continue(())
-    });
+    // The last few have storage nodes.
+    sweep(
+        FIRST_WITH_STORAGE - 32..FIRST_WITH_STORAGE + 8,
+        cores(),
+        twice,
+        |seed, [first, second]| {
+            assert_eq!(first.trace, second.trace, "seed {seed}");
+            assert_eq!(first.digest, second.digest, "seed {seed} sent other frames");
+            assert!(!digests.contains(&first.digest), "seed {seed} repeats another");
+            digests.push(first.digest);
+            ControlFlow::<()>::Continue(())
+        },
+    );
 }
 
 #[test]

@@ -31,7 +31,12 @@ const SHORT_BYTES: usize = 16 << 10;
 const STALL_LIMIT: Duration = Duration::from_secs(10);
 
 /// Carries frames on `stream`. Long frames wait for `room`, if given, before they are read.
-pub fn connection<S>(stream: S, role: Role, room: Option<Arc<Semaphore>>, spares: Arc<Spares>) -> Connection
+pub fn connection<S>(
+    stream: S,
+    role: Role,
+    room: Option<Arc<Semaphore>>,
+    spares: Arc<Spares>,
+) -> Connection
 where
     S: AsyncRead + AsyncWrite + Send + 'static,
 {

@@ -62,7 +62,11 @@ impl Platform for RealPlatform {
 
     fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let _inside = self.runtime.enter();
-        Ok(Box::new(listener::TlsListener::bind(address, self.identity.clone(), self.spares.clone())?))
+        Ok(Box::new(listener::TlsListener::bind(
+            address,
+            self.identity.clone(),
+            self.spares.clone(),
+        )?))
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Connection, Failure>> {

@@ -1,0 +1,147 @@
+//! Stored files, from a writer's close to a reader's bytes.
+
+use std::time::Duration;
+
+use tidewater_lab::cluster::{Cluster, Node, Shape};
+use tidewater_lab::history::{Data, Op, Outcome};
+use tidewater_lab::sim::{Death, Harm, Route, Side, Trouble};
+use tidewater_protocol::{NodeKind, RegionId, User};
+
+use crate::{EAST, WEST, check};
+
+/// Lengths that are kept as copies, and that are coded at either width.
+const SIZES: [u64; 2] = [5000, 700_000];
+
+fn with_storage(storage_nodes: usize) -> Shape {
+    Shape { storage_nodes, ..Shape::default() }
+}
+
+fn put(number: u64, size: u64) -> Op {
+    Op::Save {
+        path: format!("/{number}"),
+        data: Data { number, size },
+        mode: 0o644,
+        replace: false,
+    }
+}
+
+fn every_node(cluster: &Cluster) -> Vec<Node> {
+    cluster.map().nodes.into_keys().map(|id| cluster.node(id)).collect()
+}
+
+/// The path of every block in a region.
+fn blocks(cluster: &Cluster, region: RegionId) -> Vec<String> {
+    let nodes = cluster.nodes(region, NodeKind::Storage).into_iter();
+    nodes.flat_map(|node| cluster.storage_disks(node.id)).flat_map(|disk| disk.blocks()).collect()
+}
+
+#[test]
+fn a_file_survives_a_power_cut_of_every_node_just_after_its_close() {
+    for storage_nodes in [8, 16] {
+        check(0..6, with_storage(storage_nodes), async |cluster| {
+            let caller = cluster.caller(EAST).await?;
+            for (number, size) in (0..).zip(SIZES) {
+                caller.must(put(number, size)).await?;
+                let stored = blocks(cluster, EAST);
+                every_node(cluster).iter().for_each(|node| node.machine.stop(Death::PowerCut));
+                // Parity would hide a block or two that had not been synced.
+                assert_eq!(blocks(cluster, EAST), stored);
+                every_node(cluster).iter().for_each(Node::start);
+                caller.must(format!("get /{number}")).await?;
+            }
+            Ok(())
+        });
+    }
+}
+
+/// Takes each pair of eight nodes away in turn, with no time for the registry to notice.
+fn any_two_of_eight(bound: Duration, fail: fn(&Node), mend: fn(&Node)) {
+    check(0..7, with_storage(8), async |cluster| {
+        let (caller, nodes) = (cluster.caller(EAST).await?, cluster.nodes(EAST, NodeKind::Storage));
+        let pairs = (0..8).flat_map(|second| (0..second).map(move |first| [first, second]));
+        let mut numbers = 0..;
+        for pair in pairs.map(|pair| pair.map(|index| &nodes[index])) {
+            let before = numbers.start;
+            for (size, number) in SIZES.into_iter().zip(&mut numbers) {
+                caller.must(put(number, size)).await?;
+            }
+            pair.into_iter().for_each(fail);
+            let began = cluster.world.now();
+            for (size, number) in SIZES.into_iter().zip(&mut numbers) {
+                caller.must(put(number, size)).await?;
+            }
+            for number in before..numbers.start {
+                caller.must(format!("get /{number}")).await?;
+            }
+            let took = cluster.world.now() - began;
+            assert!(took < bound, "two writes and four reads took {took:?}");
+            pair.into_iter().for_each(mend);
+            // A client goes on avoiding nodes for a few seconds.
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            cluster.until_storage_is_whole().await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn with_any_two_of_eight_nodes_dead_reads_and_writes_go_on() {
+    any_two_of_eight(
+        Duration::from_millis(200),
+        |node| node.machine.stop(Death::Kill),
+        Node::start,
+    );
+}
+
+#[test]
+fn with_any_two_of_eight_nodes_paused_each_costs_a_second() {
+    let (pause, resume) =
+        (|node: &Node| node.machine.set_paused(true), |node: &Node| node.machine.set_paused(false));
+    any_two_of_eight(Duration::from_millis(3500), pause, resume);
+}
+
+#[test]
+fn writes_go_around_devices_that_are_full_and_stop_when_all_are() {
+    check(0..4, with_storage(8), async |cluster| {
+        let (caller, nodes) = (cluster.caller(EAST).await?, cluster.nodes(EAST, NodeKind::Storage));
+        let set_size = |nodes: &[Node], bytes| {
+            nodes.iter().for_each(|node| cluster.storage_disks(node.id)[0].set_device_bytes(bytes));
+        };
+        caller.must(put(0, SIZES[1])).await?;
+        set_size(&nodes[..2], 0);
+        for number in 1..10 {
+            caller.must(put(number, SIZES[number as usize % 2])).await?;
+        }
+        set_size(&nodes, 0);
+        for size in SIZES {
+            let put = caller.client.put("/too-much", vec![1; size as usize]).await;
+            assert!(put.unwrap_err().is(tidewater_protocol::No::NoSpace));
+        }
+        caller.script(&["get /0", "rm /1"]).await?;
+        set_size(&nodes, u64::MAX);
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        caller.must(put(10, SIZES[1])).await.map(drop)
+    });
+}
+
+#[test]
+fn a_span_past_its_parity_comes_from_another_region_or_not_at_all() {
+    check(0..4, Shape { regions: 2, ..with_storage(6) }, async |cluster| {
+        let (world, caller) = (&cluster.world, cluster.caller(WEST).await?);
+        cluster.caller(EAST).await?.must(put(0, SIZES[1])).await?;
+        let arrived =
+            async || (blocks(cluster, WEST).len() == 6).then_some(()).ok_or("no copy".into());
+        world.until(Duration::from_secs(10), arrived).await?;
+        caller.must("mkdir /seen").await?;
+
+        let cut = world.afflict(Route::around(Side::Region(EAST)), Trouble::Cut);
+        for node in &cluster.nodes(WEST, NodeKind::Storage)[..3] {
+            let disk = &cluster.storage_disks(node.id)[0];
+            disk.harm(&disk.blocks()[0], world.pick(&Harm::ALL));
+        }
+        let read = caller.call_as(User::ROOT, "get /0".into(), Duration::from_secs(10)).await;
+        assert_eq!(read.outcome, Outcome::RetryLater);
+        world.mend(cut);
+        caller.must("get /0").await.map(drop)
+    });
+}
