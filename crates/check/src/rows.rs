@@ -49,7 +49,7 @@ async fn rows_of(
     loop {
         let page = client.call_replica(group, &call).await?;
         call.seen = page.time;
-        if page.safe_time < time {
+        if page.oldest_intent.is_some_and(|since| since <= time) {
             if Instant::now() > deadline {
                 return Ok(None);
             }

@@ -115,14 +115,14 @@ impl Node {
     async fn inspect(self: Arc<Self>, _: Context, call: Inspect) -> Result<Rows, Failure> {
         match call.group {
             GroupId::Shard(id) => {
-                self.fill_page(id, call, |shard, state, now, page| {
-                    shard.inspect(state, self.region, page).map(|()| shard.safe_time(now))
+                self.fill_page(id, call, |shard, state, page| {
+                    shard.inspect(state, self.region, page).map(|()| shard.oldest_intent())
                 })
                 .await
             }
             GroupId::Coordinator => {
-                self.fill_page(TheCoordinator, call, |_, state, now, page| {
-                    coordinator::inspect(state, page).map(|()| now)
+                self.fill_page(TheCoordinator, call, |_, state, page| {
+                    coordinator::inspect(state, page).map(|()| None)
                 })
                 .await
             }
@@ -132,18 +132,18 @@ impl Node {
         }
     }
 
-    /// Waits for the time that the call has seen. `fill` returns the safe time.
+    /// Waits for the time that the call has seen. `fill` returns the time of the oldest intent.
     async fn fill_page<G: Group>(
         &self,
         group: G,
         Inspect { seen, from, .. }: Inspect,
-        fill: impl Fn(&G::Machine, &dyn State, Time, &mut Inspection) -> Result<Time, Fault>,
+        fill: impl Fn(&G::Machine, &dyn State, &mut Inspection) -> Result<Option<Time>, Fault>,
     ) -> Result<Rows, Failure> {
         self.tick_to(group, seen).await?;
         self.read_until(group, PATIENCE, |machine, state, now| {
             let mut page = Inspection::new(from.clone());
-            let safe_time = (now >= seen).then(|| fill(machine, state, now, &mut page));
-            Ok(safe_time.transpose()?.map(|safe_time| page.finish(now, safe_time)))
+            let filled = (now >= seen).then(|| fill(machine, state, &mut page));
+            Ok(filled.transpose()?.map(|oldest_intent| page.finish(now, oldest_intent)))
         })
         .await
     }

@@ -26,8 +26,8 @@ call!(Inspect => Rows);
 pub struct Rows {
     /// The replica's log time.
     pub time: Time,
-    /// Its safe time, which an intent holds back.
-    pub safe_time: Time,
+    /// When its oldest intent was logged, if it has any.
+    pub oldest_intent: Option<Time>,
     /// The rows.
     pub rows: Vec<Row>,
     /// Where the next page begins, if there is one.

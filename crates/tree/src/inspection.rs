@@ -24,9 +24,9 @@ impl Inspection {
         Inspection { from, next: None, bytes: 0, rows: Vec::new() }
     }
 
-    /// The page, of a replica with that log time and safe time.
-    pub fn finish(self, time: Time, safe_time: Time) -> Rows {
-        Rows { time, safe_time, rows: self.rows, next: self.next }
+    /// The page, of a replica with that log time and oldest intent.
+    pub fn finish(self, time: Time, oldest_intent: Option<Time>) -> Rows {
+        Rows { time, oldest_intent, rows: self.rows, next: self.next }
     }
 
     /// Where to read the table `tag` from, unless it belongs to an earlier or a later page.

@@ -86,8 +86,11 @@ impl Intents {
 
     /// A transaction commits later than its intent was logged, so the state at that time is final.
     pub fn safe_time(&self, now: Time) -> Time {
-        let oldest = self.by_time.first().filter(|_| !planted::is(Bug::MarkPastIntent));
-        oldest.map_or(now, |(time, _)| *time)
+        self.oldest().filter(|_| !planted::is(Bug::MarkPastIntent)).unwrap_or(now)
+    }
+
+    pub fn oldest(&self) -> Option<Time> {
+        self.by_time.first().map(|(time, _)| *time)
     }
 
     /// Since when a transaction has been about to break the path to `dir`.

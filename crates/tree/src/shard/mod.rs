@@ -105,6 +105,11 @@ impl Shard {
         self.intents.safe_time(now)
     }
 
+    /// When the oldest intent was logged.
+    pub fn oldest_intent(&self) -> Option<Time> {
+        self.intents.oldest()
+    }
+
     /// How many intents are waiting to be settled.
     pub fn intents(&self) -> usize {
         self.intents.len()
