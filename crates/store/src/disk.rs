@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
@@ -85,7 +86,14 @@ fn recover(directory: &Path, cache_bytes: u64) -> Result<(Database, Keyspace, u6
     let builder = Database::builder(directory).cache_size(cache_bytes);
     let database = builder.max_journaling_size(JOURNAL_BYTES).open().map_err(trouble)?;
     let memtable_bytes = MEMTABLE_BYTES.min(cache_bytes);
-    let options = || KeyspaceCreateOptions::default().max_memtable_size(memtable_bytes);
+    // A table's filter or index in one piece can be too large for a shard of fjall's cache. It is
+    // then read and checksummed anew for every key.
+    let options = || {
+        KeyspaceCreateOptions::default()
+            .max_memtable_size(memtable_bytes)
+            .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+            .index_block_partitioning_policy(PartitioningPolicy::all(true))
+    };
     let keys = database.keyspace("state", options).map_err(trouble)?;
     if keys.is_empty().map_err(trouble)? {
         keys.insert(serial_key(0), []).map_err(trouble)?;
