@@ -1,5 +1,6 @@
 //! The calls that change a job's files and directories, and how each is entered in its ledger.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rand::rngs::SmallRng;
@@ -56,7 +57,7 @@ impl Job {
     }
 
     /// Puts one empty file or directory in `pool`, before the run.
-    pub(crate) async fn stock(&self, pool: Pool) -> client::Result<()> {
+    pub(crate) async fn stock(self: Arc<Self>, pool: Pool) -> client::Result<()> {
         let mut spot = self.new_spot();
         if pool == Pool::Shared {
             spot.directory = 0;

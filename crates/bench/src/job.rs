@@ -75,12 +75,14 @@ pub(crate) async fn prepare(
         Arc::new(Job { world, client, index, key, calls, serials, published })
     });
     let jobs: Vec<_> = jobs.collect();
-    let stock = jobs.iter().flat_map(|job| stock_of(plan).map(|pool| (job.clone(), pool)));
-    let mut stock: Vec<_> = stock.collect();
-    // Neighbours in the queue should be different jobs, or one thread would do all the work.
-    rand::seq::SliceRandom::shuffle(&mut stock[..], &mut rand::rng());
-    let make = |_, (job, pool): (Arc<Job>, Pool)| async move { job.stock(pool).await };
-    share_out(hands, FILES_IN_FLIGHT, stock.into_iter(), make).await?;
+    // The fewer the jobs, the more each makes at once.
+    let in_flight = FILES_IN_FLIGHT.div_ceil(jobs.len());
+    let stocked = hands.iter().zip(&jobs).map(|(hand, job)| {
+        let job = job.clone();
+        let make = move |_, pool| job.clone().stock(pool);
+        share_out(std::slice::from_ref(hand), in_flight, stock_of(plan).into_iter(), make)
+    });
+    try_join_all(stocked).await?;
     Ok(jobs)
 }
 
@@ -91,7 +93,7 @@ async fn sync(hands: &[Hand]) -> client::Result<()> {
 }
 
 /// A pool for each thing that a job is to begin with.
-fn stock_of(plan: &Plan) -> impl Iterator<Item = Pool> + use<> {
+fn stock_of(plan: &Plan) -> Vec<Pool> {
     let workload = &plan.workload;
     let seconds = (plan.warm_up() + plan.duration).as_secs_f64();
     let to_use_up = (workload.jobs.stock_per_s * seconds / plan.clients as f64) as usize;
@@ -102,7 +104,7 @@ fn stock_of(plan: &Plan) -> impl Iterator<Item = Pool> + use<> {
         (Pool::Shared, if_any(&[Op::Remove], MIN_STOCK)),
         (Pool::Directories, if_any(&[Op::Rmdir], MIN_STOCK)),
     ];
-    counts.into_iter().flat_map(|(pool, count)| std::iter::repeat_n(pool, count))
+    counts.into_iter().flat_map(|(pool, count)| std::iter::repeat_n(pool, count)).collect()
 }
 
 impl World {

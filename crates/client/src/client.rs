@@ -13,6 +13,7 @@ use crate::Result;
 use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
+use crate::retry::Pace;
 use crate::routing::Routing;
 
 /// A connection to one region of a cluster. Clones and views are cheap, and are the same client:
@@ -34,6 +35,7 @@ pub(crate) struct Shared {
     pub requests: AtomicU64,
     pub clock: Clock,
     pub routing: Routing,
+    pub pace: Pace,
     pub paths: PathCache,
     pub contents: Contents,
 }

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::client::Shared;
 use crate::clock::{Clock, Reading};
 use crate::contents::Contents;
-use crate::retry::{Purpose, Retry, deadline_after};
+use crate::retry::{Pace, Purpose, Retry, deadline_after};
 use crate::routing::Routing;
 use crate::{Client, Error, Result};
 
@@ -81,6 +81,7 @@ impl Client {
             requests: 0.into(),
             clock: Clock::new(reading),
             routing: Routing::new(welcome, &region, addresses, affinity)?,
+            pace: Pace::default(),
             paths: Default::default(),
             contents: Contents::new(env.clone(), peers.clone()),
             env,
@@ -180,7 +181,8 @@ async fn first_welcome(
     if seeds.is_empty() {
         return Err(Error::Config("there is no address of a metadata node".into()));
     }
-    let mut retry = Retry::new(env, Purpose::Read, deadline);
+    let pace = Pace::default();
+    let mut retry = Retry::new(env, &pace, Purpose::Read, deadline);
     loop {
         let seed = &seeds[(affinity + retry.failures()) % seeds.len()];
         let asked = Instant::now();

@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_net::{Env, Peer};
 use tidewater_protocol::{Call, Failure, GroupId};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -16,6 +17,9 @@ pub(crate) const SILENCE_LIMIT: Duration = Duration::from_millis(300);
 /// How long a live node gets for the first attempt. It is longer than a node holds a long poll, and
 /// doubles whenever it runs out, so a slow cluster sees few repeats.
 const FIRST_PATIENCE: Duration = Duration::from_millis(1250);
+
+/// For how long a slow answer makes a client more patient.
+const SLOW_ANSWER_COUNTS_FOR: Duration = Duration::from_secs(10);
 
 const MIN_PAUSE: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
@@ -36,9 +40,29 @@ pub(crate) enum Purpose {
     Write,
 }
 
+/// The slowest recent answer to a read and to a write, with when each came. While answers take long,
+/// a request that has waited no more than twice as long is only in the queue with the rest.
+#[derive(Default)]
+pub(crate) struct Pace([Mutex<Option<(Duration, Instant)>>; 2]);
+
+impl Pace {
+    fn slowest(&self, purpose: Purpose) -> Duration {
+        let slowest = *self.0[purpose as usize].lock();
+        let recent = slowest.filter(|(_, came)| came.elapsed() < SLOW_ANSWER_COUNTS_FOR);
+        recent.map_or(Duration::ZERO, |(took, _)| took)
+    }
+
+    fn note(&self, purpose: Purpose, took: Duration) {
+        if took > self.slowest(purpose) {
+            *self.0[purpose as usize].lock() = Some((took, Instant::now()));
+        }
+    }
+}
+
 /// The attempts at one request.
 pub(crate) struct Retry<'a> {
     env: &'a Env,
+    pace: &'a Pace,
     purpose: Purpose,
     began: Instant,
     deadline: Instant,
@@ -51,10 +75,11 @@ pub(crate) struct Retry<'a> {
 }
 
 impl<'a> Retry<'a> {
-    pub fn new(env: &'a Env, purpose: Purpose, deadline: Instant) -> Retry<'a> {
+    pub fn new(env: &'a Env, pace: &'a Pace, purpose: Purpose, deadline: Instant) -> Retry<'a> {
         let began = Instant::now();
         Retry {
             env,
+            pace,
             purpose,
             began,
             deadline,
@@ -72,19 +97,23 @@ impl<'a> Retry<'a> {
 
     /// Sends `call` once. Giving up on the node is [`Failure::Lost`].
     pub async fn attempt<C: Call>(&self, peer: &Peer, call: &C) -> Result<C::Reply, Failure> {
-        let give_up = self.deadline.min(self.attempt_began + self.patience);
         let silence_limit = peer.silence() + SILENCE_LIMIT;
         let mut answer = pin!(peer.call(call));
-        let mut look = self.attempt_began + SILENCE_LIMIT;
+        let first_look = self.deadline.min(self.attempt_began + SILENCE_LIMIT);
+        if let Ok(answer) = timeout_at(first_look, &mut answer).await {
+            return answer;
+        }
         loop {
-            if let Ok(answer) = timeout_at(look.min(give_up), &mut answer).await {
-                return answer;
-            }
-            let (now, left) = (Instant::now(), silence_limit.saturating_sub(peer.silence()));
-            if now >= give_up || left.is_zero() {
+            let patience = self.patience.max(2 * self.pace.slowest(self.purpose));
+            let give_up = self.deadline.min(self.attempt_began + patience);
+            let look = give_up.min(Instant::now() + silence_limit.saturating_sub(peer.silence()));
+            if look <= Instant::now() {
                 return Err(Failure::Lost);
             }
-            look = now + left;
+            if let Ok(answer) = timeout_at(look, &mut answer).await {
+                return answer
+                    .inspect(|_| self.pace.note(self.purpose, self.attempt_began.elapsed()));
+            }
         }
     }
 
@@ -182,6 +211,6 @@ impl Client {
     }
 
     pub(crate) fn retry(&self, purpose: Purpose, deadline: Instant) -> Retry<'_> {
-        Retry::new(self.env(), purpose, deadline)
+        Retry::new(self.env(), &self.shared.pace, purpose, deadline)
     }
 }
