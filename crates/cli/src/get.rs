@@ -11,11 +11,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use tidewater_client::{Client, Kind, Listed, Reader};
-use tokio::task::block_in_place;
 
 use crate::options::{Options, When};
 use crate::process::{Exit, stop_signal};
-use crate::transfer::{in_parallel, progress_bar};
+use crate::transfer::{in_parallel, local_io, progress_bar};
 
 /// Copy a file or a tree out. A local file appears only once all of it has been verified
 #[derive(clap::Args)]
@@ -61,7 +60,7 @@ impl Get {
         if self.local == Path::new("-") {
             // Rust's own stdout would search all these bytes for line ends.
             let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-            return stream(reader, &stdout, &bar).await;
+            return stream(reader, stdout, &bar).await;
         }
         let local = match self.path.file_name() {
             Some(name) if self.local.is_dir() => self.local.join(name),
@@ -70,7 +69,7 @@ impl Get {
         // A device or a pipe is written to, and must not be replaced.
         if local.metadata().is_ok_and(|there| !there.is_file()) {
             let device = File::options().write(true).open(&local);
-            return stream(reader, &device.with_context(|| local.display().to_string())?, &bar)
+            return stream(reader, device.with_context(|| local.display().to_string())?, &bar)
                 .await;
         }
         save(reader, &local.canonicalize().unwrap_or(local), &bar).await
@@ -134,15 +133,15 @@ async fn save(reader: Reader, local: &Path, bar: &ProgressBar) -> Result<()> {
     let cannot_write = || format!("cannot write {}", local.display());
     let (mut builder, dir) = drafts(local);
     builder.permissions(Permissions::from_mode(u32::from(reader.stat().access.mode) & 0o777));
-    let draft = builder.tempfile_in(dir).with_context(cannot_write)?;
-    stream(reader, draft.as_file(), bar).await?;
-    draft.persist(local).map(drop).map_err(io::Error::from).with_context(cannot_write)
+    let (file, draft) = builder.tempfile_in(dir).with_context(cannot_write)?.into_parts();
+    stream(reader, file, bar).await?;
+    draft.persist(local).map_err(io::Error::from).with_context(cannot_write)
 }
 
-async fn stream(mut reader: Reader, mut to: &File, bar: &ProgressBar) -> Result<()> {
+async fn stream(mut reader: Reader, mut to: File, bar: &ProgressBar) -> Result<()> {
     while let Some(bytes) = reader.read().await? {
-        block_in_place(|| to.write_all(&bytes))?;
         bar.inc(bytes.len() as u64);
+        to = local_io(move || to.write_all(&bytes).map(|()| to)).await?;
     }
     Ok(())
 }

@@ -10,13 +10,12 @@ use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tidewater_client::{Client, Error, No};
-use tokio::task::block_in_place;
 use walkdir::WalkDir;
 
 use crate::change::destination;
 use crate::options::Options;
 use crate::process::Exit;
-use crate::transfer::{PARALLEL_FILES, in_parallel, progress_bar};
+use crate::transfer::{PARALLEL_FILES, in_parallel, local_io, progress_bar};
 
 const CHUNK_BYTES: usize = 4 << 20;
 const STDIN_MODE: u16 = 0o644;
@@ -125,7 +124,7 @@ impl Upload {
         let saved = if item.metadata.is_symlink() {
             self.link(&item.local.read_link().with_context(local)?, &item.path).await
         } else {
-            let file = block_in_place(|| File::open(&item.local)).with_context(local)?;
+            let file = File::open(&item.local).with_context(local)?;
             self.stream(file, item.size(), item.mode(), &item.path).await
         };
         saved.with_context(|| item.path.display().to_string())
@@ -143,7 +142,7 @@ impl Upload {
         }
     }
 
-    async fn stream(&self, mut from: impl Read, size: u64, mode: u16, path: &Path) -> Result<()> {
+    async fn stream(&self, mut from: impl Read + Send + 'static, size: u64, mode: u16, path: &Path) -> Result<()> {
         let mut writer = self.client.create(path).await?;
         writer.set_mode(mode).set_replace(self.replace);
         // Only the close decides, but nobody wants to wait for a long upload to hear this.
@@ -155,9 +154,9 @@ impl Upload {
         }
         let mut capacity = size.min(CHUNK_BYTES as u64) as usize;
         loop {
-            let mut chunk = Vec::with_capacity(capacity);
-            let mut next = from.by_ref().take(CHUNK_BYTES as u64);
-            let read_bytes = block_in_place(|| next.read_to_end(&mut chunk))?;
+            let chunk;
+            (from, chunk) = local_io(move || read_chunk(from, capacity)).await?;
+            let read_bytes = chunk.len();
             writer.write(chunk).await?;
             self.bar.inc(read_bytes as u64);
             if read_bytes < CHUNK_BYTES {
@@ -166,4 +165,10 @@ impl Upload {
             capacity = CHUNK_BYTES;
         }
     }
+}
+
+fn read_chunk<R: Read>(mut from: R, capacity: usize) -> std::io::Result<(R, Vec<u8>)> {
+    let mut chunk = Vec::with_capacity(capacity);
+    from.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)?;
+    Ok((from, chunk))
 }

@@ -1,5 +1,6 @@
 //! What `put` and `get` share: a progress bar, and many files at once in bounded memory.
 
+use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -14,6 +15,17 @@ pub const PARALLEL_FILES: usize = 256;
 /// The most bytes in files that are moved at once. A large file counts for half of that, since it
 /// is streamed.
 const PARALLEL_BYTES: u32 = 256 << 20;
+
+/// Turns at the local disk. Each takes a thread, and a thread for every file took over a gigabyte.
+static LOCAL_TURNS: Semaphore = Semaphore::const_new(4);
+
+/// Reads or writes local files, without holding up the network.
+pub async fn local_io<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T> {
+    let _turn = LOCAL_TURNS.acquire().await?;
+    Ok(tokio::task::spawn_blocking(work).await??)
+}
 
 /// A bar that is drawn only if stderr is a terminal, and leaves nothing behind.
 pub fn progress_bar(total_bytes: Option<u64>) -> Result<ProgressBar> {

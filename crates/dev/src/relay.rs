@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::mem::MaybeUninit;
 use std::path::Path;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,14 +15,14 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewater_deploy::write_toml;
 use tidewater_net::read_toml;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const CUT_FILE: &str = "cut.toml";
-const CHUNK_BYTES: usize = 256 << 10;
+const CHUNK_BYTES: usize = 128 << 10;
 
 /// The most that one connection has on its way in one direction. At a round trip of 150 ms that
 /// allows 900 MB/s.
@@ -177,15 +178,10 @@ impl Wire {
 
 /// Reads what has arrived, and holds no buffer while it waits.
 async fn read_chunk(from: &mut OwnedReadHalf) -> io::Result<Vec<u8>> {
-    loop {
-        from.readable().await?;
-        let mut bytes = Vec::with_capacity(CHUNK_BYTES);
-        match from.try_read_buf(&mut bytes) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            result => {
-                bytes.shrink_to_fit();
-                return result.map(|_| bytes);
-            }
-        }
-    }
+    std::future::poll_fn(|context| {
+        let mut space = [MaybeUninit::uninit(); CHUNK_BYTES];
+        let mut read = ReadBuf::uninit(&mut space);
+        Pin::new(&mut *from).poll_read(context, &mut read).map_ok(|()| read.filled().to_vec())
+    })
+    .await
 }
