@@ -142,7 +142,13 @@ impl Upload {
         }
     }
 
-    async fn stream(&self, mut from: impl Read + Send + 'static, size: u64, mode: u16, path: &Path) -> Result<()> {
+    async fn stream(
+        &self,
+        mut from: impl Read + Send + 'static,
+        size: u64,
+        mode: u16,
+        path: &Path,
+    ) -> Result<()> {
         let mut writer = self.client.create(path).await?;
         writer.set_mode(mode).set_replace(self.replace);
         // Only the close decides, but nobody wants to wait for a long upload to hear this.

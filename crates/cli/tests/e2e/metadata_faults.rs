@@ -145,7 +145,7 @@ fn a_node_with_an_old_disk_does_not_help_to_forget() {
 }
 
 #[test]
-fn sigterm_ends_a_node_cleanly_after_it_has_handed_over() {
+fn sigterm_ends_a_leading_node_cleanly() {
     let cluster = Cluster::small();
     cluster.kill(A);
     let mut node = cluster.command("node tw/nodes/east-meta-1.toml").spawn().unwrap();
