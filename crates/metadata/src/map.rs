@@ -43,7 +43,10 @@ impl Node {
         let asks = [replicas, &others].map(|nodes| async {
             let peer = self.peer(nodes[self.env.random() as usize % nodes.len()]).ok()?;
             let hello = peer.call(&Hello { map_version: map.version });
-            timeout(POLL_PERIOD, hello).await.ok()?.ok()?.map
+            let welcome = timeout(POLL_PERIOD, hello).await.ok()?.ok()?;
+            // Replica sets share no group, so nothing else keeps their clocks together.
+            self.host.clock().observe(welcome.clock);
+            welcome.map
         });
         join_all(asks).await.into_iter().flatten().filter(is_newer).max_by_key(|map| map.version)
     }
