@@ -52,12 +52,33 @@ pub fn set(
     let lost = is_dir(swap(state, time, dir, name, entry, ending)?.as_ref());
 
     let mut version = existing(state, dir)?;
+    keep_mtime_until(state, time, dir, &mut version)?;
     let directory = &mut version.value;
     // A transaction can settle after a later change to another name. The mtime must move even so.
     directory.ctime = time.max(directory.ctime.next());
     directory.times.mtime_ns = times_at(directory.ctime).mtime_ns;
     directory.subdirectories = directory.subdirectories.map(|count| count + gained - lost);
     DIRS.put(state, &dir, &version);
+    Ok(())
+}
+
+/// A read of the past takes its own time for an mtime that has moved since. That is near enough if
+/// entries had set it, but one that a user may have chosen goes into the history.
+fn keep_mtime_until(
+    state: &mut dyn State,
+    time: Time,
+    dir: DirId,
+    version: &mut Timed<Directory>,
+) -> Result<(), Fault> {
+    if time < version.time {
+        // A later change to another name has come first, and has done so.
+        history::end_dir_sooner(state, dir, version.time, time)?;
+    } else if version.value.times.mtime_ns != times_at(version.value.ctime).mtime_ns {
+        history::add_dir(state, dir, time, version);
+    } else {
+        return Ok(());
+    }
+    version.time = time;
     Ok(())
 }
 

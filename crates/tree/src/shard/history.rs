@@ -66,6 +66,21 @@ pub fn add_dir(state: &mut dyn State, dir: DirId, until: Time, version: &Timed<D
     ENDED.put(state, &(until, dir, None), &());
 }
 
+/// Corrects when a version of a directory ended.
+pub fn end_dir_sooner(
+    state: &mut dyn State,
+    dir: DirId,
+    until: Time,
+    sooner: Time,
+) -> Result<(), Fault> {
+    let version = PAST_DIRS.get(state, &(dir, until))?;
+    let version = version.ok_or_else(|| Fault("a version was pruned under an intent".into()))?;
+    PAST_DIRS.delete(state, &(dir, until));
+    ENDED.delete(state, &(until, dir, None));
+    add_dir(state, dir, sooner, &version);
+    Ok(())
+}
+
 /// The entries that `dir` had at `time` and has no longer, in no useful order.
 pub fn entries_at(
     state: &dyn State,
