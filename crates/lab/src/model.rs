@@ -18,6 +18,7 @@ use crate::history::{Answer, Data, Kind, Listing, Op, Stat};
 const READ: u16 = 4;
 const WRITE: u16 = 2;
 const SEARCH: u16 = 1;
+const GROUP_RUNS: u16 = 0o010;
 const STICKY: u16 = 0o1000;
 const SET_GID: u16 = 0o2000;
 
@@ -166,6 +167,10 @@ impl Tree {
             let may_give = gid == stat.gid || is_member(user, gid);
             require(is_root || (is_owner && may_give), No::NotPermitted)?;
             stat.gid = gid;
+        }
+        if (change.uid.is_some() || change.gid.is_some()) && !node.is_dir() {
+            // A program does not get the rights of its new group.
+            stat.mode &= if stat.mode & GROUP_RUNS == 0 { !0 } else { !SET_GID };
         }
         if let Some(mode) = change.mode {
             require(is_owner, No::NotPermitted)?;
