@@ -161,6 +161,7 @@ impl From<&str> for Op {
             ["mkdir", path] => Op::MakeDir { path: path.into(), mode: 0o755 },
             ["rmdir", path] => Op::RemoveDir { path: path.into() },
             ["mv", from, to] => Op::Move { from: from.into(), to: to.into(), replace: true },
+            ["restore", path] => Op::Restore { path: path.into() },
             ["stat", path] => Op::Stat { path: path.into() },
             ["get", path] => Op::Get { path: path.into() },
             ["ls", path] => Op::List { path: path.into(), recursive: false },

@@ -21,6 +21,9 @@ use crate::workload::{Mix, Verb, Workload};
 /// The time within which faults begin.
 const STORM: Duration = Duration::from_secs(8);
 
+/// No run of faults lasts this long, so a call that does was waiting for something else.
+const LONGEST_CALL: Duration = Duration::from_secs(60);
+
 /// Each unknown outcome can double the checkers' work, so after this many the clients turn patient.
 const MAX_IMPATIENT_UNKNOWNS: usize = 6;
 
@@ -68,10 +71,14 @@ impl Plan {
         kinds.retain(|kind| !Fault::OF_BLOCKS.contains(kind));
         let mut faults = vec![world.pick(&kinds)];
         faults.extend(kinds.iter().filter(|_| world.chance(share)));
-        if faults.contains(&Fault::AllClocksWrong) {
+        let load = Load::draw(world);
+        // The model forgets nothing, so history may be pruned only where nobody restores.
+        if load.mix.weights.contains(&(Verb::Restore, 0)) {
+            shape.retention = world.draw_ms(0..2_000);
+        } else if faults.contains(&Fault::AllClocksWrong) {
             shape.retention = FOR_EVER;
         }
-        Plan { shape, faults, fault_count: world.pick(&[3, 6, 12, 20]), load: Load::draw(world) }
+        Plan { shape, faults, fault_count: world.pick(&[3, 6, 12, 20]), load }
     }
 
     fn add_storage(&mut self, world: &World) {
@@ -150,6 +157,9 @@ impl Race<'_> {
             let record = caller
                 .call_as(user, op, if is_patient { PATIENCE } else { self.load.timeout })
                 .await;
+            if record.ended - record.began > LONGEST_CALL {
+                return Err(Violation(format!("a call was stuck:\n  {record}")));
+            }
             self.unknowns.update(|count| count + usize::from(record.outcome == Outcome::Unknown));
             if record.is_applied() {
                 self.workload.borrow_mut().applied(&record.user, &record.op);

@@ -1,5 +1,6 @@
 //! A whole cluster in a simulated world, and the record of what its clients were told.
 
+mod agreement;
 mod caller;
 mod meta;
 mod node;
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use tidewater_consensus::memory::MemoryDisks;
 use tidewater_protocol::node::SetMap;
 use tidewater_protocol::volume::Health;
-use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionId};
+use tidewater_protocol::{ClusterMap, GroupId, No, NodeId, NodeKind, RegionId};
 
 pub use self::caller::Caller;
 use self::meta::MetaServer;
@@ -24,7 +25,7 @@ pub use self::observer::{Observer, Survey};
 pub use self::shape::{Shape, add_node};
 use self::storage::StorageServer;
 use crate::check::{self, Violation};
-use crate::history::{Kind, Record};
+use crate::history::{Kind, Op, Record};
 use crate::sim::{Detail, Files, Report, World};
 
 /// How long a cluster gets to do anything, once no fault is in its way.
@@ -180,7 +181,7 @@ impl Cluster {
     }
 
     /// What must hold once all faults are over: the cluster comes to rest, each region takes a write
-    /// and shows every file, and the checkers accept the whole history.
+    /// and shows every file, the checkers accept the whole history, and all replicas agree.
     pub async fn verify(&self) -> Result<(), Violation> {
         self.world.note("verifying");
         self.until_at_rest().await?;
@@ -189,7 +190,15 @@ impl Cluster {
             self.read_everything(region).await?;
         }
         self.until_at_rest().await?;
-        check::all(&self.history())
+        let mut history = self.history();
+        if self.shape.retention < PATIENCE {
+            // A listing is a snapshot, which can be pruned before a slow one has been read.
+            history.retain(|record| {
+                !matches!((&record.op, record.result()), (Op::List { .. }, Some(Err(No::Pruned))))
+            });
+        }
+        check::all(&history)?;
+        self.replicas_agree(history.iter().filter_map(Record::time).max().unwrap_or_default()).await
     }
 
     async fn read_everything(&self, region: RegionId) -> Result<(), Violation> {

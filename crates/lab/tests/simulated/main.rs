@@ -9,6 +9,7 @@ mod failover;
 mod one_client;
 mod races;
 mod regions;
+mod regressions;
 mod repeats;
 mod seeds;
 

@@ -1,0 +1,125 @@
+//! Bugs that seeds have found, each cut down to what it takes. `journal/simulator-bugs.md` has them.
+
+use std::time::Duration;
+
+use futures::future::try_join;
+use tidewater_lab::cluster::{PATIENCE, Shape, add_node};
+use tidewater_lab::history::Op;
+use tidewater_protocol::read::{ListRemoved, Scope, When};
+use tidewater_protocol::write::{Change, SetTime};
+use tidewater_protocol::{DirId, GroupId, No, NodeKind, Resolved, ShardId, User};
+use tokio::time::sleep;
+
+use crate::{EAST, WEST, check};
+
+const ALICE: User = User { uid: 1, gid: 1, groups: Vec::new() };
+
+fn chmod(path: &str, mode: u16) -> Op {
+    Op::Change { path: path.into(), change: Change { mode: Some(mode), ..Change::default() } }
+}
+
+#[test]
+fn two_restores_at_once_each_take_the_last_version() {
+    check(0..8, Shape::default(), async |cluster| {
+        let (one, other) = (cluster.caller(EAST).await?, cluster.caller(EAST).await?);
+        one.script(&["put /x 1", "put --replace /x 2"]).await?;
+        try_join(one.must("restore /x"), other.must("restore /x")).await.map(drop)
+    });
+}
+
+#[test]
+fn a_version_is_still_removed_as_of_a_time_before_its_restore() {
+    check(0..1, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        caller.script(&["put /x 1", "rm /x"]).await?;
+        let (when, dir) = (When::At(caller.client.seen()), Resolved::handle(DirId::ROOT));
+        caller.must("restore /x").await?;
+        let list = ListRemoved { scope: Scope { user: User::ROOT, when, dir }, from: None };
+        let removed = caller.client.call_replica(ShardId(0).into(), &list).await.unwrap();
+        assert_eq!(removed.value.unwrap().entries.len(), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn restore_does_not_look_in_the_directory_that_used_to_have_the_path() {
+    check(0..1, Shape::default(), async |cluster| {
+        let (one, other) = (cluster.caller(EAST).await?, cluster.caller(EAST).await?);
+        one.must("mkdir /a").await?;
+        other.script(&["rmdir /a", "mkdir /a", "put /a/x 1", "rm /a/x"]).await?;
+        one.must("restore /a/x").await.map(drop)
+    });
+}
+
+#[test]
+fn an_idle_shard_does_not_answer_as_of_a_time_when_the_path_was_closed() {
+    check(0..1, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        caller.mkdir_on("/a", ShardId(1)).await?;
+        caller.mkdir_on("/a/b", ShardId(2)).await?;
+        caller.must("put /a/b/x 1").await?;
+        caller.must(chmod("/a", 0o700)).await?;
+        let opened = caller.call(chmod("/a", 0o755)).await;
+        let read = caller.call_as(ALICE, "get /a/b/x".into(), PATIENCE).await;
+        assert!(read.time() >= opened.time(), "{read}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_move_says_first_that_its_source_cannot_be_searched() {
+    check(0..1, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        caller.must(Op::MakeDir { path: "/a".into(), mode: 0o700 }).await?;
+        let moved = caller.call_as(ALICE, "mv /a/x /missing/x".into(), PATIENCE).await;
+        assert_eq!(moved.result(), Some(&Err(No::AccessDenied)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_directory_keeps_its_chosen_mtime_until_the_first_change_after() {
+    check(0..20, Shape::default(), async |cluster| {
+        let (one, other) = (cluster.caller(EAST).await?, cluster.caller(EAST).await?);
+        one.mkdir_on("/a", ShardId(1)).await?;
+        one.must("put /x 1").await?;
+        let change = Change { mtime: Some(SetTime::To(7)), ..Change::default() };
+        let chosen = one.call(Op::Change { path: "/a".into(), change }).await.time().unwrap();
+        // The move may commit before the save, and yet be settled after it.
+        let (moved, saved) = tokio::join!(one.call("mv /x /a/x"), async {
+            sleep(cluster.world.draw_ms(10..30)).await;
+            other.call("put /a/y 2").await
+        });
+        let mtime_at = async |time| one.client.at(time).stat("/a").await.unwrap().times.mtime_ns;
+        assert_eq!(mtime_at(chosen).await, 7);
+        assert_ne!(mtime_at(moved.time().min(saved.time()).unwrap()).await, 7);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_learner_that_is_replaced_but_runs_on_holds_up_no_write() {
+    check(0..1, Shape { regions: 2, ..Shape::default() }, async |cluster| {
+        cluster.caller(WEST).await?.must("put /x 1").await?;
+        let mut map = cluster.map();
+        let new = add_node(&mut map, WEST, NodeKind::Meta);
+        let old = std::mem::replace(&mut map.regions[1].sets[0][0], new);
+        map.nodes.remove(&old);
+        cluster.set_map(map).await?;
+        sleep(Duration::from_secs(5)).await;
+        cluster.caller(WEST).await?.must("put /y 2").await.map(drop)
+    });
+}
+
+#[test]
+fn when_one_replica_set_leaps_ahead_the_other_follows() {
+    const HOUR_NS: i64 = 60 * 60 * 1_000_000_000;
+    check(0..1, Shape { sets: 2, ..Shape::default() }, async |cluster| {
+        cluster.caller(EAST).await?.mkdir_on("/on-the-other-set", ShardId(1)).await?;
+        for node in cluster.voters(GroupId::Coordinator) {
+            node.machine.set_clock_error(HOUR_NS);
+        }
+        sleep(Duration::from_secs(5)).await;
+        cluster.caller(EAST).await?.script(&["put /x 1", "put /on-the-other-set/x 2"]).await
+    });
+}
