@@ -1,7 +1,7 @@
 //! Changing the tree. Each call returns the log time at which it took effect.
 //!
 //! A request is sent again only as the very same message. An operation gets a new request only once
-//! the last one has an outcome that says it did nothing.
+//! the last one is known to have done nothing, for good.
 
 use std::sync::atomic::Ordering;
 
@@ -223,21 +223,30 @@ impl Walk<'_> {
     /// Applies `op` exactly once.
     pub(crate) async fn mutate(&self, op: Op) -> Result<Timed<Option<DirId>>> {
         let (client, shared) = (self.client, &self.client.shared);
-        let id = RequestId {
-            first_sent: client.checked_now(self.deadline).await?,
-            client: shared.id,
-            sequence: shared.sequence.fetch_add(1, Ordering::Relaxed),
-        };
         let group = op.group(shared.routing.shards);
-        let call = Mutate { id, seen: client.seen(), user: client.user().clone(), op };
-        let outcome = client.call(Purpose::Write, group, &call, self.deadline).await;
-        if outcome == Err(Error::OutcomeUnknown(Failure::Expired)) {
-            // The cluster's clocks may have jumped, and then every request would seem too old.
-            client.refresh_aside();
-        }
-        let outcome = outcome?;
+        let id = self.new_request_id().await?;
+        let mut call = Mutate { id, seen: client.seen(), user: client.user().clone(), op };
+        let mut retry = client.retry(Purpose::Write, self.deadline);
+        let outcome = loop {
+            match client.call(Purpose::Write, group, &call, self.deadline).await {
+                // The cluster's time has leapt past the client's reckoning. No attempt was lost, so
+                // the request never ran, and it never will: it can be dated anew.
+                Err(Error::Refused(Failure::Expired)) => client.refresh_aside(),
+                outcome => break outcome?,
+            }
+            retry.recover(Failure::Behind, 1).await?;
+            call.id = self.new_request_id().await?;
+        };
         shared.clock.saw(outcome.time);
         answered(outcome)
+    }
+
+    async fn new_request_id(&self) -> Result<RequestId> {
+        Ok(RequestId {
+            first_sent: self.client.checked_now(self.deadline).await?,
+            client: self.client.shared.id,
+            sequence: self.client.shared.sequence.fetch_add(1, Ordering::Relaxed),
+        })
     }
 
     /// The entry that the path names. If it names a directory but no entry, the answer is `if_dot`.

@@ -81,9 +81,9 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// Whether a write that failed this way may still take effect, or have done so.
+    /// Whether an attempt at a write that failed this way may still take effect, or have done so.
     pub fn may_have_applied(&self) -> bool {
-        matches!(self, Failure::Lost | Failure::Expired)
+        *self == Failure::Lost
     }
 
     /// Whether the same call can succeed later, or at another node.

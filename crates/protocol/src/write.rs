@@ -16,8 +16,8 @@ pub const HORIZON: Duration = Duration::from_secs(10 * 60);
 /// Applies an operation exactly once. It goes to the leader of [`Op::group`]; outside the primary,
 /// to any local replica of that group.
 ///
-/// A retry must be the very same message. Only after an [`Outcome`] may the client send the
-/// operation again, with other directory ids and a new request id.
+/// A retry must be the very same message. Only after an [`Outcome`], or if it has expired with no
+/// attempt lost, may the client send the operation again under a new request id.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mutate {
     /// What makes a repeat recognisable.

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use crate::{EAST, WEST, check};
 
+const HOUR_NS: i64 = 60 * 60 * 1_000_000_000;
 const ALICE: User = User { uid: 1, gid: 1, groups: Vec::new() };
 
 fn chmod(path: &str, mode: u16) -> Op {
@@ -113,7 +114,6 @@ fn a_learner_that_is_replaced_but_runs_on_holds_up_no_write() {
 
 #[test]
 fn when_one_replica_set_leaps_ahead_the_other_follows() {
-    const HOUR_NS: i64 = 60 * 60 * 1_000_000_000;
     check(0..1, Shape { sets: 2, ..Shape::default() }, async |cluster| {
         cluster.caller(EAST).await?.mkdir_on("/on-the-other-set", ShardId(1)).await?;
         for node in cluster.voters(GroupId::Coordinator) {
@@ -121,5 +121,15 @@ fn when_one_replica_set_leaps_ahead_the_other_follows() {
         }
         sleep(Duration::from_secs(5)).await;
         cluster.caller(EAST).await?.script(&["put /x 1", "put /on-the-other-set/x 2"]).await
+    });
+}
+
+#[test]
+fn a_leap_of_all_clocks_does_not_fail_the_next_write() {
+    check(0..1, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        cluster.world.machines().iter().for_each(|machine| machine.set_clock_error(HOUR_NS));
+        sleep(Duration::from_secs(1)).await;
+        caller.must("put /x 1").await.map(drop)
     });
 }
