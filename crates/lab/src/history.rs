@@ -141,6 +141,24 @@ impl Op {
     pub fn is_write(&self) -> bool {
         !matches!(self, Op::Stat { .. } | Op::Get { .. } | Op::List { .. })
     }
+
+    /// The one or two paths that it names.
+    pub fn paths(&self) -> impl Iterator<Item = &String> {
+        let (first, second) = match self {
+            Op::Move { from, to, .. } => (from, Some(to)),
+            Op::Save { path, .. }
+            | Op::Symlink { path, .. }
+            | Op::Remove { path }
+            | Op::MakeDir { path, .. }
+            | Op::RemoveDir { path }
+            | Op::Change { path, .. }
+            | Op::Restore { path }
+            | Op::Stat { path }
+            | Op::Get { path }
+            | Op::List { path, .. } => (path, None),
+        };
+        [first].into_iter().chain(second)
+    }
 }
 
 /// Reads a line of a scenario, such as `mv /a/x /b/x` or `put /a/x 7`, where 7 numbers the contents.

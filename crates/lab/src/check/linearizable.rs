@@ -12,7 +12,7 @@ use super::{Violation, mismatch, replay};
 use crate::history::{Answer, Listing, Op, Outcome, Record};
 use crate::model::Tree;
 
-/// The search is exponential in the number of unknown outcomes. One that takes this long fails.
+/// A search that takes this long fails.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Later than every call.
@@ -22,15 +22,16 @@ const END: i64 = i64::MAX - 1;
 ///
 /// A listing counts as one read of each name here. That it is a snapshot is for the timeline.
 pub fn linearizable(history: &[Record]) -> Result<(), Violation> {
-    // An order that does without some of the unknown writes is an order in which they never applied.
-    // Log times tell which to try without, and are not otherwise believed.
+    // The search is exponential in unknown writes, and in races whose winner shows only much later.
+    // Log times say which orders to try first. They are not believed: any order that is found
+    // has passed the same test, and if none is, the search starts again without them.
     if let Ok(applied) = unknowns_that_applied(history)
-        && Search::new(history, applied).run() == CheckResult::Ok
+        && Search::new(history, applied, &rivals(history)).run() == CheckResult::Ok
     {
         return Ok(());
     }
     let unknown = history.iter().filter(|record| record.outcome == Outcome::Unknown);
-    let search = Search::new(history, unknown.collect());
+    let search = Search::new(history, unknown.collect(), &[]);
     match search.run() {
         CheckResult::Ok => Ok(()),
         CheckResult::Illegal => Err(Violation(format!("not linearizable:{}", search.explain()))),
@@ -38,12 +39,38 @@ pub fn linearizable(history: &[Record]) -> Result<(), Violation> {
     }
 }
 
-/// The calls to explain.
+/// Pairs of writes to one path that were under way at once, the earlier by log time first.
+fn rivals(history: &[Record]) -> Vec<(usize, usize)> {
+    let mut writes: Vec<_> = history.iter().enumerate().filter(|(_, it)| it.is_applied()).collect();
+    writes.sort_by_key(|(_, write)| write.began);
+    let mut pairs = Vec::new();
+    for (position, &(id, write)) in writes.iter().enumerate() {
+        let overlapping =
+            writes[position + 1..].iter().take_while(|(_, it)| it.began < write.ended);
+        for &(other_id, other) in overlapping {
+            if write.op.paths().any(|path| other.op.paths().any(|other| other == path)) {
+                pairs.push(if write.time() < other.time() {
+                    (id, other_id)
+                } else {
+                    (other_id, id)
+                });
+            }
+        }
+    }
+    pairs
+}
+
+/// The calls to explain. A call's id is its place in the history.
 struct Search(Vec<Operation<Reference>>);
 
 #[derive(Debug, Clone)]
 enum Step {
-    Answered(Arc<Record>),
+    /// With the pairs of rivals that it is the second and the first of.
+    Answered {
+        record: Arc<Record>,
+        follows: Vec<(usize, usize)>,
+        precedes: Vec<(usize, usize)>,
+    },
     Unknown(Arc<Record>),
     ListingBegins(usize, Watched),
     ListingEnds(usize, Arc<Record>),
@@ -56,6 +83,8 @@ struct State {
     tree: Tree,
     /// The listings under way that are not yet explained.
     listings: BTreeMap<usize, Watched>,
+    /// The pairs of rivals of which only the first has been applied.
+    half_done: BTreeSet<(usize, usize)>,
     has_ended: bool,
 }
 
@@ -74,34 +103,35 @@ struct Watched {
 }
 
 impl Search {
-    fn new(history: &[Record], unknown: Vec<&Record>) -> Search {
-        // A call that begins at the instant when another ends comes after it.
-        let tick = |instant: Duration| 2 * instant.as_nanos() as i64;
+    fn new(history: &[Record], unknown: Vec<&Record>, rivals: &[(usize, usize)]) -> Search {
         let mut search = Search(Vec::new());
-        for record in history.iter().filter(|record| record.result().is_some()) {
+        for (id, record) in history.iter().enumerate().filter(|(_, it)| it.result().is_some()) {
             // Other regions may lag, and a no can come from their own copy of the tree.
             if record.region == RegionId::PRIMARY || record.is_applied() {
-                let began = tick(record.began) + 1;
-                search.push_answered(began, tick(record.ended).max(began + 1), record.clone());
+                search.push_answered(id, record, rivals);
             }
         }
         for record in unknown {
-            search.push(tick(record.began) + 1, END + 1, Step::Unknown(record.clone().into()));
+            search.push(bounds(record).0, END + 1, Step::Unknown(record.clone().into()));
         }
         search.push(END, END, Step::End);
         search
     }
 
-    fn push_answered(&mut self, began: i64, ended: i64, record: Record) {
-        let (Op::List { path, recursive }, Some(Ok(Answer::Listing(listing)))) =
+    fn push_answered(&mut self, id: usize, record: &Record, rivals: &[(usize, usize)]) {
+        let ((began, ended), record) = (bounds(record), Arc::new(record.clone()));
+        if let (Op::List { path, recursive }, Some(Ok(Answer::Listing(listing)))) =
             (record.op.clone(), record.result().cloned())
-        else {
-            return self.push(began, ended, Step::Answered(record.into()));
-        };
-        let (id, user, listing) = (self.0.len(), record.user.clone(), Arc::new(listing));
-        let watched = Watched { user, path, recursive, listing, disputed: None };
-        self.push(began, began, Step::ListingBegins(id, watched));
-        self.push(ended, ended, Step::ListingEnds(id, record.into()));
+        {
+            let (user, listing) = (record.user.clone(), Arc::new(listing));
+            let watched = Watched { user, path, recursive, listing, disputed: None };
+            self.push(began, began, Step::ListingBegins(id, watched));
+            self.push(ended, ended, Step::ListingEnds(id, record));
+        } else {
+            let own = rivals.iter().filter(|&&(first, second)| id == first || id == second);
+            let (precedes, follows) = own.partition(|&&(first, _)| id == first);
+            self.push(began, ended, Step::Answered { record, follows, precedes });
+        }
     }
 
     fn push(&mut self, call_time: i64, return_time: i64, op: Step) {
@@ -120,13 +150,19 @@ impl Search {
         let step = |state, &index: &usize| Reference::step(&state, &self.0[index].op).1;
         let state = order.iter().fold(State::default(), step);
         let left_out = self.0.iter().enumerate().filter(|(index, _)| !order.contains(index));
-        match left_out.min_by_key(|(_, operation)| operation.return_time).map(|(_, o)| &o.op) {
-            Some(Step::Answered(record) | Step::ListingEnds(_, record)) => {
+        match left_out.min_by_key(|(_, operation)| operation.return_time).map(|(_, it)| &it.op) {
+            Some(Step::Answered { record, .. } | Step::ListingEnds(_, record)) => {
                 mismatch(state.tree, record)
             }
             _ => " the search ran out of time".into(),
         }
     }
+}
+
+/// The ticks that a call lies between. One that begins at the instant when another ends comes after.
+fn bounds(record: &Record) -> (i64, i64) {
+    let [began, ended] = [record.began, record.ended].map(|instant| 2 * instant.as_nanos() as i64);
+    (began + 1, ended.max(began + 2))
 }
 
 #[derive(Debug, Clone)]
@@ -145,7 +181,7 @@ impl Model for Reference {
         let mut state = state.clone();
         let fits = state.take(step);
         let State { tree, listings, .. } = &mut state;
-        listings.retain(|_, watched| !watched.is_explained_after(tree));
+        listings.retain(|_, watched| fits && !watched.is_explained_after(tree));
         (fits, state)
     }
 }
@@ -153,7 +189,11 @@ impl Model for Reference {
 impl State {
     fn take(&mut self, step: &Step) -> bool {
         match step {
-            Step::Answered(record) => replay(&mut self.tree, record),
+            Step::Answered { record, follows, precedes } => {
+                self.half_done.extend(precedes);
+                follows.iter().all(|pair| self.half_done.remove(pair))
+                    && replay(&mut self.tree, record)
+            }
             // One that would have been told no changes nothing, and can as well wait for the end.
             Step::Unknown(record) => {
                 self.has_ended || self.tree.apply(&record.user, &record.op).is_ok()
