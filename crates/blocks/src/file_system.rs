@@ -6,6 +6,10 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use tidewater_buffers::Spares;
+
+/// The most that a real directory keeps of the buffers that it has read into.
+const MAX_SPARE_BYTES: usize = 32 << 20;
 
 /// One directory and all below it. Paths are relative to it, and `.` is the directory itself.
 ///
@@ -64,7 +68,10 @@ pub(crate) fn forgive<T: Default>(error: io::ErrorKind, result: io::Result<T>) -
 pub struct LocalDirectory {
     root: PathBuf,
     locked: File,
+    spares: Spares,
 }
+
+struct Reading(File, Spares);
 
 impl LocalDirectory {
     /// Takes the directory at `root`, making it if need be. If another process has it, this fails
@@ -78,7 +85,7 @@ impl LocalDirectory {
         }
         let locked = File::open(&root)?;
         locked.try_lock()?;
-        Ok(LocalDirectory { root, locked })
+        Ok(LocalDirectory { root, locked, spares: Spares::new(MAX_SPARE_BYTES) })
     }
 }
 
@@ -88,7 +95,7 @@ impl FileSystem for LocalDirectory {
     }
 
     fn open(&self, path: &str) -> io::Result<Box<dyn OpenFile>> {
-        Ok(Box::new(File::open(self.root.join(path))?))
+        Ok(Box::new(Reading(File::open(self.root.join(path))?, self.spares.clone())))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -132,17 +139,19 @@ impl NewFile for File {
     }
 }
 
-impl OpenFile for File {
+impl OpenFile for Reading {
     fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
+        let Reading(file, spares) = self;
         // Reading into spare capacity saves filling the buffer with zeros first.
-        let mut bytes = Vec::with_capacity(range.len());
+        let mut bytes = spares.take(range.len());
         while bytes.len() < range.len() {
             let offset = (range.start + bytes.len()) as u64;
-            if rustix::io::pread(self, rustix::buffer::spare_capacity(&mut bytes), offset)? == 0 {
+            if rustix::io::pread(file, rustix::buffer::spare_capacity(&mut bytes), offset)? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }
+        // The buffer may have had room for a little more than was asked for.
         bytes.truncate(range.len());
-        Ok(bytes.into())
+        Ok(spares.lend(bytes))
     }
 }

@@ -31,6 +31,8 @@ pub struct Shape {
     pub shards: u16,
     /// How long removed files are kept.
     pub retention: Duration,
+    /// When disks are given up, files are taken for abandoned, and blocks are checked.
+    pub care: Care,
     /// How soon logs are cut, and snapshots therefore needed.
     pub limits: Limits,
 }
@@ -48,6 +50,7 @@ impl Default for Shape {
             disk_bytes: 1 << 30,
             shards: 4,
             retention: ClusterMap::DEFAULT_RETENTION,
+            care: Care::DEV,
             limits: Limits {
                 min_log_entries: 2,
                 max_log_entries: 8,
@@ -86,7 +89,7 @@ impl Shape {
             version: 1,
             shards: self.shards.try_into().expect("a shape has a few shards"),
             retention: self.retention,
-            care: Care::DEV,
+            care: self.care,
             regions: REGION_NAMES[..self.regions].iter().map(region).collect(),
             nodes: Default::default(),
         };

@@ -12,12 +12,12 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures::future::BoxFuture;
+use tidewater_buffers::Spares;
 use tidewater_protocol::Role;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::spares::Spares;
 use crate::link::PING_INTERVAL;
 use crate::{Connection, Frame, FrameKind, FrameReceiver, FrameSender};
 
@@ -35,7 +35,7 @@ pub fn connection<S>(
     stream: S,
     role: Role,
     room: Option<Arc<Semaphore>>,
-    spares: Arc<Spares>,
+    spares: Spares,
 ) -> Connection
 where
     S: AsyncRead + AsyncWrite + Send + 'static,
@@ -114,7 +114,7 @@ impl<W: AsyncWrite + Unpin + Send> FrameSender for Sender<W> {
 struct Receiver<R> {
     reader: R,
     room: Option<Arc<Semaphore>>,
-    spares: Arc<Spares>,
+    spares: Spares,
     buffer: BytesMut,
     long: Option<LongFrame>,
 }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use tidewater_buffers::Spares;
 use tidewater_protocol::Role;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 
-use super::spares::Spares;
 use super::{Identity, framing};
 use crate::{Connection, Listener};
 
@@ -38,7 +38,7 @@ pub struct TlsListener {
 
 struct Greeter {
     identity: Arc<Identity>,
-    spares: Arc<Spares>,
+    spares: Spares,
     room_for_nodes: Arc<Semaphore>,
     room_for_clients: Arc<Semaphore>,
 }
@@ -47,7 +47,7 @@ impl TlsListener {
     pub fn bind(
         address: &str,
         identity: Arc<Identity>,
-        spares: Arc<Spares>,
+        spares: Spares,
     ) -> io::Result<TlsListener> {
         let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

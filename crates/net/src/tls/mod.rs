@@ -5,13 +5,13 @@ mod framing;
 mod identity;
 mod listener;
 mod socket;
-mod spares;
 
 use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use futures::future::BoxFuture;
+use tidewater_buffers::Spares;
 use tidewater_protocol::{Failure, Time};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -21,17 +21,20 @@ pub use identity::Identity;
 
 use crate::{ClusterFile, ConfigError, Connection, Listener, Platform, Routes};
 
+/// The most that is kept of the buffers that long frames arrived in.
+const MAX_SPARE_BYTES: usize = 96 << 20;
+
 pub struct RealPlatform {
     runtime: Handle,
     identity: Arc<Identity>,
     routes: Routes,
-    spares: Arc<spares::Spares>,
+    spares: Spares,
 }
 
 impl RealPlatform {
     pub fn new(file: &ClusterFile) -> Result<RealPlatform, ConfigError> {
         let identity = Arc::new(Identity::new(file)?);
-        let (routes, spares) = (file.routes.clone(), Arc::default());
+        let (routes, spares) = (file.routes.clone(), Spares::new(MAX_SPARE_BYTES));
         Ok(RealPlatform { runtime: Handle::current(), identity, routes, spares })
     }
 

@@ -1,0 +1,104 @@
+//! Large buffers, kept to be used again.
+//!
+//! A block's buffer is filled on one thread and freed on another. An allocator with a heap for each
+//! thread then holds several times what is in use, and the kernel zeroes fresh pages for it all the time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+/// Shorter buffers are left to the allocator.
+const MIN_BYTES: usize = 64 << 10;
+
+/// Sizes are rounded up to one of this many between two powers of two, so that a buffer fits others.
+const SIZES_PER_DOUBLING: usize = 8;
+
+/// Buffers that nobody is using. Clones share them.
+#[derive(Clone)]
+pub struct Spares(Arc<Mutex<Shelf>>);
+
+struct Shelf {
+    oldest_first: VecDeque<Vec<u8>>,
+    bytes: usize,
+    max_bytes: usize,
+}
+
+/// A buffer that goes back when the last slice of it is dropped.
+struct Lent(Vec<u8>, Spares);
+
+impl Spares {
+    /// Keeps at most that many bytes. Beyond that, the buffers that have waited longest are freed.
+    pub fn new(max_bytes: usize) -> Spares {
+        Spares(Arc::new(Mutex::new(Shelf { oldest_first: VecDeque::new(), bytes: 0, max_bytes })))
+    }
+
+    /// An empty buffer with room for `bytes` at least.
+    pub fn take(&self, bytes: usize) -> Vec<u8> {
+        if bytes < MIN_BYTES {
+            return Vec::with_capacity(bytes);
+        }
+        let capacity = bytes.next_multiple_of((1 << bytes.ilog2()) / SIZES_PER_DOUBLING);
+        let mut shelf = self.0.lock();
+        let newest = shelf.oldest_first.iter().rposition(|spare| spare.capacity() == capacity);
+        let spare = newest.and_then(|at| shelf.remove(at));
+        drop(shelf);
+        spare.unwrap_or_else(|| Vec::with_capacity(capacity))
+    }
+
+    /// Shares a buffer that has been filled.
+    pub fn lend(&self, buffer: Vec<u8>) -> Bytes {
+        match buffer.len() {
+            ..MIN_BYTES => buffer.into(),
+            _ => Bytes::from_owner(Lent(buffer, self.clone())),
+        }
+    }
+}
+
+impl Shelf {
+    fn remove(&mut self, at: usize) -> Option<Vec<u8>> {
+        self.oldest_first.remove(at).inspect(|spare| self.bytes -= spare.capacity())
+    }
+}
+
+impl AsRef<[u8]> for Lent {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Lent {
+    fn drop(&mut self) {
+        let Lent(buffer, Spares(shelf)) = self;
+        buffer.clear();
+        let mut shelf = shelf.lock();
+        shelf.bytes += buffer.capacity();
+        shelf.oldest_first.push_back(std::mem::take(buffer));
+        while shelf.bytes > shelf.max_bytes {
+            shelf.remove(0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_comes_back_empty_when_its_last_slice_goes_and_only_so_many_are_kept() {
+        let spares = Spares::new(250_000);
+        let lend = || {
+            let mut buffer = spares.take(100_000);
+            buffer.resize(100_000, 7);
+            spares.lend(buffer)
+        };
+        let (slice, others) = (lend().slice(..1), [lend(), lend(), lend()]);
+        drop(others);
+        assert_eq!(spares.0.lock().oldest_first.len(), 2);
+        let address = slice.as_ptr();
+        drop(slice);
+        let again = spares.take(101_000);
+        assert_eq!((again.as_ptr(), again.len()), (address, 0));
+    }
+}
