@@ -8,7 +8,7 @@ use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::volume::{DiskAt, Site};
 use tidewater_protocol::{ClusterMap, Failure};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{BlockError, BlockIo};
 
@@ -16,6 +16,10 @@ use super::{BlockError, BlockIo};
 /// long as the others took. So a disk that hangs is left, and a cluster that is slow is not.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(3);
 const STRAGGLER_FACTOR: u32 = 4;
+
+/// A node that is overloaded is offered its block again after this long, until it is a straggler.
+/// Writing the whole span again elsewhere would add to the load.
+const BUSY_PAUSE: Duration = Duration::from_millis(200);
 
 /// A span that is not stored, and the first disk that stood in the way.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -40,8 +44,14 @@ impl BlockIo {
         span: &CodedSpan,
     ) -> Result<(), Unwritten> {
         assert_eq!(site.disks.len(), span.blocks().len());
-        let write =
-            |(&at, block)| async move { (at, self.write_block(map, at, site.epoch, block).await) };
+        let write = |(&at, block)| async move {
+            loop {
+                match self.write_block(map, at, site.epoch, block).await {
+                    Err(BlockError::Failed(Failure::Busy)) => sleep(BUSY_PAUSE).await,
+                    answer => return (at, answer),
+                }
+            }
+        };
         let mut answers: FuturesUnordered<_> =
             site.disks.iter().zip(span.blocks()).map(write).collect();
         let (mut waiting, began) = (site.disks.clone(), Instant::now());

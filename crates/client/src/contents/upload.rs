@@ -1,6 +1,7 @@
 //! Cuts a stream of bytes into spans, and stores several of them at a time.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
@@ -9,6 +10,7 @@ use tidewater_blocks::{CodedSpan, crc32c_extend};
 use tidewater_net::Task;
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Failure, FileId, Layout, MAX_INLINE_BYTES, MAX_SPANS, No, Span};
+use tokio::time::{Instant, timeout_at};
 
 use super::open_volumes::Choice;
 use super::{BlockError, append};
@@ -18,6 +20,12 @@ use crate::{Client, Error, Result};
 /// The length of each block of a full span. It takes a spinning disk several times as long to move
 /// as to seek to, and is short enough that a failure or a hedge wastes little.
 const FULL_BLOCK_BYTES: usize = 4 << 20;
+
+/// A file has one more span on its way for each that is stored promptly, and half as many for each
+/// that is slow. Otherwise a slow cluster would be sent so much at once that all of it timed out.
+const FIRST_WINDOW: usize = 2;
+const MAX_WINDOW: usize = 8;
+const SLOW_SPAN: Duration = Duration::from_secs(2);
 
 /// How many volumes a span tries without a pause in between.
 const PROMPT_TRIES: usize = 8;
@@ -31,7 +39,10 @@ pub(crate) struct Upload {
     partial: Bytes,
     /// Of every byte, as it was handed in.
     digest: Digest,
-    storing: VecDeque<Task<Result<Span>>>,
+    /// The spans on their way, each of which ends with how long it took.
+    storing: VecDeque<Task<Result<(Span, Duration)>>>,
+    /// How many of those there may be.
+    window: usize,
     stored: Layout,
     /// Once bytes have been lost, nothing may succeed: the file would be saved without them.
     broken: Option<Error>,
@@ -45,13 +56,14 @@ impl Upload {
             partial: Bytes::new(),
             digest: Digest::new(CrcAlgorithm::Crc32Iscsi),
             storing: VecDeque::new(),
+            window: FIRST_WINDOW,
             stored: Layout { origin: client.region(), crc: 0, spans: Vec::new() },
             broken: None,
             client,
         }
     }
 
-    /// Appends `bytes`. It waits only while the client has too much on its way.
+    /// Appends `bytes`. It waits only while too much is on its way.
     pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
         self.broken.clone().map_or(Ok(()), Err)?;
         // This stays if the caller drops the future halfway.
@@ -88,9 +100,7 @@ impl Upload {
         if !self.full.is_empty() {
             self.send_span().await?;
         }
-        while let Some(storing) = self.storing.pop_front() {
-            self.record(storing.await?);
-        }
+        self.wait_for_all_but(0).await?;
         if self.stored.crc != crc {
             return Err(Error::Refused(Failure::Malformed(
                 "bytes changed in the writer's memory".into(),
@@ -100,32 +110,41 @@ impl Upload {
     }
 
     async fn send_span(&mut self) -> Result<()> {
-        let stretches = std::mem::take(&mut self.full);
-        let len: usize = stretches.iter().map(Bytes::len).sum();
-        let room =
-            self.client.shared.contents.uploading.clone().acquire_many_owned(len as u32).await;
-        while let Some(span) = self.storing.front_mut().and_then(FutureExt::now_or_never) {
+        while let Some(stored) = self.storing.front_mut().and_then(FutureExt::now_or_never) {
             self.storing.pop_front();
-            self.record(span?);
+            self.record(stored?);
         }
+        self.wait_for_all_but(self.window - 1).await?;
         let number = self.stored.spans.len() + self.storing.len();
         if number == MAX_SPANS {
             return Err(No::TooLarge.into());
         }
-        let (client, file) = (self.client.clone(), self.file);
+        let (client, file, stretches) =
+            (self.client.clone(), self.file, std::mem::take(&mut self.full));
+        let len: usize = stretches.iter().map(Bytes::len).sum();
+        let room = client.shared.contents.uploading.clone().acquire_many_owned(len as u32).await;
         self.storing.push_back(self.client.env().spawn_owned(async move {
-            let _room = room;
-            client
-                .store_span(file, number as u32, stretches, len)
-                .await
-                .map_err(Error::before_write)
+            let (_room, began) = (room, Instant::now());
+            let span = client.store_span(file, number as u32, stretches, len).await;
+            Ok((span.map_err(Error::before_write)?, began.elapsed()))
         }));
         Ok(())
     }
 
-    fn record(&mut self, span: Span) {
+    async fn wait_for_all_but(&mut self, spans: usize) -> Result<()> {
+        while self.storing.len() > spans
+            && let Some(storing) = self.storing.pop_front()
+        {
+            self.record(storing.await?);
+        }
+        Ok(())
+    }
+
+    fn record(&mut self, (span, took): (Span, Duration)) {
         self.stored.crc = crc32c_extend(self.stored.crc, span);
         self.stored.spans.push(span);
+        let window = if took < SLOW_SPAN { self.window + 1 } else { self.window / 2 };
+        self.window = window.clamp(1, MAX_WINDOW);
     }
 }
 
@@ -163,8 +182,7 @@ impl Client {
             let code = move || CodedSpan::new(volume, geometry, file, number, &stretches);
             let span = contents.io.compute(len, code).await.expect("the volume was chosen to fit");
             let (map, late) = (self.map(), Error::Refused(Failure::NoVolume));
-            let written =
-                tokio::time::timeout_at(deadline, contents.io.write_span(&map, &site, &span));
+            let written = timeout_at(deadline, contents.io.write_span(&map, &site, &span));
             let Err(unwritten) = written.await.map_err(|_| late)? else {
                 return Ok(span.id().span());
             };

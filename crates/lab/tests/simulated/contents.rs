@@ -145,3 +145,24 @@ fn a_span_past_its_parity_comes_from_another_region_or_not_at_all() {
         caller.must("get /0").await.map(drop)
     });
 }
+
+#[test]
+fn a_writer_sends_more_at_once_to_a_fast_cluster_than_to_a_slow_one() {
+    const SPANS: u64 = 8;
+    check(0..1, with_storage(3), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        let rounds_at = async |latency_ms| {
+            let nodes = cluster.nodes(EAST, NodeKind::Storage);
+            nodes.iter().for_each(|node| node.machine.set_disk_latency(latency_ms..=latency_ms));
+            caller.machine.set_disk_latency(latency_ms * 4..=latency_ms * 4);
+            let began = cluster.world.now();
+            caller.must(put(latency_ms, SPANS * (4 << 20))).await?;
+            caller.machine.set_disk_latency(1..=1);
+            Ok((cluster.world.now() - began).as_millis() as u64 / (5 * latency_ms))
+        };
+        // A span takes the writer's time to code it, and then a disk's.
+        assert_eq!(rounds_at(100).await?, 3);
+        assert_eq!(rounds_at(600).await?, SPANS - 1);
+        Ok(())
+    });
+}

@@ -44,11 +44,7 @@ struct Greeter {
 }
 
 impl TlsListener {
-    pub fn bind(
-        address: &str,
-        identity: Arc<Identity>,
-        spares: Spares,
-    ) -> io::Result<TlsListener> {
+    pub fn bind(address: &str, identity: Arc<Identity>, spares: Spares) -> io::Result<TlsListener> {
         let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
