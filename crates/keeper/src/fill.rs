@@ -59,18 +59,33 @@ impl Keeper {
             }
             let asked = inventory.disks.iter().filter(|(_, at)| is_peer(at)).count();
             let lacking = page.into_iter().filter(|(_, holders)| !holders.contains(&own));
-            let lacking: Vec<_> = lacking
+            let mut lacking: Vec<_> = lacking
                 .map(|(span, holders)| {
                     let held = holders.iter().filter(|at| is_peer(at)).count();
                     let twin = holders.into_iter().find(|&at| at == site.disks[place.index]);
                     (span, Sighting { held, asked, twin })
                 })
                 .collect();
+            if site.disks[place.index] == own {
+                self.drop_excused(&mut lacking).await;
+            }
             let restore = |(span, seen): (SpanId, Sighting)| self.restore(place, span, seen);
             let results = stream::iter(lacking).map(restore).buffer_unordered(BLOCKS_AT_ONCE);
             outcome = results.fold(outcome, async |outcome, result| outcome.and(result)).await;
         }
         outcome
+    }
+
+    /// Leaves out the spans that a listed disk has good reason to lack.
+    async fn drop_excused(&self, lacking: &mut Vec<(SpanId, Sighting)>) {
+        // What is young, and only in other regions, is most likely still in the backlog.
+        let young_from = self.client.now() - self.client.map().care.scrub_period;
+        lacking.retain(|(span, seen)| seen.held > 0 || span.file.born() < young_from);
+        // The disk may have reaped a block before its peers have. If it took that back, they would go
+        // on restoring it to each other for ever.
+        if let Ok(dead) = self.dead_spans(lacking.iter().map(|&(span, _)| span).collect()).await {
+            lacking.retain(|(span, _)| !dead.contains(span));
+        }
     }
 
     /// Restores one block, or finds that nobody can want it.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewater_protocol::block::{BlockId, EraseBlocks, Listing};
+use tidewater_protocol::block::{BlockId, EraseBlocks, Listing, SpanId};
 use tidewater_protocol::registry::Release;
 use tidewater_protocol::upkeep::{Chore, Task, Upkeep};
 use tidewater_protocol::volume::DiskAt;
@@ -122,7 +122,6 @@ impl Keeper {
 
     /// Erases what may go of one volume on one disk. Files born before `from` are not asked about.
     pub async fn tidy(&self, disk: DiskId, volume: VolumeId, from: Time) -> Result<(), Setback> {
-        let ages = from..self.abandoned_before();
         let mut after = None;
         while let Some(blocks) = self.own_blocks(disk, volume, &mut after).await? {
             let site = self.mirror.site(volume, self.region).map(|(_, site)| site);
@@ -130,8 +129,11 @@ impl Keeper {
                 .into_iter()
                 .partition(|block| site.as_ref().is_ok_and(|site| site.places(disk, block.index)));
             self.erase_strays(disk, volume, strays).await?;
-            placed.retain(|block| ages.contains(&block.span.file.born()));
-            self.erase_unsaved(disk, placed).await?;
+            let spans =
+                placed.iter().map(|block| block.span).filter(|span| span.file.born() >= from);
+            let dead = self.dead_spans(spans.collect()).await?;
+            placed.retain(|block| dead.contains(&block.span));
+            self.on_disk(disk, move |disk| disk.erase(&placed)).await?;
         }
         Ok(())
     }
@@ -154,21 +156,23 @@ impl Keeper {
         self.on_disk(disk, move |disk| disk.erase(&blocks)).await
     }
 
-    async fn erase_unsaved(&self, disk: DiskId, mut blocks: Vec<BlockId>) -> Result<(), Setback> {
-        let files = || blocks.iter().map(|block| block.span.file);
+    /// Those of `spans` that are old enough to ask about, and that no file has or ever will have.
+    pub async fn dead_spans(&self, mut spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, Setback> {
+        let abandoned_before = self.abandoned_before();
+        spans.retain(|span| span.file.born() < abandoned_before);
+        let files = || spans.iter().map(|span| span.file);
         let records = self.records(files().collect()).await?;
+        let unrecorded = files().filter(|file| !records.contains_key(file));
         let mut fenced = BTreeSet::new();
-        for (shard, files) in
-            self.by_home(files().filter(|file| !records.contains_key(file)).collect())
-        {
+        for (shard, files) in self.by_home(unrecorded.collect()) {
             let call = Upkeep { shard, task: Task::Fence(files) };
             fenced.extend(self.client.call_leader(shard.into(), &call).await?);
         }
-        blocks.retain(|block| match records.get(&block.span.file) {
-            Some(layout) => !names(layout, block.span),
-            None => fenced.contains(&block.span.file),
-        });
-        self.on_disk(disk, move |disk| disk.erase(&blocks)).await
+        let is_dead = |&span: &SpanId| match records.get(&span.file) {
+            Some(layout) => !names(layout, span),
+            None => fenced.contains(&span.file),
+        };
+        Ok(spans.into_iter().filter(is_dead).collect())
     }
 
     /// The next page of the blocks that one of this node's disks holds of a volume, if there is one.
