@@ -26,9 +26,14 @@ pub struct Caller<'a> {
 impl Cluster {
     /// Starts a new client in `region`.
     pub async fn caller(&self, region: RegionId) -> Result<Caller<'_>, Violation> {
+        self.caller_as(region, Role::Host).await
+    }
+
+    /// The same, with a credential for `role`.
+    pub async fn caller_as(&self, region: RegionId, role: Role) -> Result<Caller<'_>, Violation> {
         let (map, number) = (self.map(), self.world.machines().len() as u32);
         let machine = self.world.add_machine(&format!("client-{number}"), region);
-        let env = machine.boot(Role::Host, drop);
+        let env = machine.boot(role, drop);
         let settings = Settings {
             region: map.regions[usize::from(region.0)].name.clone(),
             addresses: map

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use tidewater_net::{Connection, Frame, FrameReceiver, FrameSender, Listener};
+use tidewater_net::{Connection, Frame, FrameKind, FrameReceiver, FrameSender, Listener};
 use tidewater_protocol::Failure;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -92,6 +92,9 @@ impl FrameSender for Sending {
             self.process.step().await;
             let (from, world) = (&self.process.machine, self.to.world());
             frames.iter().for_each(|frame| world.trace().frame(from, &self.to, frame));
+            for reply in frames.iter().filter(|frame| frame.kind == FrameKind::Reply) {
+                world.network().carry(from.region(), self.to.region(), reply.payload.len());
+            }
             let mut arrival = Instant::now() + Network::latency(from, &self.to);
             let mut result = Ok(());
             for trouble in world.network().troubles(from, &self.to) {
@@ -101,6 +104,9 @@ impl FrameSender for Sending {
                         arrival += world.draw_ms(STALL_MS)
                     }
                     Trouble::Loss(often) => frames.retain(|_| !world.chance(often)),
+                    Trouble::Censorship(method) => frames.retain(|frame| {
+                        (frame.kind, frame.method) != (FrameKind::Call, method as u8)
+                    }),
                     Trouble::Duplication(often) => {
                         let twice = frames.iter().filter(|_| world.chance(often)).cloned();
                         frames.extend(twice.collect::<Vec<_>>());

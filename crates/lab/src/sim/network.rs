@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_protocol::RegionId;
+use tidewater_protocol::{Method, RegionId};
 use tokio::sync::Notify;
 
 use super::machine::Machine;
@@ -19,6 +19,8 @@ pub const ABOVE_IT_ALL: RegionId = RegionId(u8::MAX);
 /// What lies between the machines.
 #[derive(Default)]
 pub struct Network {
+    /// The bytes that have been sent beside replies, from one region to another.
+    carried: Mutex<BTreeMap<(RegionId, RegionId), u64>>,
     troubles: Mutex<BTreeMap<TroubleId, (Route, Trouble)>>,
     changed: Notify,
 }
@@ -53,6 +55,8 @@ pub enum Trouble {
     Stall(f64),
     /// With this probability a frame is lost.
     Loss(f64),
+    /// Every call of this method is lost.
+    Censorship(Method),
     /// With this probability a frame arrives twice.
     Duplication(f64),
     /// With this probability a batch breaks its connection, before or after it has got through.
@@ -74,6 +78,14 @@ impl Network {
     pub(super) fn mend(&self, id: TroubleId) -> Option<(Route, Trouble)> {
         self.wake();
         self.troubles.lock().remove(&id)
+    }
+
+    pub(super) fn carry(&self, from: RegionId, to: RegionId, bytes: usize) {
+        *self.carried.lock().entry((from, to)).or_default() += bytes as u64;
+    }
+
+    pub(super) fn carried(&self, from: RegionId, to: RegionId) -> u64 {
+        self.carried.lock().get(&(from, to)).copied().unwrap_or(0)
     }
 
     pub(super) fn troubles(&self, from: &Machine, to: &Machine) -> Vec<Trouble> {

@@ -135,6 +135,11 @@ impl World {
         }
     }
 
+    /// How many bytes of blocks one region has sent to another so far.
+    pub fn block_bytes_sent(&self, from: RegionId, to: RegionId) -> u64 {
+        self.0.network.carried(from, to)
+    }
+
     /// The time since the run began.
     pub fn now(&self) -> Duration {
         self.0.start.elapsed()

@@ -1,0 +1,184 @@
+//! Contents on their way between regions.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidewater_client::Error;
+use tidewater_lab::sim::{Death, Route, Side, Trouble, TroubleId};
+use tidewater_protocol::{Method, RegionId};
+
+use crate::shelf::{contents, violation};
+use crate::{EAST, NORTH, Outcome, Shelf, WEST, check, pass_s, shape};
+
+/// The last data block of a span is padded by less than this.
+const PADDING_BYTES: u64 = 4;
+
+/// Keeps every keeper from learning of its chores. Readers can still have spans fetched.
+async fn hold_copying(shelf: &Shelf<'_>) -> TroubleId {
+    let hold = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::Chores));
+    // The calls that are waiting for chores already must run out.
+    pass_s(2).await;
+    hold
+}
+
+fn cut_off(shelf: &Shelf, region: RegionId) -> TroubleId {
+    shelf.world.afflict(Route::around(Side::Region(region)), Trouble::Cut)
+}
+
+#[track_caller]
+fn assert_crossed_once(shelf: &Shelf, from: RegionId, to: RegionId, bytes: u64) {
+    let most = bytes + PADDING_BYTES * shelf.files.borrow().len() as u64;
+    let sent = shelf.world.block_bytes_sent(from, to);
+    assert!((bytes..=most).contains(&sent), "{sent} bytes crossed for {bytes}");
+}
+
+async fn backlog_from(shelf: &Shelf<'_>, origin: RegionId, others: [RegionId; 2]) -> Outcome {
+    let hold = hold_copying(shelf).await;
+    shelf
+        .adding(origin, async {
+            pass_s(30).await;
+            Ok(())
+        })
+        .await?;
+    for region in others {
+        assert_eq!(shelf.blocks(region), [""; 0]);
+        shelf.read_all(region).await?;
+    }
+
+    let fetched = shelf.files.borrow().len();
+    shelf.add(origin, 12).await?;
+    for region in others {
+        shelf.client(region).sync().await.map_err(violation)?;
+    }
+    let cut = cut_off(shelf, origin);
+    for region in others {
+        let (mut exact, mut later) = (0, 0);
+        for path in shelf.listed(region).await? {
+            let began = shelf.world.now();
+            match shelf.read(region, &path).await {
+                Ok(()) => exact += 1,
+                Err(Error::RetryLater(_)) => later += 1,
+                Err(other) => return Err(violation(other)),
+            }
+            assert!(shelf.world.now() - began < Duration::from_secs(6), "{path} was not prompt");
+        }
+        assert_eq!((exact, later), (fetched, 12));
+    }
+    shelf.world.mend(cut);
+    pass_s(3).await;
+
+    shelf.add(origin, 60).await?;
+    let (held, wanted) = (shelf.blocks(others[0]).len(), shelf.blocks(origin).len());
+    shelf.world.mend(hold);
+    let draining = async {
+        while shelf.blocks(others[0]).len() < (held + wanted) / 2 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        // Two stay dead, so others must take over their shards and repair must make room.
+        for nodes in others.map(|region| shelf.nodes(region)) {
+            nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+            nodes[2..].iter().for_each(|node| node.start());
+        }
+        try_join_all(others.map(|region| shelf.until_copied(region))).await.map(drop)
+    };
+    shelf.adding(origin, draining).await
+}
+
+#[test]
+fn a_backlog_from_the_primary_is_readable_and_drains() {
+    check(0..2, shape(3, 8), async |shelf| backlog_from(shelf, EAST, [WEST, NORTH]).await);
+}
+
+#[test]
+fn a_backlog_from_west_is_readable_and_drains() {
+    check(0..2, shape(3, 8), async |shelf| backlog_from(shelf, WEST, [EAST, NORTH]).await);
+}
+
+#[test]
+fn each_span_crosses_each_link_once_and_without_its_parity() {
+    check(0..3, shape(3, 8), async |shelf| {
+        let bytes = shelf.add(WEST, 30).await?;
+        // These race the copies.
+        try_join_all([EAST, NORTH, EAST, NORTH].map(|region| shelf.read_all(region))).await?;
+        try_join_all([EAST, NORTH].map(|region| shelf.until_copied(region))).await?;
+        for (to, other) in [(EAST, NORTH), (NORTH, EAST)] {
+            assert_crossed_once(shelf, WEST, to, bytes);
+            assert_eq!(shelf.world.block_bytes_sent(other, to), 0);
+            assert_eq!(shelf.blocks(to), shelf.blocks(WEST));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn many_readers_and_then_the_backlog_share_one_fetch() {
+    check(0..3, shape(2, 8), async |shelf| {
+        let hold = hold_copying(shelf).await;
+        let bytes = shelf.add(EAST, 3).await?;
+        shelf.client(WEST).sync().await.map_err(violation)?;
+        let readers = try_join_all((0..20).map(|_| shelf.cluster.caller(WEST))).await?;
+        for (&number, path) in &shelf.files.clone().into_inner() {
+            let reads = readers.iter().map(|reader| reader.client.get(path.as_str()));
+            let reads = try_join_all(reads).await.map_err(violation)?;
+            assert!(reads.iter().all(|bytes| *bytes == contents(number)));
+        }
+        pass_s(10).await;
+        shelf.world.mend(hold);
+        shelf.until_copied(WEST).await?;
+        assert_crossed_once(shelf, EAST, WEST, bytes);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_region_that_is_cut_off_does_not_hold_up_the_other_two() {
+    for [away, from, to] in [[EAST, WEST, NORTH], [NORTH, WEST, EAST]] {
+        check(0..2, shape(3, 6), async |shelf| {
+            // What cannot be copied is ahead in every queue, and is more than can be under way.
+            let hold = hold_copying(shelf).await;
+            try_join_all((0..30).map(|_| shelf.add(away, 10))).await?;
+            shelf.add(from, 12).await?;
+            shelf.client(to).sync().await.map_err(violation)?;
+            let cut = cut_off(shelf, away);
+            shelf.world.mend(hold);
+            let began = shelf.world.now();
+            shelf.until("the copies are made", || shelf.blocks(to) == shelf.blocks(from)).await?;
+            assert!(shelf.world.now() - began < Duration::from_secs(8));
+            shelf.world.mend(cut);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_span_comes_from_a_third_region_if_its_origin_is_out_of_reach() {
+    check(0..2, shape(3, 6), async |shelf| {
+        let route = Route::between(Side::Region(WEST), Side::Region(NORTH));
+        let cut = shelf.world.afflict(route, Trouble::Cut);
+        let bytes = shelf.add(WEST, 9).await?;
+        shelf.until_copied(NORTH).await?;
+        assert_crossed_once(shelf, EAST, NORTH, bytes);
+        shelf.world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_copy_is_made_around_dead_disks_and_completed_without_crossing_again() {
+    check(0..3, shape(2, 6), async |shelf| {
+        let nodes = shelf.nodes(WEST);
+        nodes[..2].iter().for_each(|node| node.machine.stop(Death::Kill));
+        let bytes = shelf.add(EAST, 12).await?;
+        pass_s(8).await;
+        assert!(shelf.backlog_bytes(WEST).await? > 0);
+        let cut = cut_off(shelf, WEST);
+        for path in shelf.listed(WEST).await? {
+            shelf.read(WEST, &path).await.map_err(violation)?;
+        }
+        nodes[..2].iter().for_each(|node| node.start());
+        shelf.until("the copies are whole", || shelf.blocks(WEST) == shelf.blocks(EAST)).await?;
+        assert_crossed_once(shelf, EAST, WEST, bytes);
+        shelf.world.mend(cut);
+        Ok(())
+    });
+}

@@ -1,0 +1,182 @@
+//! Reaping takes all that is dead, and nothing that lives.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use futures::future::{join, join_all, try_join, try_join_all};
+use tidewater_client::{Client, No};
+use tidewater_lab::cluster::Shape;
+use tidewater_lab::faults::{Fault, Nemesis};
+use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_protocol::registry::Care;
+use tidewater_protocol::{Method, NodeKind, RegionId};
+use tokio::time::sleep;
+
+use crate::shelf::violation;
+use crate::{EAST, Outcome, Shelf, WEST, check, pass_s, shape};
+
+const RETENTION: Duration = Duration::from_secs(3);
+const ABANDON_AFTER: Duration = Duration::from_secs(8);
+const YEAR_NS: i64 = 365 * 24 * 3600 * 1_000_000_000;
+
+/// A cluster in which everything that can expire does so within one scenario.
+fn hasty(shape: Shape) -> Shape {
+    let (repair_grace, scrub_period) = (Duration::from_secs(2), Duration::from_secs(25));
+    let care = Care { repair_grace, abandon_after: ABANDON_AFTER, scrub_period };
+    Shape { retention: RETENTION, care, ..shape }
+}
+
+/// Checks that every file is whole, then removes them all and waits until no block is left.
+async fn clear(shelf: &Shelf<'_>) -> Outcome {
+    shelf.verify().await?;
+    shelf.files.borrow_mut().clear();
+    for path in shelf.listed(EAST).await? {
+        shelf.client(EAST).remove(path.as_str()).await.map_err(violation)?;
+    }
+    for region in shelf.cluster.map().region_ids() {
+        let emptied = shelf.until("no block is left", || shelf.blocks(region).is_empty()).await;
+        emptied.map_err(|error| violation((error, region, shelf.blocks(region))))?;
+    }
+    Ok(())
+}
+
+/// Writes a file whose blocks are stored at once, and whose save takes `delay` to get through.
+async fn close_slowly(shelf: &Shelf<'_>, delay: Duration) -> tidewater_client::Result<u64> {
+    let writer = shelf.cluster.caller(EAST).await.unwrap();
+    let route = Route::around(Side::of([&writer.machine]));
+    let censorship = shelf.world.afflict(route, Trouble::Censorship(Method::Mutate));
+    let relent = async {
+        sleep(delay).await;
+        shelf.world.mend(censorship);
+    };
+    join(shelf.try_add(&writer.client), relent).await.0
+}
+
+#[test]
+fn a_slow_writer_is_saved_whole_or_is_told_that_it_was_too_slow() {
+    check(0..6, hasty(shape(2, 6)), async |shelf| {
+        let writers = (0..24).map(async |_| {
+            sleep(shelf.world.draw_ms(0..3000)).await;
+            close_slowly(shelf, shelf.world.draw_ms(2000..14_000)).await
+        });
+        let (saved, refused): (Vec<_>, Vec<_>) =
+            join_all(writers).await.into_iter().partition(Result::is_ok);
+        assert!(!saved.is_empty() && !refused.is_empty());
+        assert!(refused.iter().all(|it| it.as_ref().is_err_and(|error| error.is(No::Fenced))));
+        clear(shelf).await
+    });
+}
+
+#[test]
+fn the_blocks_of_a_writer_that_died_go_but_not_before_their_time() {
+    check(0..2, hasty(shape(1, 6)), async |shelf| {
+        let dying =
+            tokio::time::timeout(Duration::from_secs(1), close_slowly(shelf, Duration::MAX));
+        assert!(dying.await.is_err());
+        sleep(ABANDON_AFTER - Duration::from_secs(2)).await;
+        assert_eq!(shelf.blocks(EAST).len(), 3);
+        shelf.until("they are gone", || shelf.blocks(EAST).is_empty()).await
+    });
+}
+
+#[test]
+fn one_clock_a_year_ahead_takes_neither_an_open_file_nor_a_removed_one() {
+    let day = Duration::from_secs(24 * 3600);
+    let care = Care { abandon_after: Duration::from_secs(60), ..Care::DEV };
+    for (kind, index) in [NodeKind::Meta, NodeKind::Storage]
+        .into_iter()
+        .flat_map(|kind| (0..3).map(move |index| (kind, index)))
+    {
+        check(0..1, Shape { care, retention: day, ..shape(1, 6) }, async |shelf| {
+            shelf.add(EAST, 3).await?;
+            shelf.client(EAST).remove("/2/2").await.map_err(violation)?;
+            shelf.cluster.nodes(EAST, kind)[index].machine.set_clock_error(YEAR_NS);
+            close_slowly(shelf, Duration::from_secs(25)).await.map_err(violation)?;
+            shelf.client(EAST).restore("/2/2").await.map(drop).map_err(violation)
+        });
+    }
+}
+
+#[test]
+fn a_region_that_lags_keeps_what_it_lists_and_what_it_does_not_list_yet() {
+    check(0..3, hasty(shape(2, 6)), async |shelf| {
+        shelf.add(EAST, 6).await?;
+        shelf.until_copied(WEST).await?;
+        // West's storage nodes go on reaching the primary's, but its metadata stands still.
+        let learners = shelf.cluster.nodes(WEST, NodeKind::Meta);
+        let west = Side::of(learners.iter().map(|node| &node.machine));
+        let lag = shelf.world.afflict(Route::one_way(Side::Region(EAST), west), Trouble::Cut);
+        let removed = std::mem::take(&mut *shelf.files.borrow_mut());
+        for path in removed.values() {
+            shelf.client(EAST).remove(path.as_str()).await.map_err(violation)?;
+        }
+        shelf.add(EAST, 6).await?;
+        pass_s(30).await;
+        for path in removed.values() {
+            shelf.read(WEST, path).await.map_err(violation)?;
+        }
+        shelf.world.mend(lag);
+        clear(shelf).await
+    });
+}
+
+#[test]
+fn a_node_that_returns_after_its_repair_gives_up_all_that_it_held() {
+    check(0..3, hasty(shape(1, 8)), async |shelf| {
+        shelf.add(EAST, 30).await?;
+        let (whole, node) = (shelf.blocks(EAST), &shelf.nodes(EAST)[0]);
+        node.machine.stop(Death::Kill);
+        shelf.until_repaired(EAST).await?;
+        assert!(shelf.blocks(EAST).len() > whole.len());
+        node.start();
+        shelf.until("each block is there once", || shelf.blocks(EAST) == whole).await
+    });
+}
+
+/// Writes a file and then moves, removes and restores it, each time at about the end of retention.
+/// A file is on the shelf only while all that was done to it is known to have been done.
+async fn juggle(shelf: &Shelf<'_>, client: &Client) -> tidewater_client::Result<()> {
+    let number = shelf.try_add(client).await?;
+    while shelf.world.chance(0.7) {
+        let from = shelf.files.borrow_mut().remove(&number).unwrap();
+        let mut to = format!("/{}/{number}", shelf.world.draw(0..Shelf::DIRS));
+        if shelf.world.chance(0.5) {
+            client.rename(from.as_str(), to.as_str()).await?;
+        } else {
+            client.remove(from.as_str()).await?;
+            sleep(shelf.world.draw_ms(0..2 * RETENTION.as_millis() as u64)).await;
+            client.restore(from.as_str()).await?;
+            to = from;
+        }
+        shelf.files.borrow_mut().insert(number, to);
+    }
+    Ok(())
+}
+
+#[test]
+fn reaping_races_moves_restores_repair_and_every_fault_and_leaves_exactly_what_lives() {
+    // With all clocks a year ahead, retention and patience with writers really have run out.
+    let mut faults = Fault::value_variants().to_vec();
+    faults.retain(|&fault| fault != Fault::AllClocksWrong);
+    faults.extend([Fault::Kill, Fault::PowerCut, Fault::Isolate, Fault::SwapBlockDisk]);
+    for (seeds, regions) in [(0..12, 1), (12..20, 2)] {
+        check(seeds, hasty(Shape { learners: 3, ..shape(regions, 8) }), async |shelf| {
+            let is_over = Cell::new(false);
+            let juggler = async |number: usize| -> Outcome {
+                let client = shelf.client(RegionId((number % regions) as u8));
+                while !is_over.get() {
+                    _ = juggle(shelf, client).await;
+                    sleep(shelf.world.draw_ms(0..1000)).await;
+                }
+                Ok(())
+            };
+            let storm = async {
+                let nemesis = Nemesis::new(shelf.cluster);
+                nemesis.rage(&faults, 40, Duration::from_secs(30)).await.map(|()| is_over.set(true))
+            };
+            try_join(try_join_all((0..8).map(juggler)), storm).await?;
+            clear(shelf).await
+        });
+    }
+}
