@@ -33,7 +33,7 @@ struct Link {
     boot: Option<u64>,
     /// Pulses left until it counts as silent.
     heard_for: u64,
-    /// For how many pulses it has been in touch.
+    /// For how many pulses it has been in touch and willing.
     steady_pulses: u64,
     hears_me: bool,
     willing: bool,
@@ -70,7 +70,7 @@ impl Links {
         node == self.me || self.links.get(&node).is_some_and(Link::is_in_touch)
     }
 
-    /// Whether the peer wants to lead, and has been in touch for that long.
+    /// Whether the peer would take on more leaderships, and has been saying so for that long.
     pub fn is_willing(&self, node: NodeId, steady_pulses: u64) -> bool {
         let link = self.links.get(&node).filter(|link| link.is_in_touch());
         link.is_some_and(|link| link.willing && link.steady_pulses >= steady_pulses)
@@ -128,7 +128,7 @@ impl Links {
     pub fn handle_pulse(&mut self) {
         for link in self.links.values_mut() {
             link.heard_for = link.heard_for.saturating_sub(1);
-            link.steady_pulses = if link.is_in_touch() { link.steady_pulses + 1 } else { 0 };
+            link.steady_pulses = if link.is_in_touch() && link.willing { link.steady_pulses + 1 } else { 0 };
         }
     }
 

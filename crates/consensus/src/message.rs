@@ -30,7 +30,7 @@ pub struct Envelope {
     pub received_bytes: u64,
     /// Whether the sender has heard from the receiver of late.
     pub hears_you: bool,
-    /// Whether the sender wants to lead.
+    /// Whether the sender would take on more leaderships.
     pub willing: bool,
     /// Where the sender listens, until it has been answered.
     pub address: Option<String>,

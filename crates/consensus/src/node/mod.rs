@@ -42,8 +42,8 @@ pub struct Node<M: Machine> {
     /// The voters of the groups held here, whose wall clocks count, and all who get beats.
     voters: BTreeSet<NodeId>,
     partners: BTreeSet<NodeId>,
-    /// Once the node has been told to hand over: those who wait for that.
-    leaving: Option<Vec<oneshot::Sender<()>>>,
+    /// Those who wait for the node to have handed over.
+    farewells: Vec<oneshot::Sender<()>>,
 }
 
 impl<M: Machine> Node<M> {
@@ -66,8 +66,8 @@ impl<M: Machine> Node<M> {
             }
             Request::Vouch => self.wake_all(Replica::vouch),
             Request::HandOver(reply) => {
-                self.leaving.get_or_insert_default().push(reply);
-                self.cx.willing = false;
+                self.farewells.push(reply);
+(self.cx.is_leaving, self.cx.willing) = (true, false);
             }
         }
     }
@@ -97,7 +97,7 @@ impl<M: Machine> Node<M> {
         self.cx.links.handle_pulse();
         self.schedule.handle_pulse();
         self.cx.is_log_stalled = self.schedule.is_log_stalled();
-        self.cx.willing = self.leaving.is_none() && !self.cx.is_log_stalled;
+        self.cx.willing = !self.cx.must_hand_over() && self.cx.pulse >= self.cx.lagging_until;
         if std::mem::take(&mut self.cx.members_changed) {
             self.find_partners();
         }
@@ -130,10 +130,10 @@ impl<M: Machine> Node<M> {
         if std::mem::take(&mut self.cx.has_applied) {
             self.cx.shared.applied.send_replace(());
         }
-        if let Some(waiting) = self.leaving.as_mut().filter(|waiting| !waiting.is_empty())
+        if !self.farewells.is_empty()
             && !self.replicas.values().any(|replica| replica.could_hand_over(&self.cx))
         {
-            waiting.clear();
+            self.farewells.clear();
         }
         Ok(())
     }

@@ -44,7 +44,7 @@ impl<M: Machine> Node<M> {
         }
         let (schedule, voters, partners) =
             (Schedule::new(header), BTreeSet::new(), BTreeSet::new());
-        Ok(Node { cx, replicas, active: Vec::new(), schedule, voters, partners, leaving: None })
+        Ok(Node { cx, replicas, active: Vec::new(), schedule, voters, partners, farewells: Vec::new() })
     }
 }
 

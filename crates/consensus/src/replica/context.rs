@@ -29,9 +29,13 @@ pub struct Context<M> {
     pub links: Links,
     /// How many pulses there have been.
     pub pulse: u64,
-    /// Whether this node wants to lead.
+    /// Whether this node would take on more leaderships.
     pub willing: bool,
+    /// The two reasons to give up those that it has.
+    pub is_leaving: bool,
     pub is_log_stalled: bool,
+    /// The pulse until which it counts as catching up in some group.
+    pub lagging_until: u64,
     /// Where each group should be.
     pub wanted: HashMap<GroupId, Placement>,
     pub download_slots: Arc<Semaphore>,
@@ -68,7 +72,9 @@ impl<M> Context<M> {
             links: Links::new(me, boot, config.addresses.get(&me).cloned()),
             pulse: 0,
             willing: true,
-            is_log_stalled: false,
+            is_leaving: false,
+is_log_stalled: false,
+lagging_until: 0,
             wanted: HashMap::default(),
             download_slots: Arc::new(Semaphore::new(MAX_DOWNLOADS)),
             fetches: VecDeque::new(),
@@ -78,6 +84,10 @@ impl<M> Context<M> {
             has_applied: false,
             members_changed: true,
         }
+    }
+
+    pub fn must_hand_over(&self) -> bool {
+        self.is_leaving || self.is_log_stalled
     }
 
     /// As many fetches as could fill one window.

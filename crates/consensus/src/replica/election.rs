@@ -89,6 +89,7 @@ impl<M: Machine> Replica<M> {
         // This does nothing unless the entry at `commit` is of that term, and so is the leader's own.
         self.raft.raft_log.maybe_commit(commit, term);
         self.everywhere = everywhere;
+self.notice_lag(cx, commit);
     }
 
     pub(super) fn handle_ballot(&mut self, cx: &mut Context<M>, from: NodeId, message: Message) {
@@ -143,10 +144,13 @@ impl<M: Machine> Replica<M> {
             || (self.leader().is_some() && self.timers.silent_pulses < LOYAL_PULSES)
     }
 
+    /// The willing go first, and the dead take no turn.
     fn is_my_turn(&self, cx: &Context<M>) -> bool {
-        let ahead = self.members().succession(self.group);
-        let ahead = ahead.take_while(|&voter| voter != cx.me || !cx.willing);
-        let turns = ahead.filter(|&voter| cx.links.is_willing(voter, 0)).count() as u64;
+        let is_willing = |voter| if voter == cx.me { cx.willing } else { cx.links.is_willing(voter, 0) };
+        let mut order: Vec<_> = self.members().succession(self.group).collect();
+        order.retain(|&voter| cx.links.is_in_touch(voter));
+        order.sort_by_key(|&voter| !is_willing(voter));
+        let turns = order.iter().take_while(|&&voter| voter != cx.me).count() as u64;
         self.timers.silent_pulses >= SILENCE_PULSES + turns * TURN_PULSES
     }
 

@@ -33,7 +33,7 @@ pub struct Reign {
     /// The latest stamp on an entry of this term.
     pub stamped: Time,
     pub hand_over: Option<HandOver>,
-    /// The pulse before which no hand-over starts, unless the node is unwilling to lead.
+    /// The pulse before which no hand-over starts, unless the node must hand over.
     pub settled_at: u64,
 }
 

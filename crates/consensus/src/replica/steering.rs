@@ -7,7 +7,7 @@ use crate::members::Part;
 use crate::message::{Message, Payload, Report};
 use crate::{Machine, Placement};
 
-/// Leadership moves only after this long, and only to a node that has been in touch for as long.
+/// Leadership moves only after this long, and only to a node that has been willing for as long.
 pub const STEADY_PULSES: u64 = 20;
 
 /// A hand-over that takes this long is given up, and not tried again for a while.
@@ -16,6 +16,9 @@ const HAND_OVER_REST_PULSES: u64 = 100;
 
 /// A follower this close to the commit index is caught up.
 const CAUGHT_UP_ENTRIES: u64 = 256;
+
+/// A replica that has this much to apply is catching up, and not merely busy.
+const LAGGING_ENTRIES: u64 = 1024;
 
 /// How often a replica that is not wanted asks whether it has been removed.
 const LEAVE_PULSES: u64 = 10;
@@ -41,7 +44,7 @@ impl<M: Machine> Replica<M> {
             reign.settled_at = cx.pulse + HAND_OVER_REST_PULSES;
             return;
         }
-        let is_settled = cx.pulse >= reign.settled_at || !cx.willing;
+        let is_settled = cx.pulse >= reign.settled_at || cx.must_hand_over();
         // A change made before the term has committed anything could undo an earlier leader's.
         if !self.is_open() || !self.is_established() || self.raft.has_pending_conf() {
             return;
@@ -52,6 +55,14 @@ impl<M: Machine> Replica<M> {
         } else if is_settled && let Some(to) = self.successor(cx) {
             let hand_over = HandOver { to, started_at: cx.pulse, is_sent: false };
             self.reign.as_mut().expect("it leads").hand_over = Some(hand_over);
+        }
+    }
+
+    /// A node that is far behind in one group is too busy to be handed others, however well it
+    /// keeps up with those.
+    pub(super) fn notice_lag(&self, cx: &mut Context<M>, commit: u64) {
+        if commit.saturating_sub(self.applied_index()) > LAGGING_ENTRIES || self.download.is_some() {
+            cx.lagging_until = cx.pulse + STEADY_PULSES;
         }
     }
 
@@ -110,9 +121,9 @@ impl<M: Machine> Replica<M> {
 
     /// The first voter in the order of succession that is fit to lead, unless that is this one.
     fn successor(&self, cx: &Context<M>) -> Option<NodeId> {
-        let steady_pulses = if cx.willing { STEADY_PULSES } else { 0 };
+        let steady_pulses = if cx.must_hand_over() { 0 } else { STEADY_PULSES };
         let is_fit = |&node: &NodeId| match node == cx.me {
-            true => cx.willing,
+            true => !cx.must_hand_over(),
             false => cx.links.is_willing(node, steady_pulses) && self.is_ready(cx, node),
         };
         let voters = self.wanted(cx).succession(self.group);

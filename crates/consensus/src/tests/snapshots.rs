@@ -113,3 +113,19 @@ fn a_distant_learner_keeps_up_with_a_busy_group() {
     cluster.run(75 + 15);
     assert_eq!(cluster.held(4, FIRST).unwrap().len(), 300);
 }
+
+#[test]
+fn a_node_is_handed_no_group_while_it_is_catching_up_in_another() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 6, TINY);
+    cluster.kill(1);
+    (0..2000).for_each(|_| _ = cluster.write("line"));
+    cluster.start(1);
+    let leads = |cluster: &mut Cluster| cluster.statuses(1).iter().any(|status| status.seat.leading);
+    let start_ms = cluster.now_ms;
+    cluster.wait(|cluster| {
+        assert!(!leads(cluster));
+        cluster.held(1, FIRST).unwrap().len() == 2000
+    });
+    assert!(cluster.now_ms - start_ms > 1500, "the snapshot was too quick to show anything");
+    cluster.wait(leads);
+}
