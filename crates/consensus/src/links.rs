@@ -128,7 +128,8 @@ impl Links {
     pub fn handle_pulse(&mut self) {
         for link in self.links.values_mut() {
             link.heard_for = link.heard_for.saturating_sub(1);
-            link.steady_pulses = if link.is_in_touch() && link.willing { link.steady_pulses + 1 } else { 0 };
+            link.steady_pulses =
+                if link.is_in_touch() && link.willing { link.steady_pulses + 1 } else { 0 };
         }
     }
 

@@ -67,7 +67,7 @@ impl<M: Machine> Node<M> {
             Request::Vouch => self.wake_all(Replica::vouch),
             Request::HandOver(reply) => {
                 self.farewells.push(reply);
-(self.cx.is_leaving, self.cx.willing) = (true, false);
+                (self.cx.is_leaving, self.cx.willing) = (true, false);
             }
         }
     }

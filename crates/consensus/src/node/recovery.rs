@@ -44,7 +44,15 @@ impl<M: Machine> Node<M> {
         }
         let (schedule, voters, partners) =
             (Schedule::new(header), BTreeSet::new(), BTreeSet::new());
-        Ok(Node { cx, replicas, active: Vec::new(), schedule, voters, partners, farewells: Vec::new() })
+        Ok(Node {
+            cx,
+            replicas,
+            active: Vec::new(),
+            schedule,
+            voters,
+            partners,
+            farewells: Vec::new(),
+        })
     }
 }
 

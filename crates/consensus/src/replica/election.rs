@@ -89,7 +89,7 @@ impl<M: Machine> Replica<M> {
         // This does nothing unless the entry at `commit` is of that term, and so is the leader's own.
         self.raft.raft_log.maybe_commit(commit, term);
         self.everywhere = everywhere;
-self.notice_lag(cx, commit);
+        self.notice_lag(cx, commit);
     }
 
     pub(super) fn handle_ballot(&mut self, cx: &mut Context<M>, from: NodeId, message: Message) {
@@ -146,7 +146,8 @@ self.notice_lag(cx, commit);
 
     /// The willing go first, and the dead take no turn.
     fn is_my_turn(&self, cx: &Context<M>) -> bool {
-        let is_willing = |voter| if voter == cx.me { cx.willing } else { cx.links.is_willing(voter, 0) };
+        let is_willing =
+            |voter| if voter == cx.me { cx.willing } else { cx.links.is_willing(voter, 0) };
         let mut order: Vec<_> = self.members().succession(self.group).collect();
         order.retain(|&voter| cx.links.is_in_touch(voter));
         order.sort_by_key(|&voter| !is_willing(voter));

@@ -61,7 +61,8 @@ impl<M: Machine> Replica<M> {
     /// A node that is far behind in one group is too busy to be handed others, however well it
     /// keeps up with those.
     pub(super) fn notice_lag(&self, cx: &mut Context<M>, commit: u64) {
-        if commit.saturating_sub(self.applied_index()) > LAGGING_ENTRIES || self.download.is_some() {
+        if commit.saturating_sub(self.applied_index()) > LAGGING_ENTRIES || self.download.is_some()
+        {
             cx.lagging_until = cx.pulse + STEADY_PULSES;
         }
     }

@@ -120,7 +120,8 @@ fn a_node_is_handed_no_group_while_it_is_catching_up_in_another() {
     cluster.kill(1);
     (0..2000).for_each(|_| _ = cluster.write("line"));
     cluster.start(1);
-    let leads = |cluster: &mut Cluster| cluster.statuses(1).iter().any(|status| status.seat.leading);
+    let leads =
+        |cluster: &mut Cluster| cluster.statuses(1).iter().any(|status| status.seat.leading);
     let start_ms = cluster.now_ms;
     cluster.wait(|cluster| {
         assert!(!leads(cluster));

@@ -1,0 +1,32 @@
+# What the log and the store do with damage
+
+## The problem
+
+A damaged log or store must become an old or empty disk: never a wrong one, and never a crash loop. A full disk
+must not be taken for damage. We were told that fjall checksums everything, and that raft-engine may cut its log
+short without a word.
+
+## What we do
+
+The log and the store are set aside separately, since either is useful without the other. Only the libraries' own
+errors count as damage. A fault that a machine raises stops the node and erases nothing, because a bug would raise
+it on every replica. Damage found while running leaves a note for the next start.
+
+A damaged entry that has been applied stops nothing: the log is cut past it, and a follower that needs it gets a
+snapshot.
+
+## What the libraries hide
+
+| Found by | What | Our check |
+|---|---|---|
+| Flipping bits | fjall panics on some damaged manifests, at every start. It stores their checksum but never checks it. | We check it first. |
+| Reading fjall | It cuts a damaged journal short even when newer ones follow, and a batch's sequence number has no checksum. Either leaves a hole in the past. | Each write replaces a numbered key, so a hole leaves two. |
+| Reading fjall, then a test and a real node | A compaction that meets damage only "poisons" the store, exactly as a full disk does. | We then read the whole store to find the cause. |
+| Reading raft-engine | The records of quiet groups move to other files. If those are cut short, one group goes back in time under a current header, which the high-water mark would vouch for. | The header has a digest of all records. |
+
+With the manifest check, 4,000 single flips in a small store (journal, tables and manifests) each gave a prefix of
+the writes or a clean new start. So did 1,000 in a small log. A panic in either library on damage that we have not
+tried would still be a crash loop, until an operator empties the directory.
+
+The manifest check reads a file format of fjall's. If that changes, every store will look damaged, and the tests
+that reopen one will fail.

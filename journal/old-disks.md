@@ -1,0 +1,60 @@
+# Coming back with an old disk
+
+The rules are in `crates/consensus/src/replica/proof.rs`. This is why they are as they are.
+
+## The problem
+
+A node cannot tell a crash from a restored backup by looking at its disk. If it has forgotten a vote or an
+acknowledgement, plain Raft can elect a leader that lacks a committed entry. The starting design had the cure: a
+voter is *unproven* until a high-water mark, an entry with its boot nonce, or a survey of every other voter
+proves it. What follows was found by reasoning while building that, except where a test is named.
+
+## An empty disk keeps its id
+
+The design gave an empty disk a new replica id, added as a learner. That needs two changes of members for each of
+258 groups, a way to mint ids while the registry itself may be down, and a separate way to found a cluster.
+But the proofs assume nothing about how old a disk is. So an empty disk is the oldest disk, and founding is a
+survey among empty logs. The price: a cluster is founded only once all its founders are up.
+
+## What the design left out
+
+- **Old members.** An old disk also has an old list of voters. An emptied founder could survey two others that
+  have since been removed, and found the group a second time. So a removed replica keeps the members that left it
+  out, each report carries the sender's members and any change proposed in its log, and the survey goes on to the
+  newest voters heard of.
+- **A floor can be out of reach.** The best log heard may end in entries that were never committed. If its disk is
+  then lost, nobody can ever be elected. So a replica that is behind its floor and has no leader surveys again.
+  That is as safe as rebooting it, which would do the same.
+- **Messages belong to a process.** Each envelope names the boot nonce of both ends. When a peer's nonce changes,
+  a leader forgets its progress, and drops what it was holding for the last process.
+- **An acknowledgement is judged when it is made.** It says whether its sender was proven at that moment. Judged
+  when sent, one made for a deposed leader could pass as proven just after the survey had raised the term.
+- **Learners are proven too**, before they are promoted. Otherwise replacing a dead voter of three makes four
+  voters of which only two count, and nothing can commit the newcomer's proof.
+- **One mark for a node, not for a directory.** A mark for each directory would vouch for an old one after the node
+  had run on a copy. The mark names the process that wrote last, so it fits no other directory.
+- **Proofs are stored with a lineage**, the nonce of the last start that the mark could not vouch for. So a mere
+  restart keeps exactly the proofs and floors that there were, and any other start voids all without a write.
+
+The `raft` crate has no voter that follows without being counted, and making it a learner would change the size
+of a majority. So the leader keeps such a voter's acknowledgements from Raft, and feeds it one append at a time.
+
+## How we know
+
+The scenarios in `tests/old_disks.rs`, and a random run with old logs, old stores and changes of members. We broke
+twelve rules of the host one at a time. The tests caught eleven. Nothing caught the survey's raising of the term:
+the test for it passed for another reason, since the floor already ruled the candidate out. It was replaced by
+one that fails without the rule.
+
+The tests found two ways to get stuck. Two emptied voters that were not founders had no link to each other, and
+could not survey. And a leader never again proved a learner that had dropped its replica and come back within one
+process (one seed in the first 1,200).
+
+## What is not covered
+
+- If every voter of some past membership comes back with a disk from that time, or every founder comes back empty
+  after the group has moved away, they form a group of their own. Nothing that they can see tells them otherwise.
+- A survey does not ask a voter that has been removed. In theory one that does not know of its removal could win
+  with a forgotten vote, if its candidacy outlasted the voter's reboot and survey. No run has shown it.
+- With an even number of voters and a promotion in flight at a power cut of all, the newcomer's log can be a floor
+  that no candidate reaches. The group then waits for an operator, who stops that node and vouches for the rest.
