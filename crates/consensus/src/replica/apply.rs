@@ -120,7 +120,10 @@ impl<M: Machine> Replica<M> {
             return Err(Fault(format!("entry {index} of {}: {error}", self.group)));
         }
         tracing::debug!(group = %self.group, ?placement, "members changed");
-        self.state.applied.members = Members { index, placement };
+        let former = std::mem::replace(&mut self.state.applied.members, Members { index, placement });
+        // Back from a power cut without this commit index, it would wait for a voter that has gone.
+        self.durability.is_record_stale = true;
+        self.durability.former_members = former.placement;
         cx.members_changed = true;
         if !self.is_voter() && self.raft.state != raft::StateRole::Follower {
             self.step_down(cx);

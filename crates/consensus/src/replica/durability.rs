@@ -9,7 +9,7 @@ use tidewater_store::{Changes, Fault};
 use super::{Context, Replica};
 use crate::layout::{Checkpoint, Record};
 use crate::message::{Message, Position};
-use crate::{GroupWrite, Machine};
+use crate::{GroupWrite, Machine, Placement};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Ballot {
@@ -23,6 +23,8 @@ pub struct Durability {
     given_commit: u64,
     synced_term: u64,
     pub synced_commit: u64,
+    /// The members before the last change.
+    pub former_members: Placement,
     /// Whether the record has changed in some other way.
     pub is_record_stale: bool,
     /// The messages that wait for the next write.
@@ -46,6 +48,7 @@ impl Durability {
             given_commit: hard.commit,
             synced_term: hard.term,
             synced_commit: hard.commit,
+            former_members: Placement::default(),
             is_record_stale: false,
             held: Vec::new(),
             writing: None,
@@ -127,6 +130,12 @@ impl<M: Machine> Replica<M> {
         }
         self.raft.on_persist_entries(last.index, last.term);
         self.collect(cx);
+    }
+
+    /// Shows a change only once it would survive a power cut, since operators act on it.
+    pub(super) fn durable_members(&self) -> &Placement {
+        let is_synced = self.state.applied.members.index <= self.durability.synced_commit;
+        if is_synced { self.members() } else { &self.durability.former_members }
     }
 
     pub(super) fn is_log_synced(&self) -> bool {

@@ -126,7 +126,7 @@ impl<M: Machine> Replica<M> {
         Some(Status {
             group: self.group,
             seat: self.seat()?,
-            members: self.members().clone(),
+            members: self.durable_members().clone(),
             proven: self.proof.is_some(),
             applied: self.applied_index(),
             time: self.state.applied.time,
