@@ -104,12 +104,18 @@ impl Client {
 
     /// Asks the next node in turn for the map and the time, while the caller goes on.
     pub(crate) fn refresh_aside(&self) {
-        let Some(address) = self.shared.routing.next_informant() else { return };
+        if self.shared.routing.claim_refresh() {
+            self.ask_aside(self.peers().at(&self.shared.routing.next_informant()));
+        }
+    }
+
+    /// Asks `node` for them, while the caller goes on.
+    pub(crate) fn ask_aside(&self, node: Peer) {
         let client = self.clone();
         self.env().spawn(async move {
             let asked = Instant::now();
             let retry = client.retry(Purpose::Read, deadline_after(client.timeout));
-            if let Ok(welcome) = retry.attempt(&client.peers().at(&address), &client.hello()).await
+            if let Ok(welcome) = retry.attempt(&node, &client.hello()).await
             {
                 client.learn(welcome, asked);
             }

@@ -197,6 +197,10 @@ impl Client {
             let failure = match retry.attempt(&route.peer, call).await {
                 Ok(reply) => {
                     routing.answered(&route);
+                    // Nodes may have been replaced, which must be learned while some known one remains.
+                    if retry.failures() > 0 && routing.claim_refresh() {
+                        self.ask_aside(route.peer);
+                    }
                     return Ok(reply);
                 }
                 Err(failure) => failure,

@@ -146,17 +146,23 @@ impl Routing {
         state.last_failed.insert(route.node, Instant::now());
     }
 
-    /// The address of the next node to ask for the map, unless one was asked a moment ago.
-    pub fn next_informant(&self) -> Option<String> {
-        let mut state = self.state.lock();
-        if state.last_refresh.is_some_and(|last| last.elapsed() < REFRESH_INTERVAL) {
-            return None;
+    /// Whether the caller may ask for the map, which it may not if someone did a moment ago.
+    pub fn claim_refresh(&self) -> bool {
+        let last_refresh = &mut self.state.lock().last_refresh;
+        let is_due = last_refresh.is_none_or(|last| last.elapsed() >= REFRESH_INTERVAL);
+        if is_due {
+            *last_refresh = Some(Instant::now());
         }
-        state.last_refresh = Some(Instant::now());
+        is_due
+    }
+
+    /// The address of the next node to ask for the map.
+    pub fn next_informant(&self) -> String {
+        let mut state = self.state.lock();
         state.refreshes += 1;
         let known = state.map.nodes_in(self.region, NodeKind::Meta).map(|(_, node)| &node.address);
         let addresses: Vec<_> = known.chain(&self.seeds).collect();
-        Some(addresses[(self.affinity + state.refreshes) % addresses.len()].clone())
+        addresses[(self.affinity + state.refreshes) % addresses.len()].clone()
     }
 }
 
