@@ -115,8 +115,7 @@ impl Client {
         self.env().spawn(async move {
             let asked = Instant::now();
             let retry = client.retry(Purpose::Read, deadline_after(client.timeout));
-            if let Ok(welcome) = retry.attempt(&node, &client.hello()).await
-            {
+            if let Ok(welcome) = retry.attempt(&node, &client.hello()).await {
                 client.learn(welcome, asked);
             }
         });

@@ -18,13 +18,15 @@ pub struct Record {
     pub client: u32,
     /// Where that client is.
     pub region: RegionId,
+    /// When that client began to connect, on a clock that all clients share.
+    pub started: Duration,
     /// For whom it asked.
     pub user: User,
     /// What it asked.
     pub op: Op,
-    /// When the call began, on a clock that all clients share.
+    /// When the call began, on the same clock.
     pub began: Duration,
-    /// When it ended, on the same clock.
+    /// When it ended.
     pub ended: Duration,
     /// How it ended.
     pub outcome: Outcome,
@@ -214,7 +216,7 @@ impl Record {
 
 impl fmt::Display for Record {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Record { client, region, user, op, began, ended, outcome } = self;
+        let Record { client, region, user, op, began, ended, outcome, .. } = self;
         let (uid, began, ended) = (user.uid, began.as_secs_f64(), ended.as_secs_f64());
         write!(f, "client {client} (region {region}, uid {uid}, {began:.3}..{ended:.3}) {op} -> ")?;
         match outcome {

@@ -7,6 +7,9 @@ use std::thread;
 
 use parking_lot::Mutex;
 
+/// Each sweep fills the machine, so tests that run side by side take turns at it.
+static TURN: Mutex<()> = Mutex::new(());
+
 /// How many cores this process may use.
 pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
@@ -20,6 +23,7 @@ pub fn sweep<R: Send, B>(
     run: impl Fn(u64) -> R + Sync,
     mut inspect: impl FnMut(u64, R) -> ControlFlow<B>,
 ) -> Option<B> {
+    let _turn = TURN.lock();
     let seeds = Mutex::new(seeds);
     let next = || seeds.lock().next();
     thread::scope(|scope| {

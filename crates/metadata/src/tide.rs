@@ -113,7 +113,8 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
-    /// Waits until every client in the region, new or old, will see what happened by `time`.
+    /// Waits until every client in the region will see what happened by `time`, except one that was
+    /// already there and goes on reading from a node that the others do not hear.
     pub async fn until_visible(&self, time: Time) -> Result<(), Failure> {
         let mut tide = self.tide.subscribe();
         within(PATIENCE, Failure::Lost, async {

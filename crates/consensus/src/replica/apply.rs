@@ -120,7 +120,8 @@ impl<M: Machine> Replica<M> {
             return Err(Fault(format!("entry {index} of {}: {error}", self.group)));
         }
         tracing::debug!(group = %self.group, ?placement, "members changed");
-        let former = std::mem::replace(&mut self.state.applied.members, Members { index, placement });
+        let former =
+            std::mem::replace(&mut self.state.applied.members, Members { index, placement });
         // Back from a power cut without this commit index, it would wait for a voter that has gone.
         self.durability.is_record_stale = true;
         self.durability.former_members = former.placement;

@@ -11,7 +11,7 @@ use std::hash::BuildHasher;
 use tidewater_protocol::{HashSet, Time};
 
 use super::{Violation, mismatch, replay};
-use crate::history::{Outcome, Record};
+use crate::history::{Answer, Outcome, Record};
 use crate::model::Tree;
 
 /// The search gives up, and so fails, once it has seen this many states besides one for each call.
@@ -51,8 +51,17 @@ struct Search<'a, 'h> {
     unknown: Vec<(Option<Time>, &'h Record)>,
     /// Hashes of the states that some attempt has gone on from.
     visited: HashSet<u64>,
-    /// The best is last: it got furthest, with the fewest guesses. The number keeps keys apart.
-    attempts: BTreeMap<(usize, Reverse<usize>, usize), Attempt<'h>>,
+    /// The best is last.
+    attempts: BTreeMap<Rank, Attempt<'h>>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    reached: usize,
+    /// One listing can show several unknown writes, and each that is guessed right leaves fewer.
+    wrong_entries: Reverse<usize>,
+    guesses: Reverse<usize>,
+    serial: usize,
 }
 
 /// A replay that guesses nothing more after its start.
@@ -70,7 +79,7 @@ impl<'h> Search<'_, 'h> {
     fn run(mut self) -> Result<Vec<&'h Record>, Violation> {
         self.attempt(Vec::new(), 0, Tree::default());
         let mut furthest = (0, String::new());
-        while let Some(((reached, ..), attempt)) = self.attempts.pop_last() {
+        while let Some((Rank { reached, .. }, attempt)) = self.attempts.pop_last() {
             if reached == self.instants.len() {
                 return Ok(attempt.guessed.iter().map(|&number| self.unknown[number].1).collect());
             }
@@ -112,7 +121,19 @@ impl<'h> Search<'_, 'h> {
             });
             reached += usize::from(misfit.is_none());
         }
-        let rank = (reached, Reverse(guessed.len()), self.visited.len());
+        let wrong_entries = Reverse(misfit.as_ref().map_or(usize::MAX, wrong_entries));
+        let (guesses, serial) = (Reverse(guessed.len()), self.visited.len());
+        let rank = Rank { reached, wrong_entries, guesses, serial };
         self.attempts.entry(rank).or_insert(Attempt { guessed, start, trees, misfit });
+    }
+}
+
+fn wrong_entries((tree, record): &(Tree, &Record)) -> usize {
+    match (record.result(), tree.clone().apply(&record.user, &record.op)) {
+        (Some(Ok(Answer::Listing(listed))), Ok(Answer::Listing(actual))) => {
+            let paths = listed.keys().chain(actual.keys());
+            paths.filter(|&path| listed.get(path) != actual.get(path)).count()
+        }
+        _ => usize::MAX,
     }
 }

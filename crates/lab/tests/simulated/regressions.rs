@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use futures::future::try_join;
-use tidewater_lab::cluster::{PATIENCE, Shape, add_node};
+use tidewater_lab::check::Violation;
+use tidewater_lab::cluster::{Cluster, Node, PATIENCE, Shape, add_node};
 use tidewater_lab::history::Op;
+use tidewater_lab::sim::Death;
 use tidewater_protocol::read::{ListRemoved, Scope, When};
 use tidewater_protocol::write::{Change, SetTime};
 use tidewater_protocol::{DirId, GroupId, No, NodeKind, Resolved, ShardId, User};
@@ -131,5 +133,40 @@ fn a_leap_of_all_clocks_does_not_fail_the_next_write() {
         cluster.world.machines().iter().for_each(|machine| machine.set_clock_error(HOUR_NS));
         sleep(Duration::from_secs(1)).await;
         caller.must("put /x 1").await.map(drop)
+    });
+}
+
+/// Destroys the first voter, and waits until a new node has taken its place.
+async fn replace_a_voter(cluster: &Cluster) -> Result<(), Violation> {
+    let mut map = cluster.map();
+    let new = add_node(&mut map, EAST, NodeKind::Meta);
+    let old = map.regions[0].sets[0].remove(0);
+    map.regions[0].sets[0].push(new);
+    map.nodes.remove(&old);
+    cluster.node(old).machine.stop(Death::PowerCut);
+    cluster.set_map(map).await?;
+    cluster.until_caught_up().await
+}
+
+#[test]
+fn a_power_cut_does_not_bring_back_a_voter_that_was_said_to_be_gone() {
+    check(0..8, Shape::default(), async |cluster| {
+        replace_a_voter(cluster).await?;
+        let nodes = cluster.voters(GroupId::Coordinator);
+        nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        nodes.iter().for_each(Node::start);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_client_that_makes_calls_outlives_every_node_that_it_began_with() {
+    check(0..20, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        for number in 0..cluster.shape.voters {
+            replace_a_voter(cluster).await?;
+            caller.must(format!("put /{number} {number}")).await?;
+        }
+        Ok(())
     });
 }
