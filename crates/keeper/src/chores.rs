@@ -49,6 +49,9 @@ const MAX_UNREPORTED: usize = 65_536;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(10);
 
+/// How often whole queues are read again.
+const RECHECK_PERIOD: Duration = Duration::from_secs(60);
+
 /// What this node has done of one shard's chores.
 #[derive(Default)]
 struct Queue {
@@ -146,6 +149,7 @@ impl Follower {
             () = claiming => {}
             () = self.take_new() => {}
             () = self.take_failed() => {}
+            () = self.recheck() => {}
             () = self.report() => {}
         }
     }
@@ -201,6 +205,15 @@ impl Follower {
                 }
             }
             sleep((RETRY_PAUSE + began.elapsed()).min(MAX_RETRY_PAUSE)).await;
+        }
+    }
+
+    /// Sends the second cursor through whole queues now and then. It may have missed a chore by asking
+    /// a replica that was behind, and that looks just the same as a chore that is gone.
+    async fn recheck(&self) {
+        loop {
+            sleep(RECHECK_PERIOD).await;
+            self.queues.lock().values_mut().for_each(|queue| queue.fail(0));
         }
     }
 
