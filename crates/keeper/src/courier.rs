@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{ConfirmBlock, FetchBlock, Refusal, SpanId};
 use tidewater_protocol::fetch::{CopySpan, couriers};
-use tidewater_protocol::volume::{DiskAt, Epoch, Site};
+use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{Failure, HashMap, RegionId};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -43,6 +43,9 @@ const MAX_KEPT_SPANS: usize = 1024;
 const READER_PATIENCE: Duration = Duration::from_secs(1);
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
 
+/// A trip that has queued for longer asks the disks again. Another node may have brought its span.
+const HOLDING_AGES: Duration = Duration::from_millis(100);
+
 /// How often a span is offered to the disks while they say that its volume has changed.
 const STORE_ATTEMPTS: usize = 4;
 
@@ -68,12 +71,25 @@ struct Progress {
 /// What the disks of a site say of one span.
 #[derive(Default)]
 struct Holding {
+    /// The epoch under which they were asked.
+    epoch: Epoch,
     /// How many hold their block.
     present: usize,
     /// Those that do not, and could take it.
     lacking: Vec<(usize, DiskAt)>,
     /// How many do not answer, or are full.
     unable: usize,
+}
+
+impl Holding {
+    fn is_whole(&self) -> bool {
+        self.lacking.is_empty() && self.unable == 0
+    }
+
+    /// Blocks that are too few to be read are not worth it: they would have to cross the link again.
+    fn is_worth_filling(&self, id: SpanId) -> bool {
+        !self.lacking.is_empty() && self.present + self.lacking.len() >= id.geometry.data()
+    }
 }
 
 impl Courier {
@@ -129,9 +145,11 @@ impl Courier {
 impl Keeper {
     /// Has a span's courier store it in this region. Succeeds once every disk holds its block.
     pub async fn send_for(&self, span: SpanId, origin: RegionId) -> Result<(), Setback> {
+        // A courier is tried even if the registry thinks it silent. Keepers hear that at different
+        // times, and would choose different couriers.
         for node in couriers(&self.client.map(), self.region, span.file, span.number) {
             loop {
-                match self.ask(node, CopySpan { span, origin }).await {
+                match self.ask_anyway(node, CopySpan { span, origin }).await {
                     Err(Setback::Disk(Refusal::Pending)) => {}
                     Err(Setback::Node(Failure::Unreachable | Failure::Lost)) => break,
                     reply => return reply,
@@ -207,84 +225,82 @@ impl Keeper {
 
     /// Returns whether every local disk now holds its block.
     async fn bring(&self, id: SpanId, origin: RegionId, trip: &Trip) -> bool {
-        let site = self.mirror.site(id.volume, self.region).map(|(_, site)| site);
-        let holding = match &site {
-            Ok(site) => self.holding(id, site, site.epoch).await,
-            Err(_) => Holding { unable: 1, ..Holding::default() },
-        };
-        // Blocks that are too few to be read would only have to cross the link again.
-        let readable = holding.present + holding.lacking.len() >= id.geometry.data();
-        if !trip.borrow().urgent && (holding.lacking.is_empty() || !readable) {
-            return holding.lacking.is_empty() && holding.unable == 0;
+        let is_wanted = |holding: &Holding| trip.borrow().urgent || holding.is_worth_filling(id);
+        let mut holding = self.holding(id, self.region).await;
+        if !is_wanted(&holding) {
+            return holding.is_whole();
         }
-        let here = (holding.present >= id.geometry.data()).then_some(self.region);
-        let sources = here.into_iter().chain(self.other_regions(origin)).collect();
-        let (span, _turn) = match self.obtain(id, origin, sources, trip).await {
-            Ok((span, turn)) => (Arc::new(span), turn),
+        // What is bound to fail must find that out before it takes a turn from what is not.
+        let sources = self.sources(id, origin, &holding).await;
+        let queued = Instant::now();
+        let _turn = if sources.is_empty() { None } else { self.courier.turn(id, trip).await };
+        if queued.elapsed() > HOLDING_AGES {
+            holding = self.holding(id, self.region).await;
+            if !is_wanted(&holding) {
+                return holding.is_whole();
+            }
+        }
+        let lane = if trip.borrow().urgent { Lane::Urgent } else { Lane::Background };
+        let span = self.gather_any(id, sources, lane).await.map(Arc::new);
+        trip.send_modify(|progress| progress.span = Some(span.clone()));
+        match span {
+            Ok(span) => self.store(&span, holding).await,
             Err(setback) => {
                 tracing::debug!(?id, %setback, "a span cannot be brought now");
-                trip.send_modify(|progress| progress.span = Some(Err(setback)));
-                return false;
-            }
-        };
-        trip.send_modify(|progress| progress.span = Some(Ok(span.clone())));
-        let Ok(site) = site else { return false };
-        self.store(&span, site, holding).await
-    }
-
-    /// Reads a span from the first of `sources` that has it.
-    async fn obtain(
-        &self,
-        id: SpanId,
-        origin: RegionId,
-        sources: Vec<RegionId>,
-        trip: &Trip,
-    ) -> Result<(CodedSpan, Option<SemaphorePermit<'_>>), Setback> {
-        let mut turn = None;
-        for region in sources {
-            // What is likely to fail must find that out before it takes a turn from what is not.
-            let Ok((_, site)) = self.mirror.site(id.volume, region) else { continue };
-            let likely = match region == origin || region == self.region {
-                true => site.holders().filter(|(_, at)| !self.mirror.is_silent(at.node)).count(),
-                false => self.holding(id, &site, Epoch::ANY).await.present,
-            };
-            if likely < id.geometry.data() {
-                continue;
-            }
-            if turn.is_none() {
-                turn = self.courier.turn(id, trip).await;
-            }
-            let lane = if trip.borrow().urgent { Lane::Urgent } else { Lane::Background };
-            if let Ok(span) = self.gather(id, region, lane).await {
-                return Ok((span, turn));
+                false
             }
         }
-        Err(Setback::TooFewBlocks)
+    }
+
+    /// The regions to read a span from, the best first. There are none if none seems to have it.
+    async fn sources(&self, id: SpanId, origin: RegionId, here: &Holding) -> Vec<RegionId> {
+        let (needed, mut regions) = (id.geometry.data(), self.other_regions(origin));
+        if here.present >= needed {
+            regions.insert(0, self.region);
+            return regions;
+        }
+        while let Some(&region) = regions.first() {
+            let likely = match self.mirror.site(id.volume, region) {
+                Ok((_, site)) if region == origin => {
+                    site.holders().filter(|(_, at)| !self.mirror.is_silent(at.node)).count()
+                }
+                _ => self.holding(id, region).await.present,
+            };
+            if likely >= needed {
+                break;
+            }
+            regions.remove(0);
+        }
+        regions
     }
 
     /// Writes the blocks that are lacking. Returns whether all are then held under one epoch.
-    async fn store(&self, span: &CodedSpan, mut site: Site, mut holding: Holding) -> bool {
+    async fn store(&self, span: &CodedSpan, mut holding: Holding) -> bool {
         for _ in 0..STORE_ATTEMPTS {
             let write = |&(index, at): &(usize, DiskAt)| {
-                self.write_block(at, site.epoch, &span.blocks()[index])
+                self.write_block(at, holding.epoch, &span.blocks()[index])
             };
             let written = join_all(holding.lacking.iter().map(write)).await;
             if !written.contains(&Err(Refusal::StaleEpoch.into())) {
                 return holding.unable == 0 && written.iter().all(Result::is_ok);
             }
             sleep(POLL_PERIOD).await;
-            site = self.mirror.site(span.id().volume, self.region).map_or(site, |(_, site)| site);
-            holding = Holding { lacking: site.holders().collect(), ..Holding::default() };
+            holding = self.holding(span.id(), self.region).await;
         }
         false
     }
 
-    async fn holding(&self, id: SpanId, site: &Site, epoch: Epoch) -> Holding {
+    async fn holding(&self, id: SpanId, region: RegionId) -> Holding {
+        let Ok((_, site)) = self.mirror.site(id.volume, region) else {
+            return Holding { unable: id.geometry.width(), ..Holding::default() };
+        };
+        // Blocks that are only to be read are good under any epoch.
+        let epoch = if region == self.region { site.epoch } else { Epoch::ANY };
         let confirm = |(index, at): (usize, DiskAt)| async move {
             let call = ConfirmBlock { disk: at.disk, epoch, block: id.block(index) };
             (index, at, self.ask(at.node, call).await)
         };
-        let mut holding = Holding::default();
+        let mut holding = Holding { epoch, ..Holding::default() };
         for (index, at, confirmed) in join_all(site.holders().map(confirm)).await {
             match confirmed {
                 Ok(()) => holding.present += 1,

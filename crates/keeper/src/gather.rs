@@ -12,10 +12,11 @@ use tidewater_blocks::{Block, CodedSpan, rebuild};
 use tidewater_client::contents::BlockError;
 use tidewater_protocol::block::{BlockId, Refusal, ReportDamage, SpanId};
 use tidewater_protocol::volume::{DiskAt, Epoch};
-use tidewater_protocol::{Failure, RegionId};
+use tidewater_protocol::{Failure, NodeId, NodeKind, RegionId};
 use tokio::time::sleep;
 
 use crate::keeper::{Keeper, Setback};
+use crate::mirror::POLL_PERIOD;
 
 /// A node that is too busy for a block is asked again this often, this many times.
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
@@ -56,7 +57,8 @@ impl Keeper {
                     continue;
                 }
                 Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => faulty.push((index, at)),
-                _ => {}
+                Err(setback) => tracing::debug!(?id, index, %setback, "a block is out of reach"),
+                Ok(_) => {}
             }
             reads.extend(untried.find(|&(index, _)| known[index].is_none()).map(read));
         }
@@ -68,14 +70,23 @@ impl Keeper {
         Ok(span)
     }
 
-    /// Gathers a span from the first other region that has it.
-    pub async fn gather_abroad(&self, id: SpanId, origin: RegionId) -> Result<CodedSpan, Setback> {
-        for region in self.other_regions(origin) {
-            if let Ok(span) = self.gather(id, region, Lane::Background).await {
+    /// Gathers a span from the first of `regions` that has it.
+    pub async fn gather_any(
+        &self,
+        id: SpanId,
+        regions: Vec<RegionId>,
+        lane: Lane,
+    ) -> Result<CodedSpan, Setback> {
+        for region in regions {
+            if let Ok(span) = self.gather(id, region, lane).await {
                 return Ok(span);
             }
         }
         Err(Setback::TooFewBlocks)
+    }
+
+    pub async fn gather_abroad(&self, id: SpanId, origin: RegionId) -> Result<CodedSpan, Setback> {
+        self.gather_any(id, self.other_regions(origin), Lane::Background).await
     }
 
     /// Every region but this one, with `origin` first.
@@ -121,8 +132,13 @@ impl Keeper {
         F: Future<Output = Result<T, BlockError>>,
     {
         for _ in 0..BUSY_ATTEMPTS {
-            self.peer(at.node)?;
-            match call().await {
+            self.require_heard(at.node)?;
+            let answer = tokio::select! {
+                biased;
+                answer = call() => answer,
+                () = self.until_lost(at.node) => Err(Failure::Lost.into()),
+            };
+            match answer {
                 Ok(reply) => return Ok(reply),
                 Err(BlockError::Refused(refusal)) => return Err(refusal.into()),
                 Err(BlockError::Failed(Failure::Busy)) => sleep(BUSY_PAUSE).await,
@@ -130,6 +146,24 @@ impl Keeper {
             }
         }
         Err(Failure::Busy.into())
+    }
+
+    /// Waits until the registry's word is enough to give up on a node. One far away may only have had
+    /// its heartbeats crowded out by the copying, so most of its region must be silent with it.
+    async fn until_lost(&self, node: NodeId) {
+        loop {
+            sleep(POLL_PERIOD).await;
+            let map = self.client.map();
+            if let Some(region) = map.nodes.get(&node).map(|node| node.region)
+                && self.mirror.is_silent(node)
+            {
+                let nodes = || map.nodes_in(region, NodeKind::Storage);
+                let silent = nodes().filter(|&(id, _)| self.mirror.is_silent(id)).count();
+                if region == self.region || 2 * silent > nodes().count() {
+                    return;
+                }
+            }
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidewater_blocks::Disk;
 use tidewater_client::Client;
 use tidewater_client::contents::BlockIo;
-use tidewater_net::Peer;
+use tidewater_net::{Peer, Peers};
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
 use tidewater_protocol::{Call, DiskId, Failure, GroupId, NodeId, RegionId, VolumeId};
@@ -28,8 +28,8 @@ const MENDING_BYTES: usize = 128 << 20;
 /// The connections to each node that carry what readers wait for. Lane 0 is left to small calls.
 const URGENT_LANES: Range<u8> = 1..3;
 
-/// Those for the rest. One TCP stream cannot fill a long link.
-const BACKGROUND_LANES: Range<u8> = 3..8;
+/// Those for the rest, in a pool of their own. One TCP stream cannot fill a long link.
+const BACKGROUND_LANES: Range<u8> = 0..5;
 
 /// The longest wait for a node that is alive. Its disk may hang, or a frame be lost.
 const CALL_PATIENCE: Duration = Duration::from_secs(15);
@@ -81,10 +81,10 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn new(node: NodeId, client: Client, storage: Arc<Storage>) -> Arc<Keeper> {
-        let io = BlockIo::new(client.env().clone(), client.peers().clone()).unhurried();
+        let io = |peers| BlockIo::new(client.env().clone(), peers).unhurried();
         Arc::new(Keeper {
-            urgent: io.clone().on_lanes(URGENT_LANES),
-            background: io.on_lanes(BACKGROUND_LANES),
+            urgent: io(client.peers().clone()).on_lanes(URGENT_LANES),
+            background: io(Peers::patient(client.env().clone())).on_lanes(BACKGROUND_LANES),
             node,
             region: client.region(),
             mirror: Mirror::new(node),
@@ -139,15 +139,29 @@ impl Keeper {
         self.working.lock().clone()
     }
 
-    /// The way to a node. One that is known to be silent is not waited for.
     pub fn peer(&self, node: NodeId) -> Result<Peer, Failure> {
         let map = self.client.map();
-        let known = map.nodes.get(&node).filter(|_| !self.mirror.is_silent(node));
-        Ok(self.client.peers().node(node, &known.ok_or(Failure::Unreachable)?.address))
+        Ok(self
+            .client
+            .peers()
+            .node(node, &map.nodes.get(&node).ok_or(Failure::Unreachable)?.address))
     }
 
-    /// Makes a short call to a storage node.
+    /// Fails if the node is known to be silent, which spares waiting for it.
+    pub fn require_heard(&self, node: NodeId) -> Result<(), Failure> {
+        if self.mirror.is_silent(node) { Err(Failure::Unreachable) } else { Ok(()) }
+    }
+
+    /// Makes a short call to a storage node, unless that is known to be silent.
     pub async fn ask<T, C>(&self, node: NodeId, call: C) -> Result<T, Setback>
+    where
+        C: Call<Reply = Result<T, Refusal>>,
+    {
+        self.require_heard(node)?;
+        self.ask_anyway(node, call).await
+    }
+
+    pub async fn ask_anyway<T, C>(&self, node: NodeId, call: C) -> Result<T, Setback>
     where
         C: Call<Reply = Result<T, Refusal>>,
     {

@@ -23,7 +23,10 @@ pub const PING_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A server is silent after this many intervals without a sign of life. Counting intervals instead
 /// of time means that a pause of this process is not blamed on the server.
-const SILENT_INTERVALS: u32 = 10;
+pub const SILENT_INTERVALS: u32 = 10;
+
+/// The same for a connection that is one of many that fill a link. TCP starves some of those for seconds.
+pub const STARVED_INTERVALS: u32 = 75;
 
 /// Calls wait this long for a first connection.
 const DIAL_PATIENCE: Duration = Duration::from_secs(2);
@@ -54,6 +57,7 @@ pub struct Link {
     env: Env,
     address: Arc<str>,
     expected: Option<NodeId>,
+    silent_intervals: u32,
     state: Mutex<State>,
     /// Pushed to only under the lock on `state`, so its frames are in order of id.
     outbox: Outbox,
@@ -83,9 +87,14 @@ impl State {
 }
 
 impl Link {
-    pub fn new(env: Env, address: Arc<str>, expected: Option<NodeId>) -> Link {
+    pub fn new(
+        env: Env,
+        address: Arc<str>,
+        expected: Option<NodeId>,
+        silent_intervals: u32,
+    ) -> Link {
         let (state, outbox, used) = Default::default();
-        Link { env, address, expected, state, outbox, used }
+        Link { env, address, expected, silent_intervals, state, outbox, used }
     }
 
     /// Queues a call, and returns its id and where its answer will arrive.
@@ -243,7 +252,7 @@ impl Link {
     /// Pings the server while anything is outstanding, and returns if it stops answering.
     async fn until_silent(&self) {
         let mut missed = 0;
-        while missed < SILENT_INTERVALS {
+        while missed < self.silent_intervals {
             self.until_waiting().await;
             sleep(PING_INTERVAL).await;
             let mut state = self.state.lock();

@@ -9,20 +9,27 @@ use futures::TryFutureExt;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Call, Failure, HashMap, NodeId, codec};
 
-use crate::link::{Link, PING_INTERVAL};
+use crate::link::{Link, PING_INTERVAL, SILENT_INTERVALS, STARVED_INTERVALS};
 use crate::{Env, Frame, FrameKind, Task};
 
 /// A pool of connections, each made when it is first used. Clones share the pool.
 #[derive(Clone)]
 pub struct Peers {
     env: Env,
+    silent_intervals: u32,
     by_address: Arc<RwLock<HashMap<String, Vec<Peer>>>>,
 }
 
 impl Peers {
     /// An empty pool.
     pub fn new(env: Env) -> Peers {
-        Peers { env, by_address: Arc::default() }
+        Peers { env, silent_intervals: SILENT_INTERVALS, by_address: Arc::default() }
+    }
+
+    /// An empty pool for bulk transfers that nobody waits for. Its calls fail only after fifteen
+    /// seconds of silence, since hanging up throws away all that is on its way.
+    pub fn patient(env: Env) -> Peers {
+        Peers { silent_intervals: STARVED_INTERVALS, ..Peers::new(env) }
     }
 
     /// Whichever node of this cluster listens at `address`.
@@ -43,8 +50,11 @@ impl Peers {
         let mut by_address = self.by_address.write();
         let peers = by_address.entry(address.to_owned()).or_default();
         find(peers).unwrap_or_else(|| {
-            let (env, links) = (self.env.clone(), Mutex::default());
-            let peer = Arc::new(Lanes { env, address: address.into(), expected, links }).lane(0);
+            let (env, silent_intervals, links) =
+                (self.env.clone(), self.silent_intervals, Mutex::default());
+            let peer =
+                Arc::new(Lanes { env, address: address.into(), expected, silent_intervals, links })
+                    .lane(0);
             peers.push(peer.clone());
             peer
         })
@@ -56,6 +66,7 @@ struct Lanes {
     env: Env,
     address: Arc<str>,
     expected: Option<NodeId>,
+    silent_intervals: u32,
     links: Mutex<BTreeMap<u8, (Arc<Link>, Task)>>,
 }
 
@@ -63,7 +74,12 @@ impl Lanes {
     fn lane(self: &Arc<Self>, lane: u8) -> Peer {
         let mut links = self.links.lock();
         let (link, _) = links.entry(lane).or_insert_with(|| {
-            let link = Arc::new(Link::new(self.env.clone(), self.address.clone(), self.expected));
+            let link = Arc::new(Link::new(
+                self.env.clone(),
+                self.address.clone(),
+                self.expected,
+                self.silent_intervals,
+            ));
             (link.clone(), self.env.spawn_owned(link.run()))
         });
         Peer { lanes: self.clone(), link: link.clone() }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidewater_client::Error;
+use tidewater_lab::cluster::Shape;
 use tidewater_lab::sim::{Death, Route, Side, Trouble, TroubleId};
-use tidewater_protocol::{Method, RegionId};
+use tidewater_protocol::{Method, NodeKind, RegionId};
 
 use crate::shelf::{contents, violation};
 use crate::{EAST, NORTH, Outcome, Shelf, WEST, check, pass_s, shape};
@@ -180,5 +181,24 @@ fn a_copy_is_made_around_dead_disks_and_completed_without_crossing_again() {
         assert_crossed_once(shelf, EAST, WEST, bytes);
         shelf.world.mend(cut);
         Ok(())
+    });
+}
+
+#[test]
+fn a_failed_chore_is_not_forgotten_when_its_retry_asks_a_replica_that_is_behind() {
+    check(0..3, Shape { learners: 3, ..shape(2, 6) }, async |shelf| {
+        let learners = shelf.cluster.nodes(WEST, NodeKind::Meta);
+        let route = Route::between(Side::Region(EAST), Side::of([&learners[0].machine]));
+        let behind = shelf.world.afflict(route, Trouble::Cut);
+        let disks: Vec<_> = shelf.nodes(WEST).iter().map(|node| shelf.disk(node)).collect();
+        disks.iter().for_each(|disk| disk.set_device_bytes(0));
+        shelf.add(EAST, 24).await?;
+        pass_s(2).await;
+        learners[1..].iter().for_each(|node| node.machine.stop(Death::Kill));
+        pass_s(6).await;
+        disks.iter().for_each(|disk| disk.set_device_bytes(u64::MAX));
+        shelf.world.mend(behind);
+        learners[1..].iter().for_each(|node| node.start());
+        shelf.until_copied(WEST).await
     });
 }
