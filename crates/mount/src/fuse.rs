@@ -23,6 +23,7 @@ use crate::attributes::{self, Attributes, file_type};
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::fs::{FileSystem, OpenFile, Row};
+use crate::inodes::Ino;
 
 /// For how long the kernel may rely on a name or on attributes.
 const NO_TIME: Duration = Duration::ZERO;
@@ -53,6 +54,15 @@ impl Fuse {
             Some((uid, gid)) => Caller::new(client, thread, uid, gid),
             None => Caller { thread, client: client.clone() },
         }
+    }
+
+    fn opened(&self, ino: Ino, file: OpenFile) -> OpenResponse {
+        let flags = match file {
+            OpenFile::Saved(_) => FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
+            OpenFile::ReadingDraft(_) => DRAFT | FopenFlags::FOPEN_NOFLUSH,
+            OpenFile::Writing(_) => DRAFT,
+        };
+        OpenResponse::new(FileHandle(self.fs.keep_open(ino, file)), flags)
     }
 }
 
@@ -202,8 +212,8 @@ impl AsyncFilesystem for Fuse {
         _: Owner,
     ) -> Result<(EntryResponse, OpenResponse)> {
         let at = (parent.0, self.fs.place(parent.0, name)?);
-        let (made, handle) = self.fs.create(&self.caller(cx), at, mode.bits(), flags.0).await?;
-        Ok((entry(made), OpenResponse::new(FileHandle(handle), DRAFT)))
+        let (made, file) = self.fs.create(&self.caller(cx), at, mode.bits(), flags.0).await?;
+        Ok((entry(made), self.opened(made.ino, file)))
     }
 
     async fn open(
@@ -214,12 +224,7 @@ impl AsyncFilesystem for Fuse {
         _: bool,
     ) -> Result<OpenResponse> {
         let file = self.fs.open(&self.caller(cx), ino.0, flags.0).await?;
-        let flags = match file {
-            OpenFile::Saved(_) => FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
-            OpenFile::ReadingDraft(_) => DRAFT | FopenFlags::FOPEN_NOFLUSH,
-            OpenFile::Writing(_) => DRAFT,
-        };
-        Ok(OpenResponse::new(FileHandle(self.fs.keep_open(ino.0, file)), flags))
+        Ok(self.opened(ino.0, file))
     }
 
     async fn read(

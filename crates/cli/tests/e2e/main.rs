@@ -12,5 +12,6 @@ mod keeping;
 mod library;
 mod metadata_faults;
 mod mistakes;
+mod mount;
 mod roles;
 mod transfers;

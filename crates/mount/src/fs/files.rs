@@ -34,15 +34,26 @@ impl FileSystem {
         (parent, place): (Ino, Place),
         mode: u16,
         flags: i32,
-    ) -> Result<(Attributes, Handle)> {
+    ) -> Result<(Attributes, OpenFile)> {
         self.detours.end(caller.thread);
+        if flags & libc::O_ACCMODE == libc::O_RDONLY {
+            return self.create_empty(caller, place, mode, flags).await;
+        }
         let access = of_new_file(self.require_writable(caller, parent).await?, caller.user(), mode);
         // Only `O_TRUNC` asks to be rid of a file that someone else saves in the meantime.
         let replace = flags & (libc::O_TRUNC | libc::O_EXCL) == libc::O_TRUNC;
         let draft = Draft::new(&self.desk, Outline::new(caller, place, access, replace))?;
         draft.open(caller.thread).await?;
-        let attributes = self.inodes.lock().found_draft(&draft);
-        Ok((attributes, self.files.insert((draft.ino, OpenFile::Writing(draft)))))
+        Ok((self.inodes.lock().found_draft(&draft), OpenFile::Writing(draft.clone())))
+    }
+
+    /// A file that cannot be written to is finished already.
+    async fn create_empty(&self, caller: &Caller, place: Place, mode: u16, flags: i32) -> Result<(Attributes, OpenFile)> {
+        let made = match self.make_node(caller, place, None, mode).await {
+            Err(Error(libc::EEXIST)) if flags & libc::O_EXCL == 0 => Err(Error::WALK_AGAIN),
+            made => made,
+        }?;
+        Ok((made, self.open_saved(caller, made.ino, made.stat).await?))
     }
 
     pub async fn open(&self, caller: &Caller, ino: Ino, flags: i32) -> Result<OpenFile> {
@@ -55,7 +66,7 @@ impl FileSystem {
         if wanted & Access::WRITE == 0 {
             return match inode.draft {
                 Some(draft) => Ok(OpenFile::ReadingDraft(draft)),
-                None => Ok(OpenFile::Saved(Box::new(self.reader(caller, ino, inode.stat).await?))),
+                None => self.open_saved(caller, ino, inode.stat).await,
             };
         }
         let draft = match &inode.draft {
@@ -82,13 +93,14 @@ impl FileSystem {
         self.files.insert((ino, file))
     }
 
-    async fn reader(&self, caller: &Caller, ino: Ino, stat: Stat) -> Result<Reader> {
+    async fn open_saved(&self, caller: &Caller, ino: Ino, stat: Stat) -> Result<OpenFile> {
         let Stat { id: Id::File(id), access, times, .. } = stat else {
             return Err(No::IsDirectory.into());
         };
         let file = File { id, access, times, contents: self.contents(caller, ino).await? };
         let value = Found { since: stat.ctime, entry: Entry::File(file) };
-        Ok(caller.client.open_found(Timed { time: stat.as_of, value }).await?)
+        let reader = caller.client.open_found(Timed { time: stat.as_of, value }).await?;
+        Ok(OpenFile::Saved(Box::new(reader)))
     }
 
     /// An empty draft to take the place of `old`, and as much of its ownership as the caller may give.

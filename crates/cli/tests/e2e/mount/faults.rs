@@ -1,0 +1,96 @@
+//! What programs see when nodes die, regions are cut off and disks are full.
+
+use super::{Machine, ONE_REGION};
+
+#[test]
+fn a_failover_is_only_a_wait() {
+    Machine::new().python(
+        r#"
+        def publish(writer, reader):
+            name = f"{writer}-{len(published)}"
+            contents = noise(name, 100_000)
+            os.mkdir(f"{writer}/{name}.d"), write(f"{writer}/{name}.d/f", contents)
+            os.rename(f"{writer}/{name}.d/f", f"{writer}/{name}")
+            assert read(f"{reader}/{name}") == contents and os.listdir(f"{reader}/{name}.d") == []
+            published.append(name)
+
+        def kill_each():
+            victims = [node for node in nodes() if node["role"] == "meta"] + nodes()[-1:]
+            for node in victims:
+                os.kill(node["pid"], signal.SIGKILL)
+                goal = len(published) + 10
+                while len(published) < goal:
+                    time.sleep(0.01)
+                tidewater("dev", "up", "tw")
+
+        published = []
+        during(kill_each, lambda: publish("a", "b"), lambda: publish("b", "a"))
+        assert {name for name in os.listdir("a") if "." not in name} == set(published)
+        "#,
+    );
+}
+
+#[test]
+fn without_storage_reads_and_closes_fail() {
+    Machine::up(ONE_REGION, &["a", "b --timeout 5s"]).python(
+        r#"
+        contents = noise(1, 3_000_000)
+        write("a/f", contents)
+        reader, writer = os.open("b/f", os.O_RDONLY), create("b/unsaved")
+        os.write(writer, contents)
+        for node in nodes():
+            if node["role"] == "storage":
+                os.kill(node["pid"], signal.SIGKILL)
+
+        def must_fail(work, number):
+            with raises(number):
+                work()
+        together(
+            lambda: must_fail(lambda: os.pread(reader, 100, 2_000_000), errno.EAGAIN),
+            lambda: must_fail(lambda: os.close(writer), errno.EROFS),
+        )
+        assert os.listdir("a") == os.listdir("b") == ["f"]
+
+        tidewater("dev", "up", "tw")
+        assert os.pread(reader, len(contents), 0) == contents
+        "#,
+    );
+}
+
+#[test]
+fn another_region_sees_its_own_writes_and_reads_on_when_cut_off() {
+    let mounts = ["a --region east", "b --region west", "c --region west"];
+    Machine::up("--regions 2 --storage-nodes 6 --shards 8 --rtt 60", &mounts).python(
+        r#"
+        east, west = noise(1, 2_000_000), noise(2, 2_000_000)
+        os.mkdir("b/d"), write("b/d/f", b"first"), write("b/d/f", west), os.symlink("f", "b/d/link")
+        assert read("c/d/link") == read("a/d/f") == west
+        write("a/d/g", east)
+        tidewater("--region", "west", "sync", "--contents")
+
+        tidewater("dev", "cut", "tw", "west")
+        # A write is refused outright only once the primary has been silent for a while.
+        with raises(errno.EROFS, errno.ETIMEDOUT):
+            os.mkdir("b/maybe")
+        with raises(errno.EROFS):
+            write("b/d/f", b"refused")
+        assert read("b/d/g") == east and read("b/d/f") == west
+        assert sorted(os.listdir("c/d")) == ["f", "g", "link"]
+        "#,
+    );
+}
+
+#[test]
+fn a_file_that_does_not_fit_fails_at_close() {
+    Machine::up(&format!("{ONE_REGION} --disk-size 32MiB"), &["a"]).python(
+        r#"
+        write("a/f", b"old")
+        fd = create("a/f")
+        for _ in range(300):
+            os.write(fd, bytes(1 << 20))
+        with raises(errno.ENOSPC):
+            os.close(fd)
+        assert read("a/f") == b"old"
+        "#,
+    );
+}

@@ -1,0 +1,104 @@
+//! Mounting and unmounting.
+
+use std::fs::File;
+use std::io::Write;
+
+use rustix::process::Signal;
+
+use super::{Machine, is_root};
+
+/// Runs a script with mounts of its own, so that it can change `/dev` and `/sbin` for itself alone.
+/// It is the first process of a pid namespace too, so nothing that it starts outlives it.
+#[track_caller]
+fn in_private(machine: &Machine, script: &str) {
+    let script = format!("{}{script}", super::SHELL_PRELUDE);
+    machine.run(&["unshare", "--mount-proc", "--pid", "--kill-child", "bash", "-c", &script]);
+}
+
+#[test]
+fn sigterm_unmounts_and_saves_nothing_unfinished() {
+    let mut machine = Machine::new();
+    machine.bash("echo saved > a/saved");
+    let mut unfinished = File::create(machine.cluster.local("a/unfinished")).unwrap();
+    unfinished.write_all(b"half").unwrap();
+    for mount in &mut machine.mounts {
+        assert!(mount.stop(Signal::TERM).unwrap().success());
+        assert!(!mount.is_mounted());
+    }
+    assert!(unfinished.write_all(b"more").is_err());
+    assert_eq!(machine.cluster.paths("/"), ["/saved"]);
+}
+
+#[test]
+fn a_mount_can_take_the_place_of_one_that_was_killed() {
+    if !is_root() {
+        return;
+    }
+    let mut machine = Machine::new();
+    machine.bash("echo saved > a/f");
+    let inode = "stat -c %i a/f";
+    machine.bash(&format!("{inode} > inode"));
+    machine.mounts[0].stop(Signal::KILL);
+    machine.mount("a");
+    machine.bash(&format!("holds a/f saved; holds inode $({inode})"));
+}
+
+#[test]
+fn a_line_of_fstab_mounts_it() {
+    if !is_root() {
+        return;
+    }
+    let script = r#"
+        mount -t tmpfs none /sbin; ln -s "$TIDEWATER" /sbin/mount.tidewater; mkdir c d e
+        echo "$TIDEWATER_CLUSTER $PWD/c tidewater region=east,timeout=1m,_netdev 0 0" >> fstab
+        echo "$TIDEWATER_CLUSTER $PWD/d tidewater ro,log=$PWD/log 0 0" >> fstab
+        echo "$TIDEWATER_CLUSTER $PWD/e tidewater region=moon 0 0" >> fstab
+        mount -T fstab $PWD/c; mount -T fstab $PWD/d
+        echo hello > c/f; holds d/f hello
+        fails 'Read-only' rm d/f
+        fails moon mount -T fstab $PWD/e
+        umount c d; absent c/f
+    "#;
+    in_private(&Machine::up(super::ONE_REGION, &[]), script);
+}
+
+#[test]
+fn a_user_mounts_it_with_fusermount() {
+    if !is_root() {
+        return;
+    }
+    let script = r#"
+        # Most machines let anyone open /dev/fuse, but a small one may not.
+        mkdir dev; mount -t tmpfs none dev; mknod -m 666 dev/fuse c 10 229; mount --bind dev/fuse /dev/fuse
+        mkdir home; cp "$TIDEWATER" home; "$TIDEWATER" issue tw user:65534:65534 home/cluster.toml
+        cat > home/script <<'END'
+            cd home; mkdir c; mkfifo ready
+            ./tidewater --cluster cluster.toml mount c --spool . > ready & mount=$!
+            read line < ready
+            saved() { ./tidewater --cluster cluster.toml get "$1" -; }
+            { echo 1; env echo 2; } > c/f; [ "$(saved /f)" = "$(seq 2)" ]
+            sh -c 'exec > c/f; echo half; kill -9 $$' || [ "$(saved /f)" = "$(seq 2)" ]
+            sh -c 'exec > c/f; echo whole'; [ "$(saved /f)" = whole ]
+            [ "$(stat -c %u c/f)" = 65534 ]
+            kill $mount; wait $mount; [ ! -e c/f ]
+END
+        chown -R 65534 home
+        PATH=/usr/bin:/bin setpriv --reuid 65534 --regid 65534 --clear-groups bash -ex home/script
+    "#;
+    in_private(&Machine::up(super::ONE_REGION, &[]), script);
+}
+
+#[test]
+fn a_full_spool_fails_the_write_and_the_close() {
+    if !is_root() {
+        return;
+    }
+    let script = r#"
+        mkdir c spool; mount -t tmpfs -o size=1m none spool; mkfifo ready
+        "$TIDEWATER" mount c --spool spool > ready & read line < ready
+        echo old > c/f
+        fails 'No space' dd if=/dev/zero of=c/f bs=64k count=100; holds c/f old
+        echo new > c/f; holds c/f new
+    "#;
+    in_private(&Machine::up(super::ONE_REGION, &[]), script);
+}

@@ -1,0 +1,148 @@
+//! What two mounts agree on: names, inode numbers and listings.
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::Machine;
+
+#[test]
+fn of_two_exclusive_creates_one_wins() {
+    Machine::new().python(
+        r#"
+        def claim(path, contents):
+            try:
+                fd = create(path, os.O_EXCL)
+                os.write(fd, contents)
+                os.close(fd)
+                return [contents]
+            except FileExistsError:
+                return []
+
+        for round in range(100):
+            results = together(*[lambda m=m: claim(f"{m}/{round}", m.encode()) for m in "aab"])
+            assert sum(results, []) == [read(f"a/{round}")]
+
+        first, second = create("a/both", os.O_EXCL), create("b/both", os.O_EXCL)
+        os.close(first)
+        with raises(errno.EEXIST):
+            os.close(second)
+        "#,
+    );
+}
+
+#[test]
+fn a_name_that_is_being_replaced_is_always_there() {
+    Machine::new().python(
+        r#"
+        def publish():
+            for round in range(1, 200):
+                temporary = "a/here/next" if round % 2 else "a/there/next"
+                write(temporary, b"%d" % round)
+                os.rename(temporary, "a/here/latest")
+                newest[0] = round
+
+        def check(mount):
+            at_least = newest[0]
+            assert int(read(f"{mount}/here/latest")) >= at_least
+
+        os.mkdir("a/here"), os.mkdir("a/there"), write("a/here/latest", b"0")
+        newest = [0]
+        during(publish, *[lambda m=m: check(m) for m in "aabb"])
+        "#,
+    );
+}
+
+#[test]
+fn no_mount_answers_by_an_old_path() {
+    Machine::new().python(
+        r#"
+        os.makedirs("a/0/deep"), write("a/0/deep/f0", b"x")
+        inside = os.open("b/0/deep", os.O_RDONLY)
+        inode = os.stat("a/0/deep/f0").st_ino
+        for now in range(50):
+            next = now + 1
+            assert exists(f"b/{now}/deep/f{now}") and not exists(f"b/{next}")
+            os.rename(f"a/{now}", f"a/{next}")
+            assert not exists(f"b/{now}/deep/f{now}") and exists(f"b/{next}/deep/f{now}")
+            os.rename(f"a/{next}/deep/f{now}", f"a/{next}/deep/f{next}")
+            assert not exists(f"b/{next}/deep/f{now}")
+            assert os.stat(f"f{next}", dir_fd=inside).st_ino == inode
+            assert [(it.name, it.inode()) for it in os.scandir(inside)] == [(f"f{next}", inode)]
+            os.chmod(f"a/{next}/deep/f{next}", 0o600 + now)
+            assert os.stat(f"b/{next}/deep/f{next}").st_mode == 0o100600 + now
+        "#,
+    );
+}
+
+#[test]
+fn racing_mkdirs_all_succeed() {
+    Machine::new().bash(
+        r#"
+        for round in $(seq 20); do
+            pids=
+            for mount in a b a b; do mkdir -p $mount/$round/x/y/z & pids="$pids $!"; done
+            for pid in $pids; do wait $pid; done
+        done
+        [ $(find b -mindepth 1 -type d | wc -l) = 80 ]
+        "#,
+    );
+}
+
+#[test]
+fn a_listing_is_a_snapshot_that_can_be_sought_in() {
+    Machine::new().python(
+        r#"
+        saved = {f"{number:04}" for number in range(0, 5000, 2)}
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda name: write(f"b/{name}", b""), saved))
+        drafts = {name: create(f"a/{name}") for name in ["!", "1999", "2000", "2001", "~"]}
+        expected = sorted(saved | set(drafts))
+
+        entries = os.scandir("a")
+        first = next(entries).name
+        os.rename("b/4000", "b/0001"), os.rename("b/0002", "b/4999")
+        assert [first] + [entry.name for entry in entries] == expected
+
+        libc = ctypes.CDLL(None)
+        libc.opendir.restype = libc.readdir.restype = libc.telldir.restype = ctypes.c_void_p
+        dir = ctypes.c_void_p(libc.opendir(b"a"))
+        name = lambda entry: entry and ctypes.string_at(entry + 19)
+        rest = lambda: list(iter(lambda: name(libc.readdir(dir)), None))
+        assert [name(libc.readdir(dir)) for _ in range(3)] == [b".", b"..", b"!"]
+        position, once = libc.telldir(dir), rest()
+        os.unlink("b/0004")
+        libc.seekdir(dir, ctypes.c_long(position))
+        assert rest() == once
+        libc.rewinddir(dir)
+        assert set(once) - set(rest()) == {b"0004"}
+        "#,
+    );
+}
+
+#[test]
+fn a_million_entries_are_listed_in_bounded_memory() {
+    const MAX_RESIDENT_KIB: u64 = 400 << 10;
+    let machine = Machine::up("--regions 1 --storage-nodes 0 --shards 1", &["a"]);
+    let client = machine.cluster.client("east");
+    let put = |number| {
+        let client = client.clone();
+        tokio::spawn(async move { client.put(format!("/entry-{number}"), "").await.map(drop) })
+    };
+    let puts = stream::iter(0..1_000_000).map(put).buffer_unordered(1024).map(Result::unwrap);
+    machine.cluster.block_on(puts.try_collect::<()>()).unwrap();
+    // A stat now and then has the kernel ask for every entry's inode along with its name.
+    machine.python(
+        r#"
+        names = set()
+        for entry in os.scandir("a"):
+            names.add(entry.name)
+            if len(names) % 100 == 0:
+                entry.stat()
+        assert names == {f"entry-{number}" for number in range(1_000_000)}
+        "#,
+    );
+    let status = format!("/proc/{}/status", machine.mounts[0].process.id());
+    let status = std::fs::read_to_string(status).unwrap();
+    let peak = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
+    println!("the mount's memory peaked at {peak} KiB");
+    assert!(peak.parse::<u64>().unwrap() < MAX_RESIDENT_KIB);
+}

@@ -1,0 +1,57 @@
+//! Permissions, and the rest of POSIX.
+
+use super::{Machine, is_root};
+
+#[test]
+fn each_caller_has_its_own_rights() {
+    if !is_root() {
+        return;
+    }
+    Machine::new().bash(
+        r#"
+        as() { who=$1; shift; setpriv --reuid ${who%:*} --regid ${who%:*} --groups ${who#*:} sh -c "$*"; }
+        alice=1001:500 bob=1002:500 eve=1003:501
+        mkdir -m 2770 a/team; chgrp 500 a/team
+        as $alice 'umask 027; echo plan > a/team/f; cp /bin/true a/team/run; chmod 710 a/team/run'
+        [ "$(stat -c '%u %g %a' b/team/f)" = '1001 500 640' ]
+        [ "$(as $bob cat b/team/f)" = plan ]; as $bob b/team/run
+        for command in 'cat b/team/f' 'ls b/team' 'touch b/team/g' 'ls -d b/team/f'; do
+            fails 'Permission denied' as $eve "$command"
+        done
+        fails 'Permission denied' as $bob 'echo mine > b/team/f'
+        fails 'Permission denied' as $bob cat b/team/run
+        fails 'not permitted' as $bob chmod 666 b/team/f
+
+        # What one user has read is in the page cache, and the mount still asks who is reading.
+        chmod 600 a/team/f; fails 'Permission denied' as $bob cat b/team/f
+        echo new > a/team/f; [ "$(stat -c '%u %g %a' b/team/f)" = '1001 500 600' ]
+
+        # The root is sticky, for files that are not closed yet too.
+        exec 3> a/draft; chmod 600 a/draft
+        fails 'Permission denied' as $eve cat a/draft
+        for command in 'rm -f a/draft' 'mv a/draft a/stolen' 'chmod 666 a/draft'; do
+            fails 'not permitted' as $eve "$command"
+        done
+        chown 1003 a/draft; exec 3>&-; [ "$(stat -c %u b/draft)" = 1003 ]
+        "#,
+    );
+}
+
+#[test]
+fn pjdfstest() {
+    if !is_root() {
+        return;
+    }
+    let machine = Machine::new();
+    std::fs::write(machine.cluster.local("pjdfstest.toml"), include_str!("pjdfstest.toml")).unwrap();
+    machine.bash(
+        r#"
+        group() { id -gn "$1"; }
+        echo "dummy_auth.entries = [['nobody', '$(group nobody)'], ['daemon', '$(group daemon)']]" |
+            cat - pjdfstest.toml > config.toml
+        mkdir -m 755 local
+        pjdfstest -c config.toml -p $PWD/a -s $PWD/local > results 2>&1 && tail -1 results ||
+            { grep -A1 'FAILED\|UNEXPECTEDLY\|^Summary\|^Error' results; exit 1; }
+        "#,
+    );
+}
