@@ -94,7 +94,11 @@ impl Holders {
             Ok(Hold::None) if self.is_a_writer_dying() => Verdict::WriterKilled,
             Ok(Hold::None) if !self.has_unseen_writer => self.released(),
             Ok(Hold::UntilExec) if is_writer => Verdict::LastButForExec,
-            _ => Verdict::NotLast,
+            Ok(_) => Verdict::NotLast,
+            Err(error) => {
+                tracing::info!(%error, "cannot tell whether a close is the last");
+                Verdict::NotLast
+            }
         }
     }
 

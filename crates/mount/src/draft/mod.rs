@@ -226,6 +226,7 @@ impl Draft {
             return fate;
         }
         let verdict = self.with_holders(move |holders| holders.flushed_by(thread)).await;
+        tracing::debug!(ino = self.ino, thread, ?verdict, "flushed");
         if verdict != Verdict::LastButForExec {
             return self.act_on(verdict, &mut work).await;
         }
@@ -242,6 +243,7 @@ impl Draft {
         work.opens -= 1;
         if work.opens == 0 && work.fate.is_none() {
             let verdict = self.holders.lock().released();
+            tracing::debug!(ino = self.ino, ?verdict, "released");
             // Nobody is left to tell, and a failure has been logged.
             let _ = self.act_on(verdict, &mut work).await;
         }

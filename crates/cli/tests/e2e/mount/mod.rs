@@ -67,7 +67,9 @@ impl Machine {
         let dir = self.cluster.local(arguments.split(' ').next().unwrap());
         drop(fs::create_dir(&dir));
         let mut command = self.cluster.command(&format!("mount {arguments}"));
-        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        let log = self.cluster.local(&format!("tw/logs/mount-{}.log", self.mounts.len()));
+        command.stdout(Stdio::piped()).stderr(File::create(log).unwrap());
+        let mut process = command.spawn().unwrap();
         let stdout = BufReader::new(process.stdout.take().unwrap());
         self.mounts.push(Mount { process, dir });
         assert!(stdout.lines().next().is_some(), "cannot mount {arguments}");

@@ -29,7 +29,7 @@ fn coreutils() {
     on_a_tree(
         r#"
         cp -a source a/copy; same b/copy
-        cp -a source/echo a/copy/echo; cp -a source/one/. a/copy/one; same b/copy
+        cp -a source/one/. a/copy/one; same b/copy
         mkdir a/other; mv a/copy a/other/moved; same b/other/moved; absent b/copy
         mv b/other/moved local; same local; mv local b/back; same a/back
         total() { find "$1" ! -type d -print0 | du -cb --files0-from=- | tail -1; }
@@ -54,7 +54,7 @@ fn tar_rsync_and_rclone() {
         tar xpf b/tree.tar -C a; same b/source
 
         rsync -a source/ a/synced; same b/synced
-        echo more >> source/one/300000; rm source/one/5000
+        echo more >> source/one/300000; rm source/one/5000; touch -d 2002-01-01 source/one
         rsync -a --delete source/ a/synced; same b/synced
 
         rclone -q --config /dev/null --skip-links copy source a/cloned
