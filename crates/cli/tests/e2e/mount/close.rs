@@ -95,7 +95,9 @@ fn a_descriptor_that_keeps_moving_is_not_missed() {
             os.close(fd)
 
         for round in range(20):
-            ended, running = os.pipe()
+            # An exit closes descriptors in order, so this pipe ends after every close of the file.
+            ended, low = os.pipe()
+            running, _ = os.dup2(low, 300), os.close(low)
             fd = create(f"a/{round}")
             children = [fork(lambda: hop(fd)) for _ in range(2)]
             os.close(fd), os.close(running), os.read(ended, 1)
