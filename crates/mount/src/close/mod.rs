@@ -9,12 +9,15 @@
 
 mod births;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{HashMap, HashSet};
 use std::io;
 
 pub use births::{Census, Moment};
 
 use crate::process::{Hold, Killed, Pid, Thread};
+
+/// How many generations of processes may be born while one flush is judged.
+const MAX_ROUNDS: usize = 32;
 
 /// What one flush means.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -118,39 +121,49 @@ impl Holders {
         self.writers.values().any(|&id| Thread::find(id).is_some_and(|it| it.killed().is_some()))
     }
 
-    /// A descriptor can slip past one look, by being duplicated or forked to where the look has
-    /// been, and closed where it has not. But that close then waits for its own flush, which waits
-    /// for this one. So it cannot slip past a second look.
+    /// Processes run on while they are looked at. One may fork and let go of the file just before
+    /// its turn, so the children that each round's processes have had since are the next round.
     fn hold_of_others(&self, closer: &Thread) -> io::Result<Hold> {
-        match self.look(closer)? {
-            Hold::None => self.look(closer),
-            hold => Ok(hold),
+        let mut ids: Vec<_> = self.writers.values().copied().collect();
+        let (mut seen, mut parents) = (HashSet::from([closer.process]), None::<HashSet<Pid>>);
+        for _ in 0..MAX_ROUNDS {
+            ids.extend(self.opened.born_since()?);
+            let (mut firmest, mut round) = (Hold::None, HashSet::new());
+            for id in ids.drain(..) {
+                let found = if seen.contains(&id) { None } else { Thread::find(id) };
+                let Some(other) = found else { continue };
+                let is_due = parents.as_ref().is_none_or(|parents| parents.contains(&other.parent));
+                if other.process == id && is_due {
+                    seen.insert(id);
+                    round.insert(id);
+                    firmest = firmest.max(self.hold_of(&other, closer)?);
+                }
+                if firmest == Hold::Firm {
+                    break;
+                }
+            }
+            if firmest > Hold::None || round.is_empty() {
+                return Ok(firmest);
+            }
+            parents = Some(round);
         }
+        Ok(Hold::Firm)
     }
 
-    fn look(&self, closer: &Thread) -> io::Result<Hold> {
-        let writers: BTreeSet<_> = self.writers.values().copied().collect();
-        for writer in writers.into_iter().filter_map(Thread::find) {
-            if writer.hold(self.inode)? > Hold::None {
-                return Ok(Hold::Firm);
+    /// A descriptor can slip past one look, by being duplicated to where the look has been and closed
+    /// where it has not. But that close then waits for its own flush, which waits for this one. So
+    /// it cannot slip past a second look.
+    fn hold_of(&self, other: &Thread, closer: &Thread) -> io::Result<Hold> {
+        let look = || other.hold(self.inode);
+        let is_writer = self.is_writer(other.process);
+        let is_family = is_writer || self.is_writer(other.parent) || other.parent == closer.process;
+        match look().and_then(|hold| if hold == Hold::None { look() } else { Ok(hold) }) {
+            Ok(Hold::UntilExec) if is_writer => Ok(Hold::Firm),
+            // A mount without privileges sees into no other user's process, nor into `sudo`.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && !is_family => {
+                Ok(Hold::None)
             }
+            hold => hold,
         }
-        let mut firmest = Hold::None;
-        for id in self.opened.born_since()? {
-            let is_other_process = |thread: &Thread| thread.process == id && id != closer.process;
-            let Some(heir) = Thread::find(id).filter(is_other_process) else { continue };
-            let is_family = heir.parent == closer.process || self.is_writer(heir.parent);
-            firmest = firmest.max(match heir.hold(self.inode) {
-                // A mount without privileges sees into no other user's process, nor into `sudo`.
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied && !is_family => {
-                    Hold::None
-                }
-                hold => hold?,
-            });
-            if firmest == Hold::Firm {
-                break;
-            }
-        }
-        Ok(firmest)
     }
 }

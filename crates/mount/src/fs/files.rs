@@ -48,7 +48,13 @@ impl FileSystem {
     }
 
     /// A file that cannot be written to is finished already.
-    async fn create_empty(&self, caller: &Caller, place: Place, mode: u16, flags: i32) -> Result<(Attributes, OpenFile)> {
+    async fn create_empty(
+        &self,
+        caller: &Caller,
+        place: Place,
+        mode: u16,
+        flags: i32,
+    ) -> Result<(Attributes, OpenFile)> {
         let made = match self.make_node(caller, place, None, mode).await {
             Err(Error(libc::EEXIST)) if flags & libc::O_EXCL == 0 => Err(Error::WALK_AGAIN),
             made => made,

@@ -203,7 +203,8 @@ fn the_death_of_a_bystander_loses_nothing() {
         assert read("b/closed") == b"closed"
         "#,
     );
-    machine.bash("{ yes | head -1; timeout 0.1 sleep 9 || echo 2; } > a/log 2>&1; holds b/log 'y\n2'");
+    machine
+        .bash("{ yes | head -1; timeout 0.1 sleep 9 || echo 2; } > a/log 2>&1; holds b/log 'y\n2'");
 }
 
 #[test]

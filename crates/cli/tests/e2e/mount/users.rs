@@ -43,7 +43,8 @@ fn pjdfstest() {
         return;
     }
     let machine = Machine::new();
-    std::fs::write(machine.cluster.local("pjdfstest.toml"), include_str!("pjdfstest.toml")).unwrap();
+    std::fs::write(machine.cluster.local("pjdfstest.toml"), include_str!("pjdfstest.toml"))
+        .unwrap();
     machine.bash(
         r#"
         group() { id -gn "$1"; }
