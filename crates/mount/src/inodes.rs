@@ -114,7 +114,7 @@ impl Inodes {
         // Answers can overtake each other.
         if inode.draft.take().is_some() || stat.as_of >= inode.stat.as_of {
             if stat.kind == Kind::Directory {
-                inode.stat.as_of = stat.as_of;
+                (inode.stat.as_of, inode.stat.ctime) = (stat.as_of, stat.ctime.max(inode.stat.ctime));
             } else {
                 inode.stat = stat;
             }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Change, Id, Kind, No, Time};
+use tidewater_client::{Change, Id, Kind, No, Stat, Time};
 use tidewater_protocol::Access;
 use tidewater_tree::access::{changed_access, changed_times};
 
@@ -31,9 +31,9 @@ impl FileSystem {
         };
         let mut inodes = self.inodes.lock();
         let inode = inodes.get(ino)?;
-        let as_of = std::mem::replace(&mut inode.stat, stat).as_of;
-        // That time dates its place, which another shard keeps.
-        (inode.stat.as_of, inode.read_at) = (as_of, Some(Instant::now()));
+        // When it was moved, and when it was last seen in its place, only its entry can tell.
+        let stat = Stat { ctime: stat.ctime.max(inode.stat.ctime), as_of: inode.stat.as_of, ..stat };
+        (inode.stat, inode.read_at) = (stat, Some(Instant::now()));
         Ok(Attributes { ino, stat, has_name: true })
     }
 

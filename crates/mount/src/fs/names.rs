@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_client::{Found, Id, Listed, No, Special, Timed};
+use tidewater_client::{Found, Id, Listed, No, Special, Stat, Timed};
 use tidewater_protocol::{Contents, Entry};
 use tidewater_tree::access::check_sticky;
 
@@ -38,7 +38,8 @@ impl FileSystem {
     }
 
     async fn enter(&self, caller: &Caller, place: Place, found: Timed<Found>) -> Attributes {
-        let stat = stat_of(Listed::from(&found.value), found.time);
+        let listed = stat_of(Listed::from(&found.value), found.time);
+ let stat = Stat { ctime: found.value.since, ..listed };
         let contents = match found.value.entry {
             Entry::File(file) => Some(file.contents),
             Entry::Directory(_) => None,

@@ -121,7 +121,7 @@ fn a_listing_is_a_snapshot_that_can_be_sought_in() {
 #[test]
 fn a_million_entries_are_listed_in_bounded_memory() {
     const MAX_RESIDENT_KIB: u64 = 400 << 10;
-    let machine = Machine::up("--regions 1 --storage-nodes 0 --shards 1", &["a"]);
+    let machine = Machine::up("--regions 1 --meta-nodes 1 --storage-nodes 0 --shards 1", &["a"]);
     let client = machine.cluster.client("east");
     let put = |number| {
         let client = client.clone();
