@@ -1,6 +1,6 @@
 //! The inodes that the kernel knows, and what was last heard of each.
 //!
-//! An inode's number is the random part of its id, so it is the same on every mount and for good.
+//! An inode's number comes from its id's random part, so it is the same on every mount and for good.
 //! The kernel keeps contents by that number, and a writer chooses its file's id. So an id alone is
 //! never taken as proof that two files are one: an impostor gets the next free number.
 
@@ -19,6 +19,10 @@ use crate::error::{Error, Result};
 pub type Ino = u64;
 
 const ROOT: Ino = 1;
+
+/// Files are numbered below this, so none can take a directory's number. The top bit stays clear for
+/// programs that store inode numbers with a sign.
+const FIRST_DIRECTORY: Ino = 1 << 62;
 
 /// A name in a directory, wherever that is.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -106,7 +110,7 @@ impl Inodes {
     pub fn found(&mut self, place: Place, stat: Stat, contents: Option<Contents>) -> Attributes {
         let mut ino = number_of(stat.id);
         while self.by_number.get(&ino).is_some_and(|it| !it.is(&stat, &place, contents.as_ref())) {
-            ino = ino.wrapping_add(1).max(ROOT + 1);
+            ino += 1;
         }
         let inode = self.by_number.entry(ino).or_insert_with(|| Inode::new(stat));
         (inode.lookups, inode.found_at) = (inode.lookups + 1, Instant::now());
@@ -114,7 +118,8 @@ impl Inodes {
         // Answers can overtake each other.
         if inode.draft.take().is_some() || stat.as_of >= inode.stat.as_of {
             if stat.kind == Kind::Directory {
-                (inode.stat.as_of, inode.stat.ctime) = (stat.as_of, stat.ctime.max(inode.stat.ctime));
+                (inode.stat.as_of, inode.stat.ctime) =
+                    (stat.as_of, stat.ctime.max(inode.stat.ctime));
             } else {
                 inode.stat = stat;
             }
@@ -209,8 +214,8 @@ impl Inodes {
 pub fn number_of(id: Id) -> Ino {
     match id {
         Id::Directory(DirId::ROOT) => ROOT,
-        Id::Directory(DirId(number)) => number.max(ROOT + 1),
-        Id::File(file) => file.random().max(ROOT + 1),
+        Id::Directory(DirId(number)) => FIRST_DIRECTORY + number % FIRST_DIRECTORY,
+        Id::File(file) => (file.random() % FIRST_DIRECTORY).max(ROOT + 1),
     }
 }
 

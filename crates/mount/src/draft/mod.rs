@@ -140,7 +140,8 @@ impl Draft {
 
     pub async fn read(&self, offset: u64, len: u32) -> Result<Bytes> {
         // The kernel lets a read run beside a truncation.
-        let _work = self.work.lock().await;
+        let work = self.work.lock().await;
+        work.fate.unwrap_or(Ok(()))?;
         let len = self.size().saturating_sub(offset).min(len.into());
         Ok(self.spool.read(offset, len as usize).await?)
     }
@@ -151,7 +152,7 @@ impl Draft {
         self.holders.lock().written_by(thread);
         if let Err(error) = self.spool.write(offset, bytes).await {
             // Not every program checks its writes, and none wants a file with a piece missing.
-            return self.settle(&mut work, Err(error.into()));
+            return self.settle(&mut work, Err(error.into())).await;
         }
         let size = self.size().max(offset + len);
         self.outline.lock().modified(size);
@@ -255,7 +256,7 @@ impl Draft {
             (Verdict::WriterKilled, _) => Err(Error::WRITER_KILLED),
             (Verdict::Last, Some(place)) => self.save(work, place).await,
         };
-        self.settle(work, fate)
+        self.settle(work, fate).await
     }
 
     async fn save(&self, work: &mut Work, place: Place) -> Result<()> {
@@ -271,11 +272,13 @@ impl Draft {
         Ok(())
     }
 
-    fn settle(&self, work: &mut Work, fate: Result<()>) -> Result<()> {
+    async fn settle(&self, work: &mut Work, fate: Result<()>) -> Result<()> {
         if let Err(error) = fate
             && let Some(Place { dir, name }) = self.lose_name()
         {
             tracing::warn!(%dir, %name, %error, "a file was not saved");
+            // The kernel may remember the inode for long, and the spool should not stay full.
+            drop(self.spool.resize(0).await);
         }
         (work.fate, work.upload) = (Some(fate), Upload::AtClose);
         self.ending.notify_waiters();

@@ -32,7 +32,8 @@ impl FileSystem {
         let mut inodes = self.inodes.lock();
         let inode = inodes.get(ino)?;
         // When it was moved, and when it was last seen in its place, only its entry can tell.
-        let stat = Stat { ctime: stat.ctime.max(inode.stat.ctime), as_of: inode.stat.as_of, ..stat };
+        let stat =
+            Stat { ctime: stat.ctime.max(inode.stat.ctime), as_of: inode.stat.as_of, ..stat };
         (inode.stat, inode.read_at) = (stat, Some(Instant::now()));
         Ok(Attributes { ino, stat, has_name: true })
     }

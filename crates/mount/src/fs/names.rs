@@ -39,7 +39,7 @@ impl FileSystem {
 
     async fn enter(&self, caller: &Caller, place: Place, found: Timed<Found>) -> Attributes {
         let listed = stat_of(Listed::from(&found.value), found.time);
- let stat = Stat { ctime: found.value.since, ..listed };
+        let stat = Stat { ctime: found.value.since, ..listed };
         let contents = match found.value.entry {
             Entry::File(file) => Some(file.contents),
             Entry::Directory(_) => None,
