@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_net::{ClusterFile, Env, Peer, Peers};
 use tidewater_protocol::node::{Hello, Welcome};
-use tidewater_protocol::{ClientId, Failure, GroupId, RegionId, Role, Time, User};
+use tidewater_protocol::{ClientId, Failure, GroupId, NodeId, RegionId, Role, Time, User};
 use tokio::time::Instant;
 
 use crate::client::Shared;
@@ -105,18 +105,21 @@ impl Client {
     /// Asks the next node in turn for the map and the time, while the caller goes on.
     pub(crate) fn refresh_aside(&self) {
         if self.shared.routing.claim_refresh() {
-            self.ask_aside(self.peers().at(&self.shared.routing.next_informant()));
+            self.greet_aside(self.peers().at(&self.shared.routing.next_informant()), None);
         }
     }
 
-    /// Asks `node` for them, while the caller goes on.
-    pub(crate) fn ask_aside(&self, node: Peer) {
+    /// Asks `peer` for them, while the caller goes on. Or, if it is `shunned`, only whether it answers.
+    pub(crate) fn greet_aside(&self, peer: Peer, shunned: Option<NodeId>) {
         let client = self.clone();
         self.env().spawn(async move {
             let asked = Instant::now();
             let retry = client.retry(Purpose::Read, deadline_after(client.timeout));
-            if let Ok(welcome) = retry.attempt(&node, &client.hello()).await {
-                client.learn(welcome, asked);
+            let Ok(welcome) = retry.attempt(&peer, &client.hello()).await else { return };
+            match shunned {
+                // What it knows of leaders may be as old as its trouble.
+                Some(node) => client.shared.routing.pardon(node),
+                None => client.learn(welcome, asked),
             }
         });
     }

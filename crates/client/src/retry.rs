@@ -192,14 +192,17 @@ impl Client {
         let routing = &self.shared.routing;
         let mut retry = self.retry(purpose, deadline);
         loop {
-            let route = routing.choose(self.peers(), purpose, group);
+            let mut route = routing.choose(self.peers(), purpose, group);
+            if let Some((node, peer)) = route.to_probe.take() {
+                self.greet_aside(peer, Some(node));
+            }
             self.count_request();
             let failure = match retry.attempt(&route.peer, call).await {
                 Ok(reply) => {
                     routing.answered(&route);
                     // Nodes may have been replaced, which must be learned while some known one remains.
                     if retry.failures() > 0 && routing.claim_refresh() {
-                        self.ask_aside(route.peer);
+                        self.greet_aside(route.peer, None);
                     }
                     return Ok(reply);
                 }
@@ -207,11 +210,18 @@ impl Client {
             };
             routing.failed(&route, &failure);
             let is_lost = retry.failures() >= ROUNDS_BEFORE_REFRESH * route.replicas;
-            if is_lost || failure == Failure::NotHere {
+            if self.hints_at_stranger(&failure) && routing.claim_refresh() {
+                self.greet_aside(route.peer, None);
+            } else if is_lost || failure == Failure::NotHere {
                 self.refresh_aside();
             }
             retry.recover(failure, route.replicas).await?;
         }
+    }
+
+    /// A node that names a leader which is not in this client's map has a newer map.
+    fn hints_at_stranger(&self, failure: &Failure) -> bool {
+        matches!(failure, Failure::NotLeader { hint: Some(node) } if !self.map().nodes.contains_key(node))
     }
 
     pub(crate) fn retry(&self, purpose: Purpose, deadline: Instant) -> Retry<'_> {

@@ -18,8 +18,9 @@ use tokio::time::Instant;
 use crate::retry::{Purpose, SILENCE_LIMIT};
 use crate::{Error, Result};
 
-/// For how long a node that failed a request comes after the others, for every group.
-const SHUN_FOR: Duration = Duration::from_secs(3);
+/// A node that failed a request comes after the others, for every group, until it answers again.
+/// While it is being passed over it is probed this often, so that no user's call has to find out.
+const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The least time between two refreshes of the map that failures set off.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,7 +39,8 @@ struct State {
     map: Arc<ClusterMap>,
     /// By the number of each group.
     leaders: Vec<Option<NodeId>>,
-    last_failed: HashMap<NodeId, Instant>,
+    /// When each last failed a request or was probed.
+    shunned: HashMap<NodeId, Instant>,
     refreshes: usize,
     last_refresh: Option<Instant>,
 }
@@ -48,7 +50,10 @@ pub(crate) struct Route {
     pub peer: Peer,
     /// How many nodes it could have gone to.
     pub replicas: usize,
+    /// A shunned node that the caller should probe on the side.
+    pub to_probe: Option<(NodeId, Peer)>,
     node: NodeId,
+    is_shunned: bool,
     /// The group that the node has to lead, if it must lead one.
     leading: Option<GroupId>,
 }
@@ -67,7 +72,7 @@ impl Routing {
         let state = Mutex::new(State {
             map: Arc::new(map),
             leaders: vec![None; shards.groups().count()],
-            last_failed: HashMap::default(),
+            shunned: HashMap::default(),
             refreshes: 0,
             last_refresh: None,
         });
@@ -88,6 +93,7 @@ impl Routing {
                 && !map.sets(self.region).is_empty()
         };
         if let Some(map) = welcome.map.filter(is_better) {
+            state.shunned.retain(|node, _| map.nodes.contains_key(node));
             state.map = Arc::new(map);
         }
         for (group, leader) in welcome.leaders {
@@ -96,13 +102,34 @@ impl Routing {
     }
 
     pub fn choose(&self, peers: &Peers, purpose: Purpose, group: GroupId) -> Route {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        let route = self.best_route(&state, peers, purpose, group);
+        let State { shunned, map, .. } = &mut *state;
+        let is_due = |(node, last): &(&NodeId, &mut Instant)| {
+            **node != route.node && last.elapsed() >= PROBE_INTERVAL
+        };
+        let to_probe = shunned.iter_mut().find(is_due).and_then(|(node, last)| {
+            *last = Instant::now();
+            Some((*node, peers.at(&map.nodes.get(node)?.address)))
+        });
+        Route { to_probe, ..route }
+    }
+
+    fn best_route(&self, state: &State, peers: &Peers, purpose: Purpose, group: GroupId) -> Route {
         let replicas = state.map.replicas(group, self.region);
         let needs_leader = purpose == Purpose::Write && self.region == RegionId::PRIMARY;
         let leading = needs_leader.then_some(group);
         let route = |node: NodeId| {
             let peer = peers.at(&state.map.nodes.get(&node)?.address);
-            Some(Route { peer, replicas: replicas.len(), node, leading })
+            let is_shunned = state.shunned.contains_key(&node);
+            Some(Route {
+                peer,
+                replicas: replicas.len(),
+                to_probe: None,
+                node,
+                is_shunned,
+                leading,
+            })
         };
         let is_silent = |route: &Route| route.peer.silence() >= SILENCE_LIMIT;
 
@@ -112,7 +139,7 @@ impl Routing {
         }
         let (before, after) = replicas.split_at(self.affinity % replicas.len());
         let in_turn = || after.iter().chain(before).copied().filter_map(route);
-        let rank = |route: &Route| (is_silent(route), state.failed_lately(route.node));
+        let rank = |route: &Route| (is_silent(route), state.shunned.get(&route.node).copied());
         let best = in_turn().find(|route| rank(route) == (false, None));
         best.or_else(|| in_turn().min_by_key(rank)).expect("a valid map has no empty replica set")
     }
@@ -121,6 +148,13 @@ impl Routing {
         if let Some(group) = route.leading {
             self.state.lock().set_leader(group, Some(route.node));
         }
+        if route.is_shunned {
+            self.pardon(route.node);
+        }
+    }
+
+    pub fn pardon(&self, node: NodeId) {
+        self.state.lock().shunned.remove(&node);
     }
 
     pub fn failed(&self, route: &Route, failure: &Failure) {
@@ -132,7 +166,7 @@ impl Routing {
                 if state.map.nodes.contains_key(&leader) =>
             {
                 // A hint at a node that has just failed may come from one that is cut off.
-                let is_plausible = leader != route.node && state.failed_lately(leader).is_none();
+                let is_plausible = leader != route.node && !state.shunned.contains_key(&leader);
                 state.set_leader(group, Some(leader));
                 if is_plausible {
                     return;
@@ -143,7 +177,14 @@ impl Routing {
             }
             _ => {}
         }
-        state.last_failed.insert(route.node, Instant::now());
+        // What is learnt of a dead node through one group holds for all that it led.
+        if *failure == Failure::Unreachable || route.peer.silence() >= SILENCE_LIMIT {
+            state
+                .leaders
+                .iter_mut()
+                .for_each(|known| *known = known.filter(|&node| node != route.node));
+        }
+        state.shunned.insert(route.node, Instant::now());
     }
 
     /// Whether the caller may ask for the map, which it may not if someone did a moment ago.
@@ -175,9 +216,5 @@ impl State {
         if let Some(known) = self.leaders.get_mut(group.number() as usize) {
             *known = leader;
         }
-    }
-
-    fn failed_lately(&self, node: NodeId) -> Option<Instant> {
-        self.last_failed.get(&node).copied().filter(|failed| failed.elapsed() < SHUN_FOR)
     }
 }
