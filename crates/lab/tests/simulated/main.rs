@@ -7,6 +7,7 @@ mod contents;
 mod disks;
 mod failover;
 mod one_client;
+mod patience;
 mod races;
 mod regions;
 mod regressions;
