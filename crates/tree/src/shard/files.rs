@@ -17,8 +17,8 @@ use crate::Inspection;
 use crate::locks::Locks;
 use crate::table::{Cell, Table, due_keys};
 
-/// How long a writer may keep a file open. Older ids are all fenced, so no fence is kept for longer.
-const MAX_OPEN: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+/// How long after its file's birth a fence is kept. Then it joins [`FENCED_UP_TO`].
+const FENCE_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
 /// How many erasures are read past in search of the first copy.
 const MAX_SKIPPED_CHORES: usize = 64;
@@ -27,6 +27,10 @@ const RECORDS: Table<FileId, Record> = Table::new(b'r');
 const FENCES: Table<FileId, ()> = Table::new(b'f');
 const CHORES: Table<(RegionId, u64), Chore> = Table::new(b'c');
 const COUNTS: Cell<Counts> = Table::new(b'C');
+
+/// Stands for the fences that were dropped: no id up to this one can be saved. Going by an id's age
+/// instead would fail every file that is open when the cluster's clocks jump ahead.
+const FENCED_UP_TO: Cell<Option<FileId>> = Table::new(b'F');
 
 /// Files that this shard's history has let go, and whose homes have yet to be told.
 const UNRELAYED: Table<FileId, ()> = Table::new(b'u');
@@ -104,13 +108,8 @@ impl Files {
     }
 
     /// Whether `file` can no longer be saved.
-    pub(super) fn is_spent(
-        &self,
-        state: &dyn State,
-        file: FileId,
-        now: Time,
-    ) -> Result<bool, Fault> {
-        Ok(is_too_old(file, now)
+    pub(super) fn is_spent(&self, state: &dyn State, file: FileId) -> Result<bool, Fault> {
+        Ok(Some(file) <= FENCED_UP_TO.load(state)?
             || RECORDS.get(state, &file)?.is_some()
             || FENCES.get(state, &file)?.is_some())
     }
@@ -167,6 +166,9 @@ impl Files {
     pub(super) fn prune_fences(&self, state: &mut dyn State, now: Time) -> Result<(), Fault> {
         let stale: Vec<_> = stale_fences(state, now).collect::<Result<_, _>>()?;
         stale.iter().for_each(|file| FENCES.delete(state, file));
+        if stale.last().copied() > FENCED_UP_TO.load(state)? {
+            FENCED_UP_TO.put(state, &(), &stale.last().copied());
+        }
         Ok(())
     }
 
@@ -240,12 +242,8 @@ fn bytes_to_copy(chore: &Chore) -> u64 {
     if chore.kind == ChoreKind::Copy { chore.layout.size() } else { 0 }
 }
 
-fn is_too_old(file: FileId, now: Time) -> bool {
-    file.born() + MAX_OPEN < now
-}
-
 fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<FileId, Fault>> {
-    due_keys(FENCES.all(state), move |file| is_too_old(*file, now))
+    due_keys(FENCES.all(state), move |file| file.born() + FENCE_KEPT_FOR < now)
 }
 
 pub fn inspect(state: &dyn State, region: RegionId, page: &mut Inspection) -> Result<(), Fault> {

@@ -183,7 +183,7 @@ impl Shard {
         {
             return Ok(Err(No::StalePath));
         }
-        let facts = &self.facts(state, now, &locks::needed_by(op))?;
+        let facts = &self.facts(state, &locks::needed_by(op))?;
         Ok(Case { op, user, now, facts, dirs: &dirs, new_dir: None, makes_cycle: None }.decide())
     }
 
@@ -204,14 +204,14 @@ impl Shard {
         let mut votes = Vec::new();
         for prepare in &steps.prepares {
             if let Some(time) = self.intents.prepare(state, prepare, *now) {
-                let facts = self.facts(state, *now, &prepare.locks)?;
+                let facts = self.facts(state, &prepare.locks)?;
                 votes.push(Vote { txn: prepare.txn, time, facts });
             }
         }
         Ok(votes)
     }
 
-    fn facts(&self, state: &dyn State, now: Time, locks: &[Lock]) -> Result<Vec<Fact>, Fault> {
+    fn facts(&self, state: &dyn State, locks: &[Lock]) -> Result<Vec<Fact>, Fault> {
         let mut facts = Vec::new();
         for lock in locks {
             facts.extend(match lock {
@@ -222,7 +222,7 @@ impl Shard {
                 }
                 Lock::Removed(removed) => history::owned(state, removed)?.map(Fact::Restorable),
                 Lock::Record(file) => {
-                    self.files.is_spent(state, *file, now)?.then_some(Fact::Spent(*file))
+                    self.files.is_spent(state, *file)?.then_some(Fact::Spent(*file))
                 }
                 Lock::PathsThrough(_) => None,
             });

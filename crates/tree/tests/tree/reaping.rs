@@ -1,5 +1,7 @@
 //! The decisions that let blocks be erased, against everything that wants to keep them.
 
+use std::time::Duration;
+
 use tidewater_protocol::upkeep::{ChoreKind, Task};
 use tidewater_protocol::write::{Op, Removed};
 use tidewater_protocol::{DirId, FileId, No, RegionId, Time};
@@ -38,6 +40,17 @@ fn a_file_is_either_saved_or_fenced() {
     assert!(fence(&mut world, 0, file(2)));
     assert_eq!(world.run(save(at(A, "g"), file(2))), Err(No::Fenced));
     assert_eq!(world.run(save(at(B, "g"), file(2))), Err(No::Fenced));
+}
+
+#[test]
+fn when_the_clocks_jump_a_year_a_fenced_file_stays_fenced_and_an_open_one_is_saved() {
+    let mut world = World::new();
+    assert!(fence(&mut world, 0, file(1)));
+    world.shards[0].now = Time::ZERO + Duration::from_secs(365 * 24 * 60 * 60);
+    world.on_shard(0, Command::Prune(Time::MAX));
+
+    assert_eq!(world.run(save(at(A, "f"), file(1))), Err(No::Fenced));
+    world.run(save(at(A, "f"), file(2))).unwrap();
 }
 
 #[test]
