@@ -50,6 +50,7 @@ mod list;
 mod path;
 mod read;
 mod reader;
+mod remove_all;
 mod restore;
 mod retry;
 mod routing;

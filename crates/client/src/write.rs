@@ -5,8 +5,6 @@
 
 use std::sync::atomic::Ordering;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_protocol::read::Listed;
 use tidewater_protocol::write::{Change, Mutate, Op, RequestId, SetTime};
 use tidewater_protocol::{DirId, Entry, Failure, FileId, No, Place, Time, Timed};
 
@@ -16,9 +14,6 @@ use crate::read::{LastLink, Reached};
 use crate::retry::Purpose;
 use crate::walk::{Target, Walk};
 use crate::{AsPath, Client, Error, Result};
-
-/// How many files of one directory [`Client::remove_all`] removes at once.
-const PARALLEL_REMOVES: usize = 128;
 
 impl Client {
     /// Makes a directory with the permission bits `mode`.
@@ -74,50 +69,6 @@ impl Client {
                 return removed;
             }
         }
-    }
-
-    /// Removes a file, or a directory with all that is in it. Links are removed, never followed.
-    pub async fn remove_all(&self, path: impl AsPath) -> Result<Time> {
-        let parsed = Path::new(&path)?;
-        if parsed.ending == Ending::Dot {
-            return Err(No::Invalid.into());
-        }
-        let found = self.find(&parsed.without_slash(), LastLink::Keep).await;
-        let Entry::Directory(dir) = found.map_err(Error::before_write)?.value.entry else {
-            return self.remove(path).await;
-        };
-        self.empty_dir(dir).await?;
-        self.remove_dir(path).await
-    }
-
-    /// Works by ids, so that a directory which is swapped for a link leads it nowhere else.
-    async fn empty_dir(&self, top: DirId) -> Result<()> {
-        let gone_is_fine = |result: Result<Time>| {
-            if result.is_no(No::NotFound) { Ok(()) } else { result.map(drop) }
-        };
-        let mut stack = vec![(top, None)];
-        while let Some(&(dir, _)) = stack.last() {
-            let page = self.list_page(dir, None).await;
-            let entries = match page {
-                _ if page.is_no(No::NotFound) => Vec::new(),
-                _ => page.map_err(Error::before_write)?.entries,
-            };
-            if entries.is_empty()
-                && let Some((_, Some(entry))) = stack.pop()
-            {
-                gone_is_fine(self.remove_dir(entry).await)?;
-            }
-            let mut files = Vec::new();
-            for (name, listed) in entries {
-                match listed {
-                    Listed::Directory(child) => stack.push((child, Some((dir, name)))),
-                    Listed::File(_) => files.push(self.remove((dir, name))),
-                }
-            }
-            let removals = stream::iter(files).buffer_unordered(PARALLEL_REMOVES);
-            removals.map(gone_is_fine).try_collect::<()>().await?;
-        }
-        Ok(())
     }
 
     /// Renames or moves a file or a directory, atomically replacing what is at `to`.
