@@ -48,7 +48,15 @@ async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
         Op::Save { path, data, mode, replace } => {
             let mut file = client.create(path).await?;
             file.set_mode(*mode).set_replace(*replace).write(data.bytes()).await?;
-            file.close().await?.time
+            let abandoned = file.id().born() + client.map().care.abandon_after;
+            match file.close().await {
+                // When most clocks jump, a file seems to have been open for too long. Sooner than
+                // that, the model accepts no such answer.
+                Err(Error::No(No::Fenced, time)) if time > abandoned => {
+                    return Err(Error::Refused(protocol::Failure::Expired));
+                }
+                saved => saved?.time,
+            }
         }
         Op::Symlink { path, target } => client.symlink(target, path).await?.time,
         Op::Remove { path } => client.remove(path).await?,

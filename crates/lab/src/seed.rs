@@ -79,7 +79,6 @@ impl Plan {
             shape.retention = world.draw_ms(0..2_000);
         } else if faults.contains(&Fault::AllClocksWrong) {
             shape.retention = FOR_EVER;
-            shape.care.abandon_after = FOR_EVER;
         }
         Plan { shape, faults, fault_count: world.pick(&[3, 6, 12, 20]), load }
     }
