@@ -166,3 +166,20 @@ fn a_writer_sends_more_at_once_to_a_fast_cluster_than_to_a_slow_one() {
         Ok(())
     });
 }
+
+#[test]
+fn a_file_that_is_open_when_all_clocks_jump_a_year_is_not_saved() {
+    const YEAR_NS: i64 = 365 * 24 * 60 * 60 * 1_000_000_000;
+    check(0..2, with_storage(3), async |cluster| {
+        let (caller, nodes) = (cluster.caller(EAST).await?, cluster.nodes(EAST, NodeKind::Storage));
+        nodes[0].machine.set_disk_latency(2500..=2500);
+        let jump = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            cluster.world.machines().iter().for_each(|machine| machine.set_clock_error(YEAR_NS));
+        };
+        let (record, ()) = tokio::join!(caller.call(put(0, SIZES[0])), jump);
+        assert_eq!(record.outcome, Outcome::Refused);
+        nodes[0].machine.set_disk_latency(1..=1);
+        cluster.caller(EAST).await?.must(put(1, SIZES[0])).await.map(drop)
+    });
+}
