@@ -64,7 +64,7 @@ impl Node {
             leaders: Leaders::default(),
             regions: Regions::new(map.regions.len()),
             ticks: Ticks::default(),
-            tide: watch::Sender::new(Tide::new(tokio::time::Instant::now())),
+            tide: watch::Sender::new(Tide::new(id, env.random())),
             waiters: Waiters::default(),
             map: RwLock::new(map),
             census: RwLock::default(),

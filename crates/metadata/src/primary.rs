@@ -45,7 +45,7 @@ impl Node {
     /// Each region's mark, as far as this node has heard. The primary is never behind.
     pub fn marks(&self) -> Vec<Time> {
         self.regions.raise(RegionId::PRIMARY, self.now());
-        self.regions.raise(self.region, self.tide.borrow().mark().unwrap_or_default());
+        self.regions.raise(self.region, self.tide.borrow().mark());
         self.regions.marks.lock().clone()
     }
 
@@ -87,7 +87,7 @@ impl Node {
     }
 
     async fn report_to(&self, peer: Peer) {
-        let report = RegionMark(self.region, self.tide.borrow().mark().unwrap_or_default());
+        let report = RegionMark(self.region, self.tide.borrow().mark());
         if let Ok(Ok(marks)) = timeout(MAX_SILENCE, peer.call(&report)).await {
             *self.regions.primary_heard.lock() = Instant::now();
             (0..=u8::MAX)

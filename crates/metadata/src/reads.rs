@@ -203,7 +203,7 @@ impl Node {
     fn in_region(&self, when: When) -> Result<When, Failure> {
         match when {
             When::Latest { seen } if !self.is_primary() => {
-                Ok(When::At(self.tide.borrow().mark().ok_or(Failure::Behind)?.max(seen)))
+                Ok(When::At(self.tide.borrow().mark_for_reads().ok_or(Failure::Behind)?.max(seen)))
             }
             when => Ok(when),
         }

@@ -34,7 +34,7 @@ impl Node {
         Ok(Welcome {
             map: (map.version > hello.map_version).then(|| (*map).clone()),
             clock: self.now(),
-            mark: self.tide.borrow().mark().unwrap_or_default(),
+            mark: self.tide.borrow().mark(),
             leaders,
         })
     }

@@ -1,0 +1,171 @@
+//! Leases, so that a node that is paused or cut off does not go on reading at an old mark.
+//!
+//! A node reads only while most of its set have echoed a recent ticket of its own. Each echo comes with
+//! the echoing node's mark. That node in turn does not report a mark as *covered* until everyone it has
+//! echoed to knows it, or has a lease that must have run out.
+//!
+//! This takes monotonic clocks that run within a fifth of each other. If one does not, a read may miss
+//! another client's latest write. It still sees one consistent cut, and all that its own client has seen.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{NodeId, Time};
+use tokio::time::Instant;
+
+/// How long a lease lasts by its holder's clock, from when its ticket was sent.
+const HELD_FOR: Duration = Duration::from_millis(400);
+
+/// How long it lasts by its giver's, from when that ticket arrived.
+const GIVEN_FOR: Duration = Duration::from_millis(500);
+
+/// An instant that only the process that made it can read.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Ticket {
+    boot: u64,
+    after: Duration,
+}
+
+#[derive(Debug)]
+pub struct Leases {
+    me: NodeId,
+    boot: u64,
+    started: Instant,
+    /// This node's set, if it has one.
+    set: Vec<NodeId>,
+    mates: BTreeMap<NodeId, Mate>,
+    held_until: Option<Instant>,
+    /// The marks of the last [`GIVEN_FOR`], and the one before. Every living lease came with that one
+    /// or a later one.
+    recent_marks: VecDeque<(Instant, Time)>,
+    old_mark: Time,
+}
+
+/// Another member of the set, or one that was lately.
+#[derive(Debug)]
+struct Mate {
+    heard: Instant,
+    mark: Time,
+    ticket: Option<Ticket>,
+    /// When the last ticket that it has echoed was sent.
+    echoed: Option<Instant>,
+}
+
+impl Leases {
+    pub fn new(me: NodeId, boot: u64, now: Instant) -> Leases {
+        let (set, mates, recent_marks) = Default::default();
+        Leases { me, boot, started: now, set, mates, held_until: None, recent_marks, old_mark: Time::ZERO }
+    }
+
+    pub fn handle_set(&mut self, set: Option<&Vec<NodeId>>) {
+        let set = set.map_or(&[][..], Vec::as_slice);
+        if self.set != set {
+            (self.set, self.held_until) = (set.to_vec(), None);
+            // The process before this one may have given any of them a lease.
+            for &node in set.iter().filter(|&&node| node != self.me) {
+                let mate = Mate { heard: self.started, mark: Time::ZERO, ticket: None, echoed: None };
+                self.mates.entry(node).or_insert(mate);
+            }
+        }
+    }
+
+    pub fn handle_gossip(&mut self, from: NodeId, mark: Time, ticket: Ticket, echo: Option<Ticket>, now: Instant) {
+        let Some(mate) = self.mates.get_mut(&from).filter(|_| self.set.contains(&from)) else { return };
+        let own = echo.filter(|echo| echo.boot == self.boot);
+        let echoed = own.and_then(|echo| self.started.checked_add(echo.after)).max(mate.echoed);
+        *mate = Mate { heard: now, mark, ticket: Some(ticket), echoed };
+
+        let mut echoes: Vec<_> = self.set.iter().filter_map(|it| self.mates.get(it)?.echoed).collect();
+        echoes.push(now);
+        echoes.sort_unstable_by(|a, b| b.cmp(a));
+        self.held_until = echoes.get(self.set.len() / 2).map(|&sent| sent + HELD_FOR);
+    }
+
+    pub fn holds(&self, now: Instant) -> bool {
+        self.set.len() == 1 || self.held_until.is_some_and(|until| now < until)
+    }
+
+    pub fn ticket(&self, now: Instant) -> Ticket {
+        Ticket { boot: self.boot, after: now - self.started }
+    }
+
+    pub fn echo_to(&self, node: NodeId) -> Option<Ticket> {
+        self.mates.get(&node)?.ticket
+    }
+
+    /// The mark that this node and all who have a lease from it know, given its own.
+    pub fn covered(&mut self, mark: Time, now: Instant) -> Time {
+        if self.recent_marks.back().is_none_or(|&(_, last)| last < mark) {
+            self.recent_marks.push_back((now, mark));
+        }
+        while let Some((_, old)) = self.recent_marks.pop_front_if(|(at, _)| now - *at >= GIVEN_FOR) {
+            self.old_mark = old;
+        }
+        // Those who are silent no longer count, and need no news until they are heard again.
+        for mate in self.mates.values_mut().filter(|mate| now - mate.heard >= GIVEN_FOR) {
+            mate.mark = Time::MAX;
+        }
+        self.lowest_mark().max(self.old_mark).min(mark)
+    }
+
+    /// The lowest mark among those who may have a lease from this node.
+    pub fn lowest_mark(&self) -> Time {
+        self.mates.values().map(|mate| mate.mark).min().unwrap_or(Time::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nodes 1 and 2 of a set of three, and the instant so many milliseconds after their start.
+    fn pair() -> (Leases, Leases, impl Fn(u64) -> Instant) {
+        let start = Instant::now();
+        let [one, two] = [1, 2].map(|node| {
+            let mut leases = Leases::new(NodeId(node), node.into(), start);
+            leases.handle_set(Some(&[1, 2, 3].map(NodeId).to_vec()));
+            leases
+        });
+        (one, two, move |ms| start + Duration::from_millis(ms))
+    }
+
+    fn tell(from: &Leases, to: &mut Leases, mark: u64, sent: Instant, arrives: Instant) {
+        to.handle_gossip(from.me, Time(mark), from.ticket(sent), from.echo_to(to.me), arrives);
+    }
+
+    #[test]
+    fn a_lease_runs_out_before_its_giver_stops_waiting_for_its_holder() {
+        let (mut one, mut two, at) = pair();
+        tell(&one, &mut two, 5, at(1000), at(1001));
+        assert!(!one.holds(at(1001)));
+        tell(&two, &mut one, 5, at(1002), at(1003));
+        assert!(one.holds(at(1399)) && !one.holds(at(1400)));
+        assert_eq!(two.covered(Time(9), at(1500)), Time(5));
+        assert_eq!(two.covered(Time(9), at(1501)), Time(9));
+    }
+
+    #[test]
+    fn an_echo_that_waited_out_a_pause_gives_no_lease() {
+        let (mut one, mut two, at) = pair();
+        tell(&one, &mut two, 5, at(1000), at(1001));
+        tell(&two, &mut one, 5, at(1002), at(5000));
+        assert!(!one.holds(at(5000)));
+    }
+
+    #[test]
+    fn a_node_that_speaks_but_does_not_hear_only_slows_the_others() {
+        let (one, mut two, at) = pair();
+        let covered = [1000, 1300, 1600].map(|ms| {
+            tell(&one, &mut two, 5, at(ms), at(ms));
+            two.covered(Time(ms), at(ms)).0
+        });
+        assert_eq!(covered, [5, 5, 1000]);
+    }
+
+    #[test]
+    fn a_new_process_honours_the_leases_that_the_last_may_have_given() {
+        let (mut one, _, at) = pair();
+        assert_eq!([one.covered(Time(9), at(499)), one.covered(Time(9), at(500))], [Time::ZERO, Time(9)]);
+    }
+}

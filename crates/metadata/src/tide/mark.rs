@@ -1,0 +1,120 @@
+//! From the reports of a region's nodes to its mark.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{NodeId, Time};
+use tokio::time::Instant;
+
+/// How long a node that has started waits to hear from all of the others.
+const START_PATIENCE: Duration = Duration::from_millis(400);
+
+/// How far one node has got. Each is zero while it does not know.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The lowest safe time among the shards of its set.
+    pub safe: Time,
+    /// The mark as it knows it.
+    pub mark: Time,
+    /// The mark that it knows, and everyone who reads under a lease from it.
+    pub covered: Time,
+}
+
+#[derive(Debug)]
+pub struct Mark {
+    started: Instant,
+    reports: BTreeMap<NodeId, Report>,
+    mark: Time,
+    visible: Time,
+}
+
+impl Mark {
+    pub fn new(now: Instant) -> Mark {
+        Mark { started: now, reports: BTreeMap::new(), mark: Time::ZERO, visible: Time::ZERO }
+    }
+
+    /// The mark, or zero until it is known.
+    pub fn get(&self) -> Time {
+        self.mark
+    }
+
+    /// The time that no read in the region is behind. A reader has leases from most of its set, and
+    /// most of its set cover this, so some node has done both.
+    pub fn visible(&self) -> Time {
+        self.visible
+    }
+
+    pub fn handle_report(&mut self, from: NodeId, report: Report, sets: &[Vec<NodeId>], now: Instant) {
+        self.reports.insert(from, report);
+        let reached = match self.mark {
+            Time::ZERO => self.recover(sets, now),
+            _ => self.among_most(sets, |report| report.safe),
+        };
+        self.mark = self.mark.max(report.mark).max(reached);
+        self.visible = self.visible.max(self.among_most(sets, |report| report.covered));
+    }
+
+    /// Finds the mark again after every node in the region has restarted.
+    ///
+    /// Safe times survive a power cut, so the mark need not be stored. Most of each set had reached it.
+    /// Those that are now away or empty may have been among them, so they count as being ahead.
+    fn recover(&self, sets: &[Vec<NodeId>], now: Instant) -> Time {
+        let hears_most = self.among_most(sets, |report| report.safe) > Time::ZERO;
+        let hears_all = sets.iter().flatten().all(|node| self.reports.contains_key(node));
+        if hears_most && (hears_all || now - self.started > START_PATIENCE) {
+            self.among_most(sets, |it| if it.safe == Time::ZERO { Time::MAX } else { it.safe })
+        } else {
+            Time::ZERO
+        }
+    }
+
+    /// The latest time that a majority of every set has reached.
+    fn among_most(&self, sets: &[Vec<NodeId>], time: impl Fn(Report) -> Time) -> Time {
+        let of_node = |node| time(self.reports.get(node).copied().unwrap_or_default());
+        let of_sets = sets.iter().map(|set| {
+            let mut times: Vec<_> = set.iter().map(of_node).collect();
+            times.sort_unstable_by(|a, b| b.cmp(a));
+            times[set.len() / 2]
+        });
+        of_sets.min().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The mark of a new node that gets these `(node, safe time, mark)` reports, one every `gap_ms`,
+    /// from two sets of three.
+    fn after(gap_ms: u64, reports: &[(u32, u64, u64)]) -> u64 {
+        let sets = [[1, 2, 3], [4, 5, 6]].map(|set| set.map(NodeId).to_vec());
+        let mut now = Instant::now();
+        let mut known = Mark::new(now);
+        for &(node, safe, mark) in reports {
+            now += Duration::from_millis(gap_ms);
+            let report = Report { safe: Time(safe), mark: Time(mark), covered: Time::ZERO };
+            known.handle_report(NodeId(node), report, &sets, now);
+        }
+        known.get().0
+    }
+
+    #[test]
+    fn the_mark_is_what_most_of_the_slowest_set_have_reached() {
+        let reports = [(1, 90, 0), (2, 80, 0), (3, 10, 0), (4, 70, 0), (5, 60, 0), (6, 50, 0)];
+        assert_eq!(after(1, &reports), 60);
+    }
+
+    #[test]
+    fn after_a_restart_a_missing_node_counts_as_ahead() {
+        let reports = [(1, 90, 0), (2, 80, 0), (4, 70, 0), (5, 50, 0)];
+        assert_eq!(after(1, &reports), 0, "the others may yet speak");
+        assert_eq!(after(200, &reports), 70);
+        assert_eq!(after(200, &reports[..3]), 0, "one node cannot speak for its set");
+    }
+
+    #[test]
+    fn the_mark_does_not_fall_when_a_node_returns_with_an_old_disk() {
+        assert_eq!(after(1, &[(1, 90, 70), (1, 5, 0), (2, 5, 0)]), 70);
+    }
+}
