@@ -23,10 +23,22 @@ client that has seen more is told to retry, since it sends its own time with eve
 
 ## Visible to the whole region
 
-Holding a write's answer until *this* node's mark has passed it is not enough: the next process may ask another
-node. So nodes also tell each other the mark they know, and the answer waits until every node that is alive, and
-most of each set, know it. A new client starts from the highest mark among most of one set. Reads themselves need
-no coordination at all, which matters because two thirds of all reads happen outside the primary.
+Holding a write's answer until *this* node's mark has passed it is not enough: the next reader may ask another
+node. Two thirds of all reads happen outside the primary, so we did not want them to take a round trip to a
+majority, as reads in the primary do.
+
+**First try, which was wrong.** Nodes told each other the mark they knew, and the answer waited until every node
+heard in the last 400 ms knew it; a new client started from the highest mark among most of one set. The simulator
+found two faults in that (seed 3517 is one). A learner that is paused or cut off is not waited for, and goes on
+giving its old mark to the clients it has, so a mount can miss a file that the mount next to it has closed. And a
+learner that can send but not hear is waited for without end, so no write in its region is answered.
+
+**Now: a lease.** A learner reads only while most of its set have echoed a message that it sent in the last
+400 ms, and an echo comes with the echoing node's mark. A write is answered once most of each set say that they,
+and all who may hold a lease from them, know a mark beyond it. Reads still take no round trip. It costs one more
+round of gossip on each write, a wait of up to 500 ms for writes when a learner dies, and that a learner which
+hears neither of its two peers stops serving the latest state. Only this freshness rests on clocks, and only on
+monotonic ones.
 
 A node reports one safe time, the lowest over its shards, and not one for each shard. All members of a set hold
-the same shards, so little is lost, and a report is sixteen bytes.
+the same shards, so little is lost.

@@ -18,8 +18,6 @@ pub struct Record {
     pub client: u32,
     /// Where that client is.
     pub region: RegionId,
-    /// When that client began to connect, on a clock that all clients share.
-    pub started: Duration,
     /// For whom it asked.
     pub user: User,
     /// What it asked.

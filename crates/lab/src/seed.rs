@@ -11,7 +11,7 @@ use futures::future::{try_join, try_join_all};
 use tidewater_protocol::RegionId;
 use tokio::time::sleep;
 
-use crate::check::{self, Violation};
+use crate::check::Violation;
 use crate::cluster::{Cluster, PATIENCE, Shape};
 use crate::faults::{Fault, Nemesis};
 use crate::history::{Data, Outcome};
@@ -48,9 +48,7 @@ pub fn run(seed: u64, detail: Detail) -> Report {
         let cluster = Cluster::found(world, plan.shape).await?;
         let nemesis = Nemesis::new(&cluster);
         plan.load.during(&cluster, nemesis.rage(&plan.faults, plan.fault_count, STORM)).await?;
-        cluster.verify().await?;
-        let stays_whole = !plan.faults.iter().any(|fault| Fault::DIVIDING_A_REGION.contains(fault));
-        if stays_whole { check::visible_to_all_clients(&cluster.history()) } else { Ok(()) }
+        cluster.verify().await
     })
 }
 

@@ -14,7 +14,7 @@ const FILE: Stat =
 fn call(client: u32, during_s: (u64, u64), op: Op, outcome: Outcome) -> Record {
     let (began, ended) = (Duration::from_secs(during_s.0), Duration::from_secs(during_s.1));
     let region = RegionId((client / 10) as u8);
-    Record { client, region, started: began, user: User::ROOT, op, began, ended, outcome }
+    Record { client, region, user: User::ROOT, op, began, ended, outcome }
 }
 
 fn put(path: &str) -> Op {
@@ -145,7 +145,5 @@ fn a_closed_file_that_its_own_region_does_not_show() {
         call(20, (2, 3), get("/x"), missing(9)),
         call(11, (2, 3), get("/x"), found(10)),
     ];
-    check(check::visible_to_new_clients, &history, &[missing(9)]);
-    let old_clients = history.map(|record| Record { started: Duration::ZERO, ..record });
-    check(check::visible_to_all_clients, &old_clients, &[missing(9)]);
+    check(check::closed_is_visible, &history, &[missing(9)]);
 }

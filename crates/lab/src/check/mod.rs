@@ -9,7 +9,7 @@ mod timeline;
 use std::fmt;
 
 pub use self::linearizable::linearizable;
-pub use self::order::{never_back_in_time, visible_to_all_clients, visible_to_new_clients};
+pub use self::order::{closed_is_visible, never_back_in_time};
 pub use self::timeline::one_timeline;
 use crate::history::{Op, Record};
 use crate::model::Tree;
@@ -33,7 +33,7 @@ impl fmt::Debug for Violation {
 /// Runs every checker that holds whatever the faults.
 pub fn all(history: &[Record]) -> Result<(), Violation> {
     never_back_in_time(history)?;
-    visible_to_new_clients(history)?;
+    closed_is_visible(history)?;
     one_timeline(history)?;
     linearizable(history)
 }

@@ -1,7 +1,6 @@
 //! Checks on log times alone.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidewater_protocol::RegionId;
 
@@ -27,24 +26,13 @@ pub fn never_back_in_time(history: &[Record]) -> Result<(), Violation> {
     Ok(())
 }
 
-/// Once a write is answered outside the primary, every client that starts in that region sees it.
-pub fn visible_to_new_clients(history: &[Record]) -> Result<(), Violation> {
-    visible_from(history, |read| read.started)
-}
-
-/// The same for clients that were there already. That holds only while the region's metadata nodes
-/// hear each other: reads take no round trip, so one that is cut off or paused serves its last mark.
-pub fn visible_to_all_clients(history: &[Record]) -> Result<(), Violation> {
-    visible_from(history, |read| read.began)
-}
-
-/// Each read sees the writes that were answered in its region by the instant that `from` picks.
-fn visible_from(history: &[Record], from: fn(&Record) -> Duration) -> Result<(), Violation> {
+/// Once a write is answered outside the primary, every client in that region sees it.
+pub fn closed_is_visible(history: &[Record]) -> Result<(), Violation> {
     let ended = answered_by(history, |record| record.ended);
     let mut writes = ended.into_iter().filter(|record| record.is_applied()).peekable();
     let mut latest: BTreeMap<RegionId, &Record> = BTreeMap::new();
-    for read in answered_by(history, from) {
-        while let Some(write) = writes.next_if(|write| write.ended <= from(read)) {
+    for read in answered_by(history, |record| record.began) {
+        while let Some(write) = writes.next_if(|write| write.ended <= read.began) {
             let before = latest.entry(write.region).or_insert(write);
             *before = std::cmp::max_by_key(*before, write, |record| record.time());
         }

@@ -21,7 +21,6 @@ pub struct Caller<'a> {
     cluster: &'a Cluster,
     env: Env,
     number: u32,
-    started: Duration,
 }
 
 impl Cluster {
@@ -44,10 +43,9 @@ impl Cluster {
             user: User::ROOT,
             timeout: PATIENCE,
         };
-        let started = self.world.now();
         let connected = env.spawn_owned(Client::connect(env.clone(), settings)).await;
         let client = connected.map_err(|error| Violation(format!("{machine} got: {error}")))?;
-        Ok(Caller { machine, client, cluster: self, env, number, started })
+        Ok(Caller { machine, client, cluster: self, env, number })
     }
 }
 
@@ -59,8 +57,7 @@ impl Caller<'_> {
         let began = world.now();
         let outcome = self.env.spawn_owned(async move { perform(&client, &asked).await }).await;
         let (client, region, ended) = (self.number, self.machine.region(), world.now());
-        let record =
-            Record { client, region, started: self.started, user, op, began, ended, outcome };
+        let record = Record { client, region, user, op, began, ended, outcome };
         world.note(&record);
         self.cluster.history.lock().push(record.clone());
         record

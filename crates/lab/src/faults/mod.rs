@@ -52,10 +52,6 @@ pub enum Fault {
 }
 
 impl Fault {
-    /// Those that can leave a node serving clients while the rest of its region does not hear it.
-    pub const DIVIDING_A_REGION: [Fault; 5] =
-        [Fault::Pause, Fault::Isolate, Fault::Split, Fault::Lag, Fault::Noise];
-
     /// Those that can befall only storage nodes.
     pub const OF_BLOCKS: [Fault; 4] =
         [Fault::RotBlocks, Fault::FullBlockDisk, Fault::FailingBlockDisk, Fault::SwapBlockDisk];

@@ -55,7 +55,16 @@ struct Mate {
 impl Leases {
     pub fn new(me: NodeId, boot: u64, now: Instant) -> Leases {
         let (set, mates, recent_marks) = Default::default();
-        Leases { me, boot, started: now, set, mates, held_until: None, recent_marks, old_mark: Time::ZERO }
+        Leases {
+            me,
+            boot,
+            started: now,
+            set,
+            mates,
+            held_until: None,
+            recent_marks,
+            old_mark: Time::ZERO,
+        }
     }
 
     pub fn handle_set(&mut self, set: Option<&Vec<NodeId>>) {
@@ -64,19 +73,30 @@ impl Leases {
             (self.set, self.held_until) = (set.to_vec(), None);
             // The process before this one may have given any of them a lease.
             for &node in set.iter().filter(|&&node| node != self.me) {
-                let mate = Mate { heard: self.started, mark: Time::ZERO, ticket: None, echoed: None };
+                let mate =
+                    Mate { heard: self.started, mark: Time::ZERO, ticket: None, echoed: None };
                 self.mates.entry(node).or_insert(mate);
             }
         }
     }
 
-    pub fn handle_gossip(&mut self, from: NodeId, mark: Time, ticket: Ticket, echo: Option<Ticket>, now: Instant) {
-        let Some(mate) = self.mates.get_mut(&from).filter(|_| self.set.contains(&from)) else { return };
+    pub fn handle_gossip(
+        &mut self,
+        from: NodeId,
+        mark: Time,
+        ticket: Ticket,
+        echo: Option<Ticket>,
+        now: Instant,
+    ) {
+        let Some(mate) = self.mates.get_mut(&from).filter(|_| self.set.contains(&from)) else {
+            return;
+        };
         let own = echo.filter(|echo| echo.boot == self.boot);
         let echoed = own.and_then(|echo| self.started.checked_add(echo.after)).max(mate.echoed);
         *mate = Mate { heard: now, mark, ticket: Some(ticket), echoed };
 
-        let mut echoes: Vec<_> = self.set.iter().filter_map(|it| self.mates.get(it)?.echoed).collect();
+        let mut echoes: Vec<_> =
+            self.set.iter().filter_map(|it| self.mates.get(it)?.echoed).collect();
         echoes.push(now);
         echoes.sort_unstable_by(|a, b| b.cmp(a));
         self.held_until = echoes.get(self.set.len() / 2).map(|&sent| sent + HELD_FOR);
@@ -99,7 +119,8 @@ impl Leases {
         if self.recent_marks.back().is_none_or(|&(_, last)| last < mark) {
             self.recent_marks.push_back((now, mark));
         }
-        while let Some((_, old)) = self.recent_marks.pop_front_if(|(at, _)| now - *at >= GIVEN_FOR) {
+        while let Some((_, old)) = self.recent_marks.pop_front_if(|(at, _)| now - *at >= GIVEN_FOR)
+        {
             self.old_mark = old;
         }
         // Those who are silent no longer count, and need no news until they are heard again.
@@ -166,6 +187,9 @@ mod tests {
     #[test]
     fn a_new_process_honours_the_leases_that_the_last_may_have_given() {
         let (mut one, _, at) = pair();
-        assert_eq!([one.covered(Time(9), at(499)), one.covered(Time(9), at(500))], [Time::ZERO, Time(9)]);
+        assert_eq!(
+            [one.covered(Time(9), at(499)), one.covered(Time(9), at(500))],
+            [Time::ZERO, Time(9)]
+        );
     }
 }

@@ -45,7 +45,13 @@ impl Mark {
         self.visible
     }
 
-    pub fn handle_report(&mut self, from: NodeId, report: Report, sets: &[Vec<NodeId>], now: Instant) {
+    pub fn handle_report(
+        &mut self,
+        from: NodeId,
+        report: Report,
+        sets: &[Vec<NodeId>],
+        now: Instant,
+    ) {
         self.reports.insert(from, report);
         let reached = match self.mark {
             Time::ZERO => self.recover(sets, now),
