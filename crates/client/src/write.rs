@@ -180,8 +180,8 @@ impl Walk<'_> {
         let mut retry = client.retry(Purpose::Write, self.deadline);
         let outcome = loop {
             match client.call(Purpose::Write, group, &call, self.deadline).await {
-                // The cluster's time has leapt past the client's reckoning. No attempt was lost, so
-                // the request never ran, and it never will: it can be dated anew.
+                // The cluster's time has leapt away from the client's reckoning. No attempt was lost,
+                // so the request never ran and none is on its way: it can be dated anew.
                 Err(Error::Refused(Failure::Expired)) => client.refresh_aside(),
                 outcome => break outcome?,
             }

@@ -38,9 +38,10 @@ impl Node {
             return Ok(outcome);
         }
 
-        // Its outcome would be kept for as long as the client cared to say.
+        // Its outcome would be kept for as long as the client cared to say. An honest client gets
+        // here if it heard of a leap that was never logged, and only a new date helps it then.
         if request.id.first_sent > self.now() + HORIZON {
-            return Err(Failure::Behind);
+            return self.require_leader(group).and(Err(Failure::Expired));
         }
         self.reach(request.seen).await?;
         let outcome = match group {

@@ -56,7 +56,7 @@ pub enum Failure {
     Unreachable,
     #[error("the request may have been taken, but no answer came")]
     Lost,
-    #[error("the request is too old for its outcome to be known")]
+    #[error("the request's date is too far from the cluster's time")]
     Expired,
     #[error("the node is overloaded")]
     Busy,

@@ -170,3 +170,22 @@ fn a_client_that_makes_calls_outlives_every_node_that_it_began_with() {
         Ok(())
     });
 }
+
+#[test]
+fn a_client_gets_over_a_leap_of_time_that_the_cluster_has_forgotten() {
+    check(0..1, Shape::default(), async |cluster| {
+        let nodes = cluster.voters(GroupId::Coordinator);
+        let restart = |running: &[Node], error_ns| {
+            nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+            nodes.iter().for_each(|node| node.machine.set_clock_error(error_ns));
+            running.iter().for_each(Node::start);
+        };
+        // Two nodes agree on the wrong time, but cannot log it until they have heard the third.
+        restart(&nodes[1..], HOUR_NS);
+        sleep(Duration::from_secs(1)).await;
+        let caller = cluster.caller(EAST).await?;
+        restart(&nodes, 0);
+        cluster.until_caught_up().await?;
+        caller.must("put /x 1").await.map(drop)
+    });
+}
