@@ -13,7 +13,7 @@ use crate::history::{Answer, Listing, Op, Outcome, Record};
 use crate::model::Tree;
 
 /// A search that takes this long fails.
-const PATIENCE: Duration = Duration::from_secs(60);
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Later than every call.
 const END: i64 = i64::MAX - 1;
@@ -22,20 +22,22 @@ const END: i64 = i64::MAX - 1;
 ///
 /// A listing counts as one read of each name here. That it is a snapshot is for the timeline.
 pub fn linearizable(history: &[Record]) -> Result<(), Violation> {
-    // The search is exponential in unknown writes, and in races whose winner shows only much later.
-    // Log times say which orders to try first. They are not believed: any order that is found
-    // has passed the same test, and if none is, the search starts again without them.
-    if let Ok(applied) = unknowns_that_applied(history)
-        && Search::new(history, applied, &rivals(history)).run() == CheckResult::Ok
-    {
-        return Ok(());
+    // The search is exponential in races whose winner shows only much later, and in unknown writes.
+    // So rivals must keep the order of their log times, and the unknown writes that the timeline did
+    // without are left out at first. Both only narrow the search: what it finds is an order all the same.
+    let rivals = rivals(history);
+    let likely = unknowns_that_applied(history).unwrap_or_default();
+    let unknown: Vec<_> = history.iter().filter(|it| it.outcome == Outcome::Unknown).collect();
+    let mut search = Search::new(history, &likely, &rivals);
+    let mut result = search.run();
+    if result != CheckResult::Ok && likely.len() < unknown.len() {
+        search = Search::new(history, &unknown, &rivals);
+        result = search.run();
     }
-    let unknown = history.iter().filter(|record| record.outcome == Outcome::Unknown);
-    let search = Search::new(history, unknown.collect(), &[]);
-    match search.run() {
+    match result {
         CheckResult::Ok => Ok(()),
         CheckResult::Illegal => Err(Violation(format!("not linearizable:{}", search.explain()))),
-        CheckResult::Unknown => Err(Violation(format!("no order was found:{}", search.explain()))),
+        CheckResult::Unknown => Err(Violation(format!("no order was found in {PATIENCE:?}"))),
     }
 }
 
@@ -103,7 +105,7 @@ struct Watched {
 }
 
 impl Search {
-    fn new(history: &[Record], unknown: Vec<&Record>, rivals: &[(usize, usize)]) -> Search {
+    fn new(history: &[Record], unknown: &[&Record], rivals: &[(usize, usize)]) -> Search {
         let mut search = Search(Vec::new());
         for (id, record) in history.iter().enumerate().filter(|(_, it)| it.result().is_some()) {
             // Other regions may lag, and a no can come from their own copy of the tree.
@@ -111,7 +113,7 @@ impl Search {
                 search.push_answered(id, record, rivals);
             }
         }
-        for record in unknown {
+        for &record in unknown {
             search.push(bounds(record).0, END + 1, Step::Unknown(record.clone().into()));
         }
         search.push(END, END, Step::End);

@@ -1,7 +1,7 @@
 //! Replays a history in the order of its log times.
 //!
 //! Only writes with unknown outcomes have no time. The replay leaves them out until an answer does
-//! not fit, then tries each at every earlier place, and goes on with the attempt that gets furthest.
+//! not fit, then tries them at earlier places, and always goes on with the attempt that got furthest.
 //! It would come to every combination in the end, but few histories need more than the first.
 
 use std::cmp::Reverse;
@@ -15,7 +15,7 @@ use crate::history::{Answer, Outcome, Record};
 use crate::model::Tree;
 
 /// The search gives up, and so fails, once it has seen this many states besides one for each call.
-const MAX_STATES: usize = 500_000;
+const MAX_STATES: usize = 1_000_000;
 
 /// Replaying the writes in the order of their log times explains every answer in every region, as
 /// of that answer's log time. So each listing is one cut through the tree, with each file once.
@@ -29,13 +29,13 @@ pub(super) fn unknowns_that_applied(history: &[Record]) -> Result<Vec<&Record>, 
     // Whatever only looks sees the writes that have its own time.
     answered.sort_by_key(|record| (record.time(), !record.is_applied()));
     let unknown = history.iter().filter(|record| record.outcome == Outcome::Unknown);
-    let search = Search {
-        instants: answered.chunk_by(|a, b| a.time() == b.time()).collect(),
-        unknown: unknown.map(|record| (seen_before(history, record), record)).collect(),
-        visited: HashSet::default(),
-        attempts: BTreeMap::new(),
+    let instants: Vec<_> = answered.chunk_by(|a, b| a.time() == b.time()).collect();
+    let first_instant = |record| {
+        let seen = seen_before(history, record);
+        instants.partition_point(|records| records[0].time() <= seen)
     };
-    search.run()
+    let unknown = unknown.map(|record| (first_instant(record), record)).collect();
+    Search { instants, unknown, visited: HashSet::default(), attempts: BTreeMap::new() }.run()
 }
 
 /// The highest time that the client of `record` had seen when it made that call.
@@ -47,8 +47,8 @@ fn seen_before(history: &[Record], record: &Record) -> Option<Time> {
 struct Search<'a, 'h> {
     /// The answered calls, in groups that have the same time.
     instants: Vec<&'a [&'h Record]>,
-    /// Each with a time that it would have come after.
-    unknown: Vec<(Option<Time>, &'h Record)>,
+    /// Each with the first instant that it can have come before.
+    unknown: Vec<(usize, &'h Record)>,
     /// Hashes of the states that some attempt has gone on from.
     visited: HashSet<u64>,
     /// The best is last.
@@ -73,38 +73,54 @@ struct Attempt<'h> {
     trees: Vec<Tree>,
     /// The answer that stopped it, and the tree then.
     misfit: Option<(Tree, &'h Record)>,
+    /// Once it has been the best: the instants and numbers of the guesses that are left to add to it.
+    untried: Option<Vec<(usize, usize)>>,
 }
 
 impl<'h> Search<'_, 'h> {
     fn run(mut self) -> Result<Vec<&'h Record>, Violation> {
         self.attempt(Vec::new(), 0, Tree::default());
         let mut furthest = (0, String::new());
-        while let Some((Rank { reached, .. }, attempt)) = self.attempts.pop_last() {
-            if reached == self.instants.len() {
+        while let Some((rank, mut attempt)) = self.attempts.pop_last() {
+            if rank.reached == self.instants.len() {
                 return Ok(attempt.guessed.iter().map(|&number| self.unknown[number].1).collect());
             }
-            if let Some((tree, record)) = attempt.misfit.clone().filter(|_| reached >= furthest.0) {
-                furthest = (reached + 1, mismatch(tree, record));
+            if let Some((tree, record)) = attempt.misfit.take()
+                && rank.reached >= furthest.0
+            {
+                furthest = (rank.reached + 1, mismatch(tree, record));
             }
             if self.visited.len() > MAX_STATES + self.instants.len() {
                 return Err(Violation(format!("no timeline was found:{}", furthest.1)));
             }
-            self.guess_once_more(attempt);
+            let untried = attempt.untried.take();
+            let mut untried = untried.unwrap_or_else(|| self.next_guesses(&attempt));
+            if let Some((instant, number)) = untried.pop() {
+                self.guess(&attempt, instant, number);
+                self.attempts.insert(rank, Attempt { untried: Some(untried), ..attempt });
+            }
         }
         Err(Violation(format!("no timeline fits:{}", furthest.1)))
     }
 
-    fn guess_once_more(&mut self, Attempt { guessed, start, trees, .. }: Attempt) {
-        for (offset, tree) in trees.into_iter().enumerate().rev() {
-            let (instant, time) = (start + offset, self.instants[start + offset][0].time());
-            for number in (0..self.unknown.len()).filter(|number| !guessed.contains(number)) {
-                let ((after, record), mut tree) = (self.unknown[number], tree.clone());
-                if after < time && tree.apply(&record.user, &record.op).is_ok() {
-                    let mut guessed = [&guessed[..], &[number]].concat();
-                    guessed.sort_unstable();
-                    self.attempt(guessed, instant, tree);
-                }
-            }
+    /// Each unknown write at each instant. One mostly applies soon or never, so that comes last here.
+    fn next_guesses(&self, attempt: &Attempt) -> Vec<(usize, usize)> {
+        let mut guesses = Vec::new();
+        for number in (0..self.unknown.len()).filter(|number| !attempt.guessed.contains(number)) {
+            let instants = attempt.start..attempt.start + attempt.trees.len();
+            let possible = instants.filter(|&instant| instant >= self.unknown[number].0);
+            guesses.extend(possible.map(|instant| (instant, number)));
+        }
+        guesses.sort_by_key(|&(instant, number)| Reverse(instant - self.unknown[number].0));
+        guesses
+    }
+
+    fn guess(&mut self, attempt: &Attempt, instant: usize, number: usize) {
+        let (record, mut tree) = (self.unknown[number].1, attempt.trees[instant - attempt.start].clone());
+        if tree.apply(&record.user, &record.op).is_ok() {
+            let mut guessed = [&attempt.guessed[..], &[number]].concat();
+            guessed.sort_unstable();
+            self.attempt(guessed, instant, tree);
         }
     }
 
@@ -124,7 +140,7 @@ impl<'h> Search<'_, 'h> {
         let wrong_entries = Reverse(misfit.as_ref().map_or(usize::MAX, wrong_entries));
         let (guesses, serial) = (Reverse(guessed.len()), self.visited.len());
         let rank = Rank { reached, wrong_entries, guesses, serial };
-        self.attempts.entry(rank).or_insert(Attempt { guessed, start, trees, misfit });
+        self.attempts.entry(rank).or_insert(Attempt { guessed, start, trees, misfit, untried: None });
     }
 }
 
