@@ -55,12 +55,14 @@ struct Search<'a, 'h> {
     attempts: BTreeMap<Rank, Attempt<'h>>,
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
+    /// Guesses that brought it no further. Most are of writes that nobody saw, and combinations of
+    /// those are countless, so they wait until an earlier guess that looked good has been doubted.
+    idle_guesses: Reverse<usize>,
     reached: usize,
     /// One listing can show several unknown writes, and each that is guessed right leaves fewer.
     wrong_entries: Reverse<usize>,
-    guesses: Reverse<usize>,
     serial: usize,
 }
 
@@ -79,7 +81,7 @@ struct Attempt<'h> {
 
 impl<'h> Search<'_, 'h> {
     fn run(mut self) -> Result<Vec<&'h Record>, Violation> {
-        self.attempt(Vec::new(), 0, Tree::default());
+        self.attempt(None, Vec::new(), 0, Tree::default());
         let mut furthest = (0, String::new());
         while let Some((rank, mut attempt)) = self.attempts.pop_last() {
             if rank.reached == self.instants.len() {
@@ -96,7 +98,7 @@ impl<'h> Search<'_, 'h> {
             let untried = attempt.untried.take();
             let mut untried = untried.unwrap_or_else(|| self.next_guesses(&attempt));
             if let Some((instant, number)) = untried.pop() {
-                self.guess(&attempt, instant, number);
+                self.guess(rank, &attempt, instant, number);
                 self.attempts.insert(rank, Attempt { untried: Some(untried), ..attempt });
             }
         }
@@ -115,16 +117,16 @@ impl<'h> Search<'_, 'h> {
         guesses
     }
 
-    fn guess(&mut self, attempt: &Attempt, instant: usize, number: usize) {
+    fn guess(&mut self, rank: Rank, attempt: &Attempt, instant: usize, number: usize) {
         let (record, mut tree) = (self.unknown[number].1, attempt.trees[instant - attempt.start].clone());
         if tree.apply(&record.user, &record.op).is_ok() {
             let mut guessed = [&attempt.guessed[..], &[number]].concat();
             guessed.sort_unstable();
-            self.attempt(guessed, instant, tree);
+            self.attempt(Some(rank), guessed, instant, tree);
         }
     }
 
-    fn attempt(&mut self, guessed: Vec<usize>, start: usize, mut tree: Tree) {
+    fn attempt(&mut self, parent: Option<Rank>, guessed: Vec<usize>, start: usize, mut tree: Tree) {
         let (mut trees, mut misfit, mut reached) = (Vec::new(), None, start);
         while let Some(records) = self.instants.get(reached)
             && misfit.is_none()
@@ -138,8 +140,11 @@ impl<'h> Search<'_, 'h> {
             reached += usize::from(misfit.is_none());
         }
         let wrong_entries = Reverse(misfit.as_ref().map_or(usize::MAX, wrong_entries));
-        let (guesses, serial) = (Reverse(guessed.len()), self.visited.len());
-        let rank = Rank { reached, wrong_entries, guesses, serial };
+        let idle_guesses = Reverse(parent.map_or(0, |parent| {
+            let is_idle = (reached, wrong_entries) <= (parent.reached, parent.wrong_entries);
+            parent.idle_guesses.0 + usize::from(is_idle)
+        }));
+        let rank = Rank { idle_guesses, reached, wrong_entries, serial: self.visited.len() };
         self.attempts.entry(rank).or_insert(Attempt { guessed, start, trees, misfit, untried: None });
     }
 }
