@@ -140,7 +140,8 @@ impl<'h> Search<'_, 'h> {
             reached += usize::from(misfit.is_none());
         }
         let wrong_entries = Reverse(misfit.as_ref().map_or(usize::MAX, wrong_entries));
-        let idle_guesses = Reverse(parent.map_or(0, |parent| {
+        let unfinished = parent.filter(|_| reached < self.instants.len());
+        let idle_guesses = Reverse(unfinished.map_or(0, |parent| {
             let is_idle = (reached, wrong_entries) <= (parent.reached, parent.wrong_entries);
             parent.idle_guesses.0 + usize::from(is_idle)
         }));

@@ -215,6 +215,7 @@ impl Cluster {
         for (&id, entry) in &map.nodes {
             if !self.nodes.lock().contains_key(&id) {
                 let machine = self.world.add_machine(&entry.address, entry.region);
+                machine.set_disk_latency(self.shape.disk_latency_ms.clone());
                 let node = Node::new(id, machine, self.program(id, map));
                 node.start();
                 self.nodes.lock().insert(id, node);

@@ -1,12 +1,13 @@
 //! How large a simulated cluster is.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewater_consensus::Limits;
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::{ClusterId, ClusterMap, Node, NodeId, NodeKind, Region, RegionId};
 
-use crate::sim::World;
+use crate::sim::{Machine, World};
 
 const REGION_NAMES: [&str; 3] = ["east", "west", "north"];
 
@@ -27,6 +28,8 @@ pub struct Shape {
     pub disks: usize,
     /// The cap of each disk.
     pub disk_bytes: u64,
+    /// How long a server's healthy disk takes for a sync, or for any other work.
+    pub disk_latency_ms: RangeInclusive<u64>,
     /// How many shards.
     pub shards: u16,
     /// How long removed files are kept.
@@ -48,6 +51,7 @@ impl Default for Shape {
             storage_nodes: 0,
             disks: 1,
             disk_bytes: 1 << 30,
+            disk_latency_ms: Machine::DISK_LATENCY_MS,
             shards: 4,
             retention: ClusterMap::DEFAULT_RETENTION,
             care: Care::DEV,
@@ -70,6 +74,8 @@ impl Shape {
             sets: world.pick(&[1, 1, 2]),
             voters: world.pick(&[3, 3, 5]),
             learners: world.pick(&[1, 3, 3]),
+            // Unless disks are slower than the network, nothing is ever answered while a sync runs.
+            disk_latency_ms: 1..=world.pick(&[3, 3, 10, 40]),
             shards: world.draw(2..=8),
             limits: Limits {
                 min_log_entries,

@@ -1,11 +1,14 @@
 //! Faults of the metadata nodes' disks.
 
+use futures::future::join;
+use tokio::time::sleep;
 use tidewater_consensus::memory::{Image, MemoryDisks};
-use tidewater_protocol::NodeKind;
+use tidewater_protocol::{GroupId, NodeKind};
 
+use super::processes::LAST_MOMENTS;
 use super::{Claim, Nemesis, Struck};
 use crate::cluster::Node;
-use crate::sim::{Death, Machine};
+use crate::sim::{Death, Route, Side, Trouble};
 
 impl Nemesis<'_> {
     /// Makes a disk take up to two seconds for each sync.
@@ -13,7 +16,7 @@ impl Nemesis<'_> {
         let machine = self.victim().await.machine;
         machine.set_disk_latency(1..=self.world.pick(&[30, 300, 2_000]));
         self.linger().await;
-        machine.set_disk_latency(Machine::DISK_LATENCY_MS);
+        machine.set_disk_latency(self.cluster.shape.disk_latency_ms.clone());
     }
 
     /// Fails every write. The server may stop, and is started again when there is room.
@@ -37,6 +40,30 @@ impl Nemesis<'_> {
         let image = self.cluster.meta_disks(claim.node.id).image();
         self.linger().await;
         self.swap_disk(claim, image, "old").await
+    }
+
+    /// A bare majority commits for a while. Then one of them forgets that, just as the rest of them
+    /// are cut off. Chance alone would hardly ever line this up.
+    pub(super) async fn old_disk_at_the_worst_time(&self) -> Struck {
+        let mut voters = self.cluster.voters(GroupId::Coordinator);
+        let first = self.world.draw(0..voters.len());
+        voters.rotate_left(first);
+        let Some(claim) = self.claim(voters.remove(0)) else { return Ok(()) };
+        let (left_out, holders) = voters.split_at(voters.len() / 2);
+        let cut_off = |nodes: &[Node]| {
+            let side = Side::of(nodes.iter().map(|node| &node.machine));
+            self.world.afflict(Route::around(side), Trouble::Cut)
+        };
+        let (image, first_cut) = (self.cluster.meta_disks(claim.node.id).image(), cut_off(left_out));
+        self.linger().await;
+        let second_cut = cut_off(holders);
+        let healing = async {
+            sleep(LAST_MOMENTS).await;
+            self.world.mend(first_cut);
+            sleep(self.world.draw_ms(1_000..6_000)).await;
+            self.world.mend(second_cut);
+        };
+        join(self.swap_disk(claim, image, "old"), healing).await.0
     }
 
     /// Brings a node back with nothing.

@@ -11,7 +11,7 @@ use crate::sim::{Death, Machine};
 
 /// A process that is to die does so within this many steps, or this much time if it is idle.
 const LAST_STEPS: u32 = 40;
-const LAST_MOMENTS: Duration = Duration::from_millis(200);
+pub(super) const LAST_MOMENTS: Duration = Duration::from_millis(200);
 
 impl Nemesis<'_> {
     /// Kills a process and starts it again.

@@ -7,7 +7,8 @@ use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Caller, Cluster, Node, PATIENCE, Shape};
 use tidewater_lab::faults::{Fault, Nemesis};
 use tidewater_lab::history::{Listing, Outcome};
-use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_lab::sim::{Death, Report, Route, Side, Trouble};
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{NodeKind, RegionId, ShardId};
 use tokio::time::sleep;
 
@@ -16,18 +17,18 @@ use crate::{EAST, NORTH, WEST, check};
 /// Simulated time, so it does not depend on the machine. It is less than any timeout or election.
 const AT_ONCE: Duration = Duration::from_millis(50);
 
-const FILES: usize = 3;
+const FILES: usize = 4;
 
 fn three_regions() -> Shape {
     Shape { regions: 3, ..Shape::default() }
 }
 
-/// Makes `/s` and `/t` on different shards, and in `/s` some files and a directory with one more.
+/// Makes `/fixed`, `/s` and `/t` on different shards, and in `/s` some files and a directory with one more.
 async fn plant(cluster: &Cluster) -> Result<(), Violation> {
     let caller = cluster.caller(EAST).await?;
     caller.mkdir_on("/s", ShardId(1)).await?;
     caller.mkdir_on("/t", ShardId(2)).await?;
-    caller.script(&["put /s/x 1", "put /s/y 2", "mkdir /s/dir", "put /s/dir/z 3"]).await?;
+    caller.script(&["put /s/x 1", "put /s/y 2", "mkdir /s/dir", "put /s/dir/z 3", "put /fixed 9"]).await?;
     for region in [WEST, NORTH] {
         cluster.caller(region).await?.client.sync().await.unwrap();
     }
@@ -105,7 +106,7 @@ fn a_region_that_was_away_past_compaction_never_shows_a_torn_tree() {
 }
 
 async fn read_at_once(caller: &Caller<'_>) -> Result<(), Violation> {
-    for call in ["get /s/dir/z", "ls -R /"] {
+    for call in ["get /fixed", "ls -R /"] {
         let read = caller.call(call).await;
         assert!(
             matches!(read.result(), Some(Ok(_))) && read.ended - read.began < AT_ONCE,
@@ -137,6 +138,35 @@ fn without_the_primary_writes_are_refused_and_reads_go_on() {
         world.mend(cut);
         Ok(())
     });
+}
+
+/// The cut can fall between a prepare and its settle, and then leaves an intent in the region.
+fn cut_off_during_a_move(seed: u64) -> Report {
+    Cluster::run(seed, three_regions(), async |cluster| {
+        plant(cluster).await?;
+        let (world, west) = (&cluster.world, cluster.caller(WEST).await?);
+        let cut_and_read = async {
+            sleep(world.draw_ms(500..1_000)).await;
+            let cut = world.afflict(Route::around(Side::Region(EAST)), Trouble::Cut);
+            sleep(Duration::from_secs(1)).await;
+            read_at_once(&west).await.map(|()| world.mend(cut))
+        };
+        move_and_list(cluster, &[EAST], cut_and_read).await.map(drop)
+    })
+}
+
+#[test]
+fn without_the_primary_no_read_waits_for_a_move_that_was_under_way() {
+    (0..16).for_each(|seed| cut_off_during_a_move(seed).assert_passed());
+}
+
+/// It makes no answer wrong, since each replica checks for intents itself. It makes reads wait.
+#[test]
+fn catches_mark_past_intent() {
+    planted::plant(Some(Bug::MarkPastIntent));
+    let failure = (0..16).find_map(|seed| cut_off_during_a_move(seed).result.err());
+    planted::plant(None);
+    assert!(failure.is_some_and(|failure| failure.0.contains("RetryLater")));
 }
 
 #[test]

@@ -62,7 +62,6 @@ tests! {
     catches_read_past_intent: is_caught(Bug::ReadPastIntent),
     catches_accept_late_prepare: is_caught(Bug::AcceptLatePrepare),
     catches_trust_stale_path: is_caught(Bug::TrustStalePath),
-    catches_mark_past_intent: is_caught(Bug::MarkPastIntent),
 }
 
 #[test]
