@@ -7,7 +7,7 @@ use std::time::Duration;
 use porcupine_rs::{CheckResult, Model, Operation};
 use tidewater_protocol::{RegionId, User};
 
-use super::timeline::unknowns_that_applied;
+use super::timeline::settle_unknowns;
 use super::{Violation, mismatch, replay};
 use crate::history::{Answer, Listing, Op, Outcome, Record};
 use crate::model::Tree;
@@ -23,15 +23,16 @@ const END: i64 = i64::MAX - 1;
 /// A listing counts as one read of each name here. That it is a snapshot is for the timeline.
 pub fn linearizable(history: &[Record]) -> Result<(), Violation> {
     // The search is exponential in races whose winner shows only much later, and in unknown writes.
-    // So rivals must keep the order of their log times, and the unknown writes that the timeline did
-    // without are left out at first. Both only narrow the search: what it finds is an order all the same.
-    let rivals = rivals(history);
-    let likely = unknowns_that_applied(history).unwrap_or_default();
-    let unknown: Vec<_> = history.iter().filter(|it| it.outcome == Outcome::Unknown).collect();
-    let mut search = Search::new(history, &likely, &rivals);
+    // So rivals must keep the order of their log times, and unknown writes first get the places that
+    // the timeline gave them. Both only narrow the search: what it finds is an order all the same.
+    let ended = history.iter().map(|record| record.ended).max().unwrap_or_default();
+    let settled = settle_unknowns(history).unwrap_or_default().into_iter();
+    let known = history.iter().filter(|record| record.outcome != Outcome::Unknown).cloned();
+    let likely: Vec<_> = known.chain(settled.map(|record| Record { ended, ..record })).collect();
+    let mut search = Search::new(&likely);
     let mut result = search.run();
-    if result != CheckResult::Ok && likely.len() < unknown.len() {
-        search = Search::new(history, &unknown, &rivals);
+    if result != CheckResult::Ok && history.iter().any(|it| it.outcome == Outcome::Unknown) {
+        search = Search::new(history);
         result = search.run();
     }
     match result {
@@ -50,7 +51,8 @@ fn rivals(history: &[Record]) -> Vec<(usize, usize)> {
         let overlapping =
             writes[position + 1..].iter().take_while(|(_, it)| it.began < write.ended);
         for &(other_id, other) in overlapping {
-            if write.op.paths().any(|path| other.op.paths().any(|other| other == path)) {
+            let share_a_path = write.op.paths().any(|path| other.op.paths().any(|it| it == path));
+            if share_a_path && write.time() != other.time() {
                 pairs.push(if write.time() < other.time() {
                     (id, other_id)
                 } else {
@@ -105,15 +107,15 @@ struct Watched {
 }
 
 impl Search {
-    fn new(history: &[Record], unknown: &[&Record], rivals: &[(usize, usize)]) -> Search {
-        let mut search = Search(Vec::new());
+    fn new(history: &[Record]) -> Search {
+        let (mut search, rivals) = (Search(Vec::new()), rivals(history));
         for (id, record) in history.iter().enumerate().filter(|(_, it)| it.result().is_some()) {
             // Other regions may lag, and a no can come from their own copy of the tree.
             if record.region == RegionId::PRIMARY || record.is_applied() {
-                search.push_answered(id, record, rivals);
+                search.push_answered(id, record, &rivals);
             }
         }
-        for &record in unknown {
+        for record in history.iter().filter(|record| record.outcome == Outcome::Unknown) {
             search.push(bounds(record).0, END + 1, Step::Unknown(record.clone().into()));
         }
         search.push(END, END, Step::End);

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::time::Duration;
 
 use tidewater_protocol::{HashSet, Time};
 
@@ -20,11 +21,11 @@ const MAX_STATES: usize = 1_000_000;
 /// Replaying the writes in the order of their log times explains every answer in every region, as
 /// of that answer's log time. So each listing is one cut through the tree, with each file once.
 pub fn one_timeline(history: &[Record]) -> Result<(), Violation> {
-    unknowns_that_applied(history).map(drop)
+    settle_unknowns(history).map(drop)
 }
 
-/// Some writes with unknown outcomes which, with the answered ones, make a timeline.
-pub(super) fn unknowns_that_applied(history: &[Record]) -> Result<Vec<&Record>, Violation> {
+/// Those of the unknown writes that a timeline needs, as if they had been answered with their times.
+pub(super) fn settle_unknowns(history: &[Record]) -> Result<Vec<Record>, Violation> {
     let mut answered: Vec<_> = history.iter().filter(|record| record.time().is_some()).collect();
     // Whatever only looks sees the writes that have its own time.
     answered.sort_by_key(|record| (record.time(), !record.is_applied()));
@@ -68,8 +69,8 @@ struct Rank {
 
 /// A replay that guesses nothing more after its start.
 struct Attempt<'h> {
-    /// Which of the unknown writes have been applied, in the order of their numbers.
-    guessed: Vec<usize>,
+    /// The numbers of the unknown writes that have been applied, and before which instants.
+    guessed: BTreeMap<usize, usize>,
     /// The instant that it started at, and the tree before that and each later one that it reached.
     start: usize,
     trees: Vec<Tree>,
@@ -80,12 +81,16 @@ struct Attempt<'h> {
 }
 
 impl<'h> Search<'_, 'h> {
-    fn run(mut self) -> Result<Vec<&'h Record>, Violation> {
-        self.attempt(None, Vec::new(), 0, Tree::default());
+    fn run(mut self) -> Result<Vec<Record>, Violation> {
+        self.attempt(None, BTreeMap::new(), 0, Tree::default());
         let mut furthest = (0, String::new());
         while let Some((rank, mut attempt)) = self.attempts.pop_last() {
             if rank.reached == self.instants.len() {
-                return Ok(attempt.guessed.iter().map(|&number| self.unknown[number].1).collect());
+                return Ok(attempt
+                    .guessed
+                    .into_iter()
+                    .map(|guess| self.as_answered(guess))
+                    .collect());
             }
             if let Some((tree, record)) = attempt.misfit.take()
                 && rank.reached >= furthest.0
@@ -105,10 +110,19 @@ impl<'h> Search<'_, 'h> {
         Err(Violation(format!("no timeline fits:{}", furthest.1)))
     }
 
+    fn as_answered(&self, (number, instant): (usize, usize)) -> Record {
+        let time = self.instants[instant][0].time().unwrap_or_default() - Duration::from_nanos(1);
+        Record {
+            outcome: Outcome::Answered(time, Ok(Answer::Done)),
+            ..self.unknown[number].1.clone()
+        }
+    }
+
     /// Each unknown write at each instant. One mostly applies soon or never, so that comes last here.
     fn next_guesses(&self, attempt: &Attempt) -> Vec<(usize, usize)> {
         let mut guesses = Vec::new();
-        for number in (0..self.unknown.len()).filter(|number| !attempt.guessed.contains(number)) {
+        for number in (0..self.unknown.len()).filter(|number| !attempt.guessed.contains_key(number))
+        {
             let instants = attempt.start..attempt.start + attempt.trees.len();
             let possible = instants.filter(|&instant| instant >= self.unknown[number].0);
             guesses.extend(possible.map(|instant| (instant, number)));
@@ -118,19 +132,27 @@ impl<'h> Search<'_, 'h> {
     }
 
     fn guess(&mut self, rank: Rank, attempt: &Attempt, instant: usize, number: usize) {
-        let (record, mut tree) = (self.unknown[number].1, attempt.trees[instant - attempt.start].clone());
+        let (record, mut tree) =
+            (self.unknown[number].1, attempt.trees[instant - attempt.start].clone());
         if tree.apply(&record.user, &record.op).is_ok() {
-            let mut guessed = [&attempt.guessed[..], &[number]].concat();
-            guessed.sort_unstable();
+            let mut guessed = attempt.guessed.clone();
+            guessed.insert(number, instant);
             self.attempt(Some(rank), guessed, instant, tree);
         }
     }
 
-    fn attempt(&mut self, parent: Option<Rank>, guessed: Vec<usize>, start: usize, mut tree: Tree) {
+    fn attempt(
+        &mut self,
+        parent: Option<Rank>,
+        guessed: BTreeMap<usize, usize>,
+        start: usize,
+        mut tree: Tree,
+    ) {
+        let numbers: Vec<_> = guessed.keys().copied().collect();
         let (mut trees, mut misfit, mut reached) = (Vec::new(), None, start);
         while let Some(records) = self.instants.get(reached)
             && misfit.is_none()
-            && self.visited.insert(self.visited.hasher().hash_one((&guessed, reached, &tree)))
+            && self.visited.insert(self.visited.hasher().hash_one((&numbers, reached, &tree)))
         {
             trees.push(tree.clone());
             misfit = records.iter().find_map(|&record| {
@@ -146,7 +168,13 @@ impl<'h> Search<'_, 'h> {
             parent.idle_guesses.0 + usize::from(is_idle)
         }));
         let rank = Rank { idle_guesses, reached, wrong_entries, serial: self.visited.len() };
-        self.attempts.entry(rank).or_insert(Attempt { guessed, start, trees, misfit, untried: None });
+        self.attempts.entry(rank).or_insert(Attempt {
+            guessed,
+            start,
+            trees,
+            misfit,
+            untried: None,
+        });
     }
 }
 

@@ -1,9 +1,9 @@
 //! Faults of the metadata nodes' disks.
 
 use futures::future::join;
-use tokio::time::sleep;
 use tidewater_consensus::memory::{Image, MemoryDisks};
 use tidewater_protocol::{GroupId, NodeKind};
+use tokio::time::sleep;
 
 use super::processes::LAST_MOMENTS;
 use super::{Claim, Nemesis, Struck};
@@ -54,7 +54,8 @@ impl Nemesis<'_> {
             let side = Side::of(nodes.iter().map(|node| &node.machine));
             self.world.afflict(Route::around(side), Trouble::Cut)
         };
-        let (image, first_cut) = (self.cluster.meta_disks(claim.node.id).image(), cut_off(left_out));
+        let (image, first_cut) =
+            (self.cluster.meta_disks(claim.node.id).image(), cut_off(left_out));
         self.linger().await;
         let second_cut = cut_off(holders);
         let healing = async {

@@ -28,7 +28,9 @@ async fn plant(cluster: &Cluster) -> Result<(), Violation> {
     let caller = cluster.caller(EAST).await?;
     caller.mkdir_on("/s", ShardId(1)).await?;
     caller.mkdir_on("/t", ShardId(2)).await?;
-    caller.script(&["put /s/x 1", "put /s/y 2", "mkdir /s/dir", "put /s/dir/z 3", "put /fixed 9"]).await?;
+    caller
+        .script(&["put /s/x 1", "put /s/y 2", "mkdir /s/dir", "put /s/dir/z 3", "put /fixed 9"])
+        .await?;
     for region in [WEST, NORTH] {
         cluster.caller(region).await?.client.sync().await.unwrap();
     }
