@@ -122,6 +122,7 @@ impl From<ShapeArgs> for Shape {
             round_trips: args.rtt,
             retention: args.retention,
             care: Care { repair_grace, scrub_period: args.scrub_period, ..Care::DEV },
+            severable: false,
         }
     }
 }

@@ -1,6 +1,5 @@
 //! Starting, stopping and cutting a cluster that lives in one directory.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::plan::{Plan, PlannedNode};
 use crate::process::Process;
+use crate::relay::Cuts;
 use crate::{REGIONS, Shape, Signal, ready, relay};
 
 const PLAN_FILE: &str = "dev.toml";
@@ -105,7 +105,7 @@ impl DevCluster {
         try_join_all(nodes.iter().map(|node| self.start_node(&peers, node))).await?;
 
         // Whatever is cut off from the primary serves what it has, which is all it can do.
-        let cut = relay::cut_regions(&self.dir);
+        let cut = Cuts::load(&self.dir).regions;
         let is_joined = |node: &&PlannedNode| {
             node.region == REGIONS[0] || !(cut.contains(&node.region) || cut.contains(REGIONS[0]))
         };
@@ -135,30 +135,44 @@ impl DevCluster {
         self.stop(&[name.to_owned()], Signal::KILL, KILL_PATIENCE).await
     }
 
+    /// Has a node that is not running forget what a reboot of its machine would make it forget.
+    pub fn forget_high_water(&self, name: &str) -> Result<()> {
+        Ok(tidewater_consensus::forget_high_water(self.cluster_file()?.id, self.node(name)?.id)?)
+    }
+
+    /// The file that a node logs to.
+    pub fn log_file(&self, name: &str) -> PathBuf {
+        self.process(name).log_file
+    }
+
     /// Stops every process. The data stays, and nothing else does, as after a reboot.
     pub async fn down(&self) -> Result<()> {
         let all = Process::names(&self.dir);
         if self.stop(&all, Signal::TERM, STOP_PATIENCE).await.is_err() {
             self.stop(&all, Signal::KILL, KILL_PATIENCE).await?;
         }
-        let cluster = self.cluster_file()?.id;
-        for node in self.planned() {
-            tidewater_consensus::forget_high_water(cluster, node.id)?;
-        }
-        Ok(())
+        self.planned().iter().try_for_each(|node| self.forget_high_water(&node.name))
     }
 
     /// Silently drops all traffic between `region` and the others, until [`DevCluster::heal`].
     pub async fn cut(&self, region: &str) -> Result<()> {
         self.cluster_file()?.region(Some(region))?;
-        let mut cut = relay::cut_regions(&self.dir);
-        cut.insert(region.to_owned());
-        self.set_cut(&cut).await
+        let mut cuts = Cuts::load(&self.dir);
+        cuts.regions.insert(region.to_owned());
+        self.set_cuts(&cuts).await
     }
 
-    /// Joins all regions again.
+    /// Silently drops what the first node of each pair sends to the second, until
+    /// [`DevCluster::heal`]. They must be in one region of a [`Shape::severable`] cluster.
+    pub async fn sever(&self, ways: impl IntoIterator<Item = (String, String)>) -> Result<()> {
+        let mut cuts = Cuts::load(&self.dir);
+        cuts.ways.extend(ways);
+        self.set_cuts(&cuts).await
+    }
+
+    /// Joins all regions and nodes again.
     pub async fn heal(&self) -> Result<()> {
-        self.set_cut(&BTreeSet::new()).await
+        self.set_cuts(&Cuts::default()).await
     }
 
     /// Is the relay between the regions. This is what `tidewater dev relay` runs.
@@ -166,8 +180,8 @@ impl DevCluster {
         relay::run(self.plan.relay.as_ref().context("one region needs no relay")?, &self.dir).await
     }
 
-    async fn set_cut(&self, cut: &BTreeSet<String>) -> Result<()> {
-        relay::set_cut_regions(&self.dir, cut)?;
+    async fn set_cuts(&self, cuts: &Cuts) -> Result<()> {
+        cuts.save(&self.dir)?;
         match &self.plan.relay {
             Some(config) if self.process(RELAY).pid().is_some() => relay::refresh(config).await,
             _ => Ok(()),

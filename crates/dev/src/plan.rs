@@ -41,6 +41,8 @@ pub struct Shape {
     pub retention: Option<Duration>,
     /// How patient the cluster is with its disks and its writers.
     pub care: Care,
+    /// Whether the nodes of one region also talk through the relay, so that they can be severed.
+    pub severable: bool,
 }
 
 impl Default for Shape {
@@ -56,6 +58,7 @@ impl Default for Shape {
             round_trips: [60, 100, 150].map(Duration::from_millis),
             retention: None,
             care: Care::DEV,
+            severable: false,
         }
     }
 }
@@ -145,7 +148,7 @@ impl Shape {
             for from in (0..self.regions).filter(|&from| from != to) {
                 for host in &region.nodes {
                     links.push(Link {
-                        regions: [from, to].map(|region| REGIONS[region].into()),
+                        ends: [from, to].map(|region| REGIONS[region].into()),
                         listen: addresses.next()?,
                         target: host.address.clone(),
                         delay_us: self.round_trips[from + to - 1].as_micros() as u64 / 2,
@@ -153,11 +156,20 @@ impl Shape {
                 }
             }
         }
+        for region in hosts.regions.iter().filter(|_| self.severable) {
+            for from in &region.nodes {
+                for to in region.nodes.iter().filter(|to| to.name != from.name) {
+                    let (ends, target) = ([from.name.clone(), to.name.clone()], to.address.clone());
+                    links.push(Link { ends, listen: addresses.next()?, target, delay_us: 0 });
+                }
+            }
+        }
         Ok(links)
     }
 
     fn adjust(&self, config: &mut NodeConfig, links: &[Link]) {
-        let own = links.iter().filter(|link| link.regions[0] == config.region);
+        let own =
+            links.iter().filter(|link| [&config.region, &config.name].contains(&&link.ends[0]));
         config.cluster.routes =
             own.map(|link| (link.target.clone(), link.listen.clone())).collect();
         // The nodes of one kind in one region can use the whole machine together, but not each.

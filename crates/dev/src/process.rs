@@ -16,7 +16,7 @@ const LAST_LINES: usize = 8;
 /// It is remembered by its pid *and* its start time, because the pid may by now be someone else's.
 pub struct Process {
     pid_file: PathBuf,
-    log_file: PathBuf,
+    pub log_file: PathBuf,
 }
 
 impl Process {

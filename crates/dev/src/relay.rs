@@ -34,34 +34,44 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// What a relay is started with.
 #[derive(Serialize, Deserialize)]
 pub struct RelayConfig {
-    /// A connection to this address makes it read the cut regions again.
+    /// A connection to this address makes it read the cuts again.
     pub control: String,
     pub links: Vec<Link>,
 }
 
-/// The way from one region to one node of another.
+/// The way from one region to one node of another, or between two nodes of one region.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Link {
-    /// The dialer's region, then the node's.
-    pub regions: [String; 2],
+    /// The names of the two regions or nodes, the dialer's first.
+    pub ends: [String; 2],
     pub listen: String,
     pub target: String,
     /// The delay each way.
     pub delay_us: u64,
 }
 
+/// What does not get through. It is kept in a file, so that a cut outlasts the relay.
 #[derive(Default, Serialize, Deserialize)]
-struct CutFile {
-    regions: BTreeSet<String>,
+pub struct Cuts {
+    /// The regions that are cut off.
+    pub regions: BTreeSet<String>,
+    /// Pairs of nodes of which the second hears nothing from the first.
+    pub ways: BTreeSet<(String, String)>,
 }
 
-/// The regions that are cut off. They are kept in a file, so that a cut outlasts the relay.
-pub fn cut_regions(dir: &Path) -> BTreeSet<String> {
-    read_toml::<CutFile>(&dir.join(CUT_FILE)).unwrap_or_default().regions
-}
+impl Cuts {
+    pub fn load(dir: &Path) -> Cuts {
+        read_toml(&dir.join(CUT_FILE)).unwrap_or_default()
+    }
 
-pub fn set_cut_regions(dir: &Path, regions: &BTreeSet<String>) -> Result<()> {
-    Ok(write_toml(&dir.join(CUT_FILE), &CutFile { regions: regions.clone() })?)
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        Ok(write_toml(&dir.join(CUT_FILE), self)?)
+    }
+
+    fn let_through(&self, [from, to]: [&String; 2]) -> bool {
+        let is_severed = self.ways.iter().any(|way| (&way.0, &way.1) == (from, to));
+        !(is_severed || self.regions.contains(from) || self.regions.contains(to))
+    }
 }
 
 /// Returns once the running relay cuts what the file says.
@@ -74,7 +84,7 @@ pub async fn refresh(config: &RelayConfig) -> Result<()> {
 /// Relays until the process ends.
 pub async fn run(config: &RelayConfig, dir: &Path) -> Result<()> {
     let bind = async |at| TcpListener::bind(at).await.with_context(|| format!("cannot bind {at}"));
-    let cut = watch::Sender::new(cut_regions(dir));
+    let cut = watch::Sender::new(Cuts::load(dir));
     for link in &config.links {
         let wire = Wire { link: Arc::new(link.clone()), cut: cut.subscribe() };
         tokio::spawn(wire.serve(bind(&link.listen).await?));
@@ -82,7 +92,7 @@ pub async fn run(config: &RelayConfig, dir: &Path) -> Result<()> {
     let control = bind(&config.control).await?;
     loop {
         let mut asker = accept(&control).await;
-        cut.send_replace(cut_regions(dir));
+        cut.send_replace(Cuts::load(dir));
         drop(asker.write_u8(0).await);
     }
 }
@@ -100,7 +110,7 @@ async fn accept(listener: &TcpListener) -> TcpStream {
 #[derive(Clone)]
 struct Wire {
     link: Arc<Link>,
-    cut: watch::Receiver<BTreeSet<String>>,
+    cut: watch::Receiver<Cuts>,
 }
 
 /// Bytes on their way. None at all stand for the end of the stream.
@@ -122,11 +132,12 @@ impl Wire {
         let (from_near, to_near) = near.into_split();
         let ((sent, outbound), (answered, inbound)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let [dialer, node] = &self.link.ends;
         let mut taking = pin!(self.take(from_near, sent));
         // A dialer that gives up during a cut leaves no trace on the other side.
         tokio::select! {
             biased;
-            () = self.until_joined() => {}
+            () = self.until_open([dialer, node]) => {}
             () = &mut taking => return Ok(()),
         }
         let far = TcpStream::connect(&self.link.target).await?;
@@ -134,9 +145,9 @@ impl Wire {
         let (from_far, to_far) = far.into_split();
         tokio::join!(
             taking,
-            self.deliver(outbound, to_far),
+            self.deliver([dialer, node], outbound, to_far),
             self.take(from_far, answered),
-            self.deliver(inbound, to_near),
+            self.deliver([node, dialer], inbound, to_near),
         );
         Ok(())
     }
@@ -155,23 +166,27 @@ impl Wire {
         }
     }
 
-    async fn deliver(&self, mut chunks: mpsc::UnboundedReceiver<Chunk>, mut to: OwnedWriteHalf) {
+    async fn deliver(
+        &self,
+        way: [&String; 2],
+        mut chunks: mpsc::UnboundedReceiver<Chunk>,
+        mut to: OwnedWriteHalf,
+    ) {
         while let Some(chunk) = chunks.recv().await {
             // Even a timer that is due may cost a millisecond.
             if chunk.due > Instant::now() {
                 sleep_until(chunk.due).await;
             }
-            self.until_joined().await;
+            self.until_open(way).await;
             if to.write_all(&chunk.bytes).await.is_err() {
                 return;
             }
         }
     }
 
-    async fn until_joined(&self) {
-        let is_joined = |cut: &BTreeSet<_>| !self.link.regions.iter().any(|end| cut.contains(end));
-        if !is_joined(&self.cut.borrow()) {
-            drop(self.cut.clone().wait_for(is_joined).await);
+    async fn until_open(&self, way: [&String; 2]) {
+        if !self.cut.borrow().let_through(way) {
+            drop(self.cut.clone().wait_for(|cuts| cuts.let_through(way)).await);
         }
     }
 }

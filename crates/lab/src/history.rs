@@ -8,11 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
 use tidewater_protocol::write::Change;
 use tidewater_protocol::{No, RegionId, Time, User};
 
 /// One call by one client. A client makes one call at a time.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Record {
     /// Which client.
     pub client: u32,
@@ -31,7 +32,7 @@ pub struct Record {
 }
 
 /// A call by full path. A symbolic link at the end of a path is never followed.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is the call of that name")]
 pub enum Op {
     Save { path: String, data: Data, mode: u16, replace: bool },
@@ -48,7 +49,7 @@ pub enum Op {
 }
 
 /// How a call ended.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// With an answer or a definite no, which was true at that log time.
     Answered(Time, Result<Answer, No>),
@@ -61,7 +62,7 @@ pub enum Outcome {
 }
 
 /// What a call that succeeded returned.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// A write was applied.
     Done,
@@ -77,7 +78,7 @@ pub enum Answer {
 pub type Listing = BTreeMap<String, Option<Stat>>;
 
 /// The attributes of an entry that do not depend on when things happened.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stat {
     /// Its type.
     pub kind: Kind,
@@ -99,7 +100,7 @@ impl Stat {
 }
 
 /// The type of an entry.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the names say it")]
 pub enum Kind {
     Directory,
@@ -108,7 +109,7 @@ pub enum Kind {
 }
 
 /// Stands for a file's contents: its own number, and then random bytes drawn from that.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Data {
     /// No two saves use the same.
     pub number: u64,
@@ -140,6 +141,27 @@ impl Op {
     /// Whether it may change the tree.
     pub fn is_write(&self) -> bool {
         !matches!(self, Op::Stat { .. } | Op::Get { .. } | Op::List { .. })
+    }
+
+    /// The same call, made below `dir` instead of the root.
+    pub fn below(mut self, dir: &str) -> Op {
+        let (first, second) = match &mut self {
+            Op::Move { from, to, .. } => (from, Some(to)),
+            Op::Save { path, .. }
+            | Op::Symlink { path, .. }
+            | Op::Remove { path }
+            | Op::MakeDir { path, .. }
+            | Op::RemoveDir { path }
+            | Op::Change { path, .. }
+            | Op::Restore { path }
+            | Op::Stat { path }
+            | Op::Get { path }
+            | Op::List { path, .. } => (path, None),
+        };
+        for path in [first].into_iter().chain(second) {
+            *path = format!("{dir}{}", path.trim_end_matches('/'));
+        }
+        self
     }
 
     /// The one or two paths that it names.

@@ -1,0 +1,56 @@
+//! Puts a cluster of real processes on trial. `docs/testing.md` says how to use it.
+//!
+//! Three parts know each other only through files. The [`load`] makes calls and writes a
+//! [`record`]. The [`faults`] strike a dev cluster, and list what they did. The [`verdict`] holds
+//! records and that list against the promises. A [`run`] does all three on one machine; elsewhere
+//! anything may stand in for the faults.
+
+mod faults;
+mod load;
+mod record;
+mod run;
+mod stage;
+mod verdict;
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The runner's own threads. The nodes need the cores more.
+const THREADS: usize = 4;
+
+/// Real clusters under load and faults, with every promise checked.
+#[derive(Parser)]
+enum Command {
+    Run(run::Run),
+    Load(load::Load),
+    Check(verdict::Check),
+}
+
+impl Command {
+    /// Returns whether the cluster kept its promises.
+    async fn run(self) -> Result<bool> {
+        match self {
+            Command::Run(run) => run.run().await,
+            Command::Load(load) => load.run().await.map(|()| true),
+            Command::Check(check) => check.run(),
+        }
+    }
+}
+
+fn main() -> Result<ExitCode> {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(THREADS).enable_all().build()?;
+    let has_passed = runtime.block_on(Command::parse().run())?;
+    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Reads a duration such as `90s` or `1h`.
+fn duration(text: &str) -> Result<Duration> {
+    Ok(text.parse::<jiff::SignedDuration>()?.try_into()?)
+}
