@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::try_join;
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Cluster, Node, PATIENCE, Shape, add_node};
-use tidewater_lab::history::Op;
-use tidewater_lab::sim::Death;
+use tidewater_lab::history::{Op, Outcome};
+use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::read::{ListRemoved, Scope, When};
 use tidewater_protocol::write::{Change, SetTime};
 use tidewater_protocol::{DirId, GroupId, No, NodeKind, Resolved, ShardId, User};
@@ -187,5 +187,21 @@ fn a_client_gets_over_a_leap_of_time_that_the_cluster_has_forgotten() {
         restart(&nodes, 0);
         cluster.until_caught_up().await?;
         caller.must("put /x 1").await.map(drop)
+    });
+}
+
+#[test]
+fn a_learner_that_its_region_does_not_hear_stops_serving() {
+    check(0..4, Shape { regions: 2, ..Shape::default() }, async |cluster| {
+        let (reader, writer) = (cluster.caller(WEST).await?, cluster.caller(WEST).await?);
+        reader.must("ls /").await?;
+        let learner = cluster.world.pick(&cluster.nodes(WEST, NodeKind::Meta)).machine;
+        let apart = Route::around(Side::of([&learner, &reader.machine]));
+        let cut = cluster.world.afflict(apart, Trouble::Cut);
+        writer.must("put /x 1").await?;
+        let read = reader.call_as(User::ROOT, "get /x".into(), Duration::from_secs(5)).await;
+        assert_eq!(read.outcome, Outcome::RetryLater);
+        cluster.world.mend(cut);
+        Ok(())
     });
 }

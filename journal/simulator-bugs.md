@@ -1,0 +1,43 @@
+# What the simulator has found
+
+Each has a scenario in `crates/lab/tests/simulated/regressions.rs`. None lost a saved file or applied a write twice.
+
+## A cluster or a client that stopped
+
+1. **A power cut just after a dead voter was removed stopped its groups until an operator stepped in.** A voter wrote its commit index only
+   along with other changes. Back from the cut, each went by the members before the removal, and waited to hear from
+   every one of them. A change of members is now written at once, and `Status` shows it only when it is synced.
+2. **A replaced learner that ran on held up every write of its region.** Nobody told it the mark any more, but it kept
+   reporting the last one, and a write waits for all who report. A node outside every replica set now forgets the mark.
+3. **Replica sets drifted apart.** They share no group, so no envelope carried the clock between them. After one set's
+   wall clocks had leapt 12 minutes, the other refused its clients until it had lived that long. The poll for the map now
+   carries the clock too.
+4. **A busy client was stranded when the last node that it had begun with was replaced.** It asked for the map only after
+   many failures in one call, and there had always been one old node left to answer. Now it asks the node that answers
+   after any failure. A client that is idle while all the addresses that it knows die is still stranded.
+5. **A client that had heard of a leap in time that was never logged** dated its requests far ahead, and was told to retry
+   until the cluster got there. Such a request is now `Expired`, and so is dated anew.
+6. **After a leap of most clocks, each client's next write ended in "outcome unknown"**, though it had never run. If no
+   attempt was lost, the client now dates it anew.
+
+## Wrong answers
+
+7. **A learner that was cut off from its region went on serving its old mark**, so its clients missed writes that had
+   been answered there. We first narrowed the check to new clients, as a limit of the design. Then the mark got a lease
+   (`tide-mark.md`), and the check is whole again.
+8. **`restore` was two steps.** Of two at once, one said "not found" although there was a version to restore, and one could
+   bring back a version that was no longer the last. The shard now checks that it is, and else the client looks again.
+9. **The list of removed versions was no snapshot.** A version that was restored after the tide mark was missing at the
+   mark. A version now keeps the time of its restore.
+10. **`restore` looked in a removed directory by its cached path**, when another had that path by then.
+11. **A read was dated before the `chmod` that allowed it.** Opening a directory to searching touched only its own shard, so
+    an idle shard below it answered as of a time when the path was closed. Any change of who may search now visits all
+    shards. That makes `chmod 755` of a 700 directory cost what a directory move does.
+12. **A directory's chosen mtime vanished too early** in other regions: as soon as the replica had a later change, whatever
+    the mark. A chosen mtime now goes into the history. One that entries set is still only near the truth at a past time.
+13. **A move reported its target's error before its source's** "permission denied". Found by the property test.
+
+## Where the model was wrong
+
+`chown` clears set-gid on a file that its group may run, as on Linux. And `restore` of a name that a directory once had
+takes many steps, so the workload gives directories no file's name.

@@ -1,0 +1,77 @@
+# The simulator
+
+    cargo run -p tidewater-lab -- sweep 0 10000           # lists the seeds that fail
+    cargo run -p tidewater-lab -- show 42 --detail logs   # one seed's trace; `frames` adds every call
+
+## The problem
+
+The promises are about interleavings that real processes meet once in a long while, and never twice. We wanted the
+real servers and the real client under thousands of them, each repeatable from one number.
+
+## The world
+
+One tokio runtime on one thread, with paused time. A process is a group of tasks behind `net::Platform`; killing it
+aborts them, and pausing it stops polling them. We did not use `turmoil`: our platform carries whole frames, so its
+TCP would have needed framing on top, and we wanted to end a process between two things that it does in one poll.
+That is the *fuse*: a process dies before its n-th step, a step being a batch sent or received, or the start or end of
+work on a disk. The failover tests try every n, and the random kills draw one.
+
+A cut holds frames and delivers them afterwards, and what was sent before a close still arrives, as with TCP. That
+is where late prepares and late envelopes come from. Lag is for each pair of machines. Leaders are spread, so shards
+lag unevenly, but two shards with one leader lag together.
+
+A seed draws a shape, a few kinds of fault and a mix of calls, leaving out most kinds so that the rest meet. Calls are
+drawn against a rough copy of the tree, since on blind paths most of them would be told "not found".
+
+**What a seed means changes with the code.** Any change in timing deals other cards. So a bug that a seed finds gets
+a scenario in `tests/simulated/regressions.rs`, and the seed's number is not kept.
+
+## The checkers
+
+They see only recorded calls, and know nothing of the simulator.
+
+* **One timeline.** Every answer has a log time. Replaying the writes in that order must give every answer in every
+  region. That is P7, and the atomicity of listings.
+* **Linearizability**, by `porcupine-rs`, of all writes and of the primary's reads. A listing is not strictly
+  linearizable against a transaction in flight, so here it is one read of each name.
+* **Order**: a client's times, and that an answered write is visible in its whole region.
+* After the faults: every node catches up, nothing is pending, each region takes a write, and all replicas list the
+  same. No call may take a minute, and no task may panic or spin.
+
+The first timeline checker was porcupine too, with log time as its clock. Of the first 152 seeds, 12 timed out after
+a minute each: it applies an unknown write as early as it can, and on the way back tries every order of the reads
+that share a tide mark. So the timeline has a search of its own, which adds an unknown write only where an answer does
+not fit. That search in turn gave up on two seeds, until it learned to count how many entries of a
+listing are wrong, and to put off guesses that change nothing.
+
+Porcupine still timed out on three seeds of a sweep of a few thousand. We take the cause to be races between two
+writes to one name, whose loser shows only when it is restored much later. It is now given the order of such pairs, and the
+places of unknown writes, from the timeline. Those only narrow its search. Both searches fail a seed if they give up.
+
+## Does it find bugs?
+
+Measured with each planted bug, on seeds from 0:
+
+| Bug | Seeds that failed |
+|---|---|
+| `TrustStalePath` | 34 of 60 |
+| `ReadPastIntent` | 20 of 60 |
+| `ForgetOutcomes` | 20 of 60 |
+| `ReadWithoutConfirming` | 19 of 60 |
+| `VoteWhileUnproven` | 18 of 300 |
+| `AcceptLatePrepare` | 6 of 400 |
+| `AnswerBeforeFsync` | 0 of 400 at first, then 4 of 300 |
+| `MarkPastIntent` | 0 of 60 |
+
+We had guessed that any power cut would show `AnswerBeforeFsync`. But a sync took 1 to 3 ms and a round trip 2 to 4, so
+the answer hardly ever won. Seeds now also draw disks of up to 10 and 40 ms. For `VoteWhileUnproven` one fault lines up
+the whole story, since chance would have to get four things right. `MarkPastIntent` makes no answer wrong, because each
+replica checks for intents itself. It makes reads wait for the primary, and a scenario catches that.
+
+A seed cost 0.43 CPU-seconds on average (80 seeds, optimised, on an overloaded machine), spread thinly over tokio,
+allocation and the servers.
+
+## What it does not see
+
+The real log and store, sockets, TLS and the mount. Threads. Bandwidth and full socket buffers. Monotonic clocks that
+run at different rates. Paths through symbolic links, and restoring a directory: each takes several steps.
