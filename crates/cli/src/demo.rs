@@ -140,7 +140,7 @@ fn summary(report: &Report) -> [String; 4] {
         format!(
             "With {CUT_REGION} cut off, {answered} calls were answered and {refused} writes refused."
         ),
-        "Its writes that were under way at the cut waited until it healed, and took effect once."
+        "A write that is under way at a cut waits for the heal. Hence the longest waits above."
             .into(),
         format!(
             "All {all} answers were right. No file was lost or doubled, and no refused write took effect."
