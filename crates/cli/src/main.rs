@@ -101,7 +101,7 @@ impl Command {
             Command::Chmod(command) => block_on(command.run(options)),
             Command::Chown(command) => block_on(command.run(options)),
             Command::Touch(command) => block_on(command.run(options)),
-            Command::Mount(command) => block_on(command.run(options)),
+            Command::Mount(command) => command.run(options),
             Command::Sync(command) => block_on(command.run(options)),
             Command::Status(command) => block_on(command.run(options)),
             Command::Bench(command) => block_on(command.run(options)),

@@ -1,13 +1,17 @@
 //! `tidewater mount`.
 
 use std::io::Write;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tidewater_mount as mount;
 
 use crate::options::Options;
-use crate::process::{Exit, stop_signal};
+use crate::process::{Exit, block_on_threads, stop_signal};
+
+/// A mount shares its machine with the jobs, and the allocator keeps megabytes for each thread.
+const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
 /// Mount the cluster at a directory, until SIGTERM or umount
 ///
@@ -38,7 +42,12 @@ pub struct Mount {
 }
 
 impl Mount {
-    pub async fn run(self, options: &Options) -> Result<()> {
+    pub fn run(self, options: &Options) -> Result<()> {
+        let threads = std::thread::available_parallelism()?.min(MAX_THREADS);
+        block_on_threads(Some(threads), self.serve(options))
+    }
+
+    async fn serve(self, options: &Options) -> Result<()> {
         let Mount { dir, spool, read_only, no_exec, allow_other } = self;
         let (role, client) = (options.cluster_file()?.role()?, options.reader().await?);
         let source = std::path::absolute(options.cluster_path()?)?.display().to_string();

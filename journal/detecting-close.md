@@ -1,0 +1,64 @@
+# Which close is the last
+
+A file must be saved by the time its writer's close returns, and not before. FUSE sends a *flush* for every descriptor that
+is closed, and one *release* when the kernel lets go of the file. The release is not waited for, and its error goes nowhere.
+
+## What the kernel tells
+
+A throwaway FUSE server in Python printed what `/proc` showed of the sender of each flush, on Linux 7.3. "Left" is the
+descriptors for the file that the sender still had.
+
+| Writer | Flushes, in order |
+|---|---|
+| bash, `echo a > f` | the shell, 1 left, before any write; the shell, none left |
+| dash, `/bin/echo a > f` | the shell, 1 left; the child, none left; the shell, none left |
+| the same, with the child killed | the shell; the child, with `FDSize` 0 and exit code 9; the shell, none left |
+| `Popen(stdout=f)`, parent closes first | the child, 1 left; the parent, none left; the child, none left |
+| `exec` with a close-on-exec descriptor | the process, none left |
+| `_exit(3)` among eight threads | one thread, `FDSize` 0, exit code 768, **with `PF_SIGNALED` set** |
+| `abort()` among threads | one thread, `FDSize` 0, exit code 6, the same flags |
+
+So a descriptor has left its table when its flush arrives. And the flag that says "killed by a signal" is no use, because a
+normal exit kills the other threads. The exit code tells the two apart.
+
+## Options
+
+| Save at | Fails on |
+|---|---|
+| the first flush (TernFS, we were told) | row 1: the file is saved empty |
+| a flush by the opener or writer (Mountpoint for S3, we were told) | rows 1 and 4 |
+| the release | close returns before the save, cannot fail, and a killed writer looks like any other |
+| every flush, replacing the last version | shows partial files, and destroys the earlier file of a writer that is then killed |
+| **the flush after which `/proc` shows no descriptor** | what `/proc` does not show; see `docs/semantics.md` |
+
+We built the last, with the release as the fallback whenever there is doubt.
+
+**Whom to look at.** Only the writers, and processes born since the open, can hold the file, short of passing it over a socket. Ids
+are handed out in a circle, so the newest id at the open and now bound the second group. If the machine has forked so often that
+the circle may have closed, all processes are looked at. The cost is then that of reading every descriptor on the machine;
+otherwise it is mostly that of the closer's own descriptors, one small read each.
+
+**What not to read.** As we remember the source, some kernels close descriptors in `exec` while holding a lock that
+`/proc/PID/stat` and `maps` take. Reading those during that flush would deadlock. We expected to see it, and on this kernel did not.
+We avoid them all the same: `status` and `fdinfo` take no such lock, and `stat` is read only of a process that is exiting.
+Without `maps` a writable mapping cannot be seen, so drafts cannot have one.
+
+## A wrong guess: two looks are enough
+
+Processes run on while we look. A descriptor can move to where we have already been, but the close that completes the move then
+waits for its own flush, which waits for us. So we first looked at everyone twice. A test in which two processes pass the
+descriptor down 20 generations, by `dup2` and `fork`, was run eight at a time on an overloaded machine. **One file of 2,890 was saved
+early.** Our explanation: one process slips past the first look by forking, and its child past the second by `dup2`. Now each
+process is looked at twice, and the children that it had meanwhile are a further round. After that change none of 5,376 was saved
+early. That is thin evidence for so rare a fault; the argument in `close/mod.rs` is what we rely on.
+
+The same test first failed for a reason of its own. It waited for the end of a pipe, which an exiting process closed *before* the
+file. It now gives the pipe the higher descriptor.
+
+## Judgement calls
+
+* **Any killed writer drops the file**, though others go on. The alternative is a file with a piece missing in the middle.
+  The price is that a script's log is lost if one command that printed to it is killed.
+* **A killed bystander does not**, or ending a pool of forked workers would lose a file whose close had returned 0.
+* **A writer's close waits half a second for children whose descriptors are close-on-exec.** Otherwise a close in one thread returns
+  unsaved whenever another thread is between `fork` and `exec`. Saving at once instead would cut off a forked child that means to write.

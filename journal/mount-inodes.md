@@ -1,0 +1,24 @@
+# Inodes, when a file is replaced and the kernel may cache nothing
+
+**Replacing.** `open` with `O_TRUNC` arrives for the old file's inode. If it succeeds, the kernel empties that inode's page cache and
+sets its size to 0, under every reader and mapping. We could have made all reads bypass the cache, and given up `mmap`. Instead the
+open fails with `ESTALE`; the kernel walks the path again, and for that one thread the name leads to a new inode. It costs a second walk.
+
+**Which file a name shows meanwhile.** The cluster's, if it has one; otherwise the draft. Showing the draft first would be more like a local
+disk, but a reader on the writer's machine would get half a file where every other machine gets a whole one.
+
+**Round trips.** With no caching, the kernel looks up every component, and asks for attributes again after the last. We answer that second
+question from the lookup, for files, and do without `default_permissions`, which would ask it at every component. So a `stat` or an open
+is one request a component. Readdirplus saves nothing while names may not be cached.
+
+**Numbers.** They come from the random part of the id, so every mount agrees. A writer chooses that id, and the page cache is kept by number,
+so two entries share an inode only if their contents agree, and their owner or place. A draft needs its number before it has an id,
+and a second upload needs a second id, so `Client::create_again` keeps the random part.
+
+**Memory.** The kernel forgets inodes only under pressure, so beyond 100,000 files the mount asks it to. Listing a million entries still
+peaked at 385 MB. We guessed that those requests could not keep up, and had the kernel refuse inodes in listings instead: 418 MB. Counting
+showed the table had stayed near its bound; most of the memory was the allocator's huge pages, with 32 threads. With 8 threads and no huge
+pages, 400,000 listed entries levelled off at 87 MB. The mount now has 8 threads, and keeps the huge pages.
+
+**Speed is not measured yet.** The only runs were on 32 cores at a load average above 200. There, one thread published 4 KiB in 3.4 ms and 2 MB in
+14 ms, moved a file in 5 ms, and read one stream at 290 MB/s, with the cluster on tmpfs. A minute earlier the same runs took 2 to 10 times as long.
