@@ -18,7 +18,7 @@ and a second upload needs a second id, so `Client::create_again` keeps the rando
 **Memory.** The kernel forgets inodes only under pressure, so beyond 100,000 files the mount asks it to. Listing a million entries still
 peaked at 385 MB. We guessed that those requests could not keep up, and had the kernel refuse inodes in listings instead: 418 MB. Counting
 showed the table had stayed near its bound; most of the memory was the allocator's huge pages, with 32 threads. With 8 threads and no huge
-pages, 400,000 listed entries levelled off at 87 MB. The mount now has 8 threads, and keeps the huge pages.
+pages, 400,000 listed entries levelled off at 87 MB. The mount now has 8 threads, and keeps the huge pages: the million peak at 241 MB.
 
 **Speed is not measured yet.** The only runs were on 32 cores at a load average above 200. There, one thread published 4 KiB in 3.4 ms and 2 MB in
 14 ms, moved a file in 5 ms, and read one stream at 290 MB/s, with the cluster on tmpfs. A minute earlier the same runs took 2 to 10 times as long.
