@@ -145,27 +145,16 @@ impl Op {
 
     /// The same call, made below `dir` instead of the root.
     pub fn below(mut self, dir: &str) -> Op {
-        let (first, second) = match &mut self {
-            Op::Move { from, to, .. } => (from, Some(to)),
-            Op::Save { path, .. }
-            | Op::Symlink { path, .. }
-            | Op::Remove { path }
-            | Op::MakeDir { path, .. }
-            | Op::RemoveDir { path }
-            | Op::Change { path, .. }
-            | Op::Restore { path }
-            | Op::Stat { path }
-            | Op::Get { path }
-            | Op::List { path, .. } => (path, None),
-        };
-        for path in [first].into_iter().chain(second) {
-            *path = format!("{dir}{}", path.trim_end_matches('/'));
-        }
+        self.paths_mut().for_each(|path| *path = format!("{dir}{}", path.trim_end_matches('/')));
         self
     }
 
     /// The one or two paths that it names.
-    pub fn paths(&self) -> impl Iterator<Item = &String> {
+    pub fn paths(&self) -> Vec<String> {
+        self.clone().paths_mut().map(std::mem::take).collect()
+    }
+
+    fn paths_mut(&mut self) -> impl Iterator<Item = &mut String> {
         let (first, second) = match self {
             Op::Move { from, to, .. } => (from, Some(to)),
             Op::Save { path, .. }

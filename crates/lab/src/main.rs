@@ -8,6 +8,9 @@ use clap::Parser;
 use tidewater_lab::sim::Detail;
 use tidewater_lab::{seed, sweep};
 
+/// A sweep says how far it is each time it has run this many seeds.
+const PROGRESS_SEEDS: u64 = 250;
+
 /// Tidewater's deterministic simulator.
 #[derive(Parser)]
 enum Command {
@@ -56,6 +59,9 @@ fn sweep(seeds: Range<u64>, threads: usize, max_failures: u64) -> bool {
                 println!("seed {seed}: {violation}\n  to repeat: {}", seed::repeat_command(seed));
                 failed += 1;
             }
+        }
+        if (passed + failed) % PROGRESS_SEEDS == 0 {
+            eprintln!("{passed} passed and {failed} failed so far");
         }
         if failed < max_failures { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });

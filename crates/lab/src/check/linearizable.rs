@@ -51,7 +51,7 @@ fn rivals(history: &[Record]) -> Vec<(usize, usize)> {
         let overlapping =
             writes[position + 1..].iter().take_while(|(_, it)| it.began < write.ended);
         for &(other_id, other) in overlapping {
-            let share_a_path = write.op.paths().any(|path| other.op.paths().any(|it| it == path));
+            let share_a_path = write.op.paths().iter().any(|path| other.op.paths().contains(path));
             if share_a_path && write.time() != other.time() {
                 pairs.push(if write.time() < other.time() {
                     (id, other_id)
