@@ -4,7 +4,6 @@
 //! they know nothing of a file that is still open, whose writer has been promised its blocks.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tidewater_blocks::Block;
@@ -12,7 +11,6 @@ use tidewater_protocol::block::{BlockId, Refusal, SpanId};
 use tidewater_protocol::upkeep::Fates;
 use tidewater_protocol::volume::{DiskAt, Epoch, Site};
 use tidewater_protocol::{FileId, Layout, RegionId, ShardId};
-use tokio::time::{Instant, sleep};
 
 use crate::gather::Lane;
 use crate::inventory::Inventory;
@@ -20,10 +18,6 @@ use crate::keeper::{Keeper, Place, Setback};
 
 /// How many blocks of one volume are restored at once.
 const BLOCKS_AT_ONCE: usize = 8;
-
-/// While users are using this node, mending rests this many times as long as it works.
-const REST_PER_WORK: u32 = 3;
-const MAX_REST: Duration = Duration::from_secs(1);
 
 /// The most files in one call about their fates. A file's layout can take most of a megabyte.
 const FATES_AT_ONCE: usize = 128;
@@ -113,30 +107,22 @@ impl Keeper {
         self.mend(place, span, self.read_abroad(block, origin)).await
     }
 
-    /// Stores the block that `read` gives, within the keeper's memory and behind this node's users.
+    /// Stores the block that `read` gives, behind users unless one more failure would lose data.
     pub async fn mend(
         &self,
         place: Place,
         span: SpanId,
         read: impl Future<Output = Result<Block, Setback>>,
     ) -> Result<(), Setback> {
-        self.behind_users(span, async {
+        let work = async {
             let block = read.await?;
             self.on_disk(place.disk, move |disk| disk.replace(&block, Epoch::ANY)).await
-        })
-        .await
-    }
-
-    /// Runs `work` on a span when there is memory for it. Then, if users have used this node
-    /// meanwhile, it rests. Their load is spread evenly, so this node's tells of its peers' too.
-    pub async fn behind_users<T>(&self, span: SpanId, work: impl Future<Output = T>) -> T {
-        let _memory = self.mending_bytes.acquire_many(span.len).await;
-        let (began, user_calls) = (Instant::now(), self.storage.user_calls());
-        let result = work.await;
-        if self.storage.user_calls() != user_calls {
-            sleep((began.elapsed() * REST_PER_WORK).min(MAX_REST)).await;
+        };
+        let (geometry, site) = self.mirror.site(place.volume, self.region)?;
+        match self.margin(geometry, &site) {
+            ..=0 => self.pace.at_once(span, work).await,
+            _ => self.pace.behind_users(span, work).await,
         }
-        result
     }
 
     /// Copies a block from its `twin`, or failing that rebuilds it from the rest of its span.

@@ -16,14 +16,11 @@ use tidewater_protocol::block::Refusal;
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
 use tidewater_protocol::{Call, DiskId, Failure, GroupId, NodeId, RegionId, VolumeId};
 use tidewater_storage::{Storage, Urgency};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::courier::Courier;
 use crate::mirror::Mirror;
-
-/// How many bytes of spans repair and scrub may hold in memory.
-const MENDING_BYTES: usize = 128 << 20;
+use crate::pace::Pace;
 
 /// The connections to each node that carry what readers wait for. Lane 0 is left to small calls.
 const URGENT_LANES: Range<u8> = 1..3;
@@ -71,7 +68,7 @@ pub struct Keeper {
     pub background: BlockIo,
     pub mirror: Mirror,
     pub courier: Courier,
-    pub mending_bytes: Semaphore,
+    pub pace: Pace,
     /// The disks that worked at the last heartbeat.
     working: Mutex<Vec<DiskId>>,
     /// The disks that have been compared with their peers since the boot.
@@ -89,7 +86,7 @@ impl Keeper {
             region: client.region(),
             mirror: Mirror::new(node),
             courier: Courier::new(),
-            mending_bytes: Semaphore::new(MENDING_BYTES),
+            pace: Pace::new(),
             working: Mutex::default(),
             checked: Mutex::default(),
             volume_locks: (0..VOLUME_LOCKS).map(|_| Default::default()).collect(),
@@ -131,6 +128,7 @@ impl Keeper {
                 replica.notify(&heartbeat);
             }
             self.courier.expire();
+            self.pace.observe(self.storage.user_calls());
             sleep(Heartbeat::PERIOD).await;
         }
     }

@@ -18,6 +18,7 @@ mod inventory;
 mod keeper;
 mod mirror;
 mod node;
+mod pace;
 mod reap;
 mod repair;
 mod scrub;

@@ -89,18 +89,22 @@ impl Keeper {
             else {
                 return Some((Job::Check(place), Need::Check));
             };
-            let is_lost = |&(index, at): &(usize, &DiskAt)| {
-                self.mirror.is_silent(at.node)
-                    || site.successor(index).is_some_and(|next| next.rebuilds)
-            };
-            let lost = site.disks.iter().enumerate().filter(is_lost).count();
-            let margin = volume.geometry.parity() as isize - lost as isize;
+            let margin = self.margin(volume.geometry, site);
             Some((
                 Job::Succeed(place, heir.since),
                 if heir.rebuilds { Need::Repair(margin) } else { Need::Move },
             ))
         };
         self.mirror.places().into_iter().filter_map(job).collect()
+    }
+
+    /// How many more of its disks a site could lose.
+    pub fn margin(&self, geometry: Geometry, site: &Site) -> isize {
+        let is_lost = |&(index, at): &(usize, &DiskAt)| {
+            self.mirror.is_silent(at.node)
+                || site.successor(index).is_some_and(|next| next.rebuilds)
+        };
+        geometry.parity() as isize - site.disks.iter().enumerate().filter(is_lost).count() as isize
     }
 
     /// A disk counts as checked from the first time that none of its places is left to check.

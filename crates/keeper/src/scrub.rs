@@ -63,7 +63,7 @@ impl Keeper {
     async fn scrub_block(&self, place: Place, block: BlockId) -> Result<(), Setback> {
         let span = block.span;
         let read = self.on_disk(place.disk, move |disk| disk.read_block(block).map(drop));
-        match self.behind_users(span, read).await {
+        match self.pace.behind_users(span, read).await {
             Err(Setback::Disk(Refusal::Damaged)) => self.mend_block(place.disk, block).await?,
             Err(Setback::Disk(Refusal::Missing)) => return Ok(()),
             other => other?,
@@ -71,7 +71,7 @@ impl Keeper {
         let auditor =
             span.file.random().wrapping_add(span.number.into()) as usize % span.geometry.width();
         if auditor == place.index {
-            self.behind_users(span, self.audit(span)).await
+            self.pace.behind_users(span, self.audit(span)).await
         } else {
             Ok(())
         }

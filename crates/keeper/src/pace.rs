@@ -1,0 +1,79 @@
+//! Keeping repair and scrub behind users.
+//!
+//! A node that no user is using mends as fast as its memory allows. Otherwise it mends a little at a
+//! time and rests in between, so that the queues in front of disks and links stay short. Users' load
+//! is spread evenly, so what one node sees of it tells of its peers too.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::block::SpanId;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+/// How many bytes of spans may be mended at once. A longer span goes alone. More would only lengthen
+/// the queues that the next user finds.
+const MEMORY_BYTES: u32 = 32 << 20;
+
+/// Users come in bursts, so they are expected back for this long.
+const USERS_LINGER: Duration = Duration::from_secs(5);
+
+/// How many may be while there are users.
+const YIELDING_BYTES: u32 = 2 << 20;
+
+/// A short span counts as this long. It costs a seek all the same.
+const MIN_COST_BYTES: u32 = 256 << 10;
+
+/// While there are users, mending rests this many times as long as it works.
+const REST_PER_WORK: u32 = 3;
+
+/// Work that took long was probably waiting for a node, and not loading it.
+const MAX_REST: Duration = Duration::from_secs(1);
+
+pub struct Pace {
+    memory: Semaphore,
+    yielding: Semaphore,
+    /// How many calls users have made, and when that count last rose.
+    users: Mutex<(u64, Option<Instant>)>,
+}
+
+impl Pace {
+    pub fn new() -> Pace {
+        Pace {
+            memory: Semaphore::new(MEMORY_BYTES as usize),
+            yielding: Semaphore::new(YIELDING_BYTES as usize),
+            users: Mutex::default(),
+        }
+    }
+
+    /// Takes the count of users' calls so far.
+    pub fn observe(&self, user_calls: u64) {
+        let mut users = self.users.lock();
+        if users.0 != user_calls {
+            *users = (user_calls, Some(Instant::now()));
+        }
+    }
+
+    fn has_users(&self) -> bool {
+        self.users.lock().1.is_some_and(|last| last.elapsed() < USERS_LINGER)
+    }
+
+    /// Runs `work` on a span when there is memory for it, whatever the users are doing.
+    pub async fn at_once<T>(&self, span: SpanId, work: impl Future<Output = T>) -> T {
+        let _memory = self.memory.acquire_many(span.len.min(MEMORY_BYTES)).await;
+        work.await
+    }
+
+    /// Runs `work` on a span when it will not be in the users' way.
+    pub async fn behind_users<T>(&self, span: SpanId, work: impl Future<Output = T>) -> T {
+        let turn = self.yielding.acquire_many(span.len.clamp(MIN_COST_BYTES, YIELDING_BYTES)).await;
+        if !self.has_users() {
+            drop(turn);
+            return self.at_once(span, work).await;
+        }
+        let began = Instant::now();
+        let result = self.at_once(span, work).await;
+        sleep((began.elapsed() * REST_PER_WORK).min(MAX_REST)).await;
+        result
+    }
+}
