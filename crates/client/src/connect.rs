@@ -7,7 +7,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_net::{ClusterFile, Env, Peer, Peers};
 use tidewater_protocol::node::{Hello, Welcome};
-use tidewater_protocol::{ClientId, Failure, GroupId, NodeId, RegionId, Role, Time, User};
+use tidewater_protocol::{
+    ClientId, ClusterMap, Failure, GroupId, NodeId, RegionId, Role, Time, User,
+};
 use tokio::time::Instant;
 
 use crate::client::Shared;
@@ -100,6 +102,11 @@ impl Client {
         let welcome = self.call_replica(GroupId::Coordinator, &self.hello()).await?;
         self.learn(welcome, asked);
         Ok(())
+    }
+
+    /// Goes by `map` from now on, if it is newer than the client's.
+    pub fn take_map(&self, map: ClusterMap) {
+        self.shared.routing.take_map(map);
     }
 
     /// Asks the next node in turn for the map and the time, while the caller goes on.

@@ -85,17 +85,22 @@ impl Routing {
         self.state.lock().map.clone()
     }
 
-    pub fn learn(&self, welcome: Welcome) {
+    pub fn take_map(&self, map: ClusterMap) {
         let mut state = self.state.lock();
         let is_better = |map: &ClusterMap| {
             map.version > state.map.version
                 && map.validate().is_ok()
                 && !map.sets(self.region).is_empty()
         };
-        if let Some(map) = welcome.map.filter(is_better) {
+        if is_better(&map) {
             state.shunned.retain(|node, _| map.nodes.contains_key(node));
             state.map = Arc::new(map);
         }
+    }
+
+    pub fn learn(&self, welcome: Welcome) {
+        welcome.map.into_iter().for_each(|map| self.take_map(map));
+        let mut state = self.state.lock();
         for (group, leader) in welcome.leaders {
             state.set_leader(group, Some(leader));
         }

@@ -4,9 +4,11 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_client::{Client, Settings};
 use tidewater_net::{Env, Server, Task, serve};
-use tidewater_protocol::{Failure, NodeId, User};
+use tidewater_protocol::registry::Summons;
+use tidewater_protocol::{Failure, NodeId, NodeKind, User};
 use tidewater_storage::Storage;
 use tokio::time::sleep;
 
@@ -26,7 +28,8 @@ pub struct StorageNode {
 impl StorageNode {
     /// Serves `storage` at `address`, as node `id` of the region called `region`.
     ///
-    /// Blocks are served at once. The keeper starts when one of the `metadata` addresses answers.
+    /// Blocks are served at once. The keeper starts when one of the `metadata` addresses answers,
+    /// or when a metadata node that has replaced them finds this one.
     pub fn start(
         env: &Env,
         id: NodeId,
@@ -43,11 +46,19 @@ impl StorageNode {
         router.on(&started, |started, _, call| async move {
             started.get().ok_or(Failure::Unreachable)?.copy_span(call).await
         });
+        let addresses = Arc::new(Mutex::new(metadata));
+        let (summoned, known) = (started.clone(), addresses.clone());
+        router.on_notice(move |_, Summons(map)| match (summoned.get(), map.nodes.get(&id)) {
+            (Some(keeper), _) => keeper.client.take_map(map),
+            (None, Some(own)) => {
+                let nodes = map.nodes_in(own.region, NodeKind::Meta);
+                *known.lock() = nodes.map(|(_, node)| node.address.clone()).collect();
+            }
+            (None, None) => {}
+        });
         let server = serve(env, address, router)?;
 
-        let (region, user) = (region.to_owned(), User::ROOT);
-        let settings = Settings { region, addresses: metadata, user, timeout: CALL_TIMEOUT };
-        let connecting = connect(env.clone(), settings);
+        let connecting = connect(env.clone(), region.to_owned(), addresses);
         let keeper = env.spawn_owned(async move {
             let keeper = Keeper::new(id, connecting.await, storage);
             started.get_or_init(|| keeper).run().await;
@@ -56,9 +67,11 @@ impl StorageNode {
     }
 }
 
-async fn connect(env: Env, settings: Settings) -> Client {
+async fn connect(env: Env, region: String, addresses: Arc<Mutex<Vec<String>>>) -> Client {
     loop {
-        match Client::connect(env.clone(), settings.clone()).await {
+        let (region, addresses) = (region.clone(), addresses.lock().clone());
+        let settings = Settings { region, addresses, user: User::ROOT, timeout: CALL_TIMEOUT };
+        match Client::connect(env.clone(), settings).await {
             Ok(client) => return client,
             Err(error) => tracing::warn!(%error, "the keeper is waiting for the metadata nodes"),
         }

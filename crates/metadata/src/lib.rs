@@ -78,6 +78,7 @@ impl MetadataServer {
         let mut tasks = vec![
             env.spawn_owned(node.clone().follow_registry()),
             env.spawn_owned(node.clone().take_census()),
+            env.spawn_owned(node.clone().summon_the_silent()),
         ];
         if node.is_primary() {
             ticks::routes(&node, &mut router);

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::SetMap;
-use tidewater_protocol::registry::{Drain, Heartbeat, ListDisks, Release, Succeed, VolumeChanges};
+use tidewater_protocol::registry::{
+    Drain, Heartbeat, ListDisks, Release, Succeed, Summons, VolumeChanges,
+};
 use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes};
 use tidewater_protocol::{Call, Failure, GroupId, Role};
 use tidewater_tree::registry::{Amended, Amendment, Census, Command, Output, Survey};
@@ -16,6 +18,9 @@ use crate::node::Node;
 
 /// How long the leader waits after a plan that had nothing in it, or could not be carried out.
 const PLAN_PERIOD: Duration = Duration::from_millis(250);
+
+/// How often a silent storage node is told where the metadata nodes are.
+const SUMMONS_PERIOD: Duration = Duration::from_secs(2);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::set_map).on(node, Node::drain);
@@ -56,6 +61,17 @@ impl Node {
                 registry.tick(&mut self.census.write());
                 Ok(())
             });
+        }
+    }
+
+    pub async fn summon_the_silent(self: Arc<Self>) {
+        loop {
+            sleep(SUMMONS_PERIOD).await;
+            let (map, mut silent) = (self.map(), self.census.read().silent_nodes());
+            silent.retain(|id| map.nodes.get(id).is_some_and(|node| node.region == self.region));
+            for peer in silent.into_iter().filter_map(|id| self.peer(id).ok()) {
+                peer.notify(&Summons((*map).clone()));
+            }
         }
     }
 

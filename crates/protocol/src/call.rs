@@ -109,6 +109,7 @@ methods! {
     67 Drain: Admin,
     68 Succeed: Node,
     69 Release: Node,
+    79 Summons: Node,
 
     // Storage nodes: 80 and up.
     80 WriteBlock: Writer,

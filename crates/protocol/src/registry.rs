@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::volume::{DiskAt, Epoch, Volume};
-use crate::{DiskId, NodeId, RegionId, VolumeId, call};
+use crate::{ClusterMap, DiskId, NodeId, RegionId, VolumeId, call};
 
 /// How patient a cluster is with its disks and its writers. It is part of the cluster map.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +54,12 @@ impl Heartbeat {
     /// The most disks in one node.
     pub const MAX_DISKS: usize = 1024;
 }
+
+/// A notice from a replica of the registry to a storage node of its region that it does not hear.
+/// The node may know only the addresses of metadata nodes that have all been replaced since.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summons(pub ClusterMap);
+call!(Summons => ());
 
 /// What a node says of one of its disks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -212,3 +212,25 @@ fn a_new_node_takes_its_share_and_a_drained_one_can_be_switched_off() {
         shelf.adding(EAST, changes).await
     });
 }
+
+#[test]
+fn storage_nodes_that_were_away_while_all_metadata_nodes_were_replaced_find_the_new_ones() {
+    check(0..2, shape(1, 8), async |shelf| {
+        let nodes = shelf.nodes(EAST);
+        nodes[0].machine.stop(Death::Kill);
+        nodes[1].machine.set_paused(true);
+        for place in 0..3 {
+            let mut map = shelf.cluster.map();
+            let new = add_node(&mut map, EAST, NodeKind::Meta);
+            let old = std::mem::replace(&mut map.regions[0].sets[0][place], new);
+            map.nodes.remove(&old);
+            shelf.cluster.set_map(map).await?;
+            pass_s(5).await;
+            shelf.cluster.node(old).machine.stop(Death::Kill);
+            shelf.client(EAST).refresh_map().await.map_err(violation)?;
+        }
+        // The cluster counts as whole only once every storage node is heard.
+        nodes[1].machine.set_paused(false);
+        Ok(())
+    });
+}

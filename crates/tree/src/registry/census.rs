@@ -140,7 +140,8 @@ impl Census {
         lately.filter_map(|(&at, heard)| Some((at, heard.report?)))
     }
 
-    pub(super) fn silent_nodes(&self) -> Vec<NodeId> {
+    /// The storage nodes that have not been heard lately.
+    pub fn silent_nodes(&self) -> Vec<NodeId> {
         self.nodes.iter().filter(|&(_, &ago)| ago >= SILENT_AFTER).map(|(&id, _)| id).collect()
     }
 }
