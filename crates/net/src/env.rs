@@ -71,7 +71,8 @@ impl Env {
         self.0.random()
     }
 
-    pub(crate) fn platform(&self) -> &dyn Platform {
+    /// The platform behind it, for another that wraps this one.
+    pub fn platform(&self) -> &dyn Platform {
         &*self.0
     }
 }

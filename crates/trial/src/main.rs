@@ -3,12 +3,13 @@
 //! Three parts know each other only through files. The [`load`] makes calls and writes a
 //! [`record`]. The [`faults`] strike a dev cluster, and list what they did. The [`verdict`] holds
 //! records and that list against the promises. A [`run`] does all three on one machine; elsewhere
-//! anything may stand in for the faults.
+//! anything may stand in for the faults. The [`scenarios`] each look closely at one failure.
 
 mod faults;
 mod load;
 mod record;
 mod run;
+mod scenarios;
 mod stage;
 mod verdict;
 
@@ -30,6 +31,9 @@ enum Command {
     Run(run::Run),
     Load(load::Load),
     Check(verdict::Check),
+    Failovers(scenarios::Failovers),
+    Backlog(scenarios::Backlog),
+    LostReplies(scenarios::LostReplies),
 }
 
 impl Command {
@@ -39,6 +43,9 @@ impl Command {
             Command::Run(run) => run.run().await,
             Command::Load(load) => load.run().await.map(|()| true),
             Command::Check(check) => check.run(),
+            Command::Failovers(scenario) => scenario.run().await,
+            Command::Backlog(scenario) => scenario.run().await,
+            Command::LostReplies(scenario) => scenario.run().await,
         }
     }
 }

@@ -41,6 +41,9 @@ pub struct Run {
     /// How many shards the cluster has
     #[arg(long, default_value_t = 32)]
     shards: u16,
+    /// Only kill and pause leaders, one at a time, to measure the waits that this causes
+    #[arg(long)]
+    leaders_only: bool,
 }
 
 /// A mount, until this is dropped.
@@ -114,7 +117,11 @@ impl Run {
             ensure!(status.success(), "the load ended with {status}");
             Ok(())
         };
-        tokio::try_join!(loading, nemesis.strike_until(Instant::now() + duration))?;
+        let end = Instant::now() + duration;
+        match self.leaders_only {
+            true => tokio::try_join!(loading, nemesis.strike_leaders_until(end))?,
+            false => tokio::try_join!(loading, nemesis.strike_until(end))?,
+        };
         stage.until_whole().await?;
         stage.check_contents().await
     }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 use self::disks::Harm;
 use crate::record::{Fault, unix_s};
 use crate::stage::Stage;
+use crate::verdict::AFTERMATH_S;
 
 /// How long most faults last, in seconds. The longer ones outlast a call.
 const BRIEF_S: Range<f64> = 0.3..5.0;
@@ -103,6 +104,20 @@ impl<'a> Nemesis<'a> {
                 }
             }
         }
+    }
+
+    /// Kills and pauses the coordinator's leader in turn, one fault at a time, to measure the waits.
+    pub async fn strike_leaders_until(&self, end: Instant) -> Result<()> {
+        for card in [Card::Kill(NodeKind::Meta), Card::Pause(NodeKind::Meta)].into_iter().cycle() {
+            sleep(Duration::from_secs(AFTERMATH_S as u64 + 1)).await;
+            if Instant::now() + LAST_CALM > end {
+                break;
+            }
+            let leader = self.stage.leader(GroupId::Coordinator).await;
+            self.strike(card, leader.context("a whole cluster has no leader")?).await?;
+            self.stage.until_whole().await?;
+        }
+        Ok(())
     }
 
     async fn episode(&self, card: Card) -> Result<()> {

@@ -26,7 +26,7 @@ use self::ledger::Shelf;
 use crate::record::{Header, Line, Recorder, unix_s};
 
 /// What the load prints once it is under way, and faults may begin.
-const UNDER_WAY: &str = "the load is under way";
+pub const UNDER_WAY: &str = "the load is under way";
 
 /// Shorter than some faults, so that calls end in every way that they can.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);

@@ -7,6 +7,8 @@ mod findings;
 mod ledger;
 mod report;
 mod rounds;
+#[cfg(test)]
+mod tests;
 mod timeline;
 
 use std::collections::BTreeMap;
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 pub use self::findings::{Findings, Promise};
-pub use self::report::Report;
+pub use self::report::{AFTERMATH_S, Report};
 use self::rounds::Circumstances;
 use self::timeline::Timeline;
 use crate::record::{self, Fault, Game, Line, Round};

@@ -11,8 +11,8 @@ use super::findings::Findings;
 use super::timeline::{Tally, Timeline};
 use crate::record::Fault;
 
-/// Calls that end this long after a fault are still put down to it, unless another has begun.
-const AFTERMATH_S: i64 = 3;
+/// Calls that end this long after a fault are still put down to it.
+pub const AFTERMATH_S: i64 = 3;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -80,12 +80,25 @@ impl Report {
         Ok(())
     }
 
+    fn write_kinds(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let mut kinds = BTreeMap::<_, Vec<f64>>::new();
+        for Struck { fault, calls, .. } in &self.faults {
+            kinds.entry(&fault.kind).or_default().push(calls.main_job_longest_wait_ms);
+        }
+        writeln!(f, "\n## {} faults\n", self.faults.len())?;
+        writeln!(f, "| Fault | Count | The main job's longest wait (ms): median | worst |")?;
+        writeln!(f, "|---|---|---|---|")?;
+        for (kind, mut waits_ms) in kinds {
+            waits_ms.sort_by(f64::total_cmp);
+            let count = waits_ms.len();
+            let (median, worst) = (waits_ms[count / 2], waits_ms[count - 1]);
+            writeln!(f, "| {kind} | {count} | {median:.0} | {worst:.0} |")?;
+        }
+        Ok(())
+    }
+
     fn write_faults(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let mut counts = BTreeMap::<_, u32>::new();
-        self.faults.iter().for_each(|it| *counts.entry(&it.fault.kind).or_default() += 1);
-        let counts: Vec<_> =
-            counts.iter().map(|(kind, count)| format!("{kind} ({count})")).collect();
-        writeln!(f, "\n## {} faults\n\n{}\n", self.faults.len(), counts.join(", "))?;
+        writeln!(f, "\n## Timeline\n")?;
         writeln!(
             f,
             "| At (s) | For (s) | Fault | Target | Main job: ops/s | errors | longest wait (ms) \
@@ -130,6 +143,7 @@ impl Display for Report {
         )?;
         self.notes.iter().try_for_each(|note| writeln!(f, "- {note}"))?;
         self.write_promises(f)?;
+        self.write_kinds(f)?;
         self.write_faults(f)
     }
 }
