@@ -55,6 +55,8 @@ pub struct Round {
 pub enum Game {
     /// Clients of all regions fight over a handful of names.
     Race,
+    /// Mounts and clients all move the same file at once.
+    Claim,
     /// One client publishes files, and others chase them. In the end the [`AUDITOR`] reads it all.
     Ledger,
     /// Reads of a ledger that another process writes.

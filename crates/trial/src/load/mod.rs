@@ -3,6 +3,7 @@
 //! Beside the main job it plays *rounds*, each in a directory of its own. A round is short, and is
 //! checked without regard to any other, so neither the load nor the check grows with the run.
 
+mod claim;
 mod hand;
 mod ledger;
 mod mount;
@@ -40,6 +41,7 @@ const CLIENTS_PER_REGION: usize = 3;
 
 /// How often each of these starts, at a pace of 1.
 const RACE_INTERVAL: Duration = Duration::from_secs(2);
+const CLAIM_INTERVAL: Duration = Duration::from_secs(2);
 const LEDGER_INTERVAL: Duration = Duration::from_secs(1);
 const REREAD_INTERVAL: Duration = Duration::from_millis(50);
 const VISIT_INTERVAL: Duration = Duration::from_secs(1);
@@ -175,6 +177,7 @@ impl Table {
     async fn play(self: &Arc<Self>, end: Instant, pace: f64) -> Result<()> {
         tokio::try_join!(
             self.keep_starting(race::play, RACE_INTERVAL.div_f64(pace), end),
+            self.keep_starting(claim::play, CLAIM_INTERVAL.div_f64(pace), end),
             self.keep_starting(ledger::play, LEDGER_INTERVAL.div_f64(pace), end),
             self.keep_starting(ledger::reread, REREAD_INTERVAL.div_f64(pace), end),
             self.keep_starting(ledger::visit, VISIT_INTERVAL.div_f64(pace), end),

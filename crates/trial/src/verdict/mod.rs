@@ -3,6 +3,7 @@
 //! Real time orders calls only within one record. Between records there is only log time. Wall
 //! clocks place the faults, which decide no more than what P5 and P6 ask of a call.
 
+mod claim;
 mod findings;
 mod ledger;
 mod report;

@@ -8,7 +8,7 @@ use tidewater_lab::check::{closed_is_visible, linearizable, never_back_in_time, 
 use tidewater_lab::history::{Answer, Data, Op, Outcome, Record};
 
 use super::findings::{Findings, Promise};
-use super::ledger;
+use super::{claim, ledger};
 use crate::record::{Fault, Game, Header, Round};
 
 /// A region has this long to notice that it is cut off.
@@ -68,6 +68,7 @@ pub fn check(round: &Round, visits: &[Round], circumstances: &Circumstances) -> 
     }
     match round.game {
         Game::Race => check_race(&round.calls, &mut findings),
+        Game::Claim => claim::check(round, &mut findings),
         Game::Ledger => ledger::check(round, visits, &mut findings),
         // The rest is checked with the ledger that was visited.
         Game::Visit => return findings,

@@ -144,6 +144,23 @@ fn p2_the_primary_is_stale_or_lists_a_file_twice() {
 }
 
 #[test]
+fn p2_a_file_that_moves_raced_for_has_two_winners_or_none() {
+    let with_rival = |outcome: Result<Answer, No>, plant: fn(&mut Trial)| {
+        move |it: &mut Trial| {
+            it.0.calls.retain(|call| call.began.as_secs() <= 7);
+            (it.at(5).op, it.at(5).region) = ("mv /d/x /d/a/y".into(), RegionId::PRIMARY);
+            it.answer(5, outcome);
+            plant(it);
+        }
+    };
+    check(Game::Claim, with_rival(Err(No::NotFound), |_| ()), &[]);
+    check(Game::Claim, with_rival(Ok(Answer::Done), |_| ()), &[P2]);
+    check(Game::Claim, with_rival(Err(No::NotFound), |it| it.answer(6, Err(No::NotFound))), &[P2]);
+    check(Game::Claim, with_rival(Err(No::NotFound), |it| it.double(7)), &[P2]);
+    check(Game::Claim, with_rival(Err(No::NotFound), |it| it.repeat(7, 4)), &[P2]);
+}
+
+#[test]
 fn p3_a_file_has_wrong_or_too_few_bytes_or_a_hard_error() {
     check(Game::Ledger, |it| it.answer(9, Ok(Answer::Data(None))), &[P3, P7]);
     check(Game::Ledger, |it| it.answer(9, data(1, Data::MIN_SIZE)), &[P3, P7]);
