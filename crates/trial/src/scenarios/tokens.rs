@@ -88,9 +88,8 @@ impl Tokens {
     /// Makes `rate` calls a second until told to stop, and then looks for every token.
     pub async fn pass(self: &Arc<Self>, rate: f64, cues: &Cues) -> Result<(Value, Vec<String>)> {
         cues.begin();
-        let began = Instant::now();
-        tokio::join!(self.keep_calling(rate, cues), self.keep_counting(cues));
-        let seconds = began.elapsed().as_secs_f64();
+        let (lasted, ()) = tokio::join!(self.keep_calling(rate, cues), self.keep_counting(cues));
+        let seconds = lasted.as_secs_f64();
         let census = self.census().await?;
 
         let mut state = self.state.lock();
@@ -121,8 +120,10 @@ impl Tokens {
         self.count - state.resting.len() - state.doubts.len()
     }
 
-    async fn keep_calling(self: &Arc<Self>, rate: f64, cues: &Cues) {
-        let (mut due, mut calls) = (Instant::now(), JoinSet::new());
+    /// Returns for how long calls fell due, once all of them have ended.
+    async fn keep_calling(self: &Arc<Self>, rate: f64, cues: &Cues) -> Duration {
+        let began = Instant::now();
+        let (mut due, mut calls) = (began, JoinSet::new());
         while !cues.is_over() {
             sleep(TICK).await;
             while let Some(ended) = calls.try_join_next() {
@@ -138,6 +139,7 @@ impl Tokens {
             }
         }
         calls.join_all().await;
+        due - began
     }
 
     async fn call(self: Arc<Self>, token: Token, due: Instant) {
