@@ -40,8 +40,8 @@ fn one_winner(round: &Round, save: &Record, claims: &[&Record]) -> Result<(), St
         return Ok(());
     };
     let is_listed = |call: &&Record| {
-        let path = call.op.paths().last().and_then(|path| path.strip_prefix(&round.dir));
-        path.is_some_and(|path| listing.contains_key(&path[1..]))
+        let path = call.op.paths().pop().unwrap_or_default();
+        path.get(round.dir.len() + 1..).is_some_and(|path| listing.contains_key(path))
     };
     let shown: Vec<_> = claims.iter().copied().chain([save]).filter(is_listed).collect();
     let is_among = |call: &Record| last_calls.iter().any(|last| last.op == call.op);
