@@ -5,6 +5,7 @@ use tidewater_protocol::Failure;
 use super::cluster::{Cluster, TINY, placement};
 use super::script::{FIRST, poll};
 use crate::memory::Image;
+use crate::message::{Message, Position};
 use crate::node::Request;
 
 #[derive(Debug, Clone, Copy)]
@@ -148,6 +149,50 @@ fn having_heard_everyone_an_old_disk_does_not_commit_for_a_deposed_leader() {
     let pending = cluster.propose(deposed, FIRST, "fork");
     assert_eq!(cluster.answer(pending), Err(Failure::Lost));
     cluster.expect(forgetful, &["precious"]);
+}
+
+/// The first vote is late, so no log shows the term, and only the term itself forbids a second.
+#[test]
+fn having_heard_everyone_an_old_disk_does_not_vote_twice_in_a_term() {
+    let mut cluster = Cluster::of(3);
+    let (term, rival) = (cluster.status(1).seat.term + 1, 3);
+    let old = [1, 2].map(|id| cluster.server(id).disks.image());
+    cluster.isolate(&[rival]);
+    (1..=3).for_each(|id| cluster.start(id));
+    let candidate = cluster.until(|it| (1..=2).find(|&id| it.status(id).seat.term == term));
+    let voter = 3 - candidate;
+    cluster.wait(|cluster| cluster.status(voter).seat.term == term);
+    cluster.cuts.insert((voter, candidate));
+    cluster.run(10);
+
+    cluster.server(voter).disks.restore(old[voter as usize - 1].clone());
+    cluster.start(voter);
+    cluster.cuts = [(candidate, rival), (rival, candidate)].into();
+    cluster.wait(|cluster| cluster.status(voter).proven);
+    cluster.isolate(&[candidate]);
+    assert!(!grants_vote(&mut cluster, voter, rival, term));
+    assert!(grants_vote(&mut cluster, voter, rival, term + 1), "only that term is sat out");
+}
+
+/// Canvasses `voter` in the name of `candidate`, as if others had let that pass its trial.
+fn grants_vote(cluster: &mut Cluster, voter: u32, candidate: u32, term: u64) -> bool {
+    let taped = |cluster: &Cluster, route| {
+        let parcels = cluster.tape.iter().flatten();
+        parcels.filter(|parcel| (parcel.from, parcel.to) == route).cloned().collect::<Vec<_>>()
+    };
+    cluster.tape = Some(Vec::new());
+    let mut parcel = cluster.until(|cluster| taped(cluster, (candidate, voter)).pop());
+    let (last, commit) = (Position { term: term - 1, index: 1000 }, Position::default());
+    parcel.envelope.messages = vec![(FIRST, Message::Canvass { term, trial: false, last, commit })];
+    cluster.deliver(parcel);
+    cluster.until(|cluster| {
+        let mut sent =
+            taped(cluster, (voter, candidate)).into_iter().flat_map(|it| it.envelope.messages);
+        sent.find_map(|(_, message)| match message {
+            Message::Vote { trial: false, granted, .. } => Some(granted),
+            _ => None,
+        })
+    })
 }
 
 #[test]
