@@ -13,11 +13,14 @@ use tidewater_protocol::{GroupId, Time, codec};
 use tidewater_store::{Fault, Store};
 
 use crate::members::Members;
-use crate::message::Position;
+use crate::message::{MAX_NUMBER, Position};
 use crate::{Mark, Placement};
 
 const CHECKPOINTS: u8 = 0;
 const STATES: u8 = 1;
+
+/// Each snapshot takes one generation, so no replica comes near this, and those below have successors.
+const MAX_GENERATION: u32 = 1 << 31;
 
 /// The header of the log.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -39,6 +42,18 @@ pub struct Record {
     pub terms: Vec<Position>,
     pub last_index: u64,
     pub proof: Option<Proof>,
+}
+
+impl Record {
+    /// Decodes a record, and checks that it describes a log.
+    pub fn decode(bytes: &[u8]) -> Result<Record, Fault> {
+        let record: Record = decode(bytes)?;
+        let end = Position { term: MAX_NUMBER, index: record.last_index };
+        let runs = record.terms.iter().chain(std::iter::once(&end));
+        let is_sound = record.term.max(record.last_index) < MAX_NUMBER
+            && runs.is_sorted_by(|a, b| a.term < b.term && a.index <= b.index);
+        if is_sound { Ok(record) } else { Err(Fault(format!("{record:?} makes no sense"))) }
+    }
 }
 
 /// Says that a replica may vote and be counted.
@@ -71,6 +86,19 @@ impl Applied {
 pub struct Checkpoint {
     pub applied: Applied,
     pub generation: u32,
+}
+
+impl Checkpoint {
+    /// Decodes a checkpoint, and checks that a replica can start from it.
+    fn decode(bytes: &[u8]) -> Result<Checkpoint, Fault> {
+        let checkpoint: Checkpoint = decode(bytes)?;
+        let Applied { position: Position { term, index }, members, .. } = &checkpoint.applied;
+        let is_sound = *term.max(index) < MAX_NUMBER
+            && (*term == 0) == (*index == 0)
+            && (members.placement.is_valid() || members.placement.nodes().next().is_none())
+            && checkpoint.generation < MAX_GENERATION;
+        if is_sound { Ok(checkpoint) } else { Err(Fault(format!("{checkpoint:?} makes no sense"))) }
+    }
 }
 
 pub fn checkpoint_key(group: GroupId) -> Bytes {
@@ -109,7 +137,7 @@ fn strange(key: &[u8]) -> Fault {
 pub fn checkpoints(store: &dyn Store) -> Result<Vec<(GroupId, Checkpoint)>, Fault> {
     let pairs = store.scan(&[CHECKPOINTS], &[STATES]);
     let read = |(key, value): (Bytes, Bytes)| {
-        Ok((group_in(&key).ok_or_else(|| strange(&key))?, decode(&value)?))
+        Ok((group_in(&key).ok_or_else(|| strange(&key))?, Checkpoint::decode(&value)?))
     };
     pairs.map(|pair| read(pair?)).collect()
 }
@@ -118,10 +146,28 @@ pub fn checkpoints(store: &dyn Store) -> Result<Vec<(GroupId, Checkpoint)>, Faul
 pub fn generations(store: &dyn Store) -> Result<Vec<(GroupId, u32)>, Fault> {
     let (mut found, mut from) = (Vec::new(), Bytes::from_static(&[STATES]));
     while let Some((key, _)) = store.scan(&from, &[STATES + 1]).next().transpose()? {
-        let named = group_in(&key).zip(generation_in(&key));
+        let named = group_in(&key).zip(generation_in(&key).filter(|&it| it < MAX_GENERATION));
         let (group, generation) = named.ok_or_else(|| strange(&key))?;
         found.push((group, generation));
         from = state_keys(group, generation).end;
     }
     Ok(found)
+}
+
+#[test]
+fn what_decodes_but_makes_no_sense_is_a_fault() {
+    let at = |term, index| Position { term, index };
+    let record = |terms: &[Position], last_index| {
+        let record = Record { terms: terms.to_vec(), last_index, ..Record::default() };
+        Record::decode(&codec::encode(&record)).is_ok()
+    };
+    assert!(record(&[], 0) && record(&[at(1, 1), at(3, 2)], 2));
+    assert!(!record(&[at(1, 5)], 4) && !record(&[at(3, 1), at(1, 2)], 2) && !record(&[], u64::MAX));
+
+    let checkpoint = |voter, generation| {
+        let voters = [tidewater_protocol::NodeId(voter)].into();
+        let applied = Applied::founding(Placement { voters, ..Placement::default() });
+        Checkpoint::decode(&codec::encode(&Checkpoint { applied, generation })).is_ok()
+    };
+    assert!(checkpoint(1, 0) && !checkpoint(0, 0) && !checkpoint(1, u32::MAX));
 }

@@ -9,7 +9,7 @@ use crate::layout::Applied;
 use crate::members::Members;
 
 /// No honest term or index comes near this, and sums below it cannot overflow.
-const MAX_NUMBER: u64 = 1 << 62;
+pub const MAX_NUMBER: u64 = 1 << 62;
 
 /// A generous guess at the size of a message, or of one entry or pair, without its bytes.
 pub const OVERHEAD_BYTES: usize = 32;

@@ -9,7 +9,7 @@ use tidewater_store::Fault;
 use super::{Node, Schedule};
 use crate::group::{Loader, Shared};
 use crate::job::Job;
-use crate::layout::{self, Applied, Checkpoint, Header};
+use crate::layout::{self, Applied, Checkpoint, Header, Record};
 use crate::members::Part;
 use crate::replica::{Context, Remains, Replica};
 use crate::{Config, Disks, LogWrite, Machine, Mark};
@@ -34,7 +34,7 @@ impl<M: Machine> Node<M> {
 
         let mut groups = remains_in_store(config, disks)?;
         for (group, record) in recovered.records {
-            groups.entry(group).or_default().record = layout::decode(&record)?;
+            groups.entry(group).or_default().record = Record::decode(&record)?;
         }
         let mut cx = Context::new(config, &header, disks.store.clone(), shared, load);
         let mut replicas = HashMap::default();
