@@ -14,13 +14,17 @@ pub async fn perform(client: &Client, op: &Op) -> Outcome {
     match ask(client, op).await {
         Ok((time, answer)) => Outcome::Answered(time, Ok(answer)),
         // The tree has no say in that, so to the model it is a write that was not taken.
-        Err(Error::No(No::NoSpace, _)) => Outcome::Refused,
+        Err(Error::No(No::NoSpace, _)) if needs_blocks(op) => Outcome::Refused,
         Err(Error::No(no, time)) => Outcome::Answered(time, Err(no)),
         Err(Error::Refused(_)) if op.is_write() => Outcome::Refused,
         Err(Error::OutcomeUnknown(_)) if op.is_write() => Outcome::Unknown,
         Err(Error::RetryLater(_)) if !op.is_write() => Outcome::RetryLater,
         Err(error) => panic!("{op} ended in: {error}"),
     }
+}
+
+fn needs_blocks(op: &Op) -> bool {
+    matches!(op, Op::Save { data, .. } if data.size > protocol::MAX_INLINE_BYTES as u64)
 }
 
 async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {

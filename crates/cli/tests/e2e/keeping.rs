@@ -174,6 +174,10 @@ fn three_times_the_capacity_passes_through_and_the_space_comes_back() {
         eventually("there is room", || used_bytes(&cluster) < 2 * capacity / 4);
     }
     eventually("all is given back", || used_bytes(&cluster) <= at_first + at_first / 20);
+    eventually("status says so too", || {
+        let said = ["east", "west"].map(|region| figure(&cluster, region, "used_bytes"));
+        said.into_iter().sum::<Option<u64>>().is_some_and(|said| said <= at_first + at_first / 10)
+    });
     shelf.assert_exact_for(&cluster, client);
     shelf.assert_exact_for(&cluster, &cluster.client("west"));
 }

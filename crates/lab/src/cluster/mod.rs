@@ -192,9 +192,12 @@ impl Cluster {
         self.until_at_rest().await?;
         let mut history = self.history();
         if self.shape.retention < PATIENCE {
-            // A listing is a snapshot, which can be pruned before a slow one has been read.
+            // A tree is listed by many requests at one time, which can be pruned before the last.
             history.retain(|record| {
-                !matches!((&record.op, record.result()), (Op::List { .. }, Some(Err(No::Pruned))))
+                !matches!(
+                    (&record.op, record.result()),
+                    (Op::List { recursive: true, .. }, Some(Err(No::Pruned)))
+                )
             });
         }
         check::all(&history)?;
