@@ -101,7 +101,7 @@ impl ClusterStatus {
             let newest = self.replicas(GroupId::Shard(shard)).max_by_key(|replica| replica.time)?;
             newest.backlog_bytes.get(index(region))
         };
-        self.map.shards.all().filter_map(backlog).sum()
+        self.map.shards.all().filter_map(backlog).copied().fold(0, u64::saturating_add)
     }
 
     /// The chores of `shard` that `region` has not finished copying, by a majority of its replicas

@@ -9,6 +9,10 @@ use tidewater_protocol::{Call, Failure, Method, Role, codec};
 
 use crate::Frame;
 
+/// The longest call from a user: twice the save of a file with the most spans. A decoded call can take
+/// twenty times the memory of its bytes.
+const MAX_USER_MESSAGE_BYTES: usize = 2 << 20;
+
 /// What a handler gets besides the call itself.
 pub struct Context {
     /// What the caller has proven itself to be. The method allows it.
@@ -124,6 +128,10 @@ impl<T> Table<T> {
         // This comes first, so that a client's bytes never reach the decoders meant for nodes.
         if !method.allows(role) {
             return Err(Failure::Forbidden);
+        }
+        let is_user = !matches!(**role, Role::Node(_) | Role::Admin);
+        if is_user && frame.message.len() > MAX_USER_MESSAGE_BYTES {
+            return Err(Failure::Malformed(format!("{method:?}: it is too long")));
         }
         handler(Context { role: role.clone(), payload: frame.payload }, &frame.message)
     }

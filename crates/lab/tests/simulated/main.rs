@@ -6,6 +6,7 @@
 mod contents;
 mod disks;
 mod failover;
+mod hostile;
 mod one_client;
 mod patience;
 mod races;

@@ -86,6 +86,13 @@ async fn unknown_and_oversized_calls_fail_alone() {
     echo(&peer).await.unwrap();
 }
 
+#[tokio::test]
+async fn only_nodes_and_operators_may_make_very_long_calls() {
+    let (fixture, long) = (Fixture::new(), Echo("x".repeat(3 << 20)));
+    assert!(matches!(fixture.peer(&Role::Host).call(&long).await, Err(Failure::Malformed(_))));
+    fixture.peer(&Role::Admin).call(&long).await.unwrap();
+}
+
 /// Connects with a good credential, to then write whatever it likes.
 async fn raw(fixture: &Fixture, version: &str) -> std::io::Result<TlsStream<TcpStream>> {
     let file = fixture.file(&Role::Host);

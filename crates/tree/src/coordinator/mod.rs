@@ -119,7 +119,10 @@ impl Coordinator {
             Command::Begin(begin) if self.undecided.contains(&begin.request.id) => {}
             Command::Begin(begin) => match outcomes::recall(state, &begin.request.id, *now)? {
                 Some(reply) => return Ok(Some(reply)),
-                None => self.start_or_queue(state, TxnId(index), *begin)?,
+                None => {
+                    let phase = self.line_up(state, *begin)?;
+                    self.save(state, TxnId(index), phase);
+                }
             },
             Command::Advance { decide, finish } => {
                 finish.into_iter().for_each(|txn| self.finish(state, txn));
@@ -141,20 +144,14 @@ impl Coordinator {
         outcomes::any_expired(state, now)
     }
 
-    fn start_or_queue(
-        &mut self,
-        state: &mut dyn State,
-        txn: TxnId,
-        mut begin: Begin,
-    ) -> Result<(), Fault> {
+    /// Whether a transaction can start now, or has to wait.
+    fn line_up(&mut self, state: &dyn State, mut begin: Begin) -> Result<Phase, Fault> {
         let locks = locks_for(state, &mut begin)?;
         if self.held.excludes(&locks) || self.wanted.excludes(&locks) {
             self.wanted.take(&locks, Time::ZERO);
-            self.save(state, txn, Phase::Waiting(begin));
-        } else {
-            self.save(state, txn, Phase::Preparing(begin, locks));
+            return Ok(Phase::Waiting(begin));
         }
-        Ok(())
+        Ok(Phase::Preparing(begin, locks))
     }
 
     /// Decisions free locks, and change which locks the waiting need. So they all line up again.
@@ -162,7 +159,11 @@ impl Coordinator {
         self.wanted = Locks::default();
         for txn in self.waiting.clone() {
             if let Some(Phase::Waiting(begin)) = self.remove(txn) {
-                self.start_or_queue(state, txn, begin)?;
+                match self.line_up(state, begin)? {
+                    // Its row stands. Otherwise each decision would write the whole queue again.
+                    waiting @ Phase::Waiting(_) => self.insert(txn, waiting),
+                    started => self.save(state, txn, started),
+                }
             }
         }
         Ok(())

@@ -101,9 +101,10 @@ impl Survey<'_> {
             let answers = if cut_off { !heard.is_dead(self.map) } else { !heard.is_silent() };
             if answers {
                 health.disks += 1;
-                health.capacity_bytes += self.report(disk).capacity_bytes;
-                health.used_bytes += self.report(disk).used_bytes;
-                room_bytes += self.report(disk).room_bytes;
+                let report = self.report(disk);
+                health.capacity_bytes = health.capacity_bytes.saturating_add(report.capacity_bytes);
+                health.used_bytes = health.used_bytes.saturating_add(report.used_bytes);
+                room_bytes = report.room_bytes.saturating_add(room_bytes);
             }
             if !answers || !heard.report.map_or(cut_off, |report| report.checked) {
                 degraded.extend(&self.catalog.load_of(disk.at.disk).volumes);
@@ -142,8 +143,14 @@ impl Survey<'_> {
             self.catalog.check_machines(region, kept)?;
             let (kept, left): (Vec<_>, Vec<_>) =
                 self.catalog.disks_in(region).partition(|disk| kept(disk));
-            let moved: u64 = left.into_iter().map(|disk| self.report(disk).used_bytes).sum();
-            let room: u64 = kept.into_iter().map(|disk| self.report(disk).room_bytes).sum();
+            let moved = left
+                .into_iter()
+                .map(|disk| self.report(disk).used_bytes)
+                .fold(0, u64::saturating_add);
+            let room = kept
+                .into_iter()
+                .map(|disk| self.report(disk).room_bytes)
+                .fold(0, u64::saturating_add);
             if moved > room {
                 return Err(format!("{moved} bytes would have to fit in {room}"));
             }

@@ -257,11 +257,15 @@ fn a_cut_off_region_is_not_dead_and_stops_nobody() {
         assert_eq!((world.tick(), world.health(WEST).degraded_volumes), (0, 0));
     }
     // The nodes find their way back one by one.
-    for first in 10..=17 {
+    for first in 10..=16 {
         world.silence(first..=16);
         world.wait(1);
-        assert!(world.rebuilders(WEST).is_empty());
+        assert_eq!(world.successors(WEST), []);
     }
+    // Only with all of them back may it even out their shares.
+    world.silence([]);
+    world.wait(1);
+    assert!(world.rebuilders(WEST).is_empty());
 }
 
 #[test]
@@ -354,6 +358,18 @@ fn a_crowded_disk_sheds_one_volume_at_a_time() {
     fill(&mut world.nodes.get_mut(&NodeId(1)).unwrap()[0], 95);
     world.wait(2);
     assert_eq!(world.successors(EAST).len(), 1);
+}
+
+#[test]
+fn absurd_sizes_of_disks_do_not_overflow() {
+    let mut world = World::started(&[8]);
+    for disk in world.nodes.values_mut().flatten() {
+        (disk.capacity_bytes, disk.room_bytes) = (u64::MAX, u64::MAX);
+    }
+    world.tick();
+    assert_eq!(world.health(EAST).capacity_bytes, u64::MAX);
+    let disks = vec![world.nodes[&NodeId(1)][0].id];
+    assert_eq!(world.survey().check_drain(&Drain { disks, draining: true }), Ok(()));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What is wrong with an operation whatever the tree holds.
 
+use tidewater_protocol::block::MAX_SPAN_BYTES;
 use tidewater_protocol::write::{NewContents, NewFile, Op};
 use tidewater_protocol::{
     ClusterMap, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, No,
@@ -22,7 +23,10 @@ fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), No> {
         NewContents::Stored(layout) if layout.spans.len() > MAX_SPANS => Err(No::TooLarge),
         NewContents::Stored(layout)
             if layout.spans.is_empty()
-                || layout.spans.iter().any(|span| span.len == 0)
+                || layout
+                    .spans
+                    .iter()
+                    .any(|span| !(1..=MAX_SPAN_BYTES).contains(&(span.len as usize)))
                 || !map.shards.contains(file.id.home())
                 || usize::from(layout.origin.0) >= map.regions.len() =>
         {

@@ -124,14 +124,17 @@ pub fn owned(state: &dyn State, removed: &Removed) -> Result<Option<File>, Fault
 
 /// Whether a version can be restored, and no later one of its name can.
 pub fn is_last_removed(state: &dyn State, removed: &Removed) -> Result<bool, Fault> {
-    let mut last = None;
-    for row in PAST_ENTRIES.scan(state, &removed.dir, &removed.until) {
-        let ((_, until, name), past) = row?;
+    // This comes first, so that a time that is made up does not cost a scan of the whole history.
+    if PAST_ENTRIES.get(state, &key(removed))?.is_none_or(|past| past.ending != Ending::Removed) {
+        return Ok(false);
+    }
+    for row in PAST_ENTRIES.scan(state, &removed.dir, &removed.until.next()) {
+        let ((_, _, name), past) = row?;
         if name == removed.name && past.ending == Ending::Removed {
-            last = Some(until);
+            return Ok(false);
         }
     }
-    Ok(last == Some(removed.until))
+    Ok(true)
 }
 
 /// Hands a removed version's file to a new entry. The version stays, for reads at its time.

@@ -6,7 +6,7 @@ use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::read::{
     Answer, Found, List, ListRemoved, Listed, Lookup, Page, RemovedPage, Scope, StatDir, When,
 };
-use tidewater_protocol::{Access, Call, DirId, Directory, Name, No, Time, Timed};
+use tidewater_protocol::{Access, Call, DirId, Directory, MAX_DEPTH, Name, No, Time, Timed};
 use tidewater_store::{Fault, State};
 
 use super::{Shard, dirs, history};
@@ -78,6 +78,9 @@ impl Reading {
         now: Time,
     ) -> Result<Option<Answer<Q::Value>>, Fault> {
         let dir = &query.scope().dir;
+        if dir.via.len() > MAX_DEPTH {
+            return Ok(Some(Timed { time: Time::ZERO, value: Err(No::NameTooLong) }));
+        }
         let on_path = shard.intents.on_path(dir);
         let on_target = match query.name() {
             _ if planted::is(Bug::ReadPastIntent) => None,

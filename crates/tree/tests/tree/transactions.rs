@@ -3,6 +3,7 @@
 use tidewater_protocol::read::{List, When};
 use tidewater_protocol::write::{Change, HORIZON, Op};
 use tidewater_protocol::{DirId, Failure, No, Place, Resolved, Time, User};
+use tidewater_store::State;
 use tidewater_tree::coordinator;
 use tidewater_tree::shard::{Command, Output, Reading};
 
@@ -194,4 +195,20 @@ fn a_directory_id_is_not_used_again_after_its_directory_is_removed() {
     world.run(Op::RemoveDir { at: at(DirId::ROOT, "a") }).unwrap();
     let request = world.request(Op::MakeDir { at: at(DirId::ROOT, "a"), mode: 0o755 });
     assert_eq!(world.send(&request).unwrap().value, Ok(Some(DirId(12))));
+}
+
+#[test]
+fn a_decision_does_not_write_the_whole_queue_again() {
+    let mut world = moving();
+    for _ in 0..100 {
+        let request = world.request(mv(at(A, "f"), at(B, "f")));
+        world.begin(&request);
+    }
+    let rows = |world: &World| world.coordinator.state.scan(&[], &[0xff]).flatten().collect();
+    let before: Vec<_> = rows(&world);
+    world.advance();
+    // A row that was not written still has the very same bytes.
+    let mut written = rows(&world);
+    written.retain(|(_, row)| before.iter().all(|(_, old)| old.as_ptr() != row.as_ptr()));
+    assert!(written.len() < 10);
 }
