@@ -30,4 +30,4 @@ pub use platform::{
 };
 pub use router::{Context, Router};
 pub use server::{Server, serve};
-pub use tls::Authority;
+pub use tls::{Authority, frames_over};

@@ -143,7 +143,7 @@ impl FrameReceiver for Receiving {
             sleep_until(arrival).await;
             to.world().network().until_open(from, to).await;
             self.process.step().await;
-            Ok(frames)
+            Ok(to.take_in(frames))
         })
     }
 }

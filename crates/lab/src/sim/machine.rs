@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_net::Env;
+use tidewater_net::{Env, Frame};
 use tidewater_protocol::{RegionId, Role, Time};
 
 use super::process::Process;
@@ -26,12 +26,15 @@ struct Shared {
     state: Mutex<State>,
 }
 
+type Tamper = Box<dyn FnMut(&mut Frame) + Send>;
+
 struct State {
     process: Option<Arc<Process>>,
     on_death: Option<Box<dyn FnOnce(Death) + Send>>,
     /// After how many more steps the process dies, and how.
     fuse: Option<(u32, Death)>,
     has_power: bool,
+    tamper: Option<Tamper>,
     clock_error_ns: i64,
     disk_latency_ms: RangeInclusive<u64>,
 }
@@ -55,6 +58,7 @@ impl Machine {
             on_death: None,
             fuse: None,
             has_power: true,
+            tamper: None,
             clock_error_ns: 0,
             disk_latency_ms: Self::DISK_LATENCY_MS,
         });
@@ -135,6 +139,18 @@ impl Machine {
     /// Where it is.
     pub fn region(&self) -> RegionId {
         self.0.region
+    }
+
+    /// Lets `tamper` change each frame that reaches this machine from now on.
+    pub fn tamper(&self, tamper: impl FnMut(&mut Frame) + Send + 'static) {
+        self.0.state.lock().tamper = Some(Box::new(tamper));
+    }
+
+    pub(super) fn take_in(&self, mut frames: Vec<Frame>) -> Vec<Frame> {
+        if let Some(tamper) = &mut self.0.state.lock().tamper {
+            frames.iter_mut().for_each(tamper);
+        }
+        frames
     }
 
     pub(super) fn index(&self) -> usize {

@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 
 pub use authority::Authority;
+pub use framing::connection as frames_over;
 pub use identity::Identity;
 
 use crate::{ClusterFile, ConfigError, Connection, Listener, Platform, Routes};

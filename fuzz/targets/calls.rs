@@ -1,0 +1,92 @@
+//! A client makes any calls that it may, to whole nodes in two regions. Some are damaged on the way.
+//!
+//! No node may stop. Others must still be served, and survive reading whatever it has saved.
+#![no_main]
+
+use std::time::Duration;
+
+use tidewater_fuzz::{Dice, Edit, on_cluster};
+use tidewater_lab::cluster::Cluster;
+use tidewater_net::Peers;
+use tidewater_protocol::block::{FetchBlock, ReadBlock, ReportDamage, WriteBlock};
+use tidewater_protocol::node::{CatchUp, Hello, Instant, Status};
+use tidewater_protocol::read::{GetLayout, List, ListRemoved, Lookup, Resolve, StatDir};
+use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes};
+use tidewater_protocol::write::Mutate;
+use tidewater_protocol::{Call, Method, NodeKind, RegionId, Role, codec};
+use tokio::time::{sleep, timeout};
+
+const PATIENCE: Duration = Duration::from_millis(300);
+
+struct Attacker<'a> {
+    dice: Dice<'a>,
+    cluster: &'a Cluster,
+    peers: Peers,
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| on_cluster(2, async |cluster| {
+    let honest = cluster.caller(RegionId::PRIMARY).await?;
+    let env = cluster.world.add_machine("attacker", RegionId::PRIMARY).boot(Role::Host, drop);
+    let mut attacker = Attacker { dice: Dice::new(input), cluster, peers: Peers::new(env) };
+    attacker.dice.epoch = honest.client.now();
+    while attacker.dice.has_more() {
+        attacker.strike().await;
+    }
+    // This gives the other region time to try to copy what was saved.
+    sleep(PATIENCE).await;
+    let client = honest.client.with_timeout(PATIENCE);
+    for name in ["/a", "/b"] {
+        _ = client.get(name).await;
+    }
+    honest.must("mkdir /still-serving").await.map(drop)
+}));
+
+impl Attacker<'_> {
+    async fn strike(&mut self) {
+        use NodeKind::{Meta, Storage};
+        let allowed: Vec<_> = Method::ALL.iter().filter(|it| it.allows(&Role::Host)).collect();
+        match allowed.get(usize::from(self.dice.byte()) % 32).unwrap_or(&&Method::Mutate) {
+            Method::Hello => self.call::<Hello>(Meta).await,
+            Method::Status => self.call::<Status>(Meta).await,
+            Method::Instant => self.call::<Instant>(Meta).await,
+            Method::CatchUp => self.call::<CatchUp>(Meta).await,
+            Method::Resolve => self.call::<Resolve>(Meta).await,
+            Method::Lookup => self.call::<Lookup>(Meta).await,
+            Method::StatDir => self.call::<StatDir>(Meta).await,
+            Method::List => self.call::<List>(Meta).await,
+            Method::ListRemoved => self.call::<ListRemoved>(Meta).await,
+            Method::GetLayout => self.call::<GetLayout>(Meta).await,
+            Method::Mutate => self.call::<Mutate>(Meta).await,
+            Method::GetVolumes => self.call::<GetVolumes>(Meta).await,
+            Method::OpenVolumes => self.call::<OpenVolumes>(Meta).await,
+            Method::Health => self.call::<Health>(Meta).await,
+            Method::WriteBlock => self.call::<WriteBlock>(Storage).await,
+            Method::ReadBlock => self.call::<ReadBlock>(Storage).await,
+            Method::FetchBlock => self.call::<FetchBlock>(Storage).await,
+            Method::ReportDamage => self.call::<ReportDamage>(Storage).await,
+            other => panic!("clients may call {other:?}, so it belongs here"),
+        }
+    }
+
+    /// Sends it both as a call and as a notice, since a node takes each method as only one of them.
+    async fn call<C: Call>(&mut self, kind: NodeKind) {
+        let how = self.dice.byte();
+        let node = &self.cluster.nodes(RegionId(how % 2), kind)[0].machine;
+        let Some(call) = self.dice.draw::<C>() else { return };
+        if how >= 224 {
+            let (edit, genuine) = (Edit::draw(&mut self.dice), codec::encode(&call));
+            node.tamper(move |frame| {
+                if frame.method == C::METHOD as u8
+                    && frame.message == genuine
+                    && !genuine.is_empty()
+                {
+                    frame.message = edit.apply(&genuine);
+                }
+            });
+        }
+        let peer = self.peers.at(node.name());
+        peer.notify(&call);
+        _ = timeout(PATIENCE, peer.call(&call)).await;
+        node.tamper(|_| ());
+    }
+}

@@ -1,0 +1,246 @@
+//! Hostile requests in any order with the steps of transactions, applied to the state machines.
+//!
+//! A panic or a fault here would stop every replica, at every start. At the end all transactions must
+//! finish, and then rows are damaged, which may cause faults but no panic.
+#![no_main]
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::Deserialize;
+use tidewater_fuzz::{Dice, Edit};
+use tidewater_lab::cluster::Shape;
+use tidewater_protocol::read::{List, ListRemoved, Lookup, Resolve, StatDir};
+use tidewater_protocol::registry::{Drain, Heartbeat, VolumeChanges};
+use tidewater_protocol::txn::Steps;
+use tidewater_protocol::upkeep::Task;
+use tidewater_protocol::volume::{GetVolumes, OpenVolumes};
+use tidewater_protocol::write::Mutate;
+use tidewater_protocol::{ClusterMap, DirId, GroupId, RegionId, ShardId, Time};
+use tidewater_store::{Fault, MemoryState, State};
+use tidewater_tree::coordinator::{self, Begin, Driver};
+use tidewater_tree::registry::{self, Census};
+use tidewater_tree::shard::{self, Query, Reading};
+use tidewater_tree::{Coordinator, Inspection, Registry, Shard, validate};
+
+const SHARDS: usize = 2;
+
+#[derive(Deserialize)]
+enum Event {
+    Mutate(Mutate),
+    /// The same, and all transactions then finish.
+    Complete(Mutate),
+    Deliver,
+    DeliverAgain(usize),
+    Advance,
+    Restart,
+    Prune(Time),
+    Upkeep(usize, Task),
+    Wait(u16),
+    Read(Read),
+    Registry(registry::Command),
+    Hear(Heartbeat),
+    Plan(u64),
+}
+
+#[derive(Deserialize)]
+enum Read {
+    Lookup(Lookup),
+    StatDir(StatDir),
+    List(List),
+    ListRemoved(ListRemoved),
+    Resolve(Resolve),
+    Inspect(Bytes),
+    Survey(GetVolumes, OpenVolumes, VolumeChanges, Drain),
+}
+
+#[derive(Default)]
+struct Replica {
+    state: MemoryState,
+    now: Time,
+}
+
+/// Shards and the registry are loaded for each use, so their rows are always read back.
+struct Groups {
+    map: ClusterMap,
+    shards: [Replica; SHARDS],
+    coordinator: (Coordinator, Replica),
+    registry: MemoryState,
+    census: Census,
+    driver: Driver,
+    delivered: Vec<Steps>,
+    entries: u64,
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let (mut dice, mut groups) = (Dice::new(input), Groups::new());
+    let (damage, read) = ((dice.place(), Edit::draw(&mut dice)), dice.draw());
+    while dice.has_more() {
+        dice.draw().into_iter().for_each(|event| groups.handle(event).unwrap());
+    }
+    groups.finish().unwrap();
+    groups.damage(damage);
+    _ = Coordinator::load(groups.map.shards, &groups.coordinator.1.state);
+    read.into_iter().for_each(|read| _ = groups.read(read));
+});
+
+impl Groups {
+    fn new() -> Groups {
+        let shape = Shape { regions: 2, voters: 1, learners: 1, ..Shape::default() };
+        let map = Shape { shards: SHARDS as u16, storage_nodes: 6, ..shape }.map();
+        let coordinator = Coordinator::load(map.shards, &MemoryState::default()).unwrap();
+        let coordinator = (coordinator, Replica::default());
+        let (shards, registry, census, driver, delivered, entries) = Default::default();
+        Groups { map, shards, coordinator, registry, census, driver, delivered, entries }
+    }
+
+    fn handle(&mut self, event: Event) -> Result<(), Fault> {
+        match event {
+            Event::Mutate(request) => self.mutate(request)?,
+            Event::Complete(request) => self.mutate(request).and_then(|()| self.finish())?,
+            Event::Deliver => _ = self.deliver()?,
+            Event::DeliverAgain(number) => {
+                if let Some(steps) = self.delivered.get(number).cloned() {
+                    self.on_shard(steps.shard.0.into(), shard::Command::Steps(steps))?;
+                }
+            }
+            Event::Advance => _ = self.advance()?,
+            Event::Restart => {
+                self.coordinator.0 = Coordinator::load(self.map.shards, &self.coordinator.1.state)?;
+                self.driver = Driver::default();
+            }
+            Event::Prune(until) => {
+                self.on_coordinator(coordinator::Command::Prune)?;
+                (0..SHARDS)
+                    .try_for_each(|id| self.on_shard(id, shard::Command::Prune(until)).map(drop))?;
+            }
+            Event::Upkeep(id, task) => {
+                _ = self.on_shard(id % SHARDS, shard::Command::Upkeep(task))?
+            }
+            Event::Wait(minutes) => {
+                let pause = Duration::from_mins(minutes.into());
+                let replicas = self.shards.iter_mut().chain([&mut self.coordinator.1]);
+                replicas.for_each(|replica| replica.now = replica.now + pause);
+            }
+            Event::Read(read) => self.read(read)?,
+            Event::Registry(command) => {
+                self.registry()?.apply(&mut self.registry, Time::ZERO, command)?;
+            }
+            Event::Hear(heartbeat) => self.census.hear(&self.map, &heartbeat),
+            Event::Plan(random) => {
+                let mut registry = self.registry()?;
+                registry.tick(&mut self.census);
+                let plan = registry::Command::Amend(registry.survey(&self.census).plan(random));
+                registry.apply(&mut self.registry, Time::ZERO, plan)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn mutate(&mut self, request: Mutate) -> Result<(), Fault> {
+        match request.op.group(self.map.shards) {
+            _ if validate(&request.op, &self.map).is_err() => Ok(()),
+            GroupId::Shard(id) => {
+                self.on_shard(id.0.into(), shard::Command::Mutate(request.into())).map(drop)
+            }
+            _ => {
+                let begin = Begin { request, new_dir: DirId(1) };
+                self.on_coordinator(coordinator::Command::Begin(begin.into()))
+            }
+        }
+    }
+
+    /// Takes one batch to its shard, if there is one.
+    fn deliver(&mut self) -> Result<bool, Fault> {
+        self.driver.handle_changes(&self.coordinator.0);
+        let Some(steps) = self.driver.poll_steps() else { return Ok(false) };
+        let output = self.on_shard(steps.shard.0.into(), shard::Command::Steps(steps.clone()))?;
+        let shard::Output::Votes(votes) = output else { panic!("{output:?}") };
+        self.delivered.push(steps.clone());
+        self.driver.handle_votes(steps, votes);
+        Ok(true)
+    }
+
+    fn advance(&mut self) -> Result<bool, Fault> {
+        let Some(command) = self.driver.poll_command() else { return Ok(false) };
+        self.on_coordinator(command).map(|()| true)
+    }
+
+    /// A livelock shows as a timeout.
+    fn finish(&mut self) -> Result<(), Fault> {
+        while self.advance()? | self.deliver_to_each()? {}
+        assert_eq!(self.coordinator.0.open(), 0, "a transaction is stuck");
+        (0..SHARDS).try_for_each(|id| self.shard(id).map(|shard| assert_eq!(shard.intents(), 0)))
+    }
+
+    fn deliver_to_each(&mut self) -> Result<bool, Fault> {
+        (0..SHARDS).try_fold(false, |any, _| Ok(any | self.deliver()?))
+    }
+
+    fn read(&self, read: Read) -> Result<(), Fault> {
+        let Replica { state, now } = &self.coordinator.1;
+        match read {
+            Read::Lookup(query) => self.query(query),
+            Read::StatDir(query) => self.query(query),
+            Read::List(query) => self.query(query),
+            Read::ListRemoved(query) => self.query(query),
+            Read::Resolve(call) => {
+                coordinator::resolve(state, &call.user, &call.names, *now).map(drop)
+            }
+            Read::Inspect(from) => {
+                let page =
+                    || Inspection::new(if from.len() == 1 { Bytes::new() } else { from.clone() });
+                coordinator::inspect(state, &mut page())?;
+                self.shard(0)?.inspect(&self.shards[0].state, RegionId(1), &mut page())
+            }
+            Read::Survey(get, open, changes, drain) => {
+                let registry = self.registry()?;
+                let survey = registry.survey(&self.census);
+                _ = (survey.volumes(&get), survey.opening(&open, 1), survey.changes(&changes));
+                _ = (survey.health(get.region, open.region), survey.disks(get.region));
+                _ = survey.check_drain(&drain);
+                Ok(())
+            }
+        }
+    }
+
+    fn query(&self, query: impl Query) -> Result<(), Fault> {
+        let id = usize::from(self.map.shards.of(query.scope().dir.id).0);
+        let Replica { state, now } = &self.shards[id];
+        Reading::new(query.scope().when).poll(&query, &self.shard(id)?, state, *now).map(drop)
+    }
+
+    /// Damages the key or the value of one row in each group.
+    fn damage(&mut self, (number, edit): (usize, Edit)) {
+        let replicas = self.shards.iter_mut().chain([&mut self.coordinator.1]);
+        for state in replicas.map(|replica| &mut replica.state).chain([&mut self.registry]) {
+            let rows: Vec<_> = state.scan(&[], &[u8::MAX]).flatten().collect();
+            match rows.get(number / 2 % rows.len().max(1)).cloned() {
+                Some((key, value)) if number % 2 == 0 => state.put(key, edit.apply(&value)),
+                Some((key, value)) => state.put(edit.apply(&key), value),
+                None => {}
+            }
+        }
+    }
+
+    fn shard(&self, id: usize) -> Result<Shard, Fault> {
+        Shard::load(ShardId(id as u16), &self.map, &self.shards[id].state)
+    }
+
+    fn registry(&self) -> Result<Registry, Fault> {
+        Registry::load(&self.map, &self.registry)
+    }
+
+    fn on_shard(&mut self, id: usize, command: shard::Command) -> Result<shard::Output, Fault> {
+        let mut shard = self.shard(id)?;
+        let Replica { state, now } = &mut self.shards[id];
+        *now = now.next();
+        shard.apply(state, now, command)
+    }
+
+    fn on_coordinator(&mut self, command: coordinator::Command) -> Result<(), Fault> {
+        let (coordinator, Replica { state, now }) = &mut self.coordinator;
+        (self.entries, *now) = (self.entries + 1, now.next());
+        coordinator.apply(state, self.entries, now, command).map(drop)
+    }
+}
