@@ -41,6 +41,11 @@ whose load average was about 100 from other work. The coordinator's leader was a
 - **That the coordinator was slow because of two-phase commit.** It did 475 `mkdir`s a second after a million files were made.
   A profile had 73% of the servers' time in copying and hashing. Our reading was that one table's filter had outgrown a shard of
   fjall's cache, and was read anew for each key. With partitioned filters and indexes the same run gave 2,879.
+- **That a write which may have been sent is worth the whole timeout**, in the hope of learning its outcome. An audit sent a rename
+  through a mount just after its region was cut off. The kernel held both directories' locks for those 30 s, so reads there stalled and later
+  writes were not refused in time. Now such a write ends as "outcome unknown" once as many nodes as the region has replicas say, in a row,
+  that they cannot reach the primary. They say so after 1.5 s without a word from *any* of its nodes, which one leader's failover does not cause.
+  The price is that a cut of a few seconds leaves an outcome unknown that waiting would have settled.
 
 ## Paths
 

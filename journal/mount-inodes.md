@@ -15,6 +15,13 @@ is one request a component. Readdirplus saves nothing while names may not be cac
 so two entries share an inode only if their contents agree, and their owner or place. A draft needs its number before it has an id,
 and a second upload needs a second id, so `Client::create_again` keeps the random part.
 
+**A rename that never arrives.** An audit had two mounts make the same rename at once, and both got 0 in 20 of 287 races. The kernel looks up
+the source and then the target. If the other mount's move falls in between, both are one inode, and a rename between hard links does nothing.
+An inode for each name would cure that, but our FUSE library shows the kernel's node id as the inode number, a moved file would lose its
+cache and its locks, and a moved directory those who are in it. Instead, a thread whose last request found the same inode under another name
+gets `ESTALE`, and the kernel starts the rename over. It gets it twice, since the first error only drops a cached name. A thread that `/proc`
+shows to be in another system call is spared.
+
 **Memory.** The kernel forgets inodes only under pressure, so beyond 100,000 files the mount asks it to. Listing a million entries still
 peaked at 385 MB. We guessed that those requests could not keep up, and had the kernel refuse inodes in listings instead: 418 MB. Counting
 showed the table had stayed near its bound; most of the memory was the allocator's huge pages, with 32 threads. With 8 threads and no huge

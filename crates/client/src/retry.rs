@@ -71,6 +71,8 @@ pub(crate) struct Retry<'a> {
     attempt_began: Instant,
     failures: usize,
     untrusted_in_a_row: usize,
+    /// How many nodes in a row have said that they cannot reach the primary, dead ones aside.
+    cut_off_in_a_row: usize,
     may_have_applied: bool,
 }
 
@@ -87,6 +89,7 @@ impl<'a> Retry<'a> {
             attempt_began: began,
             failures: 0,
             untrusted_in_a_row: 0,
+            cut_off_in_a_row: 0,
             may_have_applied: false,
         }
     }
@@ -124,6 +127,11 @@ impl<'a> Retry<'a> {
         self.may_have_applied |= self.purpose == Purpose::Write && failure.may_have_applied();
         let untrusted = matches!(failure, Failure::Untrusted(_));
         self.untrusted_in_a_row = if untrusted { self.untrusted_in_a_row + 1 } else { 0 };
+        self.cut_off_in_a_row = match failure {
+            Failure::PrimaryUnreachable => self.cut_off_in_a_row + 1,
+            Failure::Unreachable => self.cut_off_in_a_row,
+            _ => 0,
+        };
         if self.attempt_began.elapsed() >= self.patience {
             self.patience *= 2;
         }
@@ -142,7 +150,9 @@ impl<'a> Retry<'a> {
         match failure {
             // One node's certificate may be bad while the others' are good.
             Failure::Untrusted(_) => self.untrusted_in_a_row >= nodes,
-            Failure::PrimaryUnreachable => self.purpose == Purpose::Write && !self.may_have_applied,
+            // An unknown outcome is dearer than a refusal, so it takes more than one node's word.
+            Failure::PrimaryUnreachable if self.may_have_applied => self.cut_off_in_a_row >= nodes,
+            Failure::PrimaryUnreachable => self.purpose == Purpose::Write,
             _ => !failure.is_transient(),
         }
     }
@@ -152,6 +162,7 @@ impl<'a> Retry<'a> {
     fn pause(&self, failure: &Failure, nodes: usize) -> Duration {
         let pause = match failure {
             Failure::Busy => self.began.elapsed(),
+            Failure::PrimaryUnreachable if self.may_have_applied => return Duration::ZERO,
             _ if self.failures < nodes => return Duration::ZERO,
             _ => self.began.elapsed() / 4,
         };

@@ -48,7 +48,13 @@ pub struct Fuse {
 }
 
 impl Fuse {
+    /// The caller of anything but a lookup. It is not between the two lookups of a rename.
     fn caller(&self, context: &Context) -> Caller {
+        self.fs.sightings.take(context.pid());
+        self.identify(context)
+    }
+
+    fn identify(&self, context: &Context) -> Caller {
         let (client, thread) = (&self.fs.client, context.pid());
         match context.uid().zip(context.gid()).filter(|_| self.speaks_for_anyone) {
             Some((uid, gid)) => Caller::new(client, thread, uid, gid),
@@ -87,7 +93,7 @@ impl AsyncFilesystem for Fuse {
     }
 
     async fn lookup(&self, cx: &Context, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
-        Ok(entry(self.fs.lookup(&self.caller(cx), self.fs.place(parent.0, name)?).await?))
+        Ok(entry(self.fs.lookup(&self.identify(cx), self.fs.place(parent.0, name)?).await?))
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -101,6 +107,7 @@ impl AsyncFilesystem for Fuse {
         ino: INodeNo,
         _: Option<FileHandle>,
     ) -> Result<AttrResponse> {
+        self.fs.sightings.take(cx.pid());
         // Anyone who has reached an inode may see its attributes.
         let anyone = Caller { thread: cx.pid(), client: self.fs.client.clone() };
         Ok(AttrResponse::new(NO_TIME, self.fs.attributes(&anyone, ino.0).await?.into()))

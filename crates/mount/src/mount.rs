@@ -147,6 +147,7 @@ fn widen_read_ahead(directory: &Path) -> io::Result<()> {
 async fn trim(fs: Arc<FileSystem>, kernel: Notifier) {
     loop {
         tokio::time::sleep(TRIM_EVERY).await;
+        fs.sightings.drop_old();
         let surplus = fs.inodes.lock().surplus(MAX_KNOWN_FILES, || fs.open_inodes());
         let kernel = kernel.clone();
         let drop_names = move || {

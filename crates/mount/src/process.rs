@@ -21,6 +21,15 @@ const PF_FORKNOEXEC: u32 = 0x40;
 const FLAGS_FIELD: usize = 6;
 const EXIT_CODE_FIELD: usize = 49;
 
+/// The system calls that can rename.
+const RENAMING_CALLS: &[libc::c_long] = &[
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+    libc::SYS_renameat,
+    libc::SYS_renameat2,
+    libc::SYS_io_uring_enter,
+];
+
 /// A thread, as it was a moment ago.
 pub struct Thread {
     pub id: Pid,
@@ -91,6 +100,14 @@ impl Thread {
         let living = siblings.into_iter().filter_map(Thread::find).find(|other| !other.is_exiting);
         living.map_or(Ok(Hold::None), |other| hold_in_table(other.id, inode))
     }
+}
+
+/// False only if the thread is seen to wait in some other system call. This takes the lock that
+/// `exec` holds, so it is only for a thread that is walking a path, and cannot be that far into one.
+pub fn may_be_renaming(thread: Pid) -> bool {
+    let state = read_text(&format!("/proc/{thread}/syscall")).unwrap_or_default();
+    let call = state.split(' ').next().and_then(|number| number.parse().ok());
+    call.is_none_or(|call| RENAMING_CALLS.contains(&call))
 }
 
 fn hold_in_table(thread: Pid, inode: u64) -> io::Result<Hold> {

@@ -9,6 +9,7 @@ mod directories;
 mod files;
 mod handles;
 mod names;
+mod sightings;
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
@@ -21,6 +22,7 @@ pub use files::OpenFile;
 pub use handles::Handle;
 use handles::Handles;
 use parking_lot::Mutex;
+use sightings::Sightings;
 use tidewater_client::{Client, Name};
 
 use crate::draft::Desk;
@@ -32,6 +34,7 @@ pub struct FileSystem {
     pub client: Client,
     pub desk: Arc<Desk>,
     pub inodes: Arc<Mutex<Inodes>>,
+    pub sightings: Sightings,
     files: Handles<(Ino, OpenFile)>,
     directories: Handles<tokio::sync::Mutex<Cursor>>,
     detours: Detours,
@@ -43,6 +46,7 @@ impl FileSystem {
         FileSystem {
             desk: Arc::new(Desk::new(inodes.clone(), spool_directory)),
             inodes,
+            sightings: Sightings::default(),
             files: Handles::new(),
             directories: Handles::new(),
             detours: Detours::new(client.timeout()),

@@ -23,6 +23,16 @@ struct Meant {
 
 impl FileSystem {
     pub async fn lookup(&self, caller: &Caller, place: Place) -> Result<Attributes> {
+        let last = self.sightings.take(caller.thread);
+        let found = self.find(caller, place.clone()).await?;
+        if self.sightings.admit(caller.thread, last, found.ino, place) {
+            return Ok(found);
+        }
+        self.inodes.lock().forget(found.ino, 1);
+        Err(Error::WALK_AGAIN)
+    }
+
+    async fn find(&self, caller: &Caller, place: Place) -> Result<Attributes> {
         if let Some(draft) = self.detours.at(caller.thread, &place) {
             return Ok(self.inodes.lock().found_draft(&draft));
         }

@@ -81,6 +81,28 @@ fn another_region_sees_its_own_writes_and_reads_on_when_cut_off() {
 }
 
 #[test]
+fn a_write_caught_by_a_cut_does_not_hold_up_its_directory() {
+    let mounts = ["a --region west --timeout 120s"];
+    Machine::up("--regions 2 --storage-nodes 0 --shards 8", &mounts).python(
+        r#"
+        def write_until_it_fails():
+            with raises(errno.ETIMEDOUT, errno.EROFS):
+                while True:
+                    began = time.monotonic()
+                    os.rename("a/d/here", "a/d/there"), os.rename("a/d/there", "a/d/here")
+            assert time.monotonic() - began < 60, "it waited for the timeout"
+
+        # The kernel locks the directory for as long as a rename lasts.
+        os.mkdir("a/d"), write("a/d/here", b""), write("a/d/other", b"x")
+        together(write_until_it_fails, lambda: tidewater("dev", "cut", "tw", "west"))
+        assert read("a/d/other") == b"x" and len(os.listdir("a/d")) == 2
+        with raises(errno.EROFS):
+            os.mkdir("a/d/new")
+        "#,
+    );
+}
+
+#[test]
 fn a_file_that_does_not_fit_fails_at_close() {
     Machine::up(&format!("{ONE_REGION} --disk-size 32MiB"), &["a"]).python(
         r#"

@@ -30,6 +30,51 @@ fn of_two_exclusive_creates_one_wins() {
 }
 
 #[test]
+fn of_two_equal_renames_one_wins() {
+    Machine::new().python(
+        r#"
+        def rename(mount, source, target, flags, delay):
+            time.sleep(delay)
+            paths = [f"{mount}/{path}".encode() for path in (source, target)]
+            return libc.renameat2(AT_FDCWD, paths[0], AT_FDCWD, paths[1], flags) and ctypes.get_errno()
+
+        def race(source, target, flags):
+            began = time.monotonic()
+            delays = [0, random.random() * took[0] / 2]
+            random.shuffle(delays)
+            errors = together(*[lambda m=m, d=d: rename(m, source, target, flags, d) for m, d in zip("ab", delays)])
+            took[0] = time.monotonic() - began
+            assert sorted(errors) == [0, errno.ENOENT], (source, target, flags, errors)
+
+        libc, took, AT_FDCWD, NOREPLACE = ctypes.CDLL(None, use_errno=True), [0], -100, 1
+        os.mkdir("a/todo"), os.mkdir("a/taken")
+        for round in range(200):
+            source = f"todo/{round}"
+            target = f"todo/{round}.taken" if round & 1 else f"taken/{round}"
+            os.mkdir(f"a/{source}") if round & 2 else write(f"a/{source}", b"")
+            # On the way back, the loser's kernel still has the target's name cached.
+            race(source, target, round & 4 and NOREPLACE), race(target, source, round & 4 and NOREPLACE)
+        "#,
+    );
+}
+
+#[test]
+fn a_thread_finds_a_file_again_after_another_mount_moves_it() {
+    Machine::new().python(
+        r#"
+        write("a/0", b"x")
+        for now in range(0, 10, 2):
+            # This ends with a lookup, like the first half of a rename.
+            with raises(errno.EEXIST):
+                os.mkdir(f"b/{now}")
+            os.rename(f"a/{now}", f"a/{now + 1}")
+            assert read(f"b/{now + 1}") == b"x" and os.stat(f"b/{now + 1}").st_size == 1
+            os.rename(f"a/{now + 1}", "a/between"), os.rename("b/between", f"b/{now + 2}")
+        "#,
+    );
+}
+
+#[test]
 fn a_name_that_is_being_replaced_is_always_there() {
     Machine::new().python(
         r#"
