@@ -110,25 +110,36 @@ pub fn may_be_renaming(thread: Pid) -> bool {
     call.is_none_or(|call| RENAMING_CALLS.contains(&call))
 }
 
+/// Whether the thread's standard output or error is the file with that inode number.
+pub fn prints_to(thread: Pid, inode: u64) -> bool {
+    let streams = [libc::STDOUT_FILENO, libc::STDERR_FILENO].map(i32::cast_unsigned);
+    streams.iter().any(|&stream| hold_by(thread, stream, inode).is_ok_and(|it| it > Hold::None))
+}
+
 fn hold_in_table(thread: Pid, inode: u64) -> io::Result<Hold> {
     let mut hold = Hold::None;
     // A new file tends to have one of the highest descriptors.
     for descriptor in numbered(&format!("/proc/{thread}/fdinfo"))?.into_iter().rev() {
-        let info = match read_text(&format!("/proc/{thread}/fdinfo/{descriptor}")) {
-            Err(error) if is_gone(&error) => continue,
-            info => info?,
-        };
-        let flags = field(&info, "flags:").and_then(|flags| i32::from_str_radix(flags, 8).ok());
-        // Linux before 5.14 does not give the inode.
-        let (flags, found) = flags.zip(number(&info, "ino:")).ok_or(io::ErrorKind::Unsupported)?;
-        if inode == found && flags & libc::O_ACCMODE != libc::O_RDONLY {
-            if flags & libc::O_CLOEXEC == 0 {
-                return Ok(Hold::Firm);
-            }
-            hold = Hold::UntilExec;
+        hold = hold.max(hold_by(thread, descriptor, inode)?);
+        if hold == Hold::Firm {
+            break;
         }
     }
     Ok(hold)
+}
+
+fn hold_by(thread: Pid, descriptor: u32, inode: u64) -> io::Result<Hold> {
+    let info = match read_text(&format!("/proc/{thread}/fdinfo/{descriptor}")) {
+        Err(error) if is_gone(&error) => return Ok(Hold::None),
+        info => info?,
+    };
+    let flags = field(&info, "flags:").and_then(|flags| i32::from_str_radix(flags, 8).ok());
+    // Linux before 5.14 does not give the inode.
+    let (flags, found) = flags.zip(number(&info, "ino:")).ok_or(io::ErrorKind::Unsupported)?;
+    if inode != found || flags & libc::O_ACCMODE == libc::O_RDONLY {
+        return Ok(Hold::None);
+    }
+    Ok(if flags & libc::O_CLOEXEC == 0 { Hold::Firm } else { Hold::UntilExec })
 }
 
 /// The entries of a directory in `/proc` that are numbers. None, if its process is gone.

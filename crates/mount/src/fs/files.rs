@@ -13,7 +13,7 @@ use crate::caller::Caller;
 use crate::draft::{Draft, Outline};
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inode, Place, number_of};
-use crate::process::Pid;
+use crate::process::{Pid, prints_to};
 
 /// The flag by which the kernel says that it opens a file to run it.
 const FMODE_EXEC: i32 = 0x20;
@@ -110,9 +110,16 @@ impl FileSystem {
     }
 
     /// An empty draft to take the place of `old`, and as much of its ownership as the caller may give.
+    /// In `> f 2> f` the caller has one already, and a second would be saved over it.
     async fn replacement(&self, caller: &Caller, ino: Ino, old: &Inode) -> Result<Arc<Draft>> {
         let place = old.draft.as_ref().map_or_else(|| old.place.clone(), |draft| draft.place());
         let (place, user) = (place.ok_or(Error::WALK_AGAIN)?, caller.user());
+        let drafts = self.desk.drafts.lock().at(&place);
+        let is_output =
+            |draft: &Arc<Draft>| draft.size() == 0 && prints_to(caller.thread, draft.ino);
+        if let Some(output) = drafts.into_iter().find(is_output) {
+            return Ok(output);
+        }
         let directory = self.require_writable(caller, number_of(Id::Directory(place.dir))).await?;
         let old = old.attributes(ino).stat.access;
         check_sticky(directory, old, user)?;

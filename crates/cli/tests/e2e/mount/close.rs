@@ -34,6 +34,9 @@ fn redirections_end_with_the_whole_contents() {
             : > a/empty; holds b/empty ''
             { echo 1; env echo 2; (echo 3); echo 4 | cat; } > a/group; holds b/group '1\n2\n3\n4'
             sh -c 'echo out; echo err >&2' > a/both 2>&1; holds b/both 'out\nerr'
+            echo "$0" > a/out-twice 2> a/out-twice; holds b/out-twice "$0"
+            sh -c 'echo out' > a/out-twice 2> a/out-twice; holds b/out-twice out
+            sh -c 'echo err >&2' > a/err-twice 2> a/err-twice; holds b/err-twice err
             sh -c 'echo 1; echo 2 >> /dev/stdout' > a/reopened; holds b/reopened '1\n2'
             sh -c 'echo 1 > /dev/stdout' > a/emptied; holds b/emptied 1
             sh -c 'echo failed; exit 3' > a/failed || holds b/failed failed
