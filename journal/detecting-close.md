@@ -62,3 +62,7 @@ file. It now gives the pipe the higher descriptor.
 * **A killed bystander does not**, or ending a pool of forked workers would lose a file whose close had returned 0.
 * **A writer's close waits half a second for children whose descriptors are close-on-exec.** Otherwise a close in one thread returns
   unsaved whenever another thread is between `fork` and `exec`. Saving at once instead would cut off a forked child that means to write.
+* **A writer outside the mount's pid namespace is refused.** The kernel gives its id as 0, so its death looks like a close. At first we
+  saved such files at the release, half-written ones too. An error at the first open is found on the day that the mount is set up.
+* **Two opens with `O_TRUNC` share a draft only if the first is the caller's standard output or error, and empty.** With a draft each,
+  `> f 2> f` saved the silent stream over the other. Sharing within any process or thread would mix the files of a server's tasks.

@@ -19,6 +19,9 @@ impl Error {
 
     /// A process was killed while it wrote the file.
     pub const WRITER_KILLED: Error = Error(libc::ECANCELED);
+
+    /// The writer is outside the mount's pid namespace.
+    pub const WRITER_UNSEEN: Error = Error(libc::ESRCH);
 }
 
 impl fmt::Display for Error {

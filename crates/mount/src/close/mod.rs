@@ -14,6 +14,7 @@ use std::io;
 
 pub use births::{Census, Moment};
 
+use crate::error::{Error, Result};
 use crate::process::{Hold, Killed, Pid, Thread};
 
 /// How many generations of processes may be born while one flush is judged.
@@ -33,13 +34,23 @@ pub enum Verdict {
     WriterKilled,
 }
 
+/// The kernel gives no id for a caller outside the mount's pid namespace. Its death would look like
+/// a close, and half a file would be saved.
+pub fn require_seen(writer: Pid) -> Result<()> {
+    if writer == 0 {
+        tracing::warn!("refused a writer in an outer pid namespace: run the mount in the host's");
+        return Err(Error::WRITER_UNSEEN);
+    }
+    Ok(())
+}
+
 /// The processes that have one draft open for writing.
 pub struct Holders {
     inode: u64,
     opened: Moment,
     /// The threads that opened it or wrote to it, and their processes, until those let go of it.
     writers: HashMap<Pid, Pid>,
-    /// Whether any of them is in a pid namespace that the mount cannot see.
+    /// Whether any of them is one that `/proc` does not show.
     has_unseen_writer: bool,
     /// Whether a program that had been handed the file was killed before it wrote.
     lost_a_program: bool,

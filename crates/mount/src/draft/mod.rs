@@ -20,7 +20,7 @@ use upload::{Turns, Upload};
 
 use crate::attributes::Attributes;
 use crate::caller::Caller;
-use crate::close::{Census, Holders, Verdict};
+use crate::close::{Census, Holders, Verdict, require_seen};
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inodes, Place, number_of};
 use crate::process::Pid;
@@ -150,9 +150,13 @@ impl Draft {
         let (mut work, len) = (self.work.lock().await, bytes.len() as u64);
         work.require_unsettled()?;
         self.holders.lock().written_by(thread);
-        if let Err(error) = self.spool.write(offset, bytes).await {
+        let written = match require_seen(thread) {
+            Ok(()) => self.spool.write(offset, bytes).await.map_err(Error::from),
+            refused => refused,
+        };
+        if written.is_err() {
             // Not every program checks its writes, and none wants a file with a piece missing.
-            return self.settle(&mut work, Err(error.into())).await;
+            return self.settle(&mut work, written).await;
         }
         let size = self.size().max(offset + len);
         self.outline.lock().modified(size);

@@ -10,6 +10,7 @@ use tidewater_tree::access::{check_sticky, of_new_file};
 use super::{FileSystem, Handle};
 use crate::attributes::Attributes;
 use crate::caller::Caller;
+use crate::close::require_seen;
 use crate::draft::{Draft, Outline};
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inode, Place, number_of};
@@ -39,6 +40,7 @@ impl FileSystem {
         if flags & libc::O_ACCMODE == libc::O_RDONLY {
             return self.create_empty(caller, place, mode, flags).await;
         }
+        require_seen(caller.thread)?;
         let access = of_new_file(self.require_writable(caller, parent).await?, caller.user(), mode);
         // Only `O_TRUNC` asks to be rid of a file that someone else saves in the meantime.
         let replace = flags & (libc::O_TRUNC | libc::O_EXCL) == libc::O_TRUNC;
@@ -75,6 +77,7 @@ impl FileSystem {
                 None => self.open_saved(caller, ino, inode.stat).await,
             };
         }
+        require_seen(caller.thread)?;
         let draft = match &inode.draft {
             // Writers that each mean to replace a file must not mix their bytes. But a path such as
             // `/dev/stdout` comes back from its detour to the same draft, and means that one.

@@ -16,6 +16,23 @@ fn in_private(machine: &Machine, script: &str) {
 }
 
 #[test]
+fn a_mount_that_cannot_see_a_writer_refuses_it() {
+    if !is_root() {
+        return;
+    }
+    in_private(
+        &Machine::new(),
+        r#"
+        echo old > a/f; mkdir inner
+        unshare --pid --fork "$TIDEWATER" mount inner &
+        until [ -e inner/f ]; do kill -0 $!; sleep 0.1; done
+        for name in f new; do fails 'No such process' tee inner/$name; done
+        mv inner/f inner/g; holds inner/g old; [ "$(ls b)" = g ]
+        "#,
+    );
+}
+
+#[test]
 fn sigterm_unmounts_and_saves_nothing_unfinished() {
     let mut machine = Machine::new();
     machine.bash("echo saved > a/saved");
