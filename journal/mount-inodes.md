@@ -22,6 +22,13 @@ cache and its locks, and a moved directory those who are in it. Instead, a threa
 gets `ESTALE`, and the kernel starts the rename over. It gets it twice, since the first error only drops a cached name. A thread that `/proc`
 shows to be in another system call is spared.
 
+**What else the kernel decides from lookups.** `mkdir`, `symlink`, `unlink`, `rmdir` and `open` either fail on one lookup, which was true when
+it was made, or ask the mount, which asks the cluster by name. So does a rename whose source was replaced meanwhile. Two cases are left. A rename
+can fail with `EEXIST`, `EISDIR` or `ENOTDIR` over a source and a target that never coexisted. The source was then missing at some moment, so only the
+errno is wrong. We left that: to look at the source again we would have to know where one system call ends and the next begins. And after a `rmdir` or
+a rename, the kernel marks as dead the directory that it *found*, which another mount may have moved to safety. While anyone held it, its new path
+gave `ENOENT`. Such a directory now comes back with a new generation.
+
 **Memory.** The kernel forgets inodes only under pressure, so beyond 100,000 files the mount asks it to. Listing a million entries still
 peaked at 385 MB. We guessed that those requests could not keep up, and had the kernel refuse inodes in listings instead: 418 MB. Counting
 showed the table had stayed near its bound; most of the memory was the allocator's huge pages, with 32 threads. With 8 threads and no huge

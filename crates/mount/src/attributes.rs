@@ -22,10 +22,18 @@ pub struct Attributes {
     pub stat: Stat,
     /// False once it is known to have been removed or replaced.
     pub has_name: bool,
+    /// The kernel starts a fresh inode when this changes.
+    pub generation: u64,
+}
+
+impl Attributes {
+    pub fn new(ino: Ino, stat: Stat) -> Attributes {
+        Attributes { ino, stat, has_name: true, generation: 0 }
+    }
 }
 
 impl From<Attributes> for FileAttr {
-    fn from(Attributes { ino, stat, has_name }: Attributes) -> FileAttr {
+    fn from(Attributes { ino, stat, has_name, .. }: Attributes) -> FileAttr {
         let Stat { kind, size, access, times, .. } = stat;
         let ctime = system_time(stat.ctime.0.cast_signed());
         FileAttr {

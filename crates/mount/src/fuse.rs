@@ -48,18 +48,18 @@ pub struct Fuse {
 }
 
 impl Fuse {
-    /// The caller of anything but a lookup. It is not between the two lookups of a rename.
     fn caller(&self, context: &Context) -> Caller {
-        self.fs.sightings.take(context.pid());
-        self.identify(context)
+        let caller = self.anyone(context);
+        match context.uid().zip(context.gid()).filter(|_| self.speaks_for_anyone) {
+            Some((uid, gid)) => caller.into_user(uid, gid),
+            None => caller,
+        }
     }
 
-    fn identify(&self, context: &Context) -> Caller {
-        let (client, thread) = (&self.fs.client, context.pid());
-        match context.uid().zip(context.gid()).filter(|_| self.speaks_for_anyone) {
-            Some((uid, gid)) => Caller::new(client, thread, uid, gid),
-            None => Caller { thread, client: client.clone() },
-        }
+    /// The caller, with the rights of the mount's credential.
+    fn anyone(&self, context: &Context) -> Caller {
+        let (client, thread) = (self.fs.client.clone(), context.pid());
+        Caller { thread, client, last_found: self.fs.sightings.take(thread) }
     }
 
     fn opened(&self, ino: Ino, file: OpenFile) -> OpenResponse {
@@ -73,7 +73,7 @@ impl Fuse {
 }
 
 fn entry(attributes: Attributes) -> EntryResponse {
-    EntryResponse::new(NO_TIME, NO_TIME, attributes.into(), Generation(0))
+    EntryResponse::new(NO_TIME, NO_TIME, attributes.into(), Generation(attributes.generation))
 }
 
 impl AsyncFilesystem for Fuse {
@@ -93,7 +93,7 @@ impl AsyncFilesystem for Fuse {
     }
 
     async fn lookup(&self, cx: &Context, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
-        Ok(entry(self.fs.lookup(&self.identify(cx), self.fs.place(parent.0, name)?).await?))
+        Ok(entry(self.fs.lookup(&self.caller(cx), self.fs.place(parent.0, name)?).await?))
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -107,9 +107,8 @@ impl AsyncFilesystem for Fuse {
         ino: INodeNo,
         _: Option<FileHandle>,
     ) -> Result<AttrResponse> {
-        self.fs.sightings.take(cx.pid());
         // Anyone who has reached an inode may see its attributes.
-        let anyone = Caller { thread: cx.pid(), client: self.fs.client.clone() };
+        let anyone = self.anyone(cx);
         Ok(AttrResponse::new(NO_TIME, self.fs.attributes(&anyone, ino.0).await?.into()))
     }
 

@@ -50,6 +50,7 @@ pub struct Inode {
     /// When a directory's attributes were last read. Until then they are made up.
     pub read_at: Option<Instant>,
     found_at: Instant,
+    generation: u64,
     /// How often the kernel was given it, less how often it has forgotten it.
     lookups: u64,
 }
@@ -63,13 +64,28 @@ impl Inode {
     fn new(stat: Stat) -> Inode {
         let (place, contents, draft, read_at) = (None, None, None, None);
         let found_at = Instant::now();
-        Inode { stat, place, has_name: true, contents, draft, read_at, found_at, lookups: 0 }
+        Inode {
+            stat,
+            place,
+            has_name: true,
+            contents,
+            draft,
+            read_at,
+            found_at,
+            generation: 0,
+            lookups: 0,
+        }
     }
 
     pub fn attributes(&self, ino: Ino) -> Attributes {
         match &self.draft {
             Some(draft) => draft.attributes(),
-            None => Attributes { ino, stat: self.stat, has_name: self.has_name },
+            None => Attributes {
+                ino,
+                stat: self.stat,
+                has_name: self.has_name,
+                generation: self.generation,
+            },
         }
     }
 
@@ -149,6 +165,16 @@ impl Inodes {
 
     pub fn removed(&mut self, place: &Place, time: Time) {
         self.take(place, time);
+    }
+
+    /// The kernel takes `ino` to be removed, and if it is a directory will never look into it again.
+    /// But another mount may have moved it away just in time, so it must be able to come back.
+    pub fn written_off(&mut self, ino: Ino) {
+        if let Some(inode) =
+            self.by_number.get_mut(&ino).filter(|it| it.stat.kind == Kind::Directory)
+        {
+            inode.generation += 1;
+        }
     }
 
     pub fn moved(&mut self, from: &Place, to: Place, time: Time) {

@@ -18,5 +18,6 @@ mod inodes;
 mod listing;
 mod mount;
 mod process;
+mod sightings;
 
 pub use mount::{Mount, Options};

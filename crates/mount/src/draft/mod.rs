@@ -92,7 +92,7 @@ impl Draft {
 
     pub fn attributes(&self) -> Attributes {
         let outline = self.outline.lock();
-        Attributes { ino: self.ino, stat: outline.stat, has_name: outline.place.is_some() }
+        Attributes { has_name: outline.place.is_some(), ..Attributes::new(self.ino, outline.stat) }
     }
 
     pub fn size(&self) -> u64 {

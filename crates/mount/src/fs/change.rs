@@ -35,7 +35,7 @@ impl FileSystem {
         let stat =
             Stat { ctime: stat.ctime.max(inode.stat.ctime), as_of: inode.stat.as_of, ..stat };
         (inode.stat, inode.read_at) = (stat, Some(Instant::now()));
-        Ok(Attributes { ino, stat, has_name: true })
+        Ok(Attributes { has_name: true, ..inode.attributes(ino) })
     }
 
     /// Checks that the caller has the `wanted` permissions.

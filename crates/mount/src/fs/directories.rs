@@ -54,8 +54,7 @@ impl FileSystem {
         let items = cursor.items(&self.desk, start - dots.len() as u64).await?;
         for (next, (name, dir)) in (1..).zip(dots).filter(|&(next, _)| next > offset) {
             let stat = stat_of(Listed::Directory(dir), Time::ZERO);
-            let attributes =
-                Attributes { ino: number_of(Id::Directory(dir)), stat, has_name: true };
+            let attributes = Attributes::new(number_of(Id::Directory(dir)), stat);
             if !take(Row { next, name: name.as_ref(), attributes }) {
                 return Ok(());
             }
@@ -66,9 +65,7 @@ impl FileSystem {
                 (Item::Saved(stat), true) => {
                     inodes.found(Place { dir, name: name.clone() }, *stat, None)
                 }
-                (&Item::Saved(stat), false) => {
-                    Attributes { ino: number_of(stat.id), stat, has_name: true }
-                }
+                (&Item::Saved(stat), false) => Attributes::new(number_of(stat.id), stat),
                 (Item::Draft(draft), true) => inodes.found_draft(draft),
                 (Item::Draft(draft), false) => draft.attributes(),
             };

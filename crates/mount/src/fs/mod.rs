@@ -9,7 +9,6 @@ mod directories;
 mod files;
 mod handles;
 mod names;
-mod sightings;
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
@@ -22,13 +21,13 @@ pub use files::OpenFile;
 pub use handles::Handle;
 use handles::Handles;
 use parking_lot::Mutex;
-use sightings::Sightings;
 use tidewater_client::{Client, Name};
 
 use crate::draft::Desk;
 use crate::error::Result;
 use crate::inodes::{Ino, Inode, Inodes, Place};
 use crate::listing::Cursor;
+use crate::sightings::Sightings;
 
 pub struct FileSystem {
     pub client: Client,

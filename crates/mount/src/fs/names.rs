@@ -23,9 +23,8 @@ struct Meant {
 
 impl FileSystem {
     pub async fn lookup(&self, caller: &Caller, place: Place) -> Result<Attributes> {
-        let last = self.sightings.take(caller.thread);
         let found = self.find(caller, place.clone()).await?;
-        if self.sightings.admit(caller.thread, last, found.ino, place) {
+        if self.sightings.admit(caller.thread, caller.last_found.clone(), found.ino, place) {
             return Ok(found);
         }
         self.inodes.lock().forget(found.ino, 1);
@@ -145,6 +144,7 @@ impl FileSystem {
     pub async fn remove_dir(&self, caller: &Caller, place: &Place) -> Result<()> {
         self.require_no_drafts_within(place)?;
         let time = caller.client.remove_dir(place).await?;
+        self.write_off(caller, place);
         self.inodes.lock().removed(place, time);
         Ok(())
     }
@@ -170,6 +170,7 @@ impl FileSystem {
                 true => caller.client.rename(&from, &to).await?,
                 false => caller.client.rename_no_replace(&from, &to).await?,
             };
+            self.write_off(caller, &to);
             self.inodes.lock().moved(&from, to, time);
         } else if moving.saved {
             // To its writer, the draft took that file's place when it was opened.
@@ -179,6 +180,13 @@ impl FileSystem {
             draft.unlink().await;
         }
         Ok(())
+    }
+
+    /// What the kernel thinks it has removed is what its lookup found, whatever was there by now.
+    fn write_off(&self, caller: &Caller, place: &Place) {
+        if let Some(found) = caller.last_found.as_ref().filter(|found| found.place == *place) {
+            self.inodes.lock().written_off(found.ino);
+        }
     }
 
     /// Also checks that the caller may take those drafts' name from them.

@@ -75,6 +75,23 @@ fn a_thread_finds_a_file_again_after_another_mount_moves_it() {
 }
 
 #[test]
+fn a_directory_that_was_moved_away_just_before_it_was_replaced_lives_on() {
+    // West lags, so its kernel finds the directory under the name that east has just taken from it.
+    let mounts = ["a --region east", "b --region west"];
+    Machine::up("--regions 2 --storage-nodes 0 --shards 8 --rtt 300", &mounts).python(
+        r#"
+        for round in range(3):
+            os.makedirs(f"b/{round}/lock/inside"), os.mkdir(f"b/{round}/next")
+            held, parent = os.open(f"b/{round}/lock", os.O_RDONLY), os.open(f"b/{round}", os.O_RDONLY)
+            os.rename(f"a/{round}/lock", f"a/{round}/done")
+            os.rename("next", "lock", src_dir_fd=parent, dst_dir_fd=parent)
+            assert os.listdir(f"b/{round}/done") == ["inside"]
+            assert os.stat(f"b/{round}/done").st_ino == os.stat(f"a/{round}/done").st_ino
+        "#,
+    );
+}
+
+#[test]
 fn a_name_that_is_being_replaced_is_always_there() {
     Machine::new().python(
         r#"

@@ -22,15 +22,16 @@ const MAX_REFUSALS: u8 = 2;
 #[derive(Default)]
 pub struct Sightings(Mutex<HashMap<Pid, Sighting>>);
 
+#[derive(Clone)]
 pub struct Sighting {
-    ino: Ino,
-    place: Place,
+    pub ino: Ino,
+    pub place: Place,
     seen_at: Instant,
     refusals: u8,
 }
 
 impl Sightings {
-    /// A thread's every request begins with this.
+    /// Ends what is remembered of a thread, because it has made another request.
     pub fn take(&self, thread: Pid) -> Option<Sighting> {
         self.0.lock().remove(&thread)
     }
