@@ -41,3 +41,5 @@ Each has a scenario in `crates/lab/tests/simulated/regressions.rs`. None lost a 
 
 `chown` clears set-gid on a file that its group may run, as on Linux. And `restore` of a name that a directory once had
 takes many steps, so the workload gives directories no file's name.
+
+With all of these fixed, seeds 0 to 9,999 passed.
