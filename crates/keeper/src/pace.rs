@@ -25,7 +25,7 @@ const YIELDING_BYTES: u32 = 2 << 20;
 const MIN_COST_BYTES: u32 = 256 << 10;
 
 /// While there are users, mending rests this many times as long as it works.
-const REST_PER_WORK: u32 = 3;
+const REST_PER_WORK: u32 = 9;
 
 /// Work that took long was probably waiting for a node, and not loading it.
 const MAX_REST: Duration = Duration::from_secs(1);

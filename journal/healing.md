@@ -1,0 +1,49 @@
+# Repair, scrub and reaping
+
+## The successor's own node does the work
+
+The registry only appoints successors. Each is filled by the node that it is on, so a repair is spread exactly as the
+successors are, needs no owner, and is resumed by listing again. A boot check and the scrub are the same procedure on a
+disk that is listed already. A volume with a successor is closed to writers, which spares them a second set of disks.
+
+Listing a successor lets its predecessor be erased, and a node that was given up for dead may only have been away. So a
+successor is not listed while any span that could be wanted is missing from it. The price is that a span which is lost in
+every region keeps its volume degraded until its file is removed. If no listed disk answers at all, the successor waits
+until their nodes say that the disks are gone, or leave the map.
+
+What a disk holds for a place that it has lost is erased only on the registry's logged answer. A keeper's copy of the
+volumes can come from a replica with an old disk, in which a live disk is not listed yet.
+
+## What the simulator found
+
+The copies of a dead file never went away. Each disk's scrub erased its own, and then restored it from the other two. A
+listed disk now asks the shard before it takes back a block of an old file.
+
+## Measured
+
+`scripts/bench-keeper rebuild`, at 4+2, with disks in memory and a limit on what each node sends. It ran on one 32-core VM
+with a load average of 110 to 210 from other work, so trust only large ratios.
+
+Rebuilding a node of 100 MB, at 100 Mbit/s a node and with no users, one run each:
+
+| nodes | 7 | 10 | 15 |
+|---|---|---|---|
+| seconds | 6.8 | 4.5 | 4.0 |
+| what the links allow | 5.3 | 3.6 | 2.3 |
+
+The slowest 1% of 30 reads a second of 2 MB files, on 8 nodes of 400 Mbit/s, in ms:
+
+| while there are users, a node mends | before | rebuilding |
+|---|---|---|
+| up to 128 MB at once, and rests 3 times as long as each span took | 45 | 1,512 |
+| 2 MB at once, but at full speed half a second after the last user | 37 | 1,093 |
+| 2 MB at once, and expects users back for 5 s | 32, 39, 32 | 100, 115, 95 |
+| the same, and rests 9 times as long (kept) | 90, 43, 51 | 79, 79, 78 |
+
+The aim was less than twice. The last row meets it against its own baselines, which were noisy because its three runs shared
+the machine, and just misses it against those of the row above. It should be measured again on real machines.
+
+The first row was the wrong guess: resting after each span does nothing while 64 spans take turns at it.
+
+Yielding makes repair slow on a busy cluster, and the allowance is for a node, however many disks it has. So a volume
+that one more failure would cost data does not yield at all.
