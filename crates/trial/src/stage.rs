@@ -80,8 +80,19 @@ impl Venue {
 }
 
 impl Stage {
-    /// The node that leads `group`, if one does.
-    pub async fn leader(&self, group: GroupId) -> Option<&DevNode> {
+    /// The node that leads `group`. Even a whole cluster has none while one hands over to another.
+    pub async fn leader(&self, group: GroupId) -> Result<&DevNode> {
+        let end = Instant::now() + OBSERVER_TIMEOUT;
+        loop {
+            if let Some(leader) = self.leader_now(group).await {
+                return Ok(leader);
+            }
+            ensure!(Instant::now() < end, "{group} has no leader");
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn leader_now(&self, group: GroupId) -> Option<&DevNode> {
         let status = self.observer.status().await.ok()?;
         let name = &status.map.nodes.get(&status.leader(group)?)?.name;
         self.nodes.iter().find(|node| node.name == *name)

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -113,8 +113,8 @@ impl<'a> Nemesis<'a> {
             if Instant::now() + LAST_CALM > end {
                 break;
             }
-            let leader = self.stage.leader(GroupId::Coordinator).await;
-            self.strike(card, leader.context("a whole cluster has no leader")?).await?;
+            let leader = self.stage.leader(GroupId::Coordinator).await?;
+            self.strike(card, leader).await?;
             self.stage.until_whole().await?;
         }
         Ok(())
@@ -128,7 +128,7 @@ impl<'a> Nemesis<'a> {
             | Card::Pause(kind)
             | Card::Partition(kind, _)
             | Card::Disk(kind, _) => {
-                let mut victim = self.aim(kind).await;
+                let mut victim = self.aim(kind).await?;
                 if let Card::Disk(_, harm) = card {
                     victim = self.within_tolerance(victim, harm);
                 }
@@ -218,14 +218,14 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Half of the metadata nodes that it picks lead the coordinator, the registry or a shard.
-    async fn aim(&self, kind: NodeKind) -> &'a DevNode {
+    async fn aim(&self, kind: NodeKind) -> Result<&'a DevNode> {
         let anyone = self.pick(&self.nodes(self.pick(&REGIONS), Some(kind)));
         let groups =
             [GroupId::Coordinator, GroupId::Coordinator, GroupId::Registry, ShardId(0).into()];
         let group = self.pick(&groups);
         match self.chance(0.5) && kind == NodeKind::Meta {
-            true => self.stage.leader(group).await.unwrap_or(anyone),
-            false => anyone,
+            true => self.stage.leader(group).await,
+            false => Ok(anyone),
         }
     }
 

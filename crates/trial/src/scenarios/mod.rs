@@ -13,7 +13,7 @@ mod tokens;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_client::ClusterFile;
@@ -139,7 +139,7 @@ async fn kill_leaders(stage: &Stage, count: u16, at_least: Duration) -> Result<(
     for number in 0..count {
         let shard = ShardId(number / 2 % u16::from(shards));
         let group = if number % 2 == 0 { GroupId::Coordinator } else { shard.into() };
-        let leader = stage.leader(group).await.context("a whole cluster has no leader")?;
+        let leader = stage.leader(group).await?;
         stage.kill(leader).await?;
         let died = Instant::now();
         while died.elapsed() < at_least || still_leads(stage, &leader.name).await {
