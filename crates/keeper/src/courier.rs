@@ -240,8 +240,7 @@ impl Keeper {
                 return holding.is_whole();
             }
         }
-        let lane = if trip.borrow().urgent { Lane::Urgent } else { Lane::Background };
-        let span = self.gather_any(id, sources, lane).await.map(Arc::new);
+        let span = self.read_for(trip, id, sources).await.map(Arc::new);
         trip.send_modify(|progress| progress.span = Some(span.clone()));
         match span {
             Ok(span) => self.store(&span, holding).await,
@@ -250,6 +249,37 @@ impl Keeper {
                 false
             }
         }
+    }
+
+    /// The backlog waits long for a node abroad that falls silent, since it may only be crowded out.
+    /// For a reader who has joined the trip, the span is then read again without that node.
+    async fn read_for(
+        &self,
+        trip: &Trip,
+        id: SpanId,
+        sources: Vec<RegionId>,
+    ) -> Result<CodedSpan, Setback> {
+        let silent_holders = || {
+            let sites =
+                sources.iter().filter_map(|&region| self.mirror.site(id.volume, region).ok());
+            let is_silent = |(_, at): &(usize, DiskAt)| self.mirror.is_silent(at.node);
+            sites.map(|(_, site)| site.holders().filter(is_silent).count()).sum::<usize>()
+        };
+        if !trip.borrow().urgent {
+            let avoided = silent_holders();
+            let reader_is_held_up = async {
+                _ = trip.subscribe().wait_for(|progress| progress.urgent).await;
+                while silent_holders() <= avoided {
+                    sleep(POLL_PERIOD).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                span = self.gather_any(id, sources.clone(), Lane::Background) => return span,
+                () = reader_is_held_up => {}
+            }
+        }
+        self.gather_any(id, sources, Lane::Urgent).await
     }
 
     /// The regions to read a span from, the best first. There are none if none seems to have it.

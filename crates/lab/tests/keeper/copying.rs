@@ -202,3 +202,22 @@ fn a_failed_chore_is_not_forgotten_when_its_retry_asks_a_replica_that_is_behind(
         shelf.until_copied(WEST).await
     });
 }
+
+/// The backlog waits long for a node that falls silent. A reader who joins its trip must not.
+#[test]
+fn a_reader_does_not_wait_for_a_node_abroad_that_paused_during_the_copy() {
+    check(0..2, shape(2, 8), async |shelf| {
+        for node in shelf.nodes(EAST) {
+            shelf.add(EAST, 3).await?;
+            node.machine.set_paused(true);
+            pass_s(1).await;
+            let began = shelf.world.now();
+            shelf.read_all(WEST).await?;
+            let waited = shelf.world.now() - began;
+            assert!(waited < Duration::from_secs(6), "the reader waited {waited:?}");
+            node.machine.set_paused(false);
+            shelf.cluster.until_storage_is_whole().await?;
+        }
+        Ok(())
+    });
+}
