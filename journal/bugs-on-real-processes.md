@@ -1,0 +1,18 @@
+# Bugs that real processes showed
+
+## A reader waited 13.6 s for one paused node in another region
+
+**Seen** in the fault runner, seed 3. No promise was broken: it stood out among the waits. A mount in west read a
+file that north had saved a second before. One storage node of north was paused for 14.6 s, and the read ended when
+the pause did, although the other five blocks were there to be had, and east had the whole file.
+
+**Cause.** All who want a span join one trip. This trip had begun for the backlog, whose connections bear 15 s of
+silence because a node abroad may only be crowded out. The reader inherited that patience. The simulator's scenarios
+had stopped nodes before a copy or after it, and none had a reader join a copy that was already stuck.
+
+**Fix.** Once a reader has joined and one more holder of the span has fallen silent, the courier reads the span again
+on the readers' connections, which pass over silent nodes. Starting a second read after any fixed time would have
+been simpler, but on a thin link it would send every large span that someone is waiting for across twice.
+
+**Test.** `a_reader_does_not_wait_for_a_node_abroad_that_paused_during_the_copy` waited 14.2 s before the fix, and
+allows 6 s.
