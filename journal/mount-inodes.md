@@ -34,5 +34,8 @@ peaked at 385 MB. We guessed that those requests could not keep up, and had the 
 showed the table had stayed near its bound; most of the memory was the allocator's huge pages, with 32 threads. With 8 threads and no huge
 pages, 400,000 listed entries levelled off at 87 MB. The mount now has 8 threads, and keeps the huge pages: the million peak at 241 MB.
 
+**A mount must not call itself.** It once learned its device number from a plain `stat` of its root. An audit killed it during that call: the thread
+waited for its own dead process, so the connection never ended and callers hung until `umount -f`. It now asks only for what the kernel has cached.
+
 **Speed is not measured yet.** The only runs were on 32 cores at a load average above 200. There, one thread published 4 KiB in 3.4 ms and 2 MB in
 14 ms, moved a file in 5 ms, and read one stream at 290 MB/s, with the cluster on tmpfs. A minute earlier the same runs took 2 to 10 times as long.

@@ -1,13 +1,13 @@
 //! Mounting, serving and unmounting.
 
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{UnmountFlags, unmount};
 use tidewater_client::{Client, Id};
 use tidewater_net::Task;
@@ -138,9 +138,12 @@ fn usable_spool(spool: &Path, directory: &Path) -> io::Result<PathBuf> {
 }
 
 /// FUSE itself can only narrow it.
+///
+/// The mount must never send a request to itself. If it were killed then, the thread that waits for
+/// the answer could not end, the kernel would not end the mount, and every caller would hang.
 fn widen_read_ahead(directory: &Path) -> io::Result<()> {
-    let device = directory.metadata()?.dev();
-    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let cached = statx(CWD, directory, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    let (major, minor) = (cached.stx_dev_major, cached.stx_dev_minor);
     std::fs::write(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"), READ_AHEAD_KIB)
 }
 

@@ -5,7 +5,7 @@ use std::io::Write;
 
 use rustix::process::Signal;
 
-use super::{Machine, is_root};
+use super::{Machine, ONE_REGION, is_root};
 
 /// Runs a script with mounts of its own, so that it can change `/dev` and `/sbin` for itself alone.
 /// It is the first process of a pid namespace too, so nothing that it starts outlives it.
@@ -30,6 +30,34 @@ fn a_mount_that_cannot_see_a_writer_refuses_it() {
         mv inner/f inner/g; holds inner/g old; [ "$(ls b)" = g ]
         "#,
     );
+}
+
+#[test]
+fn a_mount_that_is_killed_as_it_starts_does_not_hang() {
+    Machine::up(ONE_REGION, &[]).python(
+        r#"
+        os.mkdir("a")
+        for round in range(100):
+            mount = subprocess.Popen([os.environ["TIDEWATER"], "mount", "a"], stdout=subprocess.DEVNULL)
+            while f" {os.getcwd()}/a ".encode() not in read("/proc/mounts"):
+                assert mount.poll() is None
+            time.sleep(round / 50_000)
+            mount.kill()
+            try:
+                mount.wait(60)
+            except subprocess.TimeoutExpired:
+                subprocess.run(["umount", "--force", "--no-canonicalize", f"{os.getcwd()}/a"])
+                raise
+            subprocess.check_call(["fusermount3", "-uz", "a"])
+        "#,
+    );
+}
+
+#[test]
+fn root_widens_the_read_ahead() {
+    if is_root() {
+        Machine::new().bash("holds /sys/class/bdi/$(mountpoint -d a)/read_ahead_kb 4096");
+    }
 }
 
 #[test]
