@@ -26,6 +26,9 @@ pub struct Get {
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
     /// Copy what was there at that time: RFC 3339, or as in "10m ago"
+    ///
+    /// The permissions of that time apply. So `chmod` and `rm` keep nobody from what they could read
+    /// before, until the retention period has passed.
     #[arg(long, value_name = "TIME")]
     at: Option<When>,
     path: PathBuf,
