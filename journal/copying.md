@@ -33,4 +33,4 @@ hanging up threw away all that they had carried. Without a limit on the link, no
 ## What the simulator found
 
 A retry that asked a lagging replica saw no chore, took it for gone, and never came back, so the backlog stuck above
-zero. Whole queues are now read again once a minute.
+zero. Whole queues are now read again every ten seconds.

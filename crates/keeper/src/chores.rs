@@ -50,7 +50,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(10);
 
 /// How often whole queues are read again.
-const RECHECK_PERIOD: Duration = Duration::from_secs(60);
+const RECHECK_PERIOD: Duration = Duration::from_secs(10);
 
 /// What this node has done of one shard's chores.
 #[derive(Default)]
