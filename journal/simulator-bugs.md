@@ -1,6 +1,6 @@
 # What the simulator has found
 
-Each has a scenario in `crates/lab/tests/simulated/regressions.rs`. None lost a saved file or applied a write twice.
+All but the last have a scenario in `crates/lab/tests/simulated/regressions.rs`. None lost a saved file or applied a write twice.
 
 ## A cluster or a client that stopped
 
@@ -36,10 +36,13 @@ Each has a scenario in `crates/lab/tests/simulated/regressions.rs`. None lost a 
 12. **A directory's chosen mtime vanished too early** in other regions: as soon as the replica had a later change, whatever
     the mark. A chosen mtime now goes into the history. One that entries set is still only near the truth at a past time.
 13. **A move reported its target's error before its source's** "permission denied". Found by the property test.
+14. **A write was answered on a mark that only one replica had reached.** After a restart of a whole region, a node that
+    is away counts as ahead. A write was called visible on that mark; the region restarted again with all its nodes, and
+    found a lower one. Visible now also means that most replicas have it. Its test is in `metadata/src/tide/mark.rs`.
 
 ## Where the model was wrong
 
 `chown` clears set-gid on a file that its group may run, as on Linux. And `restore` of a name that a directory once had
 takes many steps, so the workload gives directories no file's name.
 
-With all of these fixed, seeds 0 to 9,999 passed.
+With the first thirteen fixed, seeds 0 to 9,999 passed.

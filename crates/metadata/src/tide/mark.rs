@@ -58,7 +58,9 @@ impl Mark {
             _ => self.among_most(sets, |report| report.safe),
         };
         self.mark = self.mark.max(report.mark).max(reached);
-        self.visible = self.visible.max(self.among_most(sets, |report| report.covered));
+        // A recovered mark can be ahead of most replicas, and then the next recovery finds less.
+        let lasting = self.among_most(sets, |report| report.safe);
+        self.visible = self.visible.max(lasting.min(self.among_most(sets, |it| it.covered)));
     }
 
     /// Finds the mark again after every node in the region has restarted.
@@ -122,5 +124,19 @@ mod tests {
     #[test]
     fn the_mark_does_not_fall_when_a_node_returns_with_an_old_disk() {
         assert_eq!(after(1, &[(1, 90, 70), (1, 5, 0), (2, 5, 0)]), 70);
+    }
+
+    #[test]
+    fn a_recovered_mark_is_not_visible_until_most_replicas_have_reached_it() {
+        let (sets, now) = ([[1, 2, 3].map(NodeId).to_vec()], Instant::now());
+        let mut mark = Mark::new(now);
+        let mut visible_after = |node, safe| {
+            let report = Report { safe: Time(safe), mark: Time(20), covered: Time(20) };
+            mark.handle_report(NodeId(node), report, &sets, now);
+            mark.visible()
+        };
+        visible_after(1, 20);
+        assert_eq!(visible_after(2, 10), Time(10));
+        assert_eq!(visible_after(2, 20), Time(20));
     }
 }
