@@ -51,7 +51,8 @@ None of this was tried. It follows from the code.
 
 * Whoever can read a file knows its blocks' ids, and page checksums are no secret. So they can write other bytes under
   those ids in a region that has not copied the file yet, and the copy takes them as present. A read of a whole span
-  notices, and so does the scrub, but a read of some pages does not. The cure is a token from the file's writer.
+  notices, and so does the scrub, but a read of some pages does not. This one has since been closed: a client
+  must now show the key whose hash is in the file's id.
 * Save a layout whose blocks were never written. It stays in the other regions' backlog until it is purged.
 * Make work that grows with what they have built: a move walks all of its target's ancestors, however deep; a read of
   the past, or a restore, scans what ended in that directory since; each decision looks at every waiting transaction,

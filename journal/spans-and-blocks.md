@@ -67,5 +67,6 @@ At a load average near 75, and before buffers were reused, single runs gave up t
 - A boot lists every block, and each page of a listing reads its volume's whole directory. That suits thousands of
   blocks a volume. Hundreds of millions a disk will need packed segments, which is what `BlockStore` is there for.
 - Blocks that vanish behind a running node's back are counted as used until it restarts.
-- CRC32C stops accidents, not forgery. Somebody who may write, and may read a file, can plant other bytes with the same
-  checksums where one of its blocks has not arrived yet. A block that is there cannot be changed.
+- CRC32C stops accidents, not forgery. At first somebody who might write, and might read a file, could plant other bytes
+  with the same checksums where one of its blocks had not arrived yet. Now the random part of a file's id is the hash of
+  a key that only its writer has, and a storage node asks a client for that key. A block that is there cannot be changed.

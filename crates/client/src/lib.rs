@@ -68,6 +68,7 @@ pub use read::{Id, Stat};
 pub use reader::Reader;
 pub use status::ClusterStatus;
 pub use tidewater_net::{ClusterFile, Env};
+pub use tidewater_protocol::block::WriteKey;
 pub use tidewater_protocol::read::{FileStat, Found, Listed};
 pub use tidewater_protocol::write::{Change, SetTime};
 pub use tidewater_protocol::{DirId, FileId, Kind, Name, No, RegionId, Special, Time, Timed, User};

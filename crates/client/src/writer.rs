@@ -1,8 +1,7 @@
 //! Making files. A file is written once, and nobody sees it until it is closed.
 
-use std::time::Duration;
-
 use bytes::Bytes;
+use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::write::{Change, NewContents, NewFile, Op};
 use tidewater_protocol::{FileId, MAX_SYMLINK_BYTES, No, Special, Time, Timed, User};
 
@@ -29,16 +28,23 @@ impl Client {
     /// Begins a file. Whether its name is free is decided only when it is closed. A symbolic link
     /// of that name is an entry like any other, and is not followed.
     pub async fn create(&self, path: impl AsPath) -> Result<Writer> {
-        self.begin(path, self.env().random(), Time::ZERO).await
+        self.create_with(path, self.new_key(), Time::ZERO).await
     }
 
-    /// Like [`Client::create`], for a file that was begun as `earlier` and never saved. Its id is
-    /// new but has the same random part, so the file keeps its inode number.
-    pub async fn create_again(&self, path: impl AsPath, earlier: FileId) -> Result<Writer> {
-        self.begin(path, earlier.random(), earlier.born() + Duration::from_secs(1)).await
+    /// Draws the secret of a new file.
+    pub fn new_key(&self) -> WriteKey {
+        WriteKey([self.env().random(), self.env().random()])
     }
 
-    async fn begin(&self, path: impl AsPath, random: u64, not_before: Time) -> Result<Writer> {
+    /// Like [`Client::create`], for a file that may be begun several times before it is saved. With the
+    /// same key its id has the same random part, so it keeps its inode number. It must be born later
+    /// each time, for the ids to differ.
+    pub async fn create_with(
+        &self,
+        path: impl AsPath,
+        key: WriteKey,
+        not_before: Time,
+    ) -> Result<Writer> {
         let path = Path::new(path)?;
         let mut walk = self.walk_to_write(&path)?;
         let place = loop {
@@ -48,7 +54,11 @@ impl Client {
             }
         };
         let home = self.shared.routing.shards.of(place.dir.id);
-        let id = FileId::new(home, self.checked_now(walk.deadline).await?.max(not_before), random);
+        let id = FileId::new(
+            home,
+            self.checked_now(walk.deadline).await?.max(not_before),
+            key.id_part(),
+        );
         Ok(Writer {
             client: self.clone(),
             id,
@@ -56,7 +66,7 @@ impl Client {
             mode: DEFAULT_MODE,
             replace: false,
             change: Change::default(),
-            upload: Upload::new(self.clone(), id),
+            upload: Upload::new(self.clone(), id, key),
         })
     }
 

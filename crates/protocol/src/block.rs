@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::volume::{Epoch, Geometry};
 use crate::{DiskId, FileId, RegionId, Span, VolumeId, call};
@@ -112,6 +113,21 @@ pub enum Refusal {
     Pending,
 }
 
+/// The secret of a file's writer. The random part of the file's id is its hash.
+///
+/// Checksums stop accidents, not forgery. If the id were enough to write with, whoever may read a file
+/// could put other bytes where its blocks have yet to arrive.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteKey(pub [u64; 2]);
+
+impl WriteKey {
+    /// The random part of the ids that this key can write.
+    pub fn id_part(self) -> u64 {
+        let hash = Sha256::digest(self.0.map(u64::to_le_bytes).as_flattened());
+        u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than that"))
+    }
+}
+
 /// Stores the payload as a block, and answers once that is durable. A repeat is harmless.
 ///
 /// Any epoch is accepted that is not below the one the disk enforces. It is only compared, never
@@ -126,6 +142,8 @@ pub struct WriteBlock {
     pub block: BlockId,
     /// The checksum of each page, in four little-endian bytes.
     pub sums: Bytes,
+    /// The key to the block's file. A node needs none.
+    pub key: WriteKey,
 }
 call!(WriteBlock => Result<(), Refusal>);
 

@@ -42,9 +42,12 @@ impl Storage {
     async fn store(
         self: Arc<Self>,
         context: Context,
-        WriteBlock { disk, epoch, block, sums }: WriteBlock,
+        WriteBlock { disk, epoch, block, sums, key }: WriteBlock,
         how: fn(&Disk, &Block, Epoch) -> Result<(), Refusal>,
     ) -> Answer<()> {
+        if !matches!(*context.role, Role::Node(_)) && key.id_part() != block.span.file.random() {
+            return Err(Failure::Forbidden);
+        }
         let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
         let work = move |disk: &Disk| how(disk, &Block::check(block, sums, data)?, epoch);
         Ok(self.on_disk(disk, urgency, work).await)

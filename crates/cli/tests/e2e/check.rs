@@ -195,8 +195,13 @@ fn each_kind_of_damage_to_blocks_is_reported() {
 
     // Wrong parity under checksums that are right, as a bug in a writer would leave it.
     let wrong = Block::seal(parity, noise(2, span.block_bytes()).into());
-    let write =
-        WriteBlock { disk: at.disk, epoch: Epoch::ANY, block: parity, sums: wrong.sums().clone() };
+    let write = WriteBlock {
+        disk: at.disk,
+        epoch: Epoch::ANY,
+        block: parity,
+        sums: wrong.sums().clone(),
+        key: Default::default(),
+    };
     rogue.call(at, &ReplaceBlock(write), wrong.data().clone()).unwrap();
     assert_eq!(
         (kinds(&cluster, ""), kinds(&cluster, "--contents")),

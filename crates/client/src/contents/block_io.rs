@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidewater_blocks::{Block, Pages};
 use tidewater_net::{Env, Peer, Peers};
 use tidewater_protocol::block::{
-    BlockId, FetchBlock, PAGE_BYTES, ReadBlock, Refusal, ReplaceBlock, WriteBlock,
+    BlockId, FetchBlock, PAGE_BYTES, ReadBlock, Refusal, ReplaceBlock, WriteBlock, WriteKey,
 };
 use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{Call, ClusterMap, Failure, NodeId, RegionId};
@@ -81,13 +81,14 @@ pub struct BlockIo {
     pub(super) patience: Patience,
     pub(super) latencies: Arc<Latencies>,
     requests: Arc<AtomicU64>,
+    key: WriteKey,
 }
 
 impl BlockIo {
     /// For a user, who is waiting.
     pub fn new(env: Env, peers: Peers) -> BlockIo {
-        let (latencies, requests) = Default::default();
-        BlockIo { env, peers, lanes: 0..2, patience: Patience::OF_A_USER, latencies, requests }
+        let (latencies, requests, key) = Default::default();
+        BlockIo { env, peers, lanes: 0..2, patience: Patience::OF_A_USER, latencies, requests, key }
     }
 
     /// Uses these connections to each node: the first for short calls, any other for bulk.
@@ -98,6 +99,11 @@ impl BlockIo {
     /// Prefers waiting for a slow disk to moving more bytes, as background work and long links do.
     pub fn unhurried(self) -> BlockIo {
         BlockIo { patience: Patience::UNHURRIED, ..self }
+    }
+
+    /// Writes the blocks of the file that has this key. A node can write any without one.
+    pub fn with_key(self, key: WriteKey) -> BlockIo {
+        BlockIo { key, ..self }
     }
 
     /// How many calls it has made.
@@ -150,7 +156,7 @@ impl BlockIo {
     ) -> Result<(), BlockError> {
         let peer = self.peer(map, at.node, block.data().len())?;
         let (disk, sums) = (at.disk, block.sums().clone());
-        let call = call(WriteBlock { disk, epoch, block: block.id(), sums });
+        let call = call(WriteBlock { disk, epoch, block: block.id(), sums, key: self.key });
         tokio::select! {
             biased;
             answer = self.call(&peer, &call, block.data().clone()) => answer.map(drop),

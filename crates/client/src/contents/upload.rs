@@ -8,6 +8,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use futures::FutureExt;
 use tidewater_blocks::{CodedSpan, crc32c_extend};
 use tidewater_net::Task;
+use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Failure, FileId, Layout, MAX_INLINE_BYTES, MAX_SPANS, No, Span};
 use tokio::time::{Instant, timeout_at};
@@ -34,6 +35,7 @@ const PROMPT_TRIES: usize = 8;
 pub(crate) struct Upload {
     client: Client,
     file: FileId,
+    key: WriteKey,
     /// The next span: whole blocks' worth of bytes, and the beginning of another.
     full: Vec<Bytes>,
     partial: Bytes,
@@ -49,9 +51,10 @@ pub(crate) struct Upload {
 }
 
 impl Upload {
-    pub fn new(client: Client, file: FileId) -> Upload {
+    pub fn new(client: Client, file: FileId, key: WriteKey) -> Upload {
         Upload {
             file,
+            key,
             full: Vec::new(),
             partial: Bytes::new(),
             digest: Digest::new(CrcAlgorithm::Crc32Iscsi),
@@ -120,7 +123,7 @@ impl Upload {
             return Err(No::TooLarge.into());
         }
         let (client, file, stretches) =
-            (self.client.clone(), self.file, std::mem::take(&mut self.full));
+            (self.client.clone(), (self.file, self.key), std::mem::take(&mut self.full));
         let len: usize = stretches.iter().map(Bytes::len).sum();
         let room = client.shared.contents.uploading.clone().acquire_many_owned(len as u32).await;
         self.storing.push_back(self.client.env().spawn_owned(async move {
@@ -164,12 +167,13 @@ impl Client {
     /// Stores one span, in one volume after another until all of its blocks are acknowledged.
     async fn store_span(
         &self,
-        file: FileId,
+        (file, key): (FileId, WriteKey),
         number: u32,
         stretches: Vec<Bytes>,
         len: usize,
     ) -> Result<Span> {
         let (contents, deadline) = (&self.shared.contents, deadline_after(self.timeout));
+        let io = contents.io.clone().with_key(key);
         let mut retry = self.retry(Purpose::Read, deadline);
         loop {
             let Some(Choice { volume, geometry, site }) =
@@ -182,7 +186,7 @@ impl Client {
             let code = move || CodedSpan::new(volume, geometry, file, number, &stretches);
             let span = contents.io.compute(len, code).await.expect("the volume was chosen to fit");
             let (map, late) = (self.map(), Error::Refused(Failure::NoVolume));
-            let written = timeout_at(deadline, contents.io.write_span(&map, &site, &span));
+            let written = timeout_at(deadline, io.write_span(&map, &site, &span));
             let Err(unwritten) = written.await.map_err(|_| late)? else {
                 return Ok(span.id().span());
             };

@@ -187,8 +187,13 @@ fn only_nodes_can_overwrite_erase_list_or_raise_an_epoch() {
     Rack::run(0, Geometry::Copies, async |rack| {
         let ((span, _), (new, _)) = (rack.stored_span().await, rack.new_span());
         let (disk, block) = (rack.site.disks[0].disk, &span.blocks()[0]);
-        let write =
-            WriteBlock { disk, epoch: Epoch(1), block: block.id(), sums: block.sums().clone() };
+        let write = WriteBlock {
+            disk,
+            epoch: Epoch(1),
+            block: block.id(),
+            sums: block.sums().clone(),
+            key: rack::KEY,
+        };
         let erase = EraseBlocks { disk, blocks: vec![block.id()] };
         let enforce = EnforceEpoch { disk, volume: VOLUME, epoch: Epoch(2) };
         let list = ListBlocks { disk, volume: VOLUME, after: None };
@@ -217,6 +222,17 @@ fn only_nodes_can_overwrite_erase_list_or_raise_an_epoch() {
 }
 
 #[test]
+fn to_know_a_file_is_not_enough_to_write_a_block_of_it() {
+    Rack::run(0, Geometry::Copies, async |rack| {
+        let (span, _) = rack.new_span();
+        let forged = rack.io.write_span(&rack.map, &rack.site, &span).await;
+        assert_eq!(forged.unwrap_err().error, Failure::Forbidden.into());
+        assert!(rack.shelves.iter().all(|shelf| shelf.files.blocks().is_empty()));
+        rack.write(&span).await.unwrap();
+    });
+}
+
+#[test]
 fn nonsense_is_refused() {
     Rack::run(0, Geometry::Narrow, async |rack| {
         let (id, peer) = (rack.stored_span().await.0.id(), rack.first_node_as(Role::Host));
@@ -224,7 +240,13 @@ fn nonsense_is_refused() {
         for block in
             [id.block(6), SpanId { len: 0, ..id }.block(0), SpanId { len: u32::MAX, ..id }.block(0)]
         {
-            let write = WriteBlock { disk, epoch: Epoch(1), block, sums: Default::default() };
+            let write = WriteBlock {
+                disk,
+                epoch: Epoch(1),
+                block,
+                sums: Default::default(),
+                key: rack::KEY,
+            };
             assert_eq!(peer.call(&write).await, Ok(Err(Refusal::Invalid)));
             assert_eq!(
                 peer.call(&ReadBlock { disk, block, pages: 0..1 }).await,

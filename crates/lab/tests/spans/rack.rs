@@ -8,13 +8,15 @@ use tidewater_blocks::CodedSpan;
 use tidewater_client::contents::{BlockIo, Unreadable, Unwritten};
 use tidewater_lab::sim::{Death, Detail, Files, Harm, Machine, World};
 use tidewater_net::{Peer, Peers, Server, serve};
+use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site};
 use tidewater_protocol::{
-    ClusterId, ClusterMap, FileId, Node, NodeId, NodeKind, RegionId, Role, VolumeId,
+    ClusterId, ClusterMap, FileId, Node, NodeId, NodeKind, RegionId, Role, ShardId, Time, VolumeId,
 };
 use tidewater_storage::{DiskConfig, Storage};
 
+pub const KEY: WriteKey = WriteKey([1, 2]);
 pub const VOLUME: VolumeId = VolumeId(1);
 const CLUSTER: ClusterId = ClusterId(1);
 
@@ -121,7 +123,7 @@ impl Rack {
         let bytes: Vec<_> =
             (0..words).map(|_| self.world.draw(0..=u64::MAX).to_le_bytes()).collect();
         let bytes = Bytes::from(bytes.into_flattened()).slice(3..);
-        let file = FileId(self.world.draw(0..=u128::MAX).to_le_bytes());
+        let file = FileId::new(ShardId(0), Time(self.world.draw(0..=u64::MAX)), KEY.id_part());
         (
             CodedSpan::new(VOLUME, self.geometry, file, 0, std::slice::from_ref(&bytes)).unwrap(),
             bytes,
@@ -135,7 +137,7 @@ impl Rack {
     }
 
     pub async fn write(&self, span: &CodedSpan) -> Result<(), Unwritten> {
-        self.io.write_span(&self.map, &self.site, span).await
+        self.io.clone().with_key(KEY).write_span(&self.map, &self.site, span).await
     }
 
     pub async fn read(

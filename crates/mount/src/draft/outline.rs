@@ -1,6 +1,8 @@
 //! All that a draft will be saved with, but for its bytes.
 
-use tidewater_client::{Change, Client, FileId, FileStat, Kind, SetTime, Stat, Time, Writer};
+use tidewater_client::{
+    Change, Client, FileId, FileStat, Kind, SetTime, Stat, Time, WriteKey, Writer,
+};
 use tidewater_protocol::{Access, ShardId, Times};
 use tidewater_tree::access::{changed_access, changed_times};
 
@@ -16,21 +18,23 @@ pub struct Outline {
     pub replace: bool,
     /// Acts for the user who saves it: its creator, or root once root has moved or changed it.
     pub client: Client,
+    pub key: WriteKey,
 }
 
 impl Outline {
     pub fn new(caller: &Caller, place: Place, access: Access, replace: bool) -> Outline {
         let (client, now) = (caller.client.clone(), caller.client.now());
+        let key = client.new_key();
         let file = FileStat {
             // Only the random part, which is the inode number, will be in the id that it is saved by.
-            id: FileId::new(ShardId(0), Time::ZERO, client.env().random()),
+            id: FileId::new(ShardId(0), Time::ZERO, key.id_part()),
             kind: Kind::File,
             size: 0,
             access,
             times: Times { mtime_ns: now.0.cast_signed(), atime_ns: None },
             ctime: now,
         };
-        Outline { stat: Stat::of_file(file, Time::ZERO), place: Some(place), replace, client }
+        Outline { stat: Stat::of_file(file, Time::ZERO), place: Some(place), replace, client, key }
     }
 
     pub fn modified(&mut self, size: u64) {

@@ -4,6 +4,7 @@
 //! to wait for. If its writer then goes back on bytes that were sent, all is sent again at close.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_client::{Id, No, Time, Writer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -110,7 +111,9 @@ impl Sending {
         let (client, Id::File(earlier)) = (draft.client(), draft.attributes().stat.id) else {
             unreachable!("a draft is a file")
         };
-        let writer = client.create_again(place, earlier).await?;
+        let key = draft.outline.lock().key;
+        let writer =
+            client.create_with(place, key, earlier.born() + Duration::from_secs(1)).await?;
         draft.outline.lock().stat.id = Id::File(writer.id());
         Ok(Sending { writer, sent: 0 })
     }
