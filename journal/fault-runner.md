@@ -27,13 +27,16 @@ one reply loses that node's later replies too, for up to 20 s, until another nod
 
 ## Measured
 
-All on one machine of 32 cores whose load average was 140 to 250 from other work. The counts stand; the waits and rates
+All on one machine of 32 cores whose load average was 100 to 250 from other work. The counts stand; the waits and rates
 are upper and lower bounds at best.
 
 | | |
 |---|---|
+| `run`, seed 3, 20 minutes | 154 faults, 2,396,913 answers to the main job and 425,388 recorded ones, and no violation. It took at most 3.0 GiB of disk. |
 | `run --leaders-only`, 256 shards, 2,000 calls/s | The main job's longest wait after each of 14 kills had a median of 884 ms, and was at worst 1,189 ms. After 13 pauses: 874 ms and 1,645 ms. One of the 27 was over the bound of 1.5 s. |
 | `failovers`, 100 kills, 5,000 moves/s offered | 1,194,131 moves, and every file in one directory. The cluster carried only 2,386 a second, so the queue was always full: a death stranded a median of 10,447 transactions and at most 11,535. Leaders were replaced in a median of 379 ms, and at worst 4,087 ms. |
+| `failovers`, 30 kills, 1,500 moves/s | It kept up. A death stranded a median of 184 transactions and at most 1,728. The longest wait was 3,217 ms. |
+| `lost-replies`, 20 kills | 5,981 of 593,989 replies were lost, 3,862 of them to writes. A new leader answered 3,638 of those, and none applied twice. |
 | `backlog`, 30 s cut, 20 MB/s | 691 MB, or 35 s of writes, behind. The newest file took a median of 85 ms to read while its region was behind, and at worst 3,933 ms. No read had to be retried. The disk set that rate, not the cluster. |
 
 ## What went wrong
