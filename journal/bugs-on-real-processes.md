@@ -17,12 +17,14 @@ been simpler, but on a thin link it would send every large span that someone is 
 **Test.** `a_reader_does_not_wait_for_a_node_abroad_that_paused_during_the_copy` waited 14.2 s before the fix, and
 allows 6 s.
 
-## Not fixed: calls wait for as long as two metadata nodes cannot reach each other
+## Calls waited for as long as two metadata nodes cannot reach each other
 
 **Seen** in the same run. For 4 s one metadata node of the primary was severed from one other, while both still
 reached the third. Moves, mkdirs and listings in every region waited until that ended, for up to 4.7 s. Every answer
 was right.
 
-**Likely cause,** not confirmed: each of the two still has a majority, so neither stops leading, and the coordinator's
-leader cannot reach the leaders of a third of the shards. It could send its steps by way of the third node, or a leader
-that has lost a peer could hand over to one that reaches all.
+**Cause.** Each of the two still has a majority, so neither stops leading, and the coordinator's leader cannot reach the
+leaders of a third of the shards. The simulator shows the same when that one link is cut.
+
+**Fix.** When its steps do not get through, the coordinator's leader asks another voter of that shard to pass them on.
+Handing leadership to a node that reaches all would do too, but there may be no such node.

@@ -63,7 +63,17 @@ impl Node {
         Err(Failure::Behind)
     }
 
-    async fn call_node<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply, Failure> {
+    /// Another voter of `group`, drawn from those that are not known to be silent.
+    pub fn any_voter_in_touch(&self, group: GroupId) -> Option<NodeId> {
+        let is_in_touch =
+            |&node: &NodeId| self.peer(node).is_ok_and(|it| it.silence() < MAX_SILENCE);
+        let mut voters = self.map().replicas(group, RegionId::PRIMARY).to_vec();
+        voters.retain(|node| *node != self.id && is_in_touch(node));
+        voters.get(self.env.random() as usize % voters.len().max(1)).copied()
+    }
+
+    /// Sends `call` once, and gives up on a node that falls silent.
+    pub async fn call_node<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply, Failure> {
         let peer = self.peer(node)?;
         tokio::select! {
             biased;

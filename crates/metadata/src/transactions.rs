@@ -6,10 +6,12 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
+use tidewater_net::Context;
 use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::write::{Mutate, Outcome, RequestId};
-use tidewater_protocol::{DirId, Failure, GroupId, HashMap};
+use tidewater_protocol::{DirId, Failure, GroupId, HashMap, call};
 use tidewater_tree::coordinator::{Begin, Command, Driver};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -27,6 +29,11 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const MAX_COMMANDS_UNDER_WAY: usize = 2;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// Asks a voter of a shard to take steps to its leader.
+#[derive(Serialize, Deserialize)]
+pub struct PassSteps(Steps);
+call!(PassSteps => Vec<Vote>);
 
 /// The requests that wait for their decision. A repeat takes the place of the first.
 #[derive(Default)]
@@ -131,12 +138,27 @@ impl Node {
 
     /// A transaction can neither time out nor be abandoned, so this tries for as long as the node leads.
     async fn deliver(&self, steps: Steps) -> (Steps, Vec<Vote>) {
+        let group = steps.shard.into();
         loop {
-            match self.call_leader(steps.shard.into(), &steps).await {
-                Ok(votes) => return (steps, votes),
-                Err(_) => sleep(RETRY_PAUSE).await,
+            if let Ok(votes) = self.call_leader(group, &steps).await {
+                return (steps, votes);
             }
+            // Two nodes that have lost only each other both go on leading. A third reaches both.
+            if let Some(voter) = self.any_voter_in_touch(group)
+                && let Ok(votes) = self.call_node(voter, &PassSteps(steps.clone())).await
+            {
+                return (steps, votes);
+            }
+            sleep(RETRY_PAUSE).await;
         }
+    }
+
+    pub async fn pass_steps(
+        self: Arc<Self>,
+        _: Context,
+        call: PassSteps,
+    ) -> Result<Vec<Vote>, Failure> {
+        self.call_leader(call.0.shard.into(), &call.0).await
     }
 
     async fn log(&self, command: Command) {

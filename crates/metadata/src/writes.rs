@@ -18,7 +18,7 @@ const INTENT_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_BLOCKED: usize = 8;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, Node::mutate).on(node, Node::steps);
+    router.on(node, Node::mutate).on(node, Node::steps).on(node, Node::pass_steps);
 }
 
 impl Node {

@@ -87,6 +87,7 @@ methods! {
     22 WantTicks: Node,
     23 Tide: Node,
     24 RegionMark: Node,
+    25 PassSteps: Node,
 
     // Consensus: 30 to 39.
     30 Envelope: Node,

@@ -168,7 +168,7 @@ fn a_writer_sends_more_at_once_to_a_fast_cluster_than_to_a_slow_one() {
 }
 
 #[test]
-fn a_file_that_is_open_when_all_clocks_jump_a_year_is_not_saved() {
+fn a_file_that_is_open_when_all_clocks_jump_a_year_is_saved_whole() {
     const YEAR_NS: i64 = 365 * 24 * 60 * 60 * 1_000_000_000;
     check(0..2, with_storage(3), async |cluster| {
         let (caller, nodes) = (cluster.caller(EAST).await?, cluster.nodes(EAST, NodeKind::Storage));
@@ -178,8 +178,11 @@ fn a_file_that_is_open_when_all_clocks_jump_a_year_is_not_saved() {
             cluster.world.machines().iter().for_each(|machine| machine.set_clock_error(YEAR_NS));
         };
         let (record, ()) = tokio::join!(caller.call(put(0, SIZES[0])), jump);
-        assert_eq!(record.outcome, Outcome::Refused);
+        assert!(record.is_applied(), "{record}");
         nodes[0].machine.set_disk_latency(1..=1);
+        // Long enough for a sweep, to which the file's blocks now seem abandoned.
+        tokio::time::sleep(cluster.map().care.abandon_after / 3).await;
+        cluster.caller(EAST).await?.must("get /0").await?;
         cluster.caller(EAST).await?.must(put(1, SIZES[0])).await.map(drop)
     });
 }

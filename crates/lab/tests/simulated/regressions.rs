@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Cluster, Node, PATIENCE, Shape, add_node};
 use tidewater_lab::history::{Op, Outcome};
@@ -201,6 +201,27 @@ fn a_learner_that_its_region_does_not_hear_stops_serving() {
         writer.must("put /x 1").await?;
         let read = reader.call_as(User::ROOT, "get /x".into(), Duration::from_secs(5)).await;
         assert_eq!(read.outcome, Outcome::RetryLater);
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn transactions_go_on_while_the_coordinators_leader_has_lost_one_other_voter() {
+    check(0..8, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        caller.must("mkdir /a").await?;
+        let shards = cluster.map().shards.all().map(|shard| cluster.leader(shard.into()));
+        let (coordinator, shards) =
+            try_join(cluster.leader(GroupId::Coordinator), try_join_all(shards)).await?;
+        let other =
+            shards.iter().find(|node| node.id != coordinator.id).expect("leaders are spread");
+        let link = Route::between(Side::of([&coordinator.machine]), Side::of([&other.machine]));
+        let cut = cluster.world.afflict(link, Trouble::Cut);
+        for line in ["mv /a /b", "mv /b /a"] {
+            let record = caller.call_as(User::ROOT, line.into(), Duration::from_secs(2)).await;
+            assert!(record.is_applied(), "{record}");
+        }
         cluster.world.mend(cut);
         Ok(())
     });
