@@ -49,6 +49,12 @@ group, so a single large group gets 2 MiB a round trip. In virtual time 256 smal
 under 3 s. The log is not cut past a snapshot in progress, or past a live follower that is catching up from it:
 otherwise a busy group would need snapshots for ever.
 
+Only the leader keeps its log like that. We had overlooked that leaderships move back to a restarted node at just the
+time when others are taking snapshots (`simulator-bugs.md`, 15). So a leader now stays while anyone depends on its log,
+unless it must go. If it does go, the receiver drops its snapshot as soon as the next leader's log is known not to reach
+it. We could instead have every voter keep its log for the receiver. That would save the first snapshot too, but only
+when the old leader lives on, and it needs a new message and an expiry on each voter.
+
 ## Measured
 
 Real processes on one 32-core machine that others kept at a load average of 100 to 400, so the rates say little.

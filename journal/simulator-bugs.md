@@ -1,6 +1,6 @@
 # What the simulator has found
 
-All but the last have a scenario in `crates/lab/tests/simulated/regressions.rs`. None lost a saved file or applied a write twice.
+Each has a scenario in `crates/lab/tests/simulated/regressions.rs`, unless it says where else. None lost a saved file or applied a write twice.
 
 ## A cluster or a client that stopped
 
@@ -39,6 +39,14 @@ All but the last have a scenario in `crates/lab/tests/simulated/regressions.rs`.
 14. **A write was answered on a mark that only one replica had reached.** After a restart of a whole region, a node that
     is away counts as ahead. A write was called visible on that mark; the region restarted again with all its nodes, and
     found a lower one. Visible now also means that most replicas have it. Its test is in `metadata/src/tide/mark.rs`.
+
+## Snapshots
+
+15. **A leader gave a group back while two learners were taking its snapshot, and their region's writes waited for minutes.**
+    The next leader had cut its log, so each learner finished a useless snapshot and then began a second, of a state that
+    had grown fourfold. With pieces of 512 bytes, one a round trip, that took 18 s and then 60 s. It looked like a stuck
+    tide mark, which was our first guess. A leader now stays, and a snapshot that has become useless is dropped at once.
+    The scenarios are in `crates/consensus/src/tests/snapshots.rs`.
 
 ## Where the model was wrong
 

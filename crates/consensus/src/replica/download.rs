@@ -43,6 +43,15 @@ enum Stage {
     Installing,
 }
 
+impl Download {
+    /// Only the source keeps its log for a snapshot. If another node leads by now, and has cut its
+    /// log past this one, a second would have to follow.
+    fn is_in_vain(&self, leader: NodeId, cut: Position) -> bool {
+        matches!(self.stage, Stage::Pulling { source, .. } if source != leader)
+            && self.checkpoint.applied.position.index < cut.index
+    }
+}
+
 impl<M: Machine> Replica<M> {
     pub(super) fn handle_offer(
         &mut self,
@@ -57,10 +66,14 @@ impl<M: Machine> Replica<M> {
             Message::Append { term, after: cut, entries: Vec::new(), commit: cut.index },
         );
         let falls_short = term == self.raft.term && self.committed_index() < cut.index;
+        if falls_short && self.download.as_ref().is_some_and(|it| it.is_in_vain(from, cut)) {
+            self.abandon_download(cx);
+        }
         if falls_short
             && self.download.is_none()
             && let Ok(slot) = cx.download_slots.clone().try_acquire_owned()
         {
+            tracing::debug!(group = %self.group, %from, "pulling a snapshot");
             let checkpoint = self.next_checkpoint(Applied::default());
             let stage = Stage::Pulling { source: from, from: Bytes::new(), since: cx.pulse };
             self.download = Some(Download { checkpoint, stage, _slot: Some(slot) });
@@ -152,6 +165,7 @@ impl<M: Machine> Replica<M> {
         cx.garbage.push_back(state_keys(self.group, self.state.generation));
         self.state = checkpoint;
         let at = self.state.applied.position;
+        tracing::debug!(group = %self.group, time = ?self.state.applied.time, "replaced the state");
         let tail = if self.is_blank() { Tail::after(at) } else { self.tail().rebased(at) };
         let leader = self.other_leader().filter(|_| at.term <= self.raft.term);
         self.raft = new_raft(cx.me, self.raft.hard_state(), tail, &self.state.applied);

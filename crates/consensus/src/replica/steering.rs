@@ -44,7 +44,8 @@ impl<M: Machine> Replica<M> {
             reign.settled_at = cx.pulse + HAND_OVER_REST_PULSES;
             return;
         }
-        let is_settled = cx.pulse >= reign.settled_at || cx.must_hand_over();
+        let is_free =
+            (cx.pulse >= reign.settled_at && !self.should_stay(cx)) || cx.must_hand_over();
         // A change made before the term has committed anything could undo an earlier leader's.
         if !self.is_open() || !self.is_established() || self.raft.has_pending_conf() {
             return;
@@ -52,10 +53,18 @@ impl<M: Machine> Replica<M> {
         let is_ready = |node| node == cx.me || self.is_ready(cx, node);
         if let Some(next) = self.members().step_toward(self.wanted(cx), cx.me, is_ready) {
             self.raft.pending_conf_index = self.append(&Payload::Members(next));
-        } else if is_settled && let Some(to) = self.successor(cx) {
+        } else if is_free && let Some(to) = self.successor(cx) {
             let hand_over = HandOver { to, started_at: cx.pulse, is_sent: false };
             self.reign.as_mut().expect("it leads").hand_over = Some(hand_over);
         }
+    }
+
+    /// Only a leader keeps its log for those who are catching up, so its successor would have to
+    /// send them a whole snapshot. An even spread of leaders can wait. A change of members cannot.
+    fn should_stay(&self, cx: &Context<M>) -> bool {
+        let kept_by_all = self.applied_index().saturating_sub(cx.limits.max_log_entries);
+        let is_needed = !self.uploads.is_empty() || self.replicated_index(cx) < kept_by_all;
+        is_needed && self.wanted(cx).part(cx.me) == Part::Voter
     }
 
     /// A node that is far behind in one group is too busy to be handed others, however well it

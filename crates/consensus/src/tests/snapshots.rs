@@ -1,9 +1,14 @@
 //! Cutting logs, and catching up from them or without them.
 
+use std::collections::BTreeSet;
+
+use tokio::sync::oneshot;
+
 use super::cluster::{Cluster, TINY, placement};
-use super::script::FIRST;
+use super::script::{FIRST, LONG_MS};
 use crate::Limits;
 use crate::message::Message;
+use crate::node::Request;
 
 /// Node 4, a learner, holds 5 lines and is down. The others hold 100, and have cut their logs.
 fn with_laggard(groups: u16) -> Cluster {
@@ -21,6 +26,17 @@ fn with_laggard(groups: u16) -> Cluster {
 fn chunks(cluster: &Cluster) -> usize {
     let messages = cluster.tape.iter().flatten().flat_map(|parcel| &parcel.envelope.messages);
     messages.filter(|(_, message)| matches!(message, Message::Chunk(_))).count()
+}
+
+/// How many different snapshots a node has been sent a piece of.
+fn snapshots_for(id: u32, cluster: &Cluster) -> usize {
+    let parcels = cluster.tape.iter().flatten().filter(|parcel| parcel.to == id);
+    let positions =
+        parcels.flat_map(|parcel| &parcel.envelope.messages).filter_map(|it| match it {
+            (_, Message::Chunk(chunk)) => Some(chunk.applied.position),
+            _ => None,
+        });
+    positions.collect::<BTreeSet<_>>().len()
 }
 
 #[test]
@@ -90,6 +106,52 @@ fn a_slow_snapshot_is_not_overtaken_by_the_cut_of_a_busy_log() {
         cluster.fill(1);
         assert!(cluster.now_ms < 15_000);
     }
+}
+
+/// Starts node 4 far away, and waits until its snapshot has begun. It will take several seconds.
+fn begin_slow_snapshot(cluster: &mut Cluster) {
+    cluster.fill(200);
+    cluster.server(4).distance_ms = 75;
+    cluster.tape = Some(Vec::new());
+    cluster.start(4);
+    cluster.wait(|cluster| chunks(cluster) >= 3);
+}
+
+/// Keeps the group busy until node 4 has caught up, and returns the length of its first new state.
+fn write_until_caught_up(cluster: &mut Cluster) -> usize {
+    let (deadline_ms, mut first) = (cluster.now_ms + 3 * LONG_MS, None);
+    loop {
+        let held = cluster.held(4, FIRST).unwrap().len();
+        first = first.or((held != 5).then_some(held));
+        if held + TINY.max_log_entries as usize >= cluster.witness.lines(FIRST).len() {
+            return first.unwrap();
+        }
+        assert!(cluster.now_ms < deadline_ms);
+        cluster.fill(1);
+        cluster.run(30);
+    }
+}
+
+#[test]
+fn a_leader_gives_a_group_back_only_when_that_wastes_no_snapshot() {
+    let mut cluster = with_laggard(1);
+    let [rightful] = cluster.cast();
+    cluster.kill(rightful);
+    begin_slow_snapshot(&mut cluster);
+    let lines = cluster.witness.lines(FIRST).len();
+    cluster.start(rightful);
+    assert_eq!(write_until_caught_up(&mut cluster), lines);
+    assert_eq!(snapshots_for(4, &cluster), 1);
+    cluster.wait(|cluster| cluster.leader_of(FIRST) == Some(rightful));
+}
+
+#[test]
+fn a_snapshot_that_the_next_leaders_log_does_not_reach_is_not_finished() {
+    let mut cluster = with_laggard(1);
+    begin_slow_snapshot(&mut cluster);
+    let ([leader], lines) = (cluster.cast(), cluster.witness.lines(FIRST).len());
+    cluster.ask(leader, Request::HandOver(oneshot::channel().0));
+    assert!(write_until_caught_up(&mut cluster) > lines);
 }
 
 #[test]
