@@ -14,6 +14,7 @@ pub mod inspect;
 mod map;
 mod name;
 pub mod node;
+pub mod permissions;
 pub mod planted;
 pub mod read;
 pub mod registry;

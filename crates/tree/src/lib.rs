@@ -18,5 +18,5 @@ mod table;
 pub use coordinator::Coordinator;
 pub use inspection::Inspection;
 pub use registry::Registry;
-pub use rules::{access, validate};
+pub use rules::validate;
 pub use shard::Shard;

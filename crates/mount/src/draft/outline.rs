@@ -3,8 +3,8 @@
 use tidewater_client::{
     Change, Client, FileId, FileStat, Kind, SetTime, Stat, Time, WriteKey, Writer,
 };
+use tidewater_protocol::permissions::{changed_access, changed_times};
 use tidewater_protocol::{Access, ShardId, Times};
-use tidewater_tree::access::{changed_access, changed_times};
 
 use crate::caller::Caller;
 use crate::error::Result;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_client::{Change, Id, Kind, No, Stat, Time};
 use tidewater_protocol::Access;
-use tidewater_tree::access::{changed_access, changed_times};
+use tidewater_protocol::permissions::{changed_access, changed_times};
 
 use super::{FileSystem, Handle};
 use crate::attributes::Attributes;

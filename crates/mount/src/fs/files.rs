@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_client::{Found, Id, No, Reader, Stat, Timed};
+use tidewater_protocol::permissions::{check_sticky, of_new_file};
 use tidewater_protocol::{Access, Entry, File};
-use tidewater_tree::access::{check_sticky, of_new_file};
 
 use super::{FileSystem, Handle};
 use crate::attributes::Attributes;

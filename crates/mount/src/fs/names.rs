@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_client::{Found, Id, Listed, No, Special, Stat, Timed};
+use tidewater_protocol::permissions::check_sticky;
 use tidewater_protocol::{Contents, Entry};
-use tidewater_tree::access::check_sticky;
 
 use super::FileSystem;
 use crate::attributes::Attributes;

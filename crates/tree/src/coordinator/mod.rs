@@ -16,6 +16,7 @@ mod driver;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::permissions::changed_access;
 use tidewater_protocol::txn::{Effect, Lock, Vote};
 use tidewater_protocol::write::{Mutate, Op, Outcome, RequestId};
 use tidewater_protocol::{
@@ -25,7 +26,7 @@ use tidewater_store::{Fault, State};
 
 use crate::locks::{self, Locks};
 use crate::outcomes;
-use crate::rules::{Case, alters_search, changed_access};
+use crate::rules::{Case, alters_search};
 use crate::table::Table;
 pub use dirs::{inspect, resolve};
 pub use driver::Driver;

@@ -3,9 +3,11 @@
 //! A shard decides by these rules when it has all the facts itself, and the coordinator when it has
 //! gathered them from several. Where several errors apply, the order is that of Linux.
 
-pub mod access;
 mod validate;
 
+use tidewater_protocol::permissions::{
+    changed_access, changed_times, check_sticky, of_new_dir, of_new_file,
+};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Change, NewContents, NewFile, Op, Removed};
 use tidewater_protocol::{
@@ -13,11 +15,12 @@ use tidewater_protocol::{
     Times, User,
 };
 
-pub use access::{alters_search, changed_access, changed_times};
 pub use validate::validate;
 
 /// The root's permissions until someone changes them. As in `/tmp`, anyone can make a start.
 pub const ROOT_ACCESS: Access = Access { mode: 0o1777, uid: 0, gid: 0 };
+
+const ALL_SEARCH: u16 = 0o111;
 
 /// One operation, and everything that bears on it. All of it is true at `now`.
 pub struct Case<'a> {
@@ -79,7 +82,7 @@ impl Case<'_> {
             }
             NewContents::Special(special) => Contents::Special(special),
         };
-        let access = access::of_new_file(self.access(at.dir.id)?, self.user, new.mode);
+        let access = of_new_file(self.access(at.dir.id)?, self.user, new.mode);
         let file = File { id: new.id, access, times: times_at(self.now), contents };
         let file = self.changed_file(file, &new.change)?;
         let record = new.layout().map(|layout| Effect::Record(new.id, layout.clone()));
@@ -98,7 +101,7 @@ impl Case<'_> {
         }
         self.require(at.dir.id, Access::WRITE)?;
         let dir = self.new_dir.ok_or(No::NeedsCoordinator)?;
-        let access = access::of_new_dir(self.access(at.dir.id)?, self.user, mode);
+        let access = of_new_dir(self.access(at.dir.id)?, self.user, mode);
         Ok(vec![Effect::MakeDir(dir, access), put(at, Entry::Directory(dir))])
     }
 
@@ -196,7 +199,7 @@ impl Case<'_> {
 
     fn may_remove(&self, at: &Place, entry: Access) -> Result<(), No> {
         self.require(at.dir.id, Access::WRITE)?;
-        access::check_sticky(self.access(at.dir.id)?, entry, self.user)
+        check_sticky(self.access(at.dir.id)?, entry, self.user)
     }
 
     fn require(&self, dir: DirId, wanted: u16) -> Result<(), No> {
@@ -227,4 +230,12 @@ fn put(at: &Place, entry: Entry) -> Effect {
 /// The times of something that is made at `now`.
 pub fn times_at(now: Time) -> Times {
     Times { mtime_ns: now.0.cast_signed(), atime_ns: None }
+}
+
+/// Whether a change alters who may search a directory. All shards must then log it: those who lose
+/// the right have cached paths, and those who gain it must not be answered as of an earlier time.
+pub fn alters_search(old: Access, new: Access) -> bool {
+    let same_people = (old.uid, old.gid) == (new.uid, new.gid);
+    let (old_bits, new_bits) = (old.mode & ALL_SEARCH, new.mode & ALL_SEARCH);
+    old_bits != new_bits || (!same_people && new_bits != ALL_SEARCH)
 }

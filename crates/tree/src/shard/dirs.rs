@@ -1,6 +1,7 @@
 //! Directories and their entries as they are now. Each change moves what it ends into the history.
 
 use tidewater_protocol::inspect::Row;
+use tidewater_protocol::permissions::changed_times;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Change;
 use tidewater_protocol::{Access, DirId, Directory, Entry, Name, Time, Timed};
@@ -8,7 +9,7 @@ use tidewater_store::{Fault, State};
 
 use super::history::{self, Ending};
 use crate::Inspection;
-use crate::rules::{ROOT_ACCESS, changed_times, times_at};
+use crate::rules::{ROOT_ACCESS, times_at};
 use crate::table::Table;
 
 /// Each directory's attributes, and since when they have changed only through its entries.

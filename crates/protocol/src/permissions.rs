@@ -1,13 +1,14 @@
-//! POSIX's rules for owners and permission bits. A mount applies them to unsaved files too.
+//! POSIX's rules for owners and permission bits.
+//!
+//! Servers apply them to what is saved, and a mount to its drafts, so the two must agree.
 
-use tidewater_protocol::write::{Change, SetTime};
-use tidewater_protocol::{Access, No, Time, Times, User};
+use crate::write::{Change, SetTime};
+use crate::{Access, No, Time, Times, User};
 
 const ALL_BITS: u16 = 0o7777;
 const SET_UID: u16 = 0o4000;
 const SET_GID: u16 = 0o2000;
 const STICKY: u16 = 0o1000;
-const ALL_SEARCH: u16 = 0o111;
 const GROUP_RUNS: u16 = 0o010;
 
 /// The owner and permissions of a file that `user` makes in a directory.
@@ -72,14 +73,6 @@ pub fn changed_times(old: Times, change: &Change, now: Time) -> Times {
         mtime_ns: change.mtime.map_or(old.mtime_ns, ns),
         atime_ns: change.atime.map(ns).or(old.atime_ns),
     }
-}
-
-/// Whether it changes who may search a directory. All shards must then log it: those who lose the
-/// right have cached paths, and those who gain it must not be answered as of an earlier time.
-pub fn alters_search(old: Access, new: Access) -> bool {
-    let same_people = (old.uid, old.gid) == (new.uid, new.gid);
-    let (old_bits, new_bits) = (old.mode & ALL_SEARCH, new.mode & ALL_SEARCH);
-    old_bits != new_bits || (!same_people && new_bits != ALL_SEARCH)
 }
 
 fn permit(permitted: bool) -> Result<(), No> {
