@@ -10,9 +10,10 @@ use tidewater_bench::{self as bench, Micro, Part, Phase, Plan, Progress, Report,
 use tidewater_client::ClusterFile;
 use tokio::time::{Instant, sleep};
 
-use crate::options::{Options, duration};
+use crate::options::Options;
 use crate::output;
 use crate::process::Exit;
+use crate::times::duration;
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(500);
 

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use tidewater_client::{Change, Client, No, SetTime};
 
-use crate::options::{Options, When};
+use crate::options::Options;
+use crate::times::When;
 
 /// Does one write for each path in turn, and stops at the first that fails.
 async fn for_each<T>(

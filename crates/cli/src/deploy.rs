@@ -8,9 +8,9 @@ use tidewater_deploy::{Deployment, write_toml};
 use tidewater_net::read_toml;
 use tidewater_protocol::Role;
 
-use crate::options::duration;
 use crate::output;
 use crate::process::Exit;
+use crate::times::duration;
 
 const INIT_HELP: &str = r#"Example:
   tidewater init hosts.toml deploy/

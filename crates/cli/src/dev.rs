@@ -9,8 +9,8 @@ use tidewater_dev::{DevCluster, DevNode, Shape};
 use tidewater_protocol::NodeKind;
 use tidewater_protocol::registry::Care;
 
-use crate::options::duration;
 use crate::output::{self, or_dash};
+use crate::times::duration;
 
 /// Run a whole cluster on this machine, each node a process of its own
 #[derive(clap::Args)]

@@ -12,8 +12,9 @@ use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use tidewater_client::{Client, Kind, Listed, Reader};
 
-use crate::options::{Options, When};
+use crate::options::Options;
 use crate::process::{Exit, stop_signal};
+use crate::times::When;
 use crate::transfer::{in_parallel, local_io, progress_bar};
 
 /// Copy a file or a tree out. A local file appears only once all of it has been verified

@@ -10,8 +10,9 @@ use jiff::Timestamp;
 use serde::Serialize;
 use tidewater_client::{Client, Id, Kind, Listed, No, Special};
 
-use crate::options::{Options, When};
+use crate::options::Options;
 use crate::output;
+use crate::times::When;
 
 /// How many entries of a long listing have their details fetched at once.
 const PARALLEL_DETAILS: usize = 128;

@@ -20,6 +20,7 @@ mod output;
 mod process;
 mod put;
 mod status;
+mod times;
 mod transfer;
 
 use std::process::ExitCode;

@@ -12,8 +12,9 @@ use tidewater_protocol::node::SetMap;
 use tidewater_protocol::{ClusterMap, GroupId, NodeId};
 use tokio::time::sleep;
 
-use crate::options::{Options, duration};
+use crate::options::Options;
 use crate::process::Exit;
+use crate::times::duration;
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
