@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering;
 
-use tidewater_protocol::write::{Change, Mutate, Op, RequestId, SetTime};
+use tidewater_protocol::write::{Change, Mutate, Op, RequestId};
 use tidewater_protocol::{DirId, Entry, Failure, FileId, No, Place, Time, Timed};
 
 use crate::error::{IsNo, answered};
@@ -105,16 +105,6 @@ impl Client {
         gid: Option<u32>,
     ) -> Result<Time> {
         self.change(path, Change { uid, gid, ..Change::default() }).await
-    }
-
-    /// Sets the time of access, of modification, or both.
-    pub async fn utimes(
-        &self,
-        path: impl AsPath,
-        atime: Option<SetTime>,
-        mtime: Option<SetTime>,
-    ) -> Result<Time> {
-        self.change(path, Change { atime, mtime, ..Change::default() }).await
     }
 
     /// Sets several attributes of a file or directory at once.
