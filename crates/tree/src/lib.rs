@@ -8,6 +8,7 @@
 
 pub mod coordinator;
 mod inspection;
+mod key;
 mod locks;
 mod outcomes;
 pub mod registry;
