@@ -32,7 +32,7 @@ straight into the payload would save copies, but would put cryptography into thi
 ## Measured
 
 `cargo run --release -p tidewater-net --example loopback`: one thread calls, one serves, 80 bytes each way.
-The machine was a 32-core VM on which others were compiling, so trust the ratios. One run a column, two for the middle one.
+The machine was a 32-core VM that was busy with builds, so trust the ratios. One run a column, two for the middle one.
 
 | | first version | writer yields once; P-256 keys | X25519 too |
 |---|---|---|---|

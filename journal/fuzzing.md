@@ -44,15 +44,12 @@ Reading the handlers found more than running them did. A fuzzer does not notice 
 | reading | Spans of 4 GB could be saved, though none can exist. | Refused. |
 | reading | Each decision of the coordinator wrote every waiting transaction again. | Only those that start. |
 | reading | A restore with a made-up time scanned its directory's whole history, inside the state machine. | One lookup. |
+| reading | Whoever could read a file knew its blocks' ids, and could write other bytes under them in a region that had not copied it yet. A read of a whole span or the scrub would notice, but not a read of some pages. | A client must show the key whose hash is in the file's id. |
 
 ## What a user with a credential to write can still do
 
 None of this was tried. It follows from the code.
 
-* Whoever can read a file knows its blocks' ids, and page checksums are no secret. So they can write other bytes under
-  those ids in a region that has not copied the file yet, and the copy takes them as present. A read of a whole span
-  notices, and so does the scrub, but a read of some pages does not. This one has since been closed: a client
-  must now show the key whose hash is in the file's id.
 * Save a layout whose blocks were never written. It stays in the other regions' backlog until it is purged.
 * Make work that grows with what they have built: a move walks all of its target's ancestors, however deep; a read of
   the past, or a restore, scans what ended in that directory since; each decision looks at every waiting transaction,

@@ -16,8 +16,9 @@ We chose the second: the tide mark is a fraction of a second old, so almost noth
 is paid by `--at` far back in a busy directory, where each page scans all that has ended since. Creating a file
 writes no history at all.
 
-A directory's mtime has no history, since that would add a row, and later its removal, to every create. Read at
-a time after which the directory changed again, it shows that time. It still moves whenever the entries do.
+An mtime that a directory got from its entries has no history, since that would add a row, and later its removal,
+to every create. Read at a time after which the directory changed again, it shows that time. It still moves whenever
+the entries do. One that a user chose does go into the history ([simulator-bugs](simulator-bugs.md), 12).
 
 ## Reads must not starve
 

@@ -13,7 +13,7 @@ is one request a component. Readdirplus saves nothing while names may not be cac
 
 **Numbers.** They come from the random part of the id, so every mount agrees. A writer chooses that id, and the page cache is kept by number,
 so two entries share an inode only if their contents agree, and their owner or place. A draft needs its number before it has an id,
-and a second upload needs a second id, so `Client::create_again` keeps the random part.
+and a second upload needs a second id, so a draft keeps its writer's key, from which `Client::create_with` derives the same random part.
 
 **A rename that never arrives.** An audit had two mounts make the same rename at once, and both got 0 in 20 of 287 races. The kernel looks up
 the source and then the target. If the other mount's move falls in between, both are one inode, and a rename between hard links does nothing.

@@ -57,7 +57,7 @@ when the old leader lives on, and it needs a new message and an expiry on each v
 
 ## Measured
 
-Real processes on one 32-core machine that others kept at a load average of 100 to 400, so the rates say little.
+Real processes on one 32-core machine that other work kept at a load average of 100 to 400, so the rates say little.
 
 | | |
 |---|---|

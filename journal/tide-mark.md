@@ -40,5 +40,8 @@ round of gossip on each write, a wait of up to 500 ms for writes when a learner 
 hears neither of its two peers stops serving the latest state. Only this freshness rests on clocks, and only on
 monotonic ones.
 
+A recovered mark may rest on a replica that was only counted as ahead, so a write also waits until most replicas have
+really reached it ([simulator-bugs](simulator-bugs.md), 14).
+
 A node reports one safe time, the lowest over its shards, and not one for each shard. All members of a set hold
 the same shards, so little is lost.

@@ -1,6 +1,6 @@
 //! Ids, names, messages and errors: the words that every part of Tidewater shares.
 //!
-//! Nothing here does any work. [`Method`] lists every call there is, and who may make it.
+//! Nothing here keeps any state. [`Method`] lists every call there is, and who may make it.
 
 mod access;
 pub mod block;

@@ -1,0 +1,44 @@
+# The journal
+
+Why Tidewater is as it is: each problem, the options, what was measured, and the wrong guesses. A figure is of
+the code as it was then, and most come from a busy machine.
+
+## Where we began
+
+- [starting-design](starting-design.md): what we took on trust, from a written design, TernFS and reported figures
+
+## Metadata
+
+- [multi-raft-host](multi-raft-host.md): heartbeats, elections, reads and snapshots for 258 groups in one process
+- [old-disks](old-disks.md): how a voter that may have forgotten something is proven before it counts
+- [damaged-disks](damaged-disks.md): turning a damaged log or store into an old or empty one
+- [deciding-with-all-the-facts](deciding-with-all-the-facts.md): two-phase commit in which shards report, and only the coordinator judges
+- [history-and-listings](history-and-listings.md): where ended versions go, and what a listing promises
+- [tide-mark](tide-mark.md): the time at which other regions read, recomputed and leased
+
+## Contents
+
+- [spans-and-blocks](spans-and-blocks.md): how a file is cut, coded, named and checksummed
+- [volumes](volumes.md): placing blocks, and judging which disks are dead
+- [slow-and-dead-disks](slow-and-dead-disks.md): when a reader hedges, and when a writer leaves a volume
+- [chores](chores.md): a queue for each region of what to copy and to purge
+- [copying](copying.md): couriers, which bring a span across a link once
+- [healing](healing.md): repair, scrub and reaping, and how they yield to users
+
+## Clients and the network
+
+- [calls-over-tls](calls-over-tls.md): frames, pings and certificates
+- [client-retries](client-retries.md): how long a client waits, and when it asks again
+- [detecting-close](detecting-close.md): how a mount knows that a close is the last
+- [mount-inodes](mount-inodes.md): inodes, when files are replaced and the kernel may cache no name
+
+## Testing and measuring
+
+- [simulator](simulator.md): the simulated world, its checkers, and how often they catch planted bugs
+- [simulator-bugs](simulator-bugs.md): what the simulator has found
+- [fault-runner](fault-runner.md): checking the promises on real processes
+- [bugs-on-real-processes](bugs-on-real-processes.md): what the fault runner has found
+- [fuzzing](fuzzing.md): hostile bytes from clients, peers and disks
+- [online-check](online-check.md): finding damage in a cluster while it changes
+- [dev-cluster](dev-cluster.md): three regions on one machine
+- [benchmark](benchmark.md): load that does the same work each time, and checks every answer
