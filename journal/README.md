@@ -42,3 +42,4 @@ the code as it was then, and most come from a busy machine.
 - [online-check](online-check.md): finding damage in a cluster while it changes
 - [dev-cluster](dev-cluster.md): three regions on one machine
 - [benchmark](benchmark.md): load that does the same work each time, and checks every answer
+- [baseline](baseline.md): the first version's figures, their noise, and where its time goes

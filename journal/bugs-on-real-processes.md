@@ -17,7 +17,7 @@ been simpler, but on a thin link it would send every large span that someone is 
 **Test.** `a_reader_does_not_wait_for_a_node_abroad_that_paused_during_the_copy` waited 14.2 s before the fix, and
 allows 6 s.
 
-## Calls waited for as long as two metadata nodes cannot reach each other
+## Calls waited for as long as two metadata nodes could not reach each other
 
 **Seen** in the same run. For 4 s one metadata node of the primary was severed from one other, while both still
 reached the third. Moves, mkdirs and listings in every region waited until that ended, for up to 4.7 s. Every answer

@@ -32,7 +32,7 @@ fn check_readable(seed: u64, geometry: Geometry, faults: &[(usize, Fault)]) {
                 "{geometry} {faults:?}: {:?}",
                 read.err()
             );
-            // Each silent helper can cost one more hedge. The shortest timeout is two seconds.
+            // Each silent node can cost one more hedge. The shortest timeout is two seconds.
             let bound = Duration::from_millis(300) * faults.len() as u32;
             assert!(began.elapsed() < bound, "{geometry} {faults:?}: {:?}", began.elapsed());
         }
