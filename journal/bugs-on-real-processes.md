@@ -28,3 +28,9 @@ leaders of a third of the shards. The simulator shows the same when that one lin
 
 **Fix.** When its steps do not get through, the coordinator's leader asks another voter of that shard to pass them on.
 Handing leadership to a node that reaches all would do too, but there may be no such node.
+
+## Another process could read half of a file
+
+**Seen** by the audit: a read on a mount returned no bytes of a file that was being written on that same mount, and others
+returned the error of its close. We had allowed that on purpose, as on a local disk. But the promise is "exact bytes or a
+retryable error, through every client", so now only a process that writes a draft can open it, and others get `EAGAIN`.

@@ -17,6 +17,9 @@ impl Error {
     /// A saved file cannot be modified.
     pub const IMMUTABLE: Error = Error(libc::EPERM);
 
+    /// Another process is still writing the file, so its bytes would be partial.
+    pub const UNFINISHED: Error = Error(libc::EAGAIN);
+
     /// A process was killed while it wrote the file.
     pub const WRITER_KILLED: Error = Error(libc::ECANCELED);
 

@@ -73,7 +73,10 @@ impl FileSystem {
         }
         if wanted & Access::WRITE == 0 {
             return match inode.draft {
-                Some(draft) => Ok(OpenFile::ReadingDraft(draft)),
+                Some(draft) if draft.is_held_by(caller.thread).await => {
+                    Ok(OpenFile::ReadingDraft(draft))
+                }
+                Some(_) => Err(Error::UNFINISHED),
                 None => self.open_saved(caller, ino, inode.stat).await,
             };
         }

@@ -22,6 +22,21 @@ fn a_close_that_returns_has_saved_the_file() {
 }
 
 #[test]
+fn only_its_writer_can_read_a_file_before_it_is_closed() {
+    Machine::new().python(
+        r#"
+        file = create("a/f")
+        os.write(file, b"half")
+        assert read("a/f") == b"half"
+        other = subprocess.run(["cat", "a/f"], capture_output=True)
+        assert (other.stdout, other.returncode) == (b"", 1), other
+        os.close(file)
+        assert subprocess.check_output(["cat", "a/f"]) == b"half"
+        "#,
+    );
+}
+
+#[test]
 fn redirections_end_with_the_whole_contents() {
     let machine = Machine::new();
     for shell in SHELLS {
