@@ -15,7 +15,8 @@ on the readers' connections, which pass over silent nodes. Starting a second rea
 been simpler, but on a thin link it would send every large span that someone is waiting for across twice.
 
 **Test.** `a_reader_does_not_wait_for_a_node_abroad_that_paused_during_the_copy` waited 14.2 s before the fix, and
-allows 6 s.
+allows 6 s. It failed again soon afterwards, after unrelated changes had shifted its timing: the fix counted the silent
+holders, and one was heard again just as the next fell silent. It now compares which they are.
 
 ## Calls waited for as long as two metadata nodes could not reach each other
 

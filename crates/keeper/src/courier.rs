@@ -5,7 +5,7 @@
 //! lacked. Readers are answered from memory as soon as the span is verified, so they do not depend on
 //! the local disks being alive or having room.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -259,17 +259,17 @@ impl Keeper {
         id: SpanId,
         sources: Vec<RegionId>,
     ) -> Result<CodedSpan, Setback> {
-        let silent_holders = || {
-            let sites =
-                sources.iter().filter_map(|&region| self.mirror.site(id.volume, region).ok());
-            let is_silent = |(_, at): &(usize, DiskAt)| self.mirror.is_silent(at.node);
-            sites.map(|(_, site)| site.holders().filter(is_silent).count()).sum::<usize>()
+        let silent_holders = || -> BTreeSet<_> {
+            let sites = sources.iter().filter_map(|&it| self.mirror.site(id.volume, it).ok());
+            let nodes = sites
+                .flat_map(|(_, site)| site.holders().map(|(_, at)| at.node).collect::<Vec<_>>());
+            nodes.filter(|&node| self.mirror.is_silent(node)).collect()
         };
         if !trip.borrow().urgent {
             let avoided = silent_holders();
             let reader_is_held_up = async {
                 _ = trip.subscribe().wait_for(|progress| progress.urgent).await;
-                while silent_holders() <= avoided {
+                while silent_holders().is_subset(&avoided) {
                     sleep(POLL_PERIOD).await;
                 }
             };
