@@ -165,12 +165,7 @@ impl<M: Machine> Host<M> {
     /// Has every group that this node leads log a tick, unless its log reaches `at_least` already.
     /// It does not wait for them.
     pub async fn tick(&self, at_least: Time) {
-        self.tell(Request::Tick(None, at_least)).await;
-    }
-
-    /// Like [`Host::tick`], for one group.
-    pub async fn tick_group(&self, group: GroupId, at_least: Time) {
-        self.tell(Request::Tick(Some(group), at_least)).await;
+        self.tell(Request::Tick(at_least)).await;
     }
 
     /// Says where a node listens.

@@ -26,7 +26,7 @@ const MIN_GROUP_ENTRIES: usize = 16;
 pub enum Request<M: Machine> {
     Propose(GroupId, Proposal<M>),
     Confirm(GroupId, Reader),
-    Tick(Option<GroupId>, Time),
+    Tick(Time),
     Place(GroupId, Placement),
     Status(oneshot::Sender<Vec<Status>>),
     Vouch,
@@ -57,7 +57,7 @@ impl<M: Machine> Node<M> {
                 Some((replica, _)) => replica.handle_reader(reader),
                 None => drop(reader.send(Err(Failure::NotHere))),
             },
-            Request::Tick(group, at_least) => self.tick(group, at_least),
+            Request::Tick(at_least) => self.tick(at_least),
             Request::Place(group, placement) => self.place(group, placement),
             Request::Status(reply) => {
                 let mut all: Vec<_> = self.replicas.values().filter_map(|r| r.status()).collect();
@@ -150,14 +150,9 @@ impl<M: Machine> Node<M> {
         replica.handle_message(&mut self.cx, from, message);
     }
 
-    fn tick(&mut self, group: Option<GroupId>, at_least: Time) {
+    fn tick(&mut self, at_least: Time) {
         self.cx.shared.clock.observe(at_least);
-        let Some(group) = group else {
-            return self.wake_all(|replica, cx| replica.log_tick(cx, at_least));
-        };
-        if let Some((replica, cx)) = self.wake(group) {
-            replica.log_tick(cx, at_least);
-        }
+        self.wake_all(|replica, cx| replica.log_tick(cx, at_least));
     }
 
     fn place(&mut self, group: GroupId, placement: Placement) {

@@ -151,7 +151,7 @@ fn a_tick_moves_log_time_on_every_member_and_not_the_machine() {
     let [leader] = cluster.cast();
     let at_least = Time(cluster.write("line").0 + 5_000_000_000);
     let applied = cluster.status(leader).applied;
-    (0..3).for_each(|_| cluster.ask(leader, Request::Tick(None, at_least)));
+    (0..3).for_each(|_| cluster.ask(leader, Request::Tick(at_least)));
     cluster.run(20);
     for id in 1..=4 {
         let status = cluster.status(id);

@@ -87,7 +87,7 @@ impl Run {
                 let pending = cluster.confirm(anyone, group);
                 self.reads.push((anyone, group, self.shown[&group], pending));
             }
-            4 => cluster.ask(anyone, Request::Tick(None, cluster_time(cluster.now_ms))),
+            4 => cluster.ask(anyone, Request::Tick(cluster_time(cluster.now_ms))),
             choice => {
                 let line = cluster.now_ms.to_string();
                 let pending =
