@@ -40,13 +40,17 @@ Each has a scenario in `crates/lab/tests/simulated/regressions.rs`, unless it sa
     is away counts as ahead. A write was called visible on that mark; the region restarted again with all its nodes, and
     found a lower one. Visible now also means that most replicas have it. Its test is in `metadata/src/tide/mark.rs`.
 
-## Snapshots
+## Catching up
 
 15. **A leader gave a group back while two learners were taking its snapshot, and their region's writes waited for minutes.**
     The next leader had cut its log, so each learner finished a useless snapshot and then began a second, of a state that
-    had grown fourfold. With pieces of 512 bytes, one a round trip, that took 18 s and then 60 s. It looked like a stuck
+    had grown threefold. With pieces of 512 bytes, one a round trip, that took 18 s and then 60 s. It looked like a stuck
     tide mark, which was our first guess. A leader now stays, and a snapshot that has become useless is dropped at once.
     The scenarios are in `crates/consensus/src/tests/snapshots.rs`.
+16. **One worthless span made every volume of a disk count as degraded.** Its writer had given up with only some blocks
+    written, and those then rotted. The disk that lacked its block kept trying, since the file might yet be saved, and so
+    would not have finished its check until the file was abandoned. Once all of its disks have answered, such a span is now
+    given up. The scenario is in `crates/lab/tests/keeper/healing.rs`.
 
 ## Where the model was wrong
 

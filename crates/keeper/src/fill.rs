@@ -86,10 +86,11 @@ impl Keeper {
     async fn restore(&self, place: Place, span: SpanId, seen: Sighting) -> Result<(), Setback> {
         let block = span.block(place.index);
         let worth_reading = seen.twin.is_some() || seen.held >= span.geometry.data();
-        if worth_reading && self.mend(place, span, self.read_nearby(block, seen.twin)).await.is_ok()
-        {
-            return Ok(());
-        }
+        let nearby = match worth_reading {
+            true => self.mend(place, span, self.read_nearby(block, seen.twin)).await,
+            false => Err(Setback::TooFewBlocks),
+        };
+        let Err(setback) = nearby else { return Ok(()) };
         let origin = match self.records(vec![span.file]).await?.get(&span.file) {
             Some(layout) if names(layout, span) => layout.origin,
             // Its writer went on in another volume.
@@ -97,6 +98,11 @@ impl Keeper {
             // A span that a writer was promised is on every disk. One that is not was cut short, or
             // is being erased. Any other may yet be saved, so it is not given up.
             None if seen.held < seen.asked || seen.held == 0 => return Ok(()),
+            // But no other region has it yet, so once every disk has answered, waiting cannot help.
+            None if setback == Setback::BeyondRepair => {
+                tracing::warn!(?span, "a span of a file that was never saved is beyond repair");
+                return Ok(());
+            }
             None => return Err(Setback::TooFewBlocks),
         };
         // The courier restores the span for every disk that lacks it, with one crossing of the link.

@@ -50,6 +50,7 @@ impl Keeper {
         let mut reads: FuturesUnordered<_> =
             untried.by_ref().take(geometry.data()).map(read).collect();
         let (mut known, mut faulty) = (vec![None; geometry.width()], Vec::new());
+        let mut has_heard_all = true;
         while let Some((index, at, result)) = reads.next().await {
             match result {
                 Ok(block) if known[index].is_none() => {
@@ -57,10 +58,16 @@ impl Keeper {
                     continue;
                 }
                 Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => faulty.push((index, at)),
-                Err(setback) => tracing::debug!(?id, index, %setback, "a block is out of reach"),
+                Err(setback) => {
+                    tracing::debug!(?id, index, %setback, "a block is out of reach");
+                    has_heard_all = false;
+                }
                 Ok(_) => {}
             }
             reads.extend(untried.find(|&(index, _)| known[index].is_none()).map(read));
+        }
+        if has_heard_all && known.iter().flatten().count() < geometry.data() {
+            return Err(Setback::BeyondRepair);
         }
         let span = self.background.compute(id.len as usize, move || decode(id, known)).await?;
         for (index, at) in faulty {

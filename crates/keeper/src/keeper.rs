@@ -34,7 +34,7 @@ const CALL_PATIENCE: Duration = Duration::from_secs(15);
 /// Volumes share this many locks.
 const VOLUME_LOCKS: usize = 1024;
 
-/// Why a piece of work was not done. It is only ever logged: the work is tried again later.
+/// Why a piece of work was not done. The work is tried again later.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Setback {
     #[error(transparent)]
@@ -49,6 +49,8 @@ pub enum Setback {
     TooFewDisks,
     #[error("too few of the span's blocks can be read")]
     TooFewBlocks,
+    #[error("all of the span's disks have answered, and too few of its blocks are whole")]
+    BeyondRepair,
 }
 
 /// One of this node's disks, in its place in one volume.

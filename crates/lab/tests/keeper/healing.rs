@@ -85,6 +85,25 @@ fn repair_takes_along_the_blocks_of_a_file_that_is_not_saved_yet() {
 }
 
 #[test]
+fn a_span_that_is_beyond_repair_and_was_never_saved_leaves_no_volume_degraded() {
+    check(0..2, shape(1, 3), async |shelf| {
+        let (writer, nodes) = (shelf.cluster.caller(EAST).await?, shelf.nodes(EAST));
+        let route = Route::around(Side::of([&writer.machine]));
+        shelf.world.afflict(route, Trouble::Censorship(Method::Mutate));
+        let impatient = writer.client.with_timeout(Duration::from_secs(1));
+        assert!(shelf.try_add(&impatient).await.is_err());
+        for (node, harm) in nodes.iter().zip([Harm::Lost, Harm::Torn, Harm::Torn]) {
+            let disk = shelf.disk(node);
+            disk.harm(&disk.blocks()[0], harm);
+        }
+        nodes[0].machine.stop(Death::Kill);
+        nodes[0].start();
+        pass_s(5).await;
+        shelf.cluster.until_storage_is_whole().await
+    });
+}
+
+#[test]
 fn nodes_that_are_only_away_for_too_long_lose_nothing() {
     // There is no other region, and the six that stay cannot rebuild all that the four had.
     check(0..4, shape(1, 10), async |shelf| {
