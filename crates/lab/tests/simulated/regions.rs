@@ -166,9 +166,11 @@ fn without_the_primary_no_read_waits_for_a_move_that_was_under_way() {
 #[test]
 fn catches_mark_past_intent() {
     planted::plant(Some(Bug::MarkPastIntent));
-    let failure = (0..16).find_map(|seed| cut_off_during_a_move(seed).result.err());
+    // On some seeds a read is only slow. One must show a read that gets no answer at all.
+    let mut failures = (0..16).filter_map(|seed| cut_off_during_a_move(seed).result.err());
+    let is_caught = failures.any(|failure| failure.0.contains("RetryLater"));
     planted::plant(None);
-    assert!(failure.is_some_and(|failure| failure.0.contains("RetryLater")));
+    assert!(is_caught);
 }
 
 #[test]
