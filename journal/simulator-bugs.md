@@ -57,4 +57,14 @@ Each has a scenario in `crates/lab/tests/simulated/regressions.rs`, unless it sa
 `chown` clears set-gid on a file that its group may run, as on Linux. And `restore` of a name that a directory once had
 takes many steps, so the workload gives directories no file's name.
 
+## Where the harness was wrong
+
+**It went beyond the promises, and a committed entry was lost.** A voter that was being replaced got an old disk. It was no
+longer in the map, so it counted as recovered at once, although its groups still went by it. A second of the three voters
+then got an old disk too. A node now counts as recovered only once it has ceased to vote wherever the map has no place for it.
+That run showed what happens after such a loss: learners that had applied the lost entry stay behind for good, and log nothing.
+
+**It took the cluster for quiet too early.** A move whose client had given up arrived late, between the final listing and the
+read of an entry. Each unknown write now allows one more listing. The last must still be read through without a miss.
+
 With the first thirteen fixed, seeds 0 to 9,999 passed.

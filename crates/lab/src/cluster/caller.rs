@@ -9,7 +9,7 @@ use tidewater_protocol::{DirId, NodeKind, RegionId, Role, ShardId, User};
 use super::{Cluster, PATIENCE};
 use crate::check::Violation;
 use crate::drive::perform;
-use crate::history::{Answer, Listing, Op, Record};
+use crate::history::{Answer, Kind, Listing, Op, Record};
 use crate::sim::Machine;
 
 /// One client. It makes one call at a time.
@@ -81,6 +81,18 @@ impl Caller<'_> {
             unreachable!("a listing is answered with one");
         };
         Ok(listing)
+    }
+
+    /// Lists the whole tree and reads each entry, up to the first call that does not succeed.
+    pub(super) async fn first_unreadable(&self) -> Result<Option<Record>, Violation> {
+        for (path, stat) in self.tree().await? {
+            let is_file = stat.is_some_and(|stat| stat.kind == Kind::File);
+            let read = self.call(format!("{} /{path}", if is_file { "get" } else { "stat" })).await;
+            if !matches!(read.result(), Some(Ok(_))) {
+                return Ok(Some(read));
+            }
+        }
+        Ok(None)
     }
 
     /// Makes these calls one after the other. All have to succeed.

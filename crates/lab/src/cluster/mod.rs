@@ -25,7 +25,7 @@ pub use self::observer::{Observer, Survey};
 pub use self::shape::{Shape, add_node};
 use self::storage::StorageServer;
 use crate::check::{self, Violation};
-use crate::history::{Kind, Op, Record};
+use crate::history::{Op, Outcome, Record};
 use crate::sim::{Detail, Files, Report, World};
 
 /// How long a cluster gets to do anything, once no fault is in its way.
@@ -204,12 +204,19 @@ impl Cluster {
         self.replicas_agree(history.iter().filter_map(Record::time).max().unwrap_or_default()).await
     }
 
+    /// Ends only once a listing has been read through without a miss. A write whose client gave up may
+    /// still be on its way, and take an entry from under the reader. So each such write allows one more
+    /// try. The miss stays in the history, where the checkers must explain it like any other answer.
     async fn read_everything(&self, region: RegionId) -> Result<(), Violation> {
         let caller = self.caller(region).await?;
         caller.must(format!("mkdir /healed-{region}")).await?;
-        for (path, stat) in caller.tree().await? {
-            let is_file = stat.is_some_and(|stat| stat.kind == Kind::File);
-            caller.must(format!("{} /{path}", if is_file { "get" } else { "stat" })).await?;
+        let mut spare_tries =
+            self.history().iter().filter(|it| it.outcome == Outcome::Unknown).count();
+        while let Some(miss) = caller.first_unreadable().await? {
+            if spare_tries == 0 || miss.result().is_none() {
+                return Err(Violation(format!("this should have succeeded:\n  {miss}")));
+            }
+            spare_tries -= 1;
         }
         Ok(())
     }

@@ -61,11 +61,13 @@ impl Survey {
     }
 
     /// Whether each of a node's replicas is proven, knows the right voters, and has all that any
-    /// replica had `earlier`.
+    /// replica had `earlier`. Where the map gives it no replica, it must have ceased to vote.
     pub fn has_caught_up(&self, node: NodeId, earlier: &Survey) -> Result<(), String> {
-        let Some(region) = self.map.nodes.get(&node).map(|node| node.region) else { return Ok(()) };
-        let held = |&group: &GroupId| self.map.replicas(group, region).contains(&node);
-        self.map.shards.groups().filter(held).try_for_each(|group| {
+        self.map.shards.groups().try_for_each(|group| {
+            let holds = |&region: &RegionId| self.map.replicas(group, region).contains(&node);
+            let Some(region) = self.map.region_ids().find(holds) else {
+                return self.has_no_vote(node, group);
+            };
             let replica = self.replica(node, group)?;
             let voters = self.map.replicas(group, RegionId::PRIMARY);
             let is_in_step = BTreeSet::from_iter(&replica.voters) == BTreeSet::from_iter(voters)
@@ -89,6 +91,13 @@ impl Survey {
             }
         }
         Ok(())
+    }
+
+    fn has_no_vote(&self, node: NodeId, group: GroupId) -> Result<(), String> {
+        match self.replicas(group).map(|replica| replica.voters.contains(&node)).max() {
+            Some(false) => Ok(()),
+            _ => Err(format!("node {node} may still vote in {group}")),
+        }
     }
 
     fn replicas(&self, group: GroupId) -> impl Iterator<Item = &ReplicaStatus> {

@@ -226,3 +226,36 @@ fn transactions_go_on_while_the_coordinators_leader_has_lost_one_other_voter() {
         Ok(())
     });
 }
+
+#[test]
+fn a_voter_that_has_left_the_map_has_not_caught_up_while_it_still_votes() {
+    check(0..1, Shape::default(), async |cluster| {
+        let mut map = cluster.map();
+        let new = add_node(&mut map, EAST, NodeKind::Meta);
+        let old = std::mem::replace(&mut map.regions[0].sets[0][0], new);
+        let newcomer = Side::Machines(vec![map.nodes[&new].address.clone()]);
+        map.nodes.remove(&old);
+        let cut = cluster.world.afflict(Route::around(newcomer), Trouble::Cut);
+        cluster.set_map(map).await?;
+        let before = cluster.survey().await;
+        assert!(before.has_caught_up(old, &before).is_err());
+        cluster.world.mend(cut);
+        cluster.until(|survey| survey.has_caught_up(old, &before)).await
+    });
+}
+
+#[test]
+fn a_write_that_was_given_up_may_land_while_the_cluster_is_verified() {
+    check(0..8, Shape { regions: 2, learners: 1, ..Shape::default() }, async |cluster| {
+        let (east, west) = (cluster.caller(EAST).await?, cluster.caller(WEST).await?);
+        for number in 10..60 {
+            east.must(format!("put /{number} {number}")).await?;
+        }
+        let route = Route::one_way(Side::Region(WEST), Side::Region(EAST));
+        let lag = cluster.world.afflict(route, Trouble::Lag(Duration::from_millis(250)));
+        let removal = west.call_as(User::ROOT, "rm /59".into(), Duration::from_millis(100)).await;
+        assert_eq!(removal.outcome, Outcome::Unknown);
+        cluster.world.mend(lag);
+        Ok(())
+    });
+}
