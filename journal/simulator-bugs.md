@@ -51,6 +51,8 @@ Each has a scenario in `crates/lab/tests/simulated/regressions.rs`, unless it sa
     written, and those then rotted. The disk that lacked its block kept trying, since the file might yet be saved, and so
     would not have finished its check until the file was abandoned. Once all of its disks have answered, such a span is now
     given up. The scenario is in `crates/lab/tests/keeper/healing.rs`.
+17. **Number 4 again, for a client that no node had failed.** It kept to one node, and so never noticed that the other two had
+    been replaced. Then its own was destroyed. A client that makes calls now asks for the map once a second, on the side.
 
 ## Where the model was wrong
 

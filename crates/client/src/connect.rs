@@ -19,10 +19,7 @@ use crate::retry::{Pace, Purpose, Retry, deadline_after};
 use crate::routing::Routing;
 use crate::{Client, Error, Result};
 
-/// A write that finds the clock's reading this old has it taken again on the side.
-const READING_AGES: Duration = Duration::from_secs(60);
-
-/// With a reading this old, a write waits for a new one.
+/// With a reading of the clock this old, a write waits for a new one.
 const READING_EXPIRES: Duration = Duration::from_secs(120);
 
 /// What a client needs to know besides its [`Env`].
@@ -133,12 +130,9 @@ impl Client {
 
     /// Cluster time, good enough to date a request or a file by.
     pub(crate) async fn checked_now(&self, deadline: Instant) -> Result<Time> {
-        let age = self.shared.clock.age();
-        if age >= READING_EXPIRES {
+        if self.shared.clock.age() >= READING_EXPIRES {
             let left = deadline.saturating_duration_since(Instant::now());
             self.with_timeout(left).refresh_map().await.map_err(Error::before_write)?;
-        } else if age >= READING_AGES {
-            self.refresh_aside();
         }
         Ok(self.now())
     }

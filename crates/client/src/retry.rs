@@ -212,7 +212,7 @@ impl Client {
                 Ok(reply) => {
                     routing.answered(&route);
                     // Nodes may have been replaced, which must be learned while some known one remains.
-                    if retry.failures() > 0 && routing.claim_refresh() {
+                    if (retry.failures() > 0 || route.is_map_old) && routing.claim_refresh() {
                         self.greet_aside(route.peer, None);
                     }
                     return Ok(reply);

@@ -25,6 +25,10 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// The least time between two refreshes of the map that failures set off.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A client that makes calls asks for the map this often. It keeps to few nodes, and would not
+/// otherwise notice that the others are being replaced.
+const MAP_AGES: Duration = Duration::from_secs(1);
+
 pub(crate) struct Routing {
     pub region: RegionId,
     pub shards: ShardCount,
@@ -32,6 +36,7 @@ pub(crate) struct Routing {
     pub affinity: usize,
     /// The addresses that the client began with. They may outlive every node of its map.
     seeds: Vec<String>,
+    connected: Instant,
     state: Mutex<State>,
 }
 
@@ -52,6 +57,8 @@ pub(crate) struct Route {
     pub replicas: usize,
     /// A shunned node that the caller should probe on the side.
     pub to_probe: Option<(NodeId, Peer)>,
+    /// Whether the client should ask for the map, if this node answers.
+    pub is_map_old: bool,
     node: NodeId,
     is_shunned: bool,
     /// The group that the node has to lead, if it must lead one.
@@ -76,7 +83,7 @@ impl Routing {
             refreshes: 0,
             last_refresh: None,
         });
-        let routing = Routing { region, shards, affinity, seeds, state };
+        let routing = Routing { region, shards, affinity, seeds, connected: Instant::now(), state };
         routing.learn(welcome);
         Ok(routing)
     }
@@ -117,7 +124,8 @@ impl Routing {
             *last = Instant::now();
             Some((*node, peers.at(&map.nodes.get(node)?.address)))
         });
-        Route { to_probe, ..route }
+        let is_map_old = state.last_refresh.unwrap_or(self.connected).elapsed() >= MAP_AGES;
+        Route { to_probe, is_map_old, ..route }
     }
 
     fn best_route(&self, state: &State, peers: &Peers, purpose: Purpose, group: GroupId) -> Route {
@@ -131,6 +139,7 @@ impl Routing {
                 peer,
                 replicas: replicas.len(),
                 to_probe: None,
+                is_map_old: false,
                 node,
                 is_shunned,
                 leading,

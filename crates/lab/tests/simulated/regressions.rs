@@ -259,3 +259,16 @@ fn a_write_that_was_given_up_may_land_while_the_cluster_is_verified() {
         Ok(())
     });
 }
+
+#[test]
+fn a_client_that_no_node_has_failed_yet_outlives_every_node_that_it_began_with() {
+    check(0..8, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        for _ in 0..cluster.shape.voters {
+            caller.must("ls /").await?;
+            sleep(Duration::from_secs(1)).await;
+            replace_a_voter(cluster).await?;
+        }
+        caller.must("ls /").await.map(drop)
+    });
+}
