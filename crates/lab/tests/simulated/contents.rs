@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tidewater_lab::cluster::{Cluster, Node, Shape};
+use tidewater_lab::cluster::{Cluster, Node, PATIENCE, Shape};
 use tidewater_lab::history::{Data, Op, Outcome};
 use tidewater_lab::sim::{Death, Harm, Route, Side, Trouble};
+use tidewater_protocol::registry::Care;
 use tidewater_protocol::{NodeKind, RegionId, User};
 
 use crate::{EAST, WEST, check};
@@ -167,22 +168,55 @@ fn a_writer_sends_more_at_once_to_a_fast_cluster_than_to_a_slow_one() {
     });
 }
 
+const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+
+async fn all_clocks_jump_a_year_soon(cluster: &Cluster) {
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    for machine in cluster.world.machines() {
+        machine.set_clock_error(YEAR.as_nanos() as i64);
+    }
+}
+
 #[test]
 fn a_file_that_is_open_when_all_clocks_jump_a_year_is_saved_whole() {
-    const YEAR_NS: i64 = 365 * 24 * 60 * 60 * 1_000_000_000;
     check(0..2, with_storage(3), async |cluster| {
         let (caller, nodes) = (cluster.caller(EAST).await?, cluster.nodes(EAST, NodeKind::Storage));
         nodes[0].machine.set_disk_latency(2500..=2500);
-        let jump = async {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            cluster.world.machines().iter().for_each(|machine| machine.set_clock_error(YEAR_NS));
-        };
+        let (before, jump) = (caller.client.now(), all_clocks_jump_a_year_soon(cluster));
         let (record, ()) = tokio::join!(caller.call(put(0, SIZES[0])), jump);
-        assert!(record.is_applied(), "{record}");
+        assert!(record.is_applied() && record.time() > Some(before + YEAR), "{record}");
         nodes[0].machine.set_disk_latency(1..=1);
+        let stored = blocks(cluster, EAST);
         // Long enough for a sweep, to which the file's blocks now seem abandoned.
         tokio::time::sleep(cluster.map().care.abandon_after / 3).await;
+        // One copy would do for a read, and so hide the loss of the others.
+        assert_eq!((stored.len(), blocks(cluster, EAST)), (3, stored));
         cluster.caller(EAST).await?.must("get /0").await?;
         cluster.caller(EAST).await?.must(put(1, SIZES[0])).await.map(drop)
+    });
+}
+
+#[test]
+fn a_file_whose_blocks_were_swept_after_all_clocks_jumped_is_not_saved() {
+    let care = Care { abandon_after: Duration::from_secs(60), ..Care::DEV };
+    check(0..2, Shape { care, ..with_storage(3) }, async |cluster| {
+        let (caller, nodes) = (cluster.caller(EAST).await?, cluster.nodes(EAST, NodeKind::Storage));
+        nodes.iter().for_each(|node| node.machine.set_disk_latency(200..=200));
+        // The writer sleeps from before its blocks are acknowledged until they are gone.
+        let jump_and_sweep = async {
+            all_clocks_jump_a_year_soon(cluster).await;
+            caller.machine.set_paused(true);
+            for count in [3, 0] {
+                let has_count = async || match blocks(cluster, EAST) {
+                    blocks if blocks.len() == count => Ok(()),
+                    blocks => Err(format!("the blocks are {blocks:?}")),
+                };
+                cluster.world.until(PATIENCE, has_count).await.unwrap();
+            }
+            caller.machine.set_paused(false);
+        };
+        let (record, ()) = tokio::join!(caller.call(put(0, SIZES[0])), jump_and_sweep);
+        assert_eq!(record.outcome, Outcome::Refused);
+        caller.must(put(1, SIZES[0])).await.map(drop)
     });
 }

@@ -16,6 +16,7 @@ use crate::{EAST, NORTH, WEST, check};
 
 /// Simulated time, so it does not depend on the machine. It is less than any timeout or election.
 const AT_ONCE: Duration = Duration::from_millis(50);
+const NOT_AT_ONCE: &str = "a read had to wait";
 
 const FILES: usize = 4;
 
@@ -110,9 +111,10 @@ fn a_region_that_was_away_past_compaction_never_shows_a_torn_tree() {
 async fn read_at_once(caller: &Caller<'_>) -> Result<(), Violation> {
     for call in ["get /fixed", "ls -R /"] {
         let read = caller.call(call).await;
+        assert!(matches!(read.result(), Some(Ok(_)) | None), "{read}");
         assert!(
-            matches!(read.result(), Some(Ok(_))) && read.ended - read.began < AT_ONCE,
-            "{read}"
+            read.result().is_some() && read.ended - read.began < AT_ONCE,
+            "{NOT_AT_ONCE}: {read}"
         );
     }
     Ok(())
@@ -166,11 +168,12 @@ fn without_the_primary_no_read_waits_for_a_move_that_was_under_way() {
 #[test]
 fn catches_mark_past_intent() {
     planted::plant(Some(Bug::MarkPastIntent));
-    // On some seeds a read is only slow. One must show a read that gets no answer at all.
-    let mut failures = (0..16).filter_map(|seed| cut_off_during_a_move(seed).result.err());
-    let is_caught = failures.any(|failure| failure.0.contains("RetryLater"));
+    let failures: Vec<_> =
+        (0..16).filter_map(|seed| cut_off_during_a_move(seed).result.err()).collect();
     planted::plant(None);
-    assert!(is_caught);
+    // On some seeds a read is only slow. One must get no answer at all, and none may fail otherwise.
+    assert!(failures.iter().all(|failure| failure.0.starts_with(NOT_AT_ONCE)), "{failures:?}");
+    assert!(failures.iter().any(|failure| failure.0.contains("RetryLater")), "{failures:?}");
 }
 
 #[test]

@@ -272,3 +272,28 @@ fn a_client_that_no_node_has_failed_yet_outlives_every_node_that_it_began_with()
         caller.must("ls /").await.map(drop)
     });
 }
+
+/// The removal is kept out of the history, so to the checkers a listed file has simply vanished.
+#[test]
+fn a_write_that_was_given_up_excuses_no_other_miss_while_the_cluster_is_verified() {
+    let report = Cluster::run(0, Shape::default(), async |cluster| {
+        let (caller, thief) = (cluster.caller(EAST).await?, cluster.caller(EAST).await?);
+        for number in 10..30 {
+            caller.must(format!("put /{number} {number}")).await?;
+        }
+        let unrelated = caller.call_as(User::ROOT, "rm /10".into(), Duration::from_millis(1)).await;
+        assert_eq!(unrelated.outcome, Outcome::Unknown);
+        let steal = async {
+            while !cluster.history().iter().any(|record| matches!(record.op, Op::Get { .. })) {
+                sleep(Duration::from_millis(1)).await;
+            }
+            thief.client.remove("/29").await.unwrap();
+        };
+        tokio::join!(cluster.verify(), steal).0
+    });
+    let Violation(violation) = report.result.unwrap_err();
+    assert!(
+        violation.starts_with("no timeline fits") && violation.contains("get /29"),
+        "{violation}"
+    );
+}
