@@ -163,7 +163,7 @@ impl Writer {
     /// Saves the file. Once this succeeds the file is durable, and visible in the whole region.
     pub async fn close(mut self) -> Result<Timed<FileId>> {
         let contents = self.upload.finish().await?;
-        self.save(contents).await
+        self.save(contents).await.inspect(|_| self.upload.report_leftovers())
     }
 
     async fn save(&self, contents: NewContents) -> Result<Timed<FileId>> {

@@ -106,6 +106,7 @@ impl Keeper {
             keeper().follow_chores().boxed(),
             keeper().repair().boxed(),
             keeper().mend_reported().boxed(),
+            keeper().erase_leftovers().boxed(),
             keeper().scrub().boxed(),
             keeper().sweep().boxed(),
         ];

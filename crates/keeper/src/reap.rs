@@ -9,7 +9,7 @@
 //!
 //! That a record was not found, or that a disk is not in the mirror, only ever leads to asking.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,9 @@ const TICK: Duration = Duration::from_secs(1);
 
 /// A disk is swept this many times in the time that it takes for a file to be abandoned.
 const SWEEPS_PER_ABANDONMENT: u32 = 4;
+
+/// In how many ticks a block that looks left over is asked about.
+const LEFTOVER_ROUNDS: usize = 4;
 
 /// How far the sweep of one disk has got.
 #[derive(Default)]
@@ -83,6 +86,29 @@ impl Keeper {
                 if let Err(setback) = self.sweep_disk(disk, progress.entry(disk).or_default()).await
                 {
                     tracing::debug!(%disk, %setback, "a sweep was not completed");
+                }
+            }
+        }
+    }
+
+    /// Asks about the blocks that this node has reason to think are left over. Each is asked about
+    /// more than once, since a replica that is behind gives no decision.
+    pub async fn erase_leftovers(self: Arc<Self>) {
+        let mut rounds = VecDeque::from(vec![BTreeSet::new(); LEFTOVER_ROUNDS]);
+        loop {
+            sleep(TICK).await;
+            rounds.pop_front();
+            rounds.push_back(self.storage.take_leftovers());
+            let mut by_disk = BTreeMap::<DiskId, Vec<BlockId>>::new();
+            rounds
+                .iter()
+                .flatten()
+                .for_each(|&(disk, block)| by_disk.entry(disk).or_default().push(block));
+            for (disk, blocks) in by_disk {
+                for batch in blocks.chunks(Listing::MAX_BLOCKS) {
+                    if let Err(setback) = self.erase_closed(disk, batch.to_vec()).await {
+                        tracing::debug!(%disk, %setback, "leftovers were not erased");
+                    }
                 }
             }
         }
@@ -160,6 +186,18 @@ impl Keeper {
     pub async fn dead_spans(&self, mut spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, Setback> {
         let abandoned_before = self.abandoned_before();
         spans.retain(|span| span.file.born() < abandoned_before);
+        self.dead_among(spans).await
+    }
+
+    /// Erases what may go of `blocks`. Their files are closed, so asking can hurt no writer.
+    async fn erase_closed(&self, disk: DiskId, mut blocks: Vec<BlockId>) -> Result<(), Setback> {
+        let dead = self.dead_among(blocks.iter().map(|block| block.span).collect()).await?;
+        blocks.retain(|block| dead.contains(&block.span));
+        self.on_disk(disk, move |disk| disk.erase(&blocks)).await
+    }
+
+    /// Those of `spans` that no file has or ever will have. A file that is not saved is fenced.
+    async fn dead_among(&self, spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, Setback> {
         let files = || spans.iter().map(|span| span.file);
         let records = self.records(files().collect()).await?;
         let unrecorded = files().filter(|file| !records.contains_key(file));

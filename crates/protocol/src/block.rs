@@ -202,6 +202,19 @@ pub struct ReportDamage {
 }
 call!(ReportDamage => ());
 
+/// A notice from the writer of a file that is now saved: it may have left this block in a volume that it
+/// then gave up. The block is erased only if the file's home agrees.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportLeftover {
+    /// Where.
+    pub disk: DiskId,
+    /// The block.
+    pub block: BlockId,
+    /// The key to its file. Asking about a file that is still open would fence it.
+    pub key: WriteKey,
+}
+call!(ReportLeftover => ());
+
 /// Makes a disk refuse, for good, writes to a volume under any earlier epoch. A listing that begins
 /// after the reply holds every block that the disk ever acknowledges under those.
 /// The reply is the epoch that it now enforces, which may be a later one.

@@ -121,6 +121,7 @@ methods! {
     85 EnforceEpoch: Node,
     86 ListBlocks: Node,
     87 EraseBlocks: Node,
+    88 ReportLeftover: Writer,
     90 ConfirmBlock: Node,
 }
 

@@ -7,7 +7,7 @@ use tidewater_blocks::{Block, Disk};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::block::{
     ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, ReadBlock, Refusal, ReplaceBlock,
-    ReportDamage, WriteBlock,
+    ReportDamage, ReportLeftover, WriteBlock,
 };
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{Failure, Role};
@@ -24,7 +24,7 @@ fn urgency(context: &Context, of_a_user: Urgency) -> Urgency {
 impl Storage {
     /// A router that answers the calls about blocks. The keeper adds its own to it.
     pub fn router(self: &Arc<Self>) -> Router {
-        let (mut router, storage) = (Router::new(), self.clone());
+        let (mut router, storage, same) = (Router::new(), self.clone(), self.clone());
         router
             .on(self, |storage, context, call| storage.store(context, call, Disk::write))
             .on(self, |storage, context, ReplaceBlock(call)| {
@@ -35,6 +35,7 @@ impl Storage {
             .on(self, Storage::enforce)
             .on(self, Storage::list)
             .on(self, Storage::erase)
+            .on_notice(move |_, report| same.note_leftover(report))
             .on_notice(move |_, ReportDamage { disk, block }| storage.suspects.add(disk, block));
         router
     }
@@ -50,7 +51,17 @@ impl Storage {
         }
         let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
         let work = move |disk: &Disk| how(disk, &Block::check(block, sums, data)?, epoch);
-        Ok(self.on_disk(disk, urgency, work).await)
+        let stored = self.on_disk(disk, urgency, work).await;
+        self.leftovers.lock().handle_stored(disk, block);
+        Ok(stored)
+    }
+
+    fn note_leftover(&self, ReportLeftover { disk, block, key }: ReportLeftover) {
+        if key.id_part() == block.span.file.random() && block.is_valid() {
+            let mut leftovers = self.leftovers.lock();
+            leftovers.handle_done(block);
+            leftovers.handle_stored(disk, block);
+        }
     }
 
     async fn read(
@@ -84,6 +95,7 @@ impl Storage {
         if call.blocks.len() > Listing::MAX_BLOCKS {
             return Err(Failure::Malformed("too many blocks to erase at once".into()));
         }
+        call.blocks.iter().for_each(|&block| self.leftovers.lock().handle_done(block));
         Ok(self.on_disk(call.disk, Urgency::Background, move |disk| disk.erase(&call.blocks)).await)
     }
 }

@@ -5,6 +5,7 @@
 
 mod calls;
 mod damage;
+mod leftovers;
 mod node;
 
 pub use node::{DiskConfig, StartError, Storage, Urgency};

@@ -1,6 +1,6 @@
 //! The disks of one node, and how work gets its turn on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tidewater_blocks::{Disk, FileSystem, LocalDirectory, OpenError, Usage};
 use tidewater_net::Env;
 use tidewater_protocol::block::{BlockId, Refusal};
@@ -17,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::damage::Suspects;
+use crate::leftovers::Leftovers;
 
 /// How long work may wait for its turn and run. A disk that takes longer is as good as broken.
 const DISK_PATIENCE: Duration = Duration::from_secs(30);
@@ -82,6 +84,7 @@ pub struct Storage {
     env: Env,
     drives: BTreeMap<DiskId, Drive>,
     pub(crate) suspects: Suspects,
+    pub(crate) leftovers: Mutex<Leftovers>,
     user_calls: AtomicU64,
 }
 
@@ -118,6 +121,7 @@ impl Storage {
             env: env.clone(),
             drives,
             suspects: Suspects::default(),
+            leftovers: Mutex::default(),
             user_calls: 0.into(),
         }))
     }
@@ -166,5 +170,10 @@ impl Storage {
                 return (disk, block);
             }
         }
+    }
+
+    /// The blocks that have come to look left over since the last call. Their files are all closed.
+    pub fn take_leftovers(&self) -> BTreeSet<(DiskId, BlockId)> {
+        self.leftovers.lock().take()
     }
 }

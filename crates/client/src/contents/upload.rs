@@ -8,7 +8,8 @@ use crc_fast::{CrcAlgorithm, Digest};
 use futures::FutureExt;
 use tidewater_blocks::{CodedSpan, crc32c_extend};
 use tidewater_net::Task;
-use tidewater_protocol::block::WriteKey;
+use tidewater_protocol::block::{BlockId, ReportLeftover, WriteKey};
+use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Failure, FileId, Layout, MAX_INLINE_BYTES, MAX_SPANS, No, Span};
 use tokio::time::{Instant, timeout_at};
@@ -42,12 +43,19 @@ pub(crate) struct Upload {
     /// Of every byte, as it was handed in.
     digest: Digest,
     /// The spans on their way, each of which ends with how long it took.
-    storing: VecDeque<Task<Result<(Span, Duration)>>>,
+    storing: VecDeque<Task<Result<(Placed, Duration)>>>,
     /// How many of those there may be.
     window: usize,
     stored: Layout,
+    left_behind: Vec<(DiskAt, BlockId)>,
     /// Once bytes have been lost, nothing may succeed: the file would be saved without them.
     broken: Option<Error>,
+}
+
+/// A span that is stored, and where blocks of it may be in the volumes that it tried first.
+struct Placed {
+    span: Span,
+    left_behind: Vec<(DiskAt, BlockId)>,
 }
 
 impl Upload {
@@ -61,6 +69,7 @@ impl Upload {
             storing: VecDeque::new(),
             window: FIRST_WINDOW,
             stored: Layout { origin: client.region(), crc: 0, spans: Vec::new() },
+            left_behind: Vec::new(),
             broken: None,
             client,
         }
@@ -112,6 +121,15 @@ impl Upload {
         Ok(NewContents::Stored(self.stored.clone()))
     }
 
+    /// Once the file is saved, tells the disks of the volumes that it gave up.
+    pub fn report_leftovers(&self) {
+        let map = self.client.map();
+        for &(DiskAt { node, disk }, block) in &self.left_behind {
+            let report = ReportLeftover { disk, block, key: self.key };
+            _ = self.client.shared.contents.io.peer(&map, node, 0).map(|peer| peer.notify(&report));
+        }
+    }
+
     async fn send_span(&mut self) -> Result<()> {
         while let Some(stored) = self.storing.front_mut().and_then(FutureExt::now_or_never) {
             self.storing.pop_front();
@@ -143,7 +161,8 @@ impl Upload {
         Ok(())
     }
 
-    fn record(&mut self, (span, took): (Span, Duration)) {
+    fn record(&mut self, (Placed { span, left_behind }, took): (Placed, Duration)) {
+        self.left_behind.extend(left_behind);
         self.stored.crc = crc32c_extend(self.stored.crc, span);
         self.stored.spans.push(span);
         let window = if took < SLOW_SPAN { self.window + 1 } else { self.window / 2 };
@@ -171,9 +190,9 @@ impl Client {
         number: u32,
         stretches: Vec<Bytes>,
         len: usize,
-    ) -> Result<Span> {
+    ) -> Result<Placed> {
         let (contents, deadline) = (&self.shared.contents, deadline_after(self.timeout));
-        let io = contents.io.clone().with_key(key);
+        let (io, mut left_behind) = (contents.io.clone().with_key(key), Vec::new());
         let mut retry = self.retry(Purpose::Read, deadline);
         loop {
             let Some(Choice { volume, geometry, site }) =
@@ -188,8 +207,9 @@ impl Client {
             let (map, late) = (self.map(), Error::Refused(Failure::NoVolume));
             let written = timeout_at(deadline, io.write_span(&map, &site, &span));
             let Err(unwritten) = written.await.map_err(|_| late)? else {
-                return Ok(span.id().span());
+                return Ok(Placed { span: span.id().span(), left_behind });
             };
+            left_behind.extend(site.holders().map(|(index, at)| (at, span.id().block(index))));
             tracing::debug!(%file, number, %volume, %unwritten, "a span goes to another volume");
             contents.open.failed(volume, &unwritten);
             let failure = match unwritten.error {

@@ -54,6 +54,31 @@ async fn close_slowly(shelf: &Shelf<'_>, delay: Duration) -> tidewater_client::R
 }
 
 #[test]
+fn blocks_that_a_writer_left_behind_or_a_copy_brought_too_late_do_not_wait_for_the_sweep() {
+    for region in [EAST, WEST] {
+        let shape = Shape { retention: Duration::from_secs(1), ..shape(2, 8) };
+        check(0..4, shape, async |shelf| {
+            // In the east, writers give its volumes up. In the west, copies outlast their files.
+            let slow = &shelf.nodes(region)[0].machine;
+            shelf.add(EAST, 2).await?;
+            slow.set_disk_latency(2500..=2500);
+            for _ in 0..12 {
+                let number = shelf.try_add(shelf.client(EAST)).await.map_err(violation)?;
+                let path = shelf.files.borrow_mut().remove(&number).expect("it was just added");
+                shelf.client(EAST).remove(path.as_str()).await.map_err(violation)?;
+            }
+            pass_s(40).await;
+            slow.set_disk_latency(1..=1);
+            pass_s(20).await;
+            let began = shelf.world.now();
+            clear(shelf).await?;
+            assert!(shelf.world.now() - began < Duration::from_secs(30));
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn a_slow_writer_is_saved_whole_or_is_told_that_it_was_too_slow() {
     check(0..6, hasty(shape(2, 6)), async |shelf| {
         let writers = (0..24).map(async |_| {
