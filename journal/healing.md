@@ -47,3 +47,15 @@ The first row was the wrong guess: resting after each span does nothing while 64
 
 Yielding makes repair slow on a busy cluster, and the allowance is for a node, however many disks it has. So a volume
 that one more failure would cost data does not yield at all.
+
+## Leftovers
+
+The test that passes three times the capacity through a cluster failed once, on a machine with a load average of 180:
+space did not come back within two minutes. We did not catch it in the act. Two things leave blocks that no chore names,
+and both waited for the sweep, which comes after `abandon_after`: a writer that gives up a slow volume, and a copy that
+lands after its file was erased. The simulator shows each.
+
+Asking the home shard about every young block would find both, at the price of a lookup for each block that is ever
+written. Instead a storage node remembers which files were lately erased from which volumes, and a writer tells the disks
+of the volumes that it gave up once its file is saved. Only such blocks are asked about, and they are erased on the same
+logged decisions as any other. A writer that exits before its notices have left still leaves them to the sweep.

@@ -5,12 +5,17 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use futures::future::{join, join_all, try_join, try_join_all};
+use tidewater_client::contents::BlockIo;
 use tidewater_client::{Client, No};
 use tidewater_lab::cluster::Shape;
 use tidewater_lab::faults::{Fault, Nemesis};
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_protocol::block::SpanId;
 use tidewater_protocol::registry::Care;
-use tidewater_protocol::{Method, NodeKind, RegionId};
+use tidewater_protocol::volume::GetVolumes;
+use tidewater_protocol::{
+    Contents, Entry, File, GroupId, Method, NodeId, NodeKind, RegionId, Role,
+};
 use tokio::time::sleep;
 
 use crate::shelf::violation;
@@ -53,29 +58,45 @@ async fn close_slowly(shelf: &Shelf<'_>, delay: Duration) -> tidewater_client::R
     join(shelf.try_add(&writer.client), relent).await.0
 }
 
+/// Files are purged at once, but the sweep comes only after an hour.
+fn forgetful(storage_nodes: usize) -> Shape {
+    Shape { retention: Duration::from_secs(1), ..shape(1, storage_nodes) }
+}
+
 #[test]
-fn blocks_that_a_writer_left_behind_or_a_copy_brought_too_late_do_not_wait_for_the_sweep() {
-    for region in [EAST, WEST] {
-        let shape = Shape { retention: Duration::from_secs(1), ..shape(2, 8) };
-        check(0..4, shape, async |shelf| {
-            // In the east, writers give its volumes up. In the west, copies outlast their files.
-            let slow = &shelf.nodes(region)[0].machine;
-            shelf.add(EAST, 2).await?;
-            slow.set_disk_latency(2500..=2500);
-            for _ in 0..12 {
-                let number = shelf.try_add(shelf.client(EAST)).await.map_err(violation)?;
-                let path = shelf.files.borrow_mut().remove(&number).expect("it was just added");
-                shelf.client(EAST).remove(path.as_str()).await.map_err(violation)?;
-            }
-            pass_s(40).await;
-            slow.set_disk_latency(1..=1);
-            pass_s(20).await;
-            let began = shelf.world.now();
-            clear(shelf).await?;
-            assert!(shelf.world.now() - began < Duration::from_secs(30));
-            Ok(())
-        });
-    }
+fn what_a_writer_left_in_another_volume_does_not_wait_for_the_sweep() {
+    check(0..4, forgetful(8), async |shelf| {
+        let slow = &shelf.nodes(EAST)[0].machine;
+        slow.set_disk_latency(8000..=8000);
+        shelf.add(EAST, 12).await?;
+        slow.set_disk_latency(1..=1);
+        pass_s(10).await;
+        clear(shelf).await
+    });
+}
+
+#[test]
+fn nor_does_a_copy_that_lands_after_its_file_was_erased() {
+    check(0..2, forgetful(3), async |shelf| {
+        let keeper = shelf.cluster.caller_as(EAST, Role::Node(NodeId(99))).await?.client;
+        keeper.put("/0/f", vec![7; 5000]).await.map_err(violation)?;
+        let found = keeper.lookup("/0/f").await.map_err(violation)?.value.entry;
+        let Entry::File(File { id, contents: Contents::Stored(stored), .. }) = found else {
+            panic!()
+        };
+        let span = stored.layout.expect("it is short").spans[0];
+        let call = GetVolumes { region: EAST, around: span.volume };
+        let volumes = keeper.call_replica(GroupId::Registry, &call).await.map_err(violation)?;
+        let volume = volumes.iter().find(|volume| volume.id == span.volume).expect("it has one");
+        let (site, id) = (&volume.sites[&EAST], SpanId::new(id, 0, span, volume.geometry));
+        let (io, map) = (BlockIo::new(keeper.env().clone(), keeper.peers().clone()), keeper.map());
+        let block = io.read_block(&map, site.disks[0], id.block(0)).await.map_err(violation)?;
+
+        keeper.remove("/0/f").await.map_err(violation)?;
+        shelf.until("it is erased", || shelf.blocks(EAST).is_empty()).await?;
+        io.write_block(&map, site.disks[0], site.epoch, &block).await.map_err(violation)?;
+        shelf.until("it is erased again", || shelf.blocks(EAST).is_empty()).await
+    });
 }
 
 #[test]
