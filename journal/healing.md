@@ -41,7 +41,8 @@ The slowest 1% of 30 reads a second of 2 MB files, on 8 nodes of 400 Mbit/s, in 
 | the same, and rests 9 times as long (kept) | 90, 43, 51 | 79, 79, 78 |
 
 The aim was less than twice. The last row meets it against its own baselines, which were noisy because its three runs shared
-the machine, and just misses it against those of the row above. It should be measured again on real machines.
+the machine. Measured again one after another, at a load average of 32 to 41, the same code went from 31 to 54 ms, from 41 to
+46, and from 36 to 52: at worst 1.7 times.
 
 The first row was the wrong guess: resting after each span does nothing while 64 spans take turns at it.
 
