@@ -50,6 +50,15 @@ The tests found two ways to get stuck. Two emptied voters that were not founders
 could not survey. And a leader never again proved a learner that had dropped its replica and come back within one
 process (one seed in the first 1,200).
 
+## Proven is not caught up
+
+A survey proves an empty disk at once, far below its floor. That is safe for elections, but `tidewater status` showed
+the same flag, and so called a voter "up" that held nothing. In the simulator, with 1,490 files, it said so after
+0.2 s, and the voter had caught up after 7.5 s. Emptying three voters in turn, waiting for "up" each time, lost every
+file. Now a node reports a replica as proven only when its log has reached its floor and no snapshot is on its way.
+`status`, `dev up` and the `admin` commands that move replicas wait for that, and for every replica that the map gives
+the node. Who may vote has not changed.
+
 ## What is not covered
 
 - If every voter of some past membership comes back with a disk from that time, or every founder comes back empty

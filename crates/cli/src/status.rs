@@ -73,7 +73,7 @@ struct MetaNode<'a> {
     answers: bool,
     replicas: usize,
     leading: usize,
-    /// Replicas that may have forgotten something, and do not vote until they have caught up.
+    /// Replicas that it should have, and lacks or has yet to catch up.
     unproven: usize,
 }
 
@@ -155,13 +155,12 @@ impl MetaNode<'_> {
     fn new(status: &ClusterStatus, id: NodeId) -> MetaNode<'_> {
         let (node, said) = (&status.map.nodes[&id], status.nodes.get(&id));
         let replicas = said.map_or(&[][..], |said| &said.replicas);
-        let votes = node.region == RegionId::PRIMARY;
         MetaNode {
             name: &node.name,
             answers: said.is_some(),
             replicas: replicas.len(),
             leading: replicas.iter().filter(|replica| replica.leader == Some(id)).count(),
-            unproven: replicas.iter().filter(|replica| votes && !replica.proven).count(),
+            unproven: said.map_or(0, |said| said.catching_up(id, &status.map).len()),
         }
     }
 

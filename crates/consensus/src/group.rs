@@ -56,6 +56,8 @@ pub struct Status {
     pub members: Placement,
     /// Whether it is known to have forgotten nothing that matters.
     pub proven: bool,
+    /// Whether it also holds all that its proof asks of it. A survey proves an empty disk at once.
+    pub caught_up: bool,
     /// The index of its last applied entry.
     pub applied: u64,
     /// Its log time.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tidewater_net::Peers;
-use tidewater_protocol::node::{CatchUp, Status};
+use tidewater_protocol::node::{CatchUp, Hello, Status};
 use tidewater_protocol::volume::{Geometry, Health};
 use tidewater_protocol::{Call, Failure, NodeKind};
 
@@ -49,10 +49,13 @@ pub async fn serves(peers: &Peers, nodes: &[&PlannedNode]) -> Result<()> {
 }
 
 async fn has_caught_up(peers: &Peers, node: &PlannedNode) -> Result<()> {
-    let is_voter = node.region == REGIONS[0];
-    for replica in ask(peers, node, &Status).await?.replicas {
+    let map = ask(peers, node, &Hello { map_version: 0 }).await?.map.context("it has no map")?;
+    let status = ask(peers, node, &Status).await?;
+    for replica in &status.replicas {
         ensure!(replica.leader.is_some(), "{} has no leader", replica.group);
-        ensure!(replica.proven || !is_voter, "its replica of {} is unproven", replica.group);
+    }
+    if let Some(group) = status.catching_up(node.id, &map).first() {
+        bail!("its replica of {group} is missing or unproven");
     }
     ask(peers, node, &CatchUp).await.context("it has not caught up")?;
     Ok(())

@@ -60,7 +60,7 @@ impl Node {
                 leader: status.seat.leader,
                 term: status.seat.term,
                 voters: status.members.voters.into_iter().collect(),
-                proven: status.proven,
+                proven: status.caught_up,
                 time: status.time,
                 pending: pending as u32,
                 backlog_bytes,

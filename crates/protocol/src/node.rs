@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, GroupId, NodeId, Time, call};
+use crate::{ClusterMap, GroupId, NodeId, RegionId, Time, call};
 
 /// Asks for what a client needs to begin, or to find its way again.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +61,18 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
 }
 
+impl NodeStatus {
+    /// The groups that `map` gives to `id`, the node that said this, and that it cannot yet be relied
+    /// on for: it has no replica, or one that is to vote and is unproven.
+    pub fn catching_up(&self, id: NodeId, map: &ClusterMap) -> Vec<GroupId> {
+        let Some(region) = map.nodes.get(&id).map(|node| node.region) else { return Vec::new() };
+        let is_sound = |replica: &ReplicaStatus| replica.proven || region != RegionId::PRIMARY;
+        let holds = |group| self.replicas.iter().any(|it| it.group == group && is_sound(it));
+        let is_given = |group| map.replicas(group, region).contains(&id);
+        map.shards.groups().filter(|&group| is_given(group) && !holds(group)).collect()
+    }
+}
+
 /// The state of one replica.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -72,7 +84,7 @@ pub struct ReplicaStatus {
     pub term: u64,
     /// The voters that it knows of.
     pub voters: Vec<NodeId>,
-    /// Whether it is known to have forgotten nothing.
+    /// Whether it is known to have forgotten nothing, or has got back all that it may have forgotten.
     pub proven: bool,
     /// Its log time.
     pub time: Time,

@@ -209,7 +209,8 @@ impl Cluster<'_> {
     }
 }
 
-/// Whether `group` is held in `region` by whom the map says, as far as they answer.
+/// Whether `group` is held in `region` by whom the map says, and they have caught up, as far as they
+/// answer.
 fn has_moved(status: &ClusterStatus, group: GroupId, region: RegionId) -> bool {
     let voters = BTreeSet::from_iter(status.map.replicas(group, RegionId::PRIMARY));
     let answering = status.map.replicas(group, region).iter().filter_map(|it| status.nodes.get(it));
@@ -217,7 +218,10 @@ fn has_moved(status: &ClusterStatus, group: GroupId, region: RegionId) -> bool {
         answering.map(|node| node.replicas.iter().find(|it| it.group == group)).peekable();
     replicas.peek().is_some()
         && replicas.all(|replica| {
-            replica
-                .is_some_and(|it| it.leader.is_some() && BTreeSet::from_iter(&it.voters) == voters)
+            replica.is_some_and(|it| {
+                it.leader.is_some()
+                    && BTreeSet::from_iter(&it.voters) == voters
+                    && (it.proven || region != RegionId::PRIMARY)
+            })
         })
 }

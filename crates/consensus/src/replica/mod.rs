@@ -128,6 +128,7 @@ impl<M: Machine> Replica<M> {
             seat: self.seat()?,
             members: self.durable_members().clone(),
             proven: self.proof.is_some(),
+            caught_up: !self.is_unsure() && self.download.is_none(),
             applied: self.applied_index(),
             time: self.state.applied.time,
             log_entries: self.tail().last().index - self.tail().cut().index,

@@ -85,7 +85,7 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Whether it is unproven, or behind its floor.
-    fn is_unsure(&self) -> bool {
+    pub(super) fn is_unsure(&self) -> bool {
         self.proof.is_none_or(|proof| self.tail().last() < proof.floor)
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_lab::cluster::{Node, Shape};
+use tidewater_lab::cluster::{Node, PATIENCE, Shape};
 use tidewater_lab::history::Outcome;
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::{GroupId, User};
@@ -85,4 +85,30 @@ fn an_old_disk_with_its_high_water_mark() {
 fn an_old_disk_without_its_high_water_mark() {
     old_disk_while_the_other_holders_are_away(3, Death::PowerCut);
     old_disk_while_the_other_holders_are_away(5, Death::PowerCut);
+}
+
+/// An operator empties each voter in turn, and goes on as soon as `status` calls it up.
+#[test]
+fn emptying_each_voter_once_the_last_is_up_loses_nothing() {
+    check(0..2, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        // So many that catching up takes much longer than a survey.
+        for n in 10..1500 {
+            caller.must(format!("put /{n} {n}")).await?;
+        }
+        for node in cluster.voters(GroupId::Coordinator) {
+            node.machine.stop(Death::PowerCut);
+            cluster.meta_disks(node.id).restore(Default::default());
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            node.start();
+            let is_up = async || {
+                let status = caller.client.status().await.map_err(|error| error.to_string())?;
+                let said = status.nodes.get(&node.id).ok_or("no answer")?;
+                let behind = said.catching_up(node.id, &status.map);
+                behind.is_empty().then_some(()).ok_or(format!("catching up: {behind:?}"))
+            };
+            cluster.world.until(PATIENCE, is_up).await?;
+        }
+        caller.script(&["get /10", "get /1499"]).await
+    });
 }
