@@ -22,6 +22,13 @@ cache and its locks, and a moved directory those who are in it. Instead, a threa
 gets `ESTALE`, and the kernel starts the rename over. It gets it twice, since the first error only drops a cached name. A thread that `/proc`
 shows to be in another system call is spared.
 
+**It still happened.** A second audit saw two winners once in about 12,000 contended calls, and then in 25 of 159 races over a file that had been
+moved back. We suspected other threads, but one is enough. If the kernel has the target's name cached and the lookup does not confirm it, because
+the name is gone or leads to another file, the kernel looks a second time. We remembered only a thread's last lookup, so the first look at the
+target erased the source, and a move before the second went unnoticed. The source is now kept through both, whatever the first one says. A test
+that leaves the cached target out of date had two winners in 20 of 400 races before, and in none after. This still rests on the order of the
+kernel's lookups. A new generation for each name would not, but the kernel then fails every descriptor that is open on the old one.
+
 **What else the kernel decides from lookups.** `mkdir`, `symlink`, `unlink`, `rmdir` and `open` either fail on one lookup, which was true when
 it was made, or ask the mount, which asks the cluster by name. So does a rename whose source was replaced meanwhile. Two cases are left. A rename
 can fail with `EEXIST`, `EISDIR` or `ENOTDIR` over a source and a target that never coexisted. The source was then missing at some moment, so only the

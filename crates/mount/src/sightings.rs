@@ -2,7 +2,7 @@
 //!
 //! For a rename the kernel looks up the source, and then the target. If another mount makes the same
 //! move in between, both lead to one inode. The kernel takes them for hard links, and returns 0
-//! without asking. So that second lookup fails with `ESTALE`, and the kernel starts over.
+//! without asking. So that lookup of the target fails with `ESTALE`, and the kernel starts over.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -15,19 +15,24 @@ use crate::process::{Pid, may_be_renaming};
 /// Far longer than the kernel takes from one lookup of a rename to the next.
 const LIFETIME: Duration = Duration::from_secs(60);
 
-/// A name that the kernel has cached is looked up twice before an error counts.
-const MAX_REFUSALS: u8 = 2;
+/// The kernel looks up a name that it has cached, and unless that confirms what it has, it looks
+/// again. The other mount's move can come before either.
+const MAX_LOOKUPS_PER_NAME: u8 = 2;
 
-/// What each thread found, if its last request was a lookup.
+/// What each thread was told, if its last request was a lookup.
 #[derive(Default)]
 pub struct Sightings(Mutex<HashMap<Pid, Sighting>>);
 
+/// The outcome of a thread's lookups of one name in a row.
 #[derive(Clone)]
 pub struct Sighting {
-    pub ino: Ino,
     pub place: Place,
+    /// What the last of them gave the kernel.
+    pub ino: Option<Ino>,
+    /// What the name before this one led to. In a rename, that is the source.
+    source: Option<Ino>,
+    lookups: u8,
     seen_at: Instant,
-    refusals: u8,
 }
 
 impl Sightings {
@@ -36,18 +41,24 @@ impl Sightings {
         self.0.lock().remove(&thread)
     }
 
-    /// Whether a thread may be told that `ino` is at `place`, after the `last` thing that it found.
-    pub fn admit(&self, thread: Pid, last: Option<Sighting>, ino: Ino, place: Place) -> bool {
-        let has_moved = |last: &Sighting| last.ino == ino && last.place != place;
-        let sighting = match last.filter(has_moved) {
-            Some(last) if last.refusals < MAX_REFUSALS && may_be_renaming(thread) => {
-                Sighting { refusals: last.refusals + 1, ..last }
-            }
-            _ => Sighting { ino, place, seen_at: Instant::now(), refusals: 0 },
+    /// Whether a thread may be told what was `found` at `place`, after its `last` lookup. Every
+    /// lookup must come here, even one that failed, or the source would be forgotten.
+    pub fn admit(
+        &self,
+        thread: Pid,
+        last: Option<&Sighting>,
+        place: Place,
+        found: Option<Ino>,
+    ) -> bool {
+        let (source, lookups) = match last {
+            Some(last) if last.place == place => (last.source, last.lookups.saturating_add(1)),
+            _ => (last.and_then(|last| last.ino), 1),
         };
-        let is_admitted = sighting.refusals == 0;
-        self.0.lock().insert(thread, sighting);
-        is_admitted
+        let is_source = found.is_some() && found == source;
+        let is_refused = is_source && lookups <= MAX_LOOKUPS_PER_NAME && may_be_renaming(thread);
+        let (ino, seen_at) = (found.filter(|_| !is_refused), Instant::now());
+        self.0.lock().insert(thread, Sighting { place, ino, source, lookups, seen_at });
+        !is_refused
     }
 
     /// A thread does not say that it has ended.

@@ -23,11 +23,12 @@ struct Meant {
 
 impl FileSystem {
     pub async fn lookup(&self, caller: &Caller, place: Place) -> Result<Attributes> {
-        let found = self.find(caller, place.clone()).await?;
-        if self.sightings.admit(caller.thread, caller.last_found.clone(), found.ino, place) {
-            return Ok(found);
+        let found = self.find(caller, place.clone()).await;
+        let ino = found.as_ref().ok().map(|found| found.ino);
+        if self.sightings.admit(caller.thread, caller.last_found.as_ref(), place, ino) {
+            return found;
         }
-        self.inodes.lock().forget(found.ino, 1);
+        self.inodes.lock().forget(found?.ino, 1);
         Err(Error::WALK_AGAIN)
     }
 
@@ -184,8 +185,9 @@ impl FileSystem {
 
     /// What the kernel thinks it has removed is what its lookup found, whatever was there by now.
     fn write_off(&self, caller: &Caller, place: &Place) {
-        if let Some(found) = caller.last_found.as_ref().filter(|found| found.place == *place) {
-            self.inodes.lock().written_off(found.ino);
+        let found = caller.last_found.as_ref().filter(|found| found.place == *place);
+        if let Some(ino) = found.and_then(|found| found.ino) {
+            self.inodes.lock().written_off(ino);
         }
     }
 

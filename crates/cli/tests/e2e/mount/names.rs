@@ -58,6 +58,36 @@ fn of_two_equal_renames_one_wins() {
     );
 }
 
+/// The kernel looks such a target up twice, and the other mount's move can come in between.
+#[test]
+fn of_two_equal_renames_one_wins_though_the_cached_target_is_out_of_date() {
+    Machine::new().python(
+        r#"
+        def wins(mount, delay):
+            time.sleep(delay)
+            with contextlib.suppress(FileNotFoundError):
+                os.rename(f"{mount}/todo/job", f"{mount}/taken/job")
+                return True
+            return False
+
+        os.mkdir("a/todo"), os.mkdir("a/taken")
+        write("a/taken/job", b"")
+        took, wrong = 0, []
+        for round in range(400):
+            os.stat("a/taken/job")
+            os.rename("b/taken/job", "b/todo/job")
+            if round & 1:
+                write("b/taken/job", b"to be replaced")
+            began, delay = time.monotonic(), random.random() * took / 2
+            winners = sum(together(lambda: wins("b", 0), lambda: wins("a", delay)))
+            took = time.monotonic() - began
+            if winners != 1:
+                wrong.append((round, winners))
+        assert not wrong, wrong
+        "#,
+    );
+}
+
 #[test]
 fn a_thread_finds_a_file_again_after_another_mount_moves_it() {
     Machine::new().python(
