@@ -1,4 +1,4 @@
-# The tide mark is recomputed, not stored
+# The tide mark is recomputed, above a stored floor
 
 Reasoning, checked by the simulator's scenarios for regions.
 
@@ -20,6 +20,16 @@ must be visible to the next process that starts in that region, whichever node i
 We chose the third. It can fall only if the region is cut off, every process restarts, one replica comes back
 with an old (not empty) disk and another was lagging. New clients then see a slightly older consistent tree; a
 client that has seen more is told to retry, since it sends its own time with every read.
+
+## Storing none of it was wrong
+
+We had called that fall too rare to matter. An audit then produced it at will, by restarting a cut-off region with two old
+disks and one good one: a file that had been closed there was "not found". Seed 138087 did it with no old disk at all, by
+replacing one learner, losing a second, and restarting the rest.
+
+So each learner now also stores, at most five times a second and on no request's path, the time up to which writes have been
+answered, and a region that restarts does not read below the highest of those. What is left: every disk that is heard is old,
+or the power goes within 200 ms of the write *and* most of the replicas that held it do not come back.
 
 ## Visible to the whole region
 

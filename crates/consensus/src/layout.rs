@@ -16,6 +16,9 @@ use crate::members::Members;
 use crate::message::{MAX_NUMBER, Position};
 use crate::{Mark, Placement};
 
+/// A key in the store that the host leaves to the server that uses it.
+pub const SERVER_KEY: &[u8] = &[2];
+
 const CHECKPOINTS: u8 = 0;
 const STATES: u8 = 1;
 

@@ -32,5 +32,6 @@ pub use config::{Config, Limits};
 pub use disks::{Disks, Entry, GroupWrite, HighWater, Log, LogWrite, Mark, Recovered};
 pub use group::{Machine, Seat, Seats, Status};
 pub use host::{Host, MAX_COMMAND_BYTES};
+pub use layout::SERVER_KEY;
 pub use members::Placement;
 pub use real::{OpenError, forget_high_water, is_damaged, open};

@@ -66,6 +66,7 @@ pub struct MetadataServer {
 impl MetadataServer {
     /// Recovers what is on `disks`, and starts to serve.
     pub async fn start(env: &Env, config: Config, disks: Disks) -> Result<Self, StartError> {
+        let store = disks.store.clone();
         let node = Arc::new(Node::start(env, &config, disks).await?);
 
         let mut router = Router::new();
@@ -90,6 +91,7 @@ impl MetadataServer {
         } else {
             tide::routes(&node, &mut router);
             tasks.push(env.spawn_owned(node.clone().follow_tide()));
+            tasks.push(env.spawn_owned(node.clone().store_floor(store)));
             tasks.push(env.spawn_owned(node.clone().report_to_primary()));
         }
         let server = serve(env, &config.listen, router);

@@ -201,3 +201,24 @@ fn without_the_primary_reads_outlive_one_local_node_and_a_restart_of_all() {
         });
     }
 }
+
+#[test]
+fn one_learner_that_remembers_keeps_two_with_old_disks_from_showing_an_old_tree() {
+    check(0..8, three_regions(), async |cluster| {
+        let (west, nodes) = (cluster.caller(WEST).await?, cluster.nodes(WEST, NodeKind::Meta));
+        west.must("put /earlier 1").await?;
+        sleep(Duration::from_secs(1)).await;
+        let old: Vec<_> =
+            nodes[..2].iter().map(|it| (it.id, cluster.meta_disks(it.id).image())).collect();
+        west.must("put /later 2").await?;
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        sleep(Duration::from_millis(300)).await;
+        nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        old.into_iter().for_each(|(node, image)| cluster.meta_disks(node).restore(image));
+        nodes.iter().for_each(Node::start);
+        cluster.caller(WEST).await?.must("get /later").await?;
+        cluster.world.mend(cut);
+        sleep(Duration::from_secs(3)).await;
+        Ok(())
+    });
+}

@@ -19,6 +19,8 @@ pub struct Report {
     pub mark: Time,
     /// The mark that it knows, and everyone who reads under a lease from it.
     pub covered: Time,
+    /// The mark that it had stored when it started.
+    pub floor: Time,
 }
 
 #[derive(Debug)]
@@ -65,13 +67,15 @@ impl Mark {
 
     /// Finds the mark again after every node in the region has restarted.
     ///
-    /// Safe times survive a power cut, so the mark need not be stored. Most of each set had reached it.
+    /// Safe times survive a power cut, so the mark need not be stored at once. Most of each set had reached it.
     /// Those that are now away or empty may have been among them, so they count as being ahead.
     fn recover(&self, sets: &[Vec<NodeId>], now: Instant) -> Time {
         let hears_most = self.among_most(sets, |report| report.safe) > Time::ZERO;
         let hears_all = sets.iter().flatten().all(|node| self.reports.contains_key(node));
         if hears_most && (hears_all || now - self.started > START_PATIENCE) {
-            self.among_most(sets, |it| if it.safe == Time::ZERO { Time::MAX } else { it.safe })
+            let reached =
+                self.among_most(sets, |it| if it.safe == Time::ZERO { Time::MAX } else { it.safe });
+            self.reports.values().map(|report| report.floor).fold(reached, Time::max)
         } else {
             Time::ZERO
         }
@@ -101,7 +105,7 @@ mod tests {
         let mut known = Mark::new(now);
         for &(node, safe, mark) in reports {
             now += Duration::from_millis(gap_ms);
-            let report = Report { safe: Time(safe), mark: Time(mark), covered: Time::ZERO };
+            let report = Report { safe: Time(safe), mark: Time(mark), ..Report::default() };
             known.handle_report(NodeId(node), report, &sets, now);
         }
         known.get().0
@@ -131,7 +135,8 @@ mod tests {
         let (sets, now) = ([[1, 2, 3].map(NodeId).to_vec()], Instant::now());
         let mut mark = Mark::new(now);
         let mut visible_after = |node, safe| {
-            let report = Report { safe: Time(safe), mark: Time(20), covered: Time(20) };
+            let report =
+                Report { safe: Time(safe), mark: Time(20), covered: Time(20), floor: Time::ZERO };
             mark.handle_report(NodeId(node), report, &sets, now);
             mark.visible()
         };

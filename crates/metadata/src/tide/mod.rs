@@ -7,6 +7,7 @@
 //! a time. The `mark` makes reads never wait for the primary, and the `lease` makes them see every write
 //! that has been answered in their region.
 
+mod floor;
 mod lease;
 mod mark;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_net::Router;
 use tidewater_protocol::{Call, Failure, Method, NodeId, Role, Time};
+use tidewater_store::{Fault, Store};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::node::{Node, within};
@@ -49,12 +51,14 @@ impl Call for Gossip {
 pub struct Tide {
     mark: Mark,
     leases: Leases,
+    /// What this node had stored when it started.
+    floor: Time,
 }
 
 impl Tide {
-    pub fn new(node: NodeId, random: u64) -> Tide {
-        let now = Instant::now();
-        Tide { mark: Mark::new(now), leases: Leases::new(node, random, now) }
+    pub fn load(node: NodeId, random: u64, store: &dyn Store) -> Result<Tide, Fault> {
+        let (now, floor) = (Instant::now(), floor::load(store)?);
+        Ok(Tide { mark: Mark::new(now), leases: Leases::new(node, random, now), floor })
     }
 
     /// The last mark that this node has heard of, or zero.
@@ -90,7 +94,8 @@ impl Node {
 
     pub async fn follow_tide(self: Arc<Self>) {
         let (mut applied, mut tide) = (self.host.applied(), self.tide.subscribe());
-        let (mut sent, mut due) = (Report::default(), Instant::now());
+        let (mut sent, mut due) =
+            (Report { floor: tide.borrow().floor, ..Report::default() }, Instant::now());
         loop {
             let mut report = Report { safe: self.safe_time(), ..sent };
             self.update_tide(|tide, sets, now| {
