@@ -46,3 +46,7 @@ waited for its own dead process, so the connection never ended and callers hung 
 
 **Speed is not measured yet.** The only runs were on 32 cores at a load average above 200. There, one thread published 4 KiB in 3.4 ms and 2 MB in
 14 ms, moved a file in 5 ms, and read one stream at 290 MB/s, with the cluster on tmpfs. A minute earlier the same runs took 2 to 10 times as long.
+
+**A detour that nobody takes.** The kernel walks a path again only once. If an `O_TRUNC` open had used that up in a race, the
+`ESTALE` that starts its detour reached the program, and for a while that thread's lookups of the name led to an empty draft.
+An audit saw it after 30 of 30 such failed opens. A detour now leads only a thread that is in an open.

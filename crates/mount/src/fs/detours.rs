@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::draft::Draft;
 use crate::error::Error;
 use crate::inodes::Place;
-use crate::process::Pid;
+use crate::process::{Pid, may_be_opening};
 
 pub struct Detours {
     /// A thread that is killed on its way never arrives.
@@ -36,7 +36,9 @@ impl Detours {
 
     pub fn at(&self, thread: Pid, place: &Place) -> Option<Arc<Draft>> {
         let (began, draft) = self.by_thread.lock().get(&thread)?.clone();
-        (began.elapsed() < self.lifetime && draft.place().as_ref() == Some(place)).then_some(draft)
+        let leads_there = began.elapsed() < self.lifetime && draft.place().as_ref() == Some(place);
+        // The kernel walks again only once. If that was used up, the open has failed and is over.
+        (leads_there && may_be_opening(thread)).then_some(draft)
     }
 
     /// Returns the draft that the thread was being led to.

@@ -76,6 +76,8 @@ impl FileSystem {
                 Some(draft) if draft.is_held_by(caller.thread).await => {
                     Ok(OpenFile::ReadingDraft(draft))
                 }
+                // The detour was left from an open that failed.
+                Some(_) if led_to.is_some() => Err(Error::WALK_AGAIN),
                 Some(_) => Err(Error::UNFINISHED),
                 None => self.open_saved(caller, ino, inode.stat).await,
             };

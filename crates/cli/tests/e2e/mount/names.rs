@@ -89,6 +89,55 @@ fn of_two_equal_renames_one_wins_though_the_cached_target_is_out_of_date() {
 }
 
 #[test]
+fn an_open_that_loses_a_race_leaves_no_empty_file_behind() {
+    Machine::new().python(
+        r#"
+        os.mkdir("a/s"), os.mkdir("a/t")
+        number = mmap.mmap(-1, 4)
+        name = lambda: str(int.from_bytes(number[:], "little"))
+
+        def forever(work):
+            while True:
+                with contextlib.suppress(OSError):
+                    work()
+
+        def make():
+            time.sleep(random.random() / 250)
+            with os.fdopen(create(f"a/s/{name()}", os.O_EXCL), "wb", 0) as file:
+                file.write(b"old")
+
+        move = lambda: os.rename(f"b/s/{name()}", f"b/t/{name()}")
+        rivals = [fork(lambda work=work: forever(work)) for work in [move, move, make]]
+        try:
+            end, phantoms = time.monotonic() + 10, []
+            while time.monotonic() < end:
+                path = f"a/s/{name()}"
+                try:
+                    file = create(path)
+                except OSError:
+                    number[:] = (int(name()) + 1).to_bytes(4, "little")
+                    # Only the thread that failed could see it, so another tells what is true.
+                    size = lambda: os.stat(path).st_size if exists(path) else None
+                    for _ in range(20):
+                        with contextlib.suppress(FileNotFoundError):
+                            if size() != 0 or together(size) == [0]:
+                                break
+                    else:
+                        phantoms.append(path)
+                    continue
+                with contextlib.suppress(OSError), os.fdopen(file, "wb", 0) as file:
+                    file.write(b"newer")
+                time.sleep(random.random() / 170)
+        finally:
+            for rival in rivals:
+                os.kill(rival, signal.SIGKILL)
+                os.waitpid(rival, 0)
+        assert not phantoms, phantoms
+        "#,
+    );
+}
+
+#[test]
 fn a_thread_finds_a_file_again_after_another_mount_moves_it() {
     Machine::new().python(
         r#"
