@@ -50,3 +50,7 @@ waited for its own dead process, so the connection never ended and callers hung 
 **A detour that nobody takes.** The kernel walks a path again only once. If an `O_TRUNC` open had used that up in a race, the
 `ESTALE` that starts its detour reached the program, and for a while that thread's lookups of the name led to an empty draft.
 An audit saw it after 30 of 30 such failed opens. A detour now leads only a thread that is in an open.
+
+**An unlink that removed nothing.** An unlink that found a draft waited for its close. If that close then failed, because another
+mount had taken the name, the unlink still said that it had removed the draft: 83 times in 1,733 races of an audit. It now goes
+on to the cluster whenever the draft has ended meanwhile, however it ended.

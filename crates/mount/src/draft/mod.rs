@@ -213,10 +213,10 @@ impl Draft {
         Ok(true)
     }
 
-    /// Takes its name, so that it is never saved. False if it has been saved meanwhile.
+    /// Takes its name, so that it is never saved. False if it has been saved or given up meanwhile.
     pub async fn unlink(&self) -> bool {
         let mut work = self.work.lock().await;
-        if work.fate == Some(Ok(())) {
+        if work.fate.is_some() || self.place().is_none() {
             return false;
         }
         work.upload = Upload::AtClose;

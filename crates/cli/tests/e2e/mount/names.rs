@@ -138,6 +138,35 @@ fn an_open_that_loses_a_race_leaves_no_empty_file_behind() {
 }
 
 #[test]
+fn an_unlink_that_meets_a_failing_close_does_not_claim_to_have_removed_anything() {
+    Machine::new().python(
+        r#"
+        def succeeds(delay, work, *arguments):
+            time.sleep(delay * random.random())
+            with contextlib.suppress(FileExistsError, FileNotFoundError):
+                work(*arguments)
+                return 1
+            return 0
+
+        def put(path):
+            os.close(create(path, os.O_EXCL))
+
+        wrong = []
+        for name in range(600):
+            delay = random.choice([0.002, 0.006, 0.015])
+            first, second, removed = together(
+                lambda: succeeds(delay, put, f"a/{name}"),
+                lambda: succeeds(delay, put, f"b/{name}"),
+                lambda: succeeds(2 * delay, os.unlink, f"b/{name}"),
+            )
+            if first + second - removed != exists(f"a/{name}"):
+                wrong.append((name, first, second, removed))
+        assert not wrong, wrong
+        "#,
+    );
+}
+
+#[test]
 fn a_thread_finds_a_file_again_after_another_mount_moves_it() {
     Machine::new().python(
         r#"
