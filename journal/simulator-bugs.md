@@ -70,3 +70,11 @@ That run showed what happens after such a loss: learners that had applied the lo
 read of an entry. Each unknown write now allows one more listing. The last must still be read through without a miss.
 
 With the first thirteen fixed, seeds 0 to 9,999 passed.
+
+## Still open after 100,000 seeds at ef845a4
+
+- **Stranded clients** (268372 and 290961). Every node that the client knew is replaced within seconds, and its call fails at
+  its timeout. We guessed that a `Hello` each second would end these; it took the count from 3 in 96,000 to 2 in 100,000,
+  which is no evidence of anything. In both, a known node was still in the map for some seconds of the call.
+- **The harness is too eager** (141177 at d1bd277). It requires a write to succeed 300 ms after a heal, when the learner has
+  yet to hear the primary's first reply. The refusal is right.
