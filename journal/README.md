@@ -30,6 +30,7 @@ the code as it was then, and most come from a busy machine.
 - [calls-over-tls](calls-over-tls.md): frames, pings and certificates
 - [client-retries](client-retries.md): how long a client waits, and when it asks again
 - [detecting-close](detecting-close.md): how a mount knows that a close is the last
+- [stalled-reads](stalled-reads.md): why a mount waits, rather than say `EAGAIN` in the middle of a file
 - [mount-inodes](mount-inodes.md): inodes, when files are replaced and the kernel may cache no name
 
 ## Testing and measuring

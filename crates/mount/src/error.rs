@@ -20,6 +20,12 @@ impl Error {
     /// Another process is still writing the file, so its bytes would be partial.
     pub const UNFINISHED: Error = Error(libc::EAGAIN);
 
+    /// A read cannot be served now.
+    pub const OUT_OF_REACH: Error = Error(libc::EAGAIN);
+
+    /// The rest of a file that has been begun did not come within reach.
+    pub const STALLED: Error = Error(libc::EIO);
+
     /// A process was killed while it wrote the file.
     pub const WRITER_KILLED: Error = Error(libc::ECANCELED);
 

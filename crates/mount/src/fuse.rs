@@ -235,7 +235,7 @@ impl AsyncFilesystem for Fuse {
 
     async fn read(
         &self,
-        _: &Context,
+        cx: &Context,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -243,7 +243,7 @@ impl AsyncFilesystem for Fuse {
         _: OpenFlags,
         _: Option<LockOwner>,
     ) -> Result<ReadResponse> {
-        Ok(ReadResponse::new(self.fs.read(handle.0, offset, len).await?))
+        Ok(ReadResponse::new(self.fs.read(cx.pid(), handle.0, offset, len).await?))
     }
 
     async fn write(

@@ -45,6 +45,9 @@ pub struct Inode {
     pub has_name: bool,
     /// A file's contents, once a lookup has brought them.
     pub contents: Option<Contents>,
+    /// Whether the kernel has been given any of its bytes. Any reader may then have got some from the
+    /// page cache, without a request.
+    pub is_begun: bool,
     /// Until the file is saved, this has the last word on its attributes.
     pub draft: Option<Arc<Draft>>,
     /// When a directory's attributes were last read. Until then they are made up.
@@ -69,6 +72,7 @@ impl Inode {
             place,
             has_name: true,
             contents,
+            is_begun: false,
             draft,
             read_at,
             found_at,

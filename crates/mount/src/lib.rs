@@ -18,6 +18,7 @@ mod inodes;
 mod listing;
 mod mount;
 mod process;
+mod reading;
 mod sightings;
 
 pub use mount::{Mount, Options};

@@ -1,12 +1,15 @@
 //! Mounting, serving and unmounting.
 
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{UnmountFlags, unmount};
 use tidewater_client::{Client, Id};
@@ -27,6 +30,9 @@ const READ_AHEAD_KIB: &str = "4096";
 /// the mount asks it to.
 const MAX_KNOWN_FILES: usize = 100_000;
 const TRIM_EVERY: Duration = Duration::from_millis(250);
+
+/// How often the mount looks whether the kernel has ended the connection.
+const WATCH_EVERY: Duration = Duration::from_secs(1);
 
 /// How long the files that are open at an unmount go on working.
 const GRACE: Duration = Duration::from_secs(3);
@@ -55,6 +61,7 @@ pub struct Mount {
     unmounter: SessionUnmounter,
     session: Task<io::Result<()>>,
     _trimming: Task,
+    _watching: Task,
 }
 
 impl Mount {
@@ -71,6 +78,7 @@ impl Mount {
         let mount = Mount {
             unmounter: session.unmount_callable(),
             _trimming: env.spawn_owned(trim(fs.clone(), session.notifier())),
+            _watching: env.spawn_owned(watch(fs.clone(), session.as_fd().try_clone_to_owned()?)),
             session: env.blocking(move || session.run()),
             fs,
         };
@@ -83,7 +91,7 @@ impl Mount {
     /// Serves until someone unmounts it, or until `stop`, and then unmounts it. A file that is still
     /// being written shortly after that is not saved, and its writer gets an error.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let Mount { fs, mut unmounter, mut session, _trimming } = self;
+        let Mount { fs, mut unmounter, mut session, _trimming, _watching } = self;
         tokio::select! {
             ended = &mut session => return ended,
             () = stop => fs.client.env().blocking(move || unmounter.unmount()).await?,
@@ -145,6 +153,15 @@ fn widen_read_ahead(directory: &Path) -> io::Result<()> {
     let cached = statx(CWD, directory, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
     let (major, minor) = (cached.stx_dev_major, cached.stx_dev_minor);
     std::fs::write(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"), READ_AHEAD_KIB)
+}
+
+/// After `umount -f` the session ends only once every request has, and a stalled read has to be told.
+async fn watch(fs: Arc<FileSystem>, device: OwnedFd) {
+    let mut errors = [PollFd::new(&device, PollFlags::ERR)];
+    while poll(&mut errors, Some(&Timespec::default())) != Ok(1) {
+        tokio::time::sleep(WATCH_EVERY).await;
+    }
+    fs.is_cut_off.store(true, Ordering::Relaxed);
 }
 
 async fn trim(fs: Arc<FileSystem>, kernel: Notifier) {

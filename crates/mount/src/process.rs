@@ -83,7 +83,7 @@ impl Thread {
             process: number(&status, "Tgid:")?,
             parent: number(&status, "PPid:")?,
             groups: groups.filter_map(|group| group.parse().ok()).collect(),
-            is_exiting: number(&status, "FDSize:") == Some(0),
+            is_exiting: is_exiting(&status),
             is_alone: number(&status, "Threads:") == Some(1),
         })
     }
@@ -115,6 +115,23 @@ impl Thread {
         let living = siblings.into_iter().filter_map(Thread::find).find(|other| !other.is_exiting);
         living.map_or(Ok(Hold::None), |other| hold_in_table(other.id, inode))
     }
+}
+
+/// Whether the thread has ended, or will as soon as its call returns. The kernel makes a `SIGKILL` of
+/// any signal that ends a process at once. Of a thread outside the mount's pid namespace nothing is known.
+pub fn is_doomed(thread: Pid) -> bool {
+    let is_killed = |status: &str| {
+        let pending = field(status, "SigPnd:").and_then(|set| u64::from_str_radix(set, 16).ok());
+        pending.is_some_and(|set| set & (1 << (libc::SIGKILL - 1)) != 0)
+    };
+    match read_text(&format!("/proc/{thread}/status")) {
+        Ok(status) => is_killed(&status) || is_exiting(&status),
+        Err(error) => thread != 0 && is_gone(&error),
+    }
+}
+
+fn is_exiting(status: &str) -> bool {
+    number(status, "FDSize:") == Some(0)
 }
 
 /// False only if the thread is seen to wait in some other system call. This takes the lock that

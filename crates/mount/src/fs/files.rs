@@ -1,9 +1,10 @@
 //! Opening, reading, writing and closing files.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use tidewater_client::{Found, Id, No, Reader, Stat, Timed};
+use tidewater_client::{Found, Id, No, Stat, Timed};
 use tidewater_protocol::permissions::{check_sticky, of_new_file};
 use tidewater_protocol::{Access, Entry, File};
 
@@ -14,7 +15,8 @@ use crate::close::require_seen;
 use crate::draft::{Draft, Outline};
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inode, Place, number_of};
-use crate::process::{Pid, prints_to};
+use crate::process::{Pid, is_doomed, prints_to};
+use crate::reading::Reading;
 
 /// The flag by which the kernel says that it opens a file to run it.
 const FMODE_EXEC: i32 = 0x20;
@@ -23,7 +25,7 @@ const FMODE_EXEC: i32 = 0x20;
 const INHERITED_MODE: u16 = 0o777;
 
 pub enum OpenFile {
-    Saved(Box<Reader>),
+    Saved(Box<Reading>),
     ReadingDraft(Arc<Draft>),
     Writing(Arc<Draft>),
 }
@@ -114,7 +116,11 @@ impl FileSystem {
         let file = File { id, access, times, contents: self.contents(caller, ino).await? };
         let value = Found { since: stat.ctime, entry: Entry::File(file) };
         let reader = caller.client.open_found(Timed { time: stat.as_of, value }).await?;
-        Ok(OpenFile::Saved(Box::new(reader)))
+        Ok(OpenFile::Saved(Box::new(Reading::new(reader, self.is_begun(ino)).await?)))
+    }
+
+    fn is_begun(&self, ino: Ino) -> bool {
+        self.inodes.lock().get(ino).is_ok_and(|inode| inode.is_begun)
     }
 
     /// An empty draft to take the place of `old`, and as much of its ownership as the caller may give.
@@ -149,9 +155,15 @@ impl FileSystem {
         }
     }
 
-    pub async fn read(&self, handle: Handle, offset: u64, len: u32) -> Result<Bytes> {
-        match &self.files.get(handle)?.1 {
-            OpenFile::Saved(reader) => Ok(reader.read_at(offset, len as usize).await?),
+    pub async fn read(&self, thread: Pid, handle: Handle, offset: u64, len: u32) -> Result<Bytes> {
+        let (ino, file) = &*self.files.get(handle)?;
+        match file {
+            OpenFile::Saved(reading) => {
+                let is_abandoned = || self.is_cut_off.load(Ordering::Relaxed) || is_doomed(thread);
+                let bytes = reading.read(offset, len, || self.is_begun(*ino), is_abandoned).await?;
+                self.inodes.lock().get(*ino)?.is_begun |= !bytes.is_empty();
+                Ok(bytes)
+            }
             OpenFile::ReadingDraft(draft) | OpenFile::Writing(draft) => {
                 draft.read(offset, len).await
             }

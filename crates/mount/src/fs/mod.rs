@@ -14,6 +14,7 @@ use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use detours::Detours;
 pub use directories::Row;
@@ -34,6 +35,8 @@ pub struct FileSystem {
     pub desk: Arc<Desk>,
     pub inodes: Arc<Mutex<Inodes>>,
     pub sightings: Sightings,
+    /// Whether the kernel has ended the connection, so that nobody waits for any answer.
+    pub is_cut_off: AtomicBool,
     files: Handles<(Ino, OpenFile)>,
     directories: Handles<tokio::sync::Mutex<Cursor>>,
     detours: Detours,
@@ -46,6 +49,7 @@ impl FileSystem {
             desk: Arc::new(Desk::new(inodes.clone(), spool_directory)),
             inodes,
             sightings: Sightings::default(),
+            is_cut_off: AtomicBool::new(false),
             files: Handles::new(),
             directories: Handles::new(),
             detours: Detours::new(client.timeout()),

@@ -7,6 +7,7 @@ mod faults;
 mod lifetime;
 mod names;
 mod programs;
+mod stalls;
 mod users;
 
 use std::fs::{self, File};

@@ -1,0 +1,79 @@
+//! What Python sees of a file whose contents go out of reach. It takes `EAGAIN` for the end.
+
+use super::{Machine, ONE_REGION};
+
+/// Mount `b`, whose process is `mount`, has never read `f`, and `outage` kills all storage.
+fn with_a_file(script: &str) {
+    let machine = Machine::up(ONE_REGION, &["a", "b --timeout 2s"]);
+    let mount = machine.mounts[1].process.id();
+    let start = r#"
+        def outage():
+            for node in nodes():
+                if node["role"] == "storage":
+                    os.kill(node["pid"], signal.SIGKILL)
+
+        contents = noise(1, 40_000_000)
+        write("a/f", contents)"#;
+    machine.python(&format!("{start}\n        mount = {mount}{script}"));
+}
+
+#[test]
+fn python_reads_a_whole_file_across_an_outage() {
+    with_a_file(
+        r#"
+        write("a/g", contents)
+        begun, untouched = open("b/f", "rb"), open("b/g", "rb")
+        first = begun.read(100)
+        outage()
+        with ThreadPoolExecutor() as pool:
+            # The second gets its first bytes from the page cache, unknown to the mount.
+            works = [lambda: first + begun.read(), lambda: read("b/f"), untouched.read]
+            reads = [pool.submit(work) for work in works]
+            time.sleep(15)
+            tidewater("dev", "up", "tw")
+            results = [it.result() for it in reads]
+        assert all(it == contents for it in results), [it and len(it) for it in results]
+        "#,
+    );
+}
+
+#[test]
+fn a_file_that_is_out_of_reach_fails_to_open() {
+    with_a_file(
+        r#"
+        outage()
+        with raises(errno.EAGAIN):
+            read("b/f")
+        "#,
+    );
+}
+
+#[test]
+fn a_stalled_read_ends_with_its_reader_or_its_mount() {
+    with_a_file(
+        r#"
+        def read_on(fd):
+            with raises(errno.EIO, errno.ENOTCONN, errno.ECONNABORTED):
+                os.preadv(fd, [mmap.mmap(-1, 4096)], 30 << 20)
+
+        # The kernel waits for the answer to a direct read even when its reader is killed.
+        cached, direct = os.open("b/f", os.O_RDONLY), os.open("b/f", os.O_RDONLY | os.O_DIRECT)
+        os.read(cached, 1)
+        outage()
+        victim, survivor = fork(lambda: read_on(direct)), fork(lambda: read_on(cached))
+        time.sleep(8)
+        began = time.monotonic()
+        os.kill(victim, signal.SIGKILL)
+        join(victim, -signal.SIGKILL)
+        if os.getuid() == 0:
+            # This fails, since files are open, but it ends the connection.
+            subprocess.run(["umount", "--force", "b"])
+        else:
+            os.kill(mount, signal.SIGTERM)
+        join(survivor)
+        while b"State:\tZ" not in read(f"/proc/{mount}/status"):
+            time.sleep(0.1)
+        assert time.monotonic() - began < 120
+        "#,
+    );
+}
