@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::GroupId;
+use tidewater_protocol::{GroupId, Time};
 use tidewater_store::{Fault, Store};
 
 /// All of one node's storage.
@@ -102,4 +102,10 @@ pub trait HighWater: Send + Sync {
 
     /// Replaces the mark.
     fn raise(&self, mark: Mark) -> Result<(), Fault>;
+
+    /// A time that the server keeps beside the mark, on the same terms.
+    fn time(&self) -> Option<Time>;
+
+    /// Replaces that time. It touches no disk, and so does not block.
+    fn raise_time(&self, time: Time) -> Result<(), Fault>;
 }

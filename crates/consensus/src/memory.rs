@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_protocol::GroupId;
+use tidewater_protocol::{GroupId, Time};
 use tidewater_store::{Batch, Fault, MemoryState, Scan, Source, State, Store};
 
 use crate::{Disks, Entry, HighWater, Log, LogWrite, Mark, Recovered};
@@ -31,6 +31,7 @@ pub struct Image {
 struct Machine {
     image: Image,
     mark: Option<Mark>,
+    time: Option<Time>,
     full: bool,
     /// Rises when a process loses the disks, so that work it left behind cannot touch them.
     tenancy: u64,
@@ -46,8 +47,8 @@ impl MemoryDisks {
 
     /// Loses the high-water mark and whatever was not synced.
     pub fn power_cut(&self) {
-        let Machine { image, mark, .. } = &mut *self.evict();
-        *mark = None;
+        let Machine { image, mark, time, .. } = &mut *self.evict();
+        (*mark, *time) = (None, None);
         while let Some((key, value)) = image.undo.pop() {
             set(&mut image.store, key, value);
         }
@@ -109,9 +110,13 @@ impl Tenant {
         self.machine.0.lock()
     }
 
+    fn lock_as_tenant(&self) -> Result<MutexGuard<'_, Machine>, Fault> {
+        let machine = Some(self.lock()).filter(|machine| machine.tenancy == self.tenancy);
+        machine.ok_or_else(|| Fault("the process is gone".into()))
+    }
+
     fn lock_to_write(&self) -> Result<MutexGuard<'_, Machine>, Fault> {
-        match self.lock() {
-            machine if machine.tenancy != self.tenancy => Err(Fault("the process is gone".into())),
+        match self.lock_as_tenant()? {
             machine if machine.full => Err(Fault("no space left on device".into())),
             machine => Ok(machine),
         }
@@ -202,6 +207,15 @@ impl HighWater for Tenant {
 
     fn raise(&self, mark: Mark) -> Result<(), Fault> {
         self.lock_to_write()?.mark = Some(mark);
+        Ok(())
+    }
+
+    fn time(&self) -> Option<Time> {
+        self.lock().time
+    }
+
+    fn raise_time(&self, time: Time) -> Result<(), Fault> {
+        self.lock_as_tenant()?.time = Some(time);
         Ok(())
     }
 }

@@ -66,7 +66,7 @@ pub struct MetadataServer {
 impl MetadataServer {
     /// Recovers what is on `disks`, and starts to serve.
     pub async fn start(env: &Env, config: Config, disks: Disks) -> Result<Self, StartError> {
-        let store = disks.store.clone();
+        let Disks { store, high_water, .. } = disks.clone();
         let node = Arc::new(Node::start(env, &config, disks).await?);
 
         let mut router = Router::new();
@@ -90,7 +90,8 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().plan_volumes()));
         } else {
             tide::routes(&node, &mut router);
-            tasks.push(env.spawn_owned(node.clone().follow_tide()));
+            tasks.push(env.spawn_owned(node.clone().follow_tide(high_water)));
+            tasks.push(env.spawn_owned(node.clone().dispel_doubt()));
             tasks.push(env.spawn_owned(node.clone().store_floor(store)));
             tasks.push(env.spawn_owned(node.clone().report_to_primary()));
         }

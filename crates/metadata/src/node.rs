@@ -52,7 +52,7 @@ impl Node {
         let own =
             own.ok_or_else(|| StartError::Config(format!("the map has no metadata node {id}")))?;
 
-        let (peers, store) = (Peers::new(env.clone()), disks.store.clone());
+        let (peers, tide) = (Peers::new(env.clone()), Tide::load(id, env.random(), &disks)?);
         let founding = map.clone();
         let load = move |group, state: &dyn State| Machine::load(group, &founding, state);
         Ok(Node {
@@ -64,7 +64,7 @@ impl Node {
             leaders: Leaders::default(),
             regions: Regions::new(map.regions.len()),
             ticks: Ticks::default(),
-            tide: watch::Sender::new(Tide::load(id, env.random(), &*store)?),
+            tide: watch::Sender::new(tide),
             waiters: Waiters::default(),
             map: RwLock::new(map),
             census: RwLock::default(),

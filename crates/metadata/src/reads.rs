@@ -164,10 +164,14 @@ impl Node {
             return self.newest_time().await;
         }
         self.require_primary()?;
-        let voters = self.map().sets(RegionId::PRIMARY).concat();
-        let time = self.call_any(&voters, &CatchUp).await?;
+        let time = self.time_in_primary().await?;
         self.until_visible(time).await.map_err(|_| Failure::Behind)?;
         Ok(time)
+    }
+
+    /// Asks the primary for its newest time.
+    pub async fn time_in_primary(&self) -> Result<Time, Failure> {
+        self.call_any(&self.map().sets(RegionId::PRIMARY).concat(), &CatchUp).await
     }
 
     /// A time no earlier than that of anything that has been answered, which all shards will soon reach.

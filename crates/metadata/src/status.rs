@@ -40,6 +40,7 @@ impl Node {
     }
 
     async fn vouch(self: Arc<Self>, _: Context, _: Vouch) -> Result<(), Failure> {
+        self.vouch_for_tide();
         self.host.vouch().await;
         Ok(())
     }

@@ -5,13 +5,17 @@ use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
-use tidewater_protocol::{ClusterId, NodeId};
+use tidewater_protocol::{ClusterId, NodeId, Time};
 use tidewater_store::Fault;
 
 use super::{OpenError, at};
 use crate::{HighWater, Mark};
 
 const DIRECTORY: &str = "/dev/shm";
+
+/// Where in the file the mark and the time are.
+const MARK_OFFSET: u64 = 0;
+const TIME_OFFSET: u64 = 16;
 
 /// There is one mark for a node, whichever data directory it is given. A mark for each directory
 /// would vouch for an old one after the node had run on another.
@@ -38,21 +42,35 @@ impl SharedMemory {
             Err(error) => Err(at(&path)(error)),
         }
     }
+
+    fn read<const N: usize>(&self, offset: u64) -> Option<[u8; N]> {
+        let mut bytes = [0; N];
+        self.0.as_ref()?.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Fault> {
+        let Some(file) = &self.0 else { return Ok(()) };
+        // A mark that cannot be raised, as when the memory is full, has to go.
+        let raised = file.write_all_at(bytes, offset).or_else(|_| file.set_len(0));
+        raised.map_err(|error| Fault(format!("cannot raise the high-water mark: {error}")))
+    }
 }
 
 impl HighWater for SharedMemory {
     fn get(&self) -> Option<Mark> {
-        let mut bytes = [0; 16];
-        self.0.as_ref()?.read_exact_at(&mut bytes, 0).ok()?;
-        let both = u128::from_be_bytes(bytes);
+        let both = u128::from_be_bytes(self.read(MARK_OFFSET)?);
         Some(Mark { boot: (both >> 64) as u64, writes: both as u64 })
     }
 
     fn raise(&self, Mark { boot, writes }: Mark) -> Result<(), Fault> {
-        let Some(file) = &self.0 else { return Ok(()) };
-        let both = u128::from(boot) << 64 | u128::from(writes);
-        // A mark that cannot be raised, as when the memory is full, has to go.
-        let raised = file.write_all_at(&both.to_be_bytes(), 0).or_else(|_| file.set_len(0));
-        raised.map_err(|error| Fault(format!("cannot raise the high-water mark: {error}")))
+        self.write(MARK_OFFSET, &(u128::from(boot) << 64 | u128::from(writes)).to_be_bytes())
+    }
+
+    fn time(&self) -> Option<Time> {
+        self.read(TIME_OFFSET).map(|bytes| Time(u64::from_be_bytes(bytes)))
+    }
+
+    fn raise_time(&self, time: Time) -> Result<(), Fault> {
+        self.write(TIME_OFFSET, &time.0.to_be_bytes())
     }
 }

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
-use tidewater_protocol::{ClusterId, NodeId};
+use tidewater_protocol::{ClusterId, NodeId, Time};
 use tidewater_store::Fault;
 
 use super::script::{FIRST, seeds};
@@ -123,7 +123,10 @@ fn the_high_water_mark_outlives_the_process_and_the_directory() {
     let mark = Mark { boot: 7, writes: 9 };
     assert_eq!(site.open().unwrap().high_water.get(), None);
     site.open().unwrap().high_water.raise(mark).unwrap();
+    assert_eq!(site.open().unwrap().high_water.time(), None);
+    site.open().unwrap().high_water.raise_time(Time(5)).unwrap();
     fs::remove_dir_all(site.path()).unwrap();
+    assert_eq!(site.open().unwrap().high_water.time(), Some(Time(5)));
     assert_eq!(site.open().unwrap().high_water.get(), Some(mark));
     assert_eq!(Site::new(NodeId(1)).open().unwrap().high_water.get(), None);
 }

@@ -1,4 +1,4 @@
-//! A recent mark on the disk, below which a region that has restarted does not read.
+//! A recent mark on the disk, below which a region that has rebooted does not read.
 //!
 //! The mark can be found again from safe times only while most of the replicas that had reached it are
 //! back. One node that remembers is enough to make the rest say "retry" instead of showing an older

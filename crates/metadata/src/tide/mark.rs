@@ -1,21 +1,19 @@
 //! From the reports of a region's nodes to its mark.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{NodeId, Time};
 use tokio::time::Instant;
 
-/// How long a node that has started waits to hear from all of the others.
-const START_PATIENCE: Duration = Duration::from_millis(400);
+use super::doubt::Doubt;
 
 /// How far one node has got. Each is zero while it does not know.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// The lowest safe time among the shards of its set.
     pub safe: Time,
-    /// The mark as it knows it.
+    /// The mark as it knows it, which is no less than any that it has reported, even before a restart.
     pub mark: Time,
     /// The mark that it knows, and everyone who reads under a lease from it.
     pub covered: Time,
@@ -25,15 +23,17 @@ pub struct Report {
 
 #[derive(Debug)]
 pub struct Mark {
-    started: Instant,
+    pub doubt: Doubt,
     reports: BTreeMap<NodeId, Report>,
     mark: Time,
     visible: Time,
 }
 
 impl Mark {
-    pub fn new(now: Instant) -> Mark {
-        Mark { started: now, reports: BTreeMap::new(), mark: Time::ZERO, visible: Time::ZERO }
+    /// `remembered` is the last mark of the process before, or zero after a reboot.
+    pub fn new(remembered: Time, now: Instant) -> Mark {
+        let (doubt, reports) = (Doubt::new(now), BTreeMap::new());
+        Mark { doubt, reports, mark: remembered, visible: Time::ZERO }
     }
 
     /// The mark, or zero until it is known.
@@ -55,30 +55,31 @@ impl Mark {
         now: Instant,
     ) {
         self.reports.insert(from, report);
-        let reached = match self.mark {
-            Time::ZERO => self.recover(sets, now),
-            _ => self.among_most(sets, |report| report.safe),
-        };
-        self.mark = self.mark.max(report.mark).max(reached);
-        // A recovered mark can be ahead of most replicas, and then the next recovery finds less.
         let lasting = self.among_most(sets, |report| report.safe);
+        self.mark = match self.mark {
+            Time::ZERO => self.recover(sets, now).unwrap_or_default(),
+            mark => mark.max(report.mark).max(lasting),
+        };
+        // A recovered mark can be ahead of most replicas, and then the next recovery finds less.
         self.visible = self.visible.max(lasting.min(self.among_most(sets, |it| it.covered)));
     }
 
-    /// Finds the mark again after every node in the region has restarted.
-    ///
-    /// Safe times survive a power cut, so the mark need not be stored at once. Most of each set had reached it.
-    /// Those that are now away or empty may have been among them, so they count as being ahead.
-    fn recover(&self, sets: &[Vec<NodeId>], now: Instant) -> Time {
-        let hears_most = self.among_most(sets, |report| report.safe) > Time::ZERO;
-        let hears_all = sets.iter().flatten().all(|node| self.reports.contains_key(node));
-        if hears_most && (hears_all || now - self.started > START_PATIENCE) {
-            let reached =
-                self.among_most(sets, |it| if it.safe == Time::ZERO { Time::MAX } else { it.safe });
-            self.reports.values().map(|report| report.floor).fold(reached, Time::max)
+    /// Finds the mark again after a reboot, when this node's disk and any other may be old.
+    fn recover(&self, sets: &[Vec<NodeId>], now: Instant) -> Option<Time> {
+        let reached = self.among_most(sets, |report| report.safe);
+        // Most of each set knew of every answered write, so one of any majority still does.
+        let most_know = |set| self.among_most(std::slice::from_ref(set), |it| it.mark) > Time::ZERO;
+        let hears_all = |set: &Vec<_>| set.iter().all(|node| self.reports.contains_key(node));
+        let found = if sets.iter().any(most_know) || self.doubt.is_dispelled_by(reached) {
+            reached
+        } else if reached > Time::ZERO && self.doubt.trusts_disks(sets.iter().any(hears_all), now) {
+            // Safe times survive a power cut, and most of each set had reached the mark. Those that
+            // are now away or empty may have been among them, so they count as being ahead.
+            self.among_most(sets, |it| if it.safe == Time::ZERO { Time::MAX } else { it.safe })
         } else {
-            Time::ZERO
-        }
+            return None;
+        };
+        Some(self.reports.values().map(|it| it.mark.max(it.floor)).fold(found, Time::max))
     }
 
     /// The latest time that a majority of every set has reached.
@@ -95,6 +96,8 @@ impl Mark {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// The mark of a new node that gets these `(node, safe time, mark)` reports, one every `gap_ms`,
@@ -102,7 +105,7 @@ mod tests {
     fn after(gap_ms: u64, reports: &[(u32, u64, u64)]) -> u64 {
         let sets = [[1, 2, 3], [4, 5, 6]].map(|set| set.map(NodeId).to_vec());
         let mut now = Instant::now();
-        let mut known = Mark::new(now);
+        let mut known = Mark::new(Time::ZERO, now);
         for &(node, safe, mark) in reports {
             now += Duration::from_millis(gap_ms);
             let report = Report { safe: Time(safe), mark: Time(mark), ..Report::default() };
@@ -114,26 +117,32 @@ mod tests {
     #[test]
     fn the_mark_is_what_most_of_the_slowest_set_have_reached() {
         let reports = [(1, 90, 0), (2, 80, 0), (3, 10, 0), (4, 70, 0), (5, 60, 0), (6, 50, 0)];
-        assert_eq!(after(1, &reports), 60);
+        assert_eq!(after(400, &reports), 60);
     }
 
     #[test]
-    fn after_a_restart_a_missing_node_counts_as_ahead() {
-        let reports = [(1, 90, 0), (2, 80, 0), (4, 70, 0), (5, 50, 0)];
-        assert_eq!(after(1, &reports), 0, "the others may yet speak");
-        assert_eq!(after(200, &reports), 70);
-        assert_eq!(after(200, &reports[..3]), 0, "one node cannot speak for its set");
+    fn after_a_reboot_the_disks_count_once_a_whole_set_is_heard_and_the_primary_is_not() {
+        let reports = [(1, 90, 0), (2, 80, 0), (4, 70, 0), (5, 50, 0), (3, 75, 0)];
+        assert_eq!(after(1, &reports), 0, "the primary may yet speak");
+        assert_eq!(after(1000, &reports[..4]), 0, "only the missing nodes may be up to date");
+        assert_eq!(after(1000, &reports), 70, "a missing node counts as ahead");
+    }
+
+    #[test]
+    fn one_node_that_knows_a_mark_cannot_speak_for_its_set() {
+        assert_eq!(after(1000, &[(1, 50, 40), (2, 5, 0)]), 0);
+        assert_eq!(after(1, &[(1, 50, 40), (2, 90, 70)]), 70);
     }
 
     #[test]
     fn the_mark_does_not_fall_when_a_node_returns_with_an_old_disk() {
-        assert_eq!(after(1, &[(1, 90, 70), (1, 5, 0), (2, 5, 0)]), 70);
+        assert_eq!(after(1, &[(1, 90, 70), (2, 90, 70), (1, 5, 0), (2, 5, 0)]), 70);
     }
 
     #[test]
     fn a_recovered_mark_is_not_visible_until_most_replicas_have_reached_it() {
         let (sets, now) = ([[1, 2, 3].map(NodeId).to_vec()], Instant::now());
-        let mut mark = Mark::new(now);
+        let mut mark = Mark::new(Time::ZERO, now);
         let mut visible_after = |node, safe| {
             let report =
                 Report { safe: Time(safe), mark: Time(20), covered: Time(20), floor: Time::ZERO };

@@ -5,8 +5,9 @@
 //!
 //! No answer's consistency rests on anything here, since a replica checks for itself that it can serve
 //! a time. The `mark` makes reads never wait for the primary, and the `lease` makes them see every write
-//! that has been answered in their region.
+//! that has been answered in their region. After a reboot, `doubt` and the `floor` keep the mark from falling.
 
+mod doubt;
 mod floor;
 mod lease;
 mod mark;
@@ -15,9 +16,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewater_consensus::{Disks, HighWater};
 use tidewater_net::Router;
 use tidewater_protocol::{Call, Failure, Method, NodeId, Role, Time};
-use tidewater_store::{Fault, Store};
+use tidewater_store::Fault;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::node::{Node, within};
@@ -56,9 +58,10 @@ pub struct Tide {
 }
 
 impl Tide {
-    pub fn load(node: NodeId, random: u64, store: &dyn Store) -> Result<Tide, Fault> {
-        let (now, floor) = (Instant::now(), floor::load(store)?);
-        Ok(Tide { mark: Mark::new(now), leases: Leases::new(node, random, now), floor })
+    pub fn load(node: NodeId, random: u64, disks: &Disks) -> Result<Tide, Fault> {
+        let (now, floor) = (Instant::now(), floor::load(&*disks.store)?);
+        let mark = Mark::new(disks.high_water.time().unwrap_or_default(), now);
+        Ok(Tide { mark, leases: Leases::new(node, random, now), floor })
     }
 
     /// The last mark that this node has heard of, or zero.
@@ -92,7 +95,7 @@ impl Node {
         within(PATIENCE, Failure::Lost, async { visible.await.map_err(|_| Failure::Lost) }).await
     }
 
-    pub async fn follow_tide(self: Arc<Self>) {
+    pub async fn follow_tide(self: Arc<Self>, high_water: Arc<dyn HighWater>) {
         let (mut applied, mut tide) = (self.host.applied(), self.tide.subscribe());
         let (mut sent, mut due) =
             (Report { floor: tide.borrow().floor, ..Report::default() }, Instant::now());
@@ -100,7 +103,10 @@ impl Node {
             let mut report = Report { safe: self.safe_time(), ..sent };
             self.update_tide(|tide, sets, now| {
                 tide.mark.handle_report(self.id, report, sets, now);
-                report.mark = tide.mark();
+                // Whatever this node reports, its next process must know, on any disk.
+                if tide.mark() > report.mark && high_water.raise_time(tide.mark()).is_ok() {
+                    report.mark = tide.mark();
+                }
                 report.covered = tide.leases.covered(report.mark, now);
                 tide.mark.handle_report(self.id, report, sets, now);
             });
@@ -123,7 +129,9 @@ impl Node {
         let tide = self.tide.borrow();
         let ticket = tide.leases.ticket(Instant::now());
         for (node, peer) in self.peers_in(self.region).into_iter().filter(|it| it.0 != self.id) {
-            peer.notify(&Gossip { report, ticket, echo: tide.leases.echo_to(node) });
+            // A lease says that its holder has been told of all that this node ever covered.
+            let echo = tide.leases.echo_to(node).filter(|_| report.mark > Time::ZERO);
+            peer.notify(&Gossip { report, ticket, echo });
         }
     }
 
