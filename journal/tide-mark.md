@@ -17,7 +17,7 @@ must be visible to the next process that starts in that region, whichever node i
 3. Recompute it, **counting a missing or empty replica as ahead**. Most of the set had reached the old mark, so
    one of any majority still has.
 
-We chose the third. It can fall only if the region is cut off, every process restarts, one replica comes back
+We chose the third. On its own it can fall only if the region is cut off, every process restarts, one replica comes back
 with an old (not empty) disk and another was lagging. New clients then see a slightly older consistent tree; a
 client that has seen more is told to retry, since it sends its own time with every read.
 
@@ -28,8 +28,25 @@ disks and one good one: a file that had been closed there was "not found". Seed 
 replacing one learner, losing a second, and restarting the rest.
 
 So each learner now also stores, at most five times a second and on no request's path, the time up to which writes have been
-answered, and a region that restarts does not read below the highest of those. What is left: every disk that is heard is old,
-or the power goes within 200 ms of the write *and* most of the replicas that held it do not come back.
+answered, and a region that restarts does not read below the highest of those.
+
+## Disks alone were not enough
+
+Two more audits got "not found" from a region in which every learner that answered had an old disk, for a moment even with the
+primary in reach. So a learner now does what a voter does ([old-disks](old-disks.md)).
+
+- It keeps its mark beside the high-water mark, in memory that outlives the process, and raises it there before it reports it. That is
+  one write of eight bytes to `/dev/shm` for each round of gossip, so at most one in 3 ms, and no sync.
+- After a reboot it has no mark, and so neither reads nor gives a lease. It takes one from most of a set, or waits until the region has
+  reached a time that the primary gave it after the boot. Only after two seconds without an answer from there does it go by the disks,
+  and then it must have heard from a whole set.
+
+We thought of taking the mark from any one node that has one. But that node may have been paused while the other two answered a write,
+and if one of those then dies and the other reboots with an old disk, nobody who is heard knows of it. The price of refusing that: a
+region that is cut off, with one learner dead and another rebooted, says "retry" until one of the two is mended or an operator vouches.
+
+What is left cannot be told from a power cut: the primary is silent, and every node that knew of a write has rebooted with a disk that
+does not show it. (A disk shows it within 200 ms, or at once if most of the set's disks are current.) `simulated/old_regions.rs` has the rest.
 
 ## Visible to the whole region
 
