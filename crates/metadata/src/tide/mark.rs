@@ -116,8 +116,8 @@ mod tests {
 
     #[test]
     fn the_mark_is_what_most_of_the_slowest_set_have_reached() {
-        let reports = [(1, 90, 0), (2, 80, 0), (3, 10, 0), (4, 70, 0), (5, 60, 0), (6, 50, 0)];
-        assert_eq!(after(400, &reports), 60);
+        let reports = [(1, 90, 1), (2, 80, 1), (3, 10, 0), (4, 70, 0), (5, 60, 0), (6, 50, 0)];
+        assert_eq!(after(1, &reports), 60);
     }
 
     #[test]
