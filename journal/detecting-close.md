@@ -62,6 +62,11 @@ file. It now gives the pipe the higher descriptor.
 * **A killed bystander does not**, or ending a pool of forked workers would lose a file whose close had returned 0.
 * **A writer's close waits half a second for children whose descriptors are close-on-exec.** Otherwise a close in one thread returns
   unsaved whenever another thread is between `fork` and `exec`. Saving at once instead would cut off a forked child that means to write.
+* **After that wait, the close of a file's only author saves it.** At first it returned 0 and left the save to the children. With a
+  `multiprocessing.Pool` made inside `with open(...)`, the file was then missing on other mounts for as long as the pool lived. Nothing tells such
+  a worker from a child that will write later, so one of them must lose. We chose the one that is told: its write gets `EPERM`, though its
+  parent's part is saved as the file. A parent that wrote nothing, or whose children have written, evidently shares the file, and still leaves it to them.
+  Failing the close instead would break every program that hands a file on.
 * **A writer outside the mount's pid namespace is refused.** The kernel gives its id as 0, so its death looks like a close. At first we
   saved such files at the release, half-written ones too. An error at the first open is found on the day that the mount is set up.
 * **Two opens with `O_TRUNC` share a draft only if the first is the caller's standard output or error, and empty.** With a draft each,

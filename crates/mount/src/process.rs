@@ -52,7 +52,7 @@ pub struct Thread {
     pub parent: Pid,
     pub groups: Vec<u32>,
     /// An exiting thread lets go of its table of descriptors before it closes them.
-    is_exiting: bool,
+    pub is_exiting: bool,
     is_alone: bool,
 }
 

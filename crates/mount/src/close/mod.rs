@@ -54,8 +54,16 @@ pub struct Holders {
     has_unseen_writer: bool,
     /// Whether a program that had been handed the file was killed before it wrote.
     lost_a_program: bool,
-    is_written: bool,
+    authors: Authors,
     was_closed: bool,
+}
+
+/// Which processes have ever written bytes to a draft.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Authors {
+    None,
+    One(Pid),
+    Several,
 }
 
 impl Holders {
@@ -66,7 +74,7 @@ impl Holders {
             writers: HashMap::new(),
             has_unseen_writer: false,
             lost_a_program: false,
-            is_written: false,
+            authors: Authors::None,
             was_closed: false,
         }
     }
@@ -81,7 +89,9 @@ impl Holders {
 
     pub fn written_by(&mut self, thread: Pid) {
         self.opened_by(thread);
-        self.is_written = true;
+        let author = self.writers.get(&thread).map_or(Authors::Several, |&id| Authors::One(id));
+        let is_only = [Authors::None, author].contains(&self.authors);
+        self.authors = if is_only { author } else { Authors::Several };
     }
 
     /// Whether the thread's process has the draft open for writing.
@@ -116,10 +126,26 @@ impl Holders {
         }
     }
 
+    /// Judges a close again, after its children have had time to `exec` and have not. If the closer
+    /// wrote the whole file, and they have never touched it, they are workers that happened to be
+    /// forked while it was open. Its close must not report a save that waits for them to end.
+    pub fn outwaited_by(&self, thread: Pid) -> Verdict {
+        let is_finished = Thread::find(thread).is_some_and(|closer| {
+            // An exit promises nothing, and is how a daemon leaves its log to its child.
+            !closer.is_exiting
+                && self.authors == Authors::One(closer.process)
+                && !self.has_unseen_writer
+                && self.writers.is_empty()
+                && self.hold_of_others(&closer).is_ok_and(|hold| hold < Hold::Firm)
+        });
+        if is_finished { Verdict::Last } else { Verdict::NotLast }
+    }
+
     /// Judges the file once it is certain that nothing holds it.
     pub fn released(&self) -> Verdict {
         // The first is `program > file`, killed before it printed. The second is an open that failed.
-        let is_unfinished = (self.lost_a_program && !self.is_written) || !self.was_closed;
+        let is_unfinished =
+            (self.lost_a_program && self.authors == Authors::None) || !self.was_closed;
         if is_unfinished { Verdict::WriterKilled } else { Verdict::Last }
     }
 

@@ -239,7 +239,12 @@ impl Draft {
         drop(work);
         // The last of those children saves the file with its own flush.
         drop(tokio::time::timeout(EXEC_PATIENCE, ending).await);
-        self.check().await
+        let mut work = self.work.lock().await;
+        if let Some(fate) = work.fate {
+            return fate;
+        }
+        let verdict = self.with_holders(move |holders| holders.outwaited_by(thread)).await;
+        self.act_on(verdict, &mut work).await
     }
 
     /// The kernel has let go of one open for writing.

@@ -99,6 +99,36 @@ fn children_may_hold_the_file_before_and_after_their_parent() {
 }
 
 #[test]
+fn a_close_saves_though_a_pool_of_workers_has_inherited_the_file() {
+    Machine::new().python(
+        r#"
+        import multiprocessing
+        with open("a/results", "w") as file:
+            pool = multiprocessing.get_context("fork").Pool(3)
+            file.write(str(pool.map(abs, [-1, -2])))
+        assert read("b/results") == b"[1, 2]"
+        pool.terminate()
+
+        def write_late():
+            os.read(wait, 1)
+            with raises(errno.EPERM):
+                os.write(fd, b"late")
+
+        (wait, go), fd = os.pipe(), create("a/cut-off")
+        child = fork(write_late)
+        os.write(fd, b"all"), os.close(fd), os.write(go, b"!"), join(child)
+        assert read("b/cut-off") == b"all"
+
+        # A parent that wrote nothing has opened the file for its child.
+        fd = create("a/handed-on")
+        child = fork(lambda: os.read(wait, 1) and os.write(fd, b"late"))
+        os.close(fd), os.write(go, b"!"), join(child)
+        assert read("b/handed-on") == b"late"
+        "#,
+    );
+}
+
+#[test]
 fn a_descriptor_that_keeps_moving_is_not_missed() {
     Machine::new().python(
         r#"
