@@ -9,10 +9,10 @@ disk, but a reader on the writer's machine would get half a file where every oth
 
 **Round trips.** With no caching, the kernel looks up every component, and asks for attributes again after the last. We answer that second
 question from the lookup, for files, and do without `default_permissions`, which would ask it at every component. So a `stat` or an open
-is one request a component. Readdirplus saves nothing while names may not be cached.
+is one request a component. Readdirplus saves nothing while names may not be cached, and is off.
 
-**Numbers.** They come from the random part of the id, so every mount agrees. A writer chooses that id, and the page cache is kept by number,
-so two entries share an inode only if their contents agree, and their owner or place. A draft needs its number before it has an id,
+**Numbers.** They come from the random part of the id, so every mount agrees. A writer chooses that id, and the page cache is kept by inode,
+so two entries share an inode only if their contents and their place agree. A draft needs its number before it has an id,
 and a second upload needs a second id, so a draft keeps its writer's key, from which `Client::create_with` derives the same random part.
 
 **A rename that never arrives.** An audit had two mounts make the same rename at once, and both got 0 in 20 of 287 races. The kernel looks up
@@ -29,14 +29,25 @@ target erased the source, and a move before the second went unnoticed. The sourc
 that leaves the cached target out of date had two winners in 20 of 400 races before, and in none after. This still rests on the order of the
 kernel's lookups. A new generation for each name would not, but the kernel then fails every descriptor that is open on the old one.
 
+**So an inode now has one name.** The refusal could not tell apart callers outside the mount's pid namespace, and did not know a 32-bit
+program's system calls. Our objection to the cure was wrong: the library ties the number to the node id only in a *lookup's* answer, and `stat` shows
+the answer to the request for attributes that follows. So what another mount has moved gets a new inode, and shows its old number. Readdirplus had to
+go, since it would show the node id. Generations went too. We removed the refusal as well, and had to put it back: without it the loser of a
+`RENAME_NOREPLACE` gets `EEXIST` from the kernel, where `ENOENT` is right. Only that errno rests on it now. The price is the rest of that
+objection: a move by *another* mount costs the page cache, leaves locks behind, and breaks `getcwd` inside.
+
+A moved directory has two inodes for a while, so its lock no longer keeps two renames on this mount apart. An entry that was looked up through both
+therefore gets a new inode even from our own rename. A draft cannot, so two processes that rename one draft at the same instant, through the old and
+the new inode of its directory, might both get 0. We have not seen that.
+
 **What else the kernel decides from lookups.** `mkdir`, `symlink`, `unlink`, `rmdir` and `open` either fail on one lookup, which was true when
 it was made, or ask the mount, which asks the cluster by name. So does a rename whose source was replaced meanwhile. Two cases are left. A rename
 can fail with `EEXIST`, `EISDIR` or `ENOTDIR` over a source and a target that never coexisted. The source was then missing at some moment, so only the
 errno is wrong. We left that: to look at the source again we would have to know where one system call ends and the next begins. And after a `rmdir` or
 a rename, the kernel marks as dead the directory that it *found*, which another mount may have moved to safety. While anyone held it, its new path
-gave `ENOENT`. Such a directory now comes back with a new generation.
+gave `ENOENT`. Such a directory now comes back as a new inode.
 
-**Memory.** The kernel forgets inodes only under pressure, so beyond 100,000 files the mount asks it to. Listing a million entries still
+**Memory.** These figures are from when readdirplus was on. The kernel forgets inodes only under pressure, so beyond 100,000 files the mount asks it to. Listing a million entries still
 peaked at 385 MB. We guessed that those requests could not keep up, and had the kernel refuse inodes in listings instead: 418 MB. Counting
 showed the table had stayed near its bound; most of the memory was the allocator's huge pages, with 32 threads. With 8 threads and no huge
 pages, 400,000 listed entries levelled off at 87 MB. The mount now has 8 threads, and keeps the huge pages: the million peak at 241 MB.

@@ -7,7 +7,7 @@ use fuser::{FileAttr, FileType, INodeNo, TimeOrNow};
 use tidewater_client::{Change, Kind, SetTime, Special, Stat};
 
 use crate::error::{Error, Result};
-use crate::inodes::Ino;
+use crate::inodes::{Ino, number_of};
 
 /// Programs size their buffers by this, and each write of a draft is a request to the mount.
 pub const PREFERRED_IO_BYTES: u32 = 256 << 10;
@@ -22,18 +22,22 @@ pub struct Attributes {
     pub stat: Stat,
     /// False once it is known to have been removed or replaced.
     pub has_name: bool,
-    /// The kernel starts a fresh inode when this changes.
-    pub generation: u64,
 }
 
 impl Attributes {
     pub fn new(ino: Ino, stat: Stat) -> Attributes {
-        Attributes { ino, stat, has_name: true, generation: 0 }
+        Attributes { ino, stat, has_name: true }
+    }
+
+    /// As programs see them: with the number that the entry has on every mount, whichever inode
+    /// stands for it here.
+    pub fn shown(self) -> FileAttr {
+        Attributes { ino: number_of(self.stat.id), ..self }.into()
     }
 }
 
 impl From<Attributes> for FileAttr {
-    fn from(Attributes { ino, stat, has_name, .. }: Attributes) -> FileAttr {
+    fn from(Attributes { ino, stat, has_name }: Attributes) -> FileAttr {
         let Stat { kind, size, access, times, .. } = stat;
         let ctime = system_time(stat.ctime.0.cast_signed());
         FileAttr {

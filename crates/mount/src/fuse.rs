@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::asynchronous::{
-    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, DirEntPlusList,
-    DirEntPlusListBuilder, EntryResponse, OpenResponse, ReadResponse, RequestContext as Context,
-    Result, SetAttr, StatfsResponse, WriteData,
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse,
+    ReadResponse, RequestContext as Context, Result, SetAttr, StatfsResponse, WriteData,
 };
 use fuser::{
     AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, Forget, Generation,
@@ -23,7 +22,7 @@ use crate::attributes::{self, Attributes, file_type};
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::fs::{FileSystem, OpenFile, Row};
-use crate::inodes::Ino;
+use crate::inodes::{Ino, number_of};
 
 /// For how long the kernel may rely on a name or on attributes.
 const NO_TIME: Duration = Duration::ZERO;
@@ -73,7 +72,7 @@ impl Fuse {
 }
 
 fn entry(attributes: Attributes) -> EntryResponse {
-    EntryResponse::new(NO_TIME, NO_TIME, attributes.into(), Generation(attributes.generation))
+    EntryResponse::new(NO_TIME, NO_TIME, attributes.into(), Generation(0))
 }
 
 impl AsyncFilesystem for Fuse {
@@ -81,8 +80,6 @@ impl AsyncFilesystem for Fuse {
         let needed = InitFlags::FUSE_ATOMIC_O_TRUNC
             | InitFlags::FUSE_HANDLE_KILLPRIV
             | InitFlags::FUSE_PARALLEL_DIROPS
-            | InitFlags::FUSE_DO_READDIRPLUS
-            | InitFlags::FUSE_READDIRPLUS_AUTO
             | InitFlags::FUSE_CACHE_SYMLINKS
             | InitFlags::FUSE_ASYNC_DIO;
         let lacks = |flags| io::Error::other(format!("this kernel's FUSE lacks {flags:?}"));
@@ -93,7 +90,8 @@ impl AsyncFilesystem for Fuse {
     }
 
     async fn lookup(&self, cx: &Context, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
-        Ok(entry(self.fs.lookup(&self.caller(cx), self.fs.place(parent.0, name)?).await?))
+        let place = self.fs.place(parent.0, name)?;
+        Ok(entry(self.fs.lookup(&self.caller(cx), parent.0, place).await?))
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -109,7 +107,7 @@ impl AsyncFilesystem for Fuse {
     ) -> Result<AttrResponse> {
         // Anyone who has reached an inode may see its attributes.
         let anyone = self.anyone(cx);
-        Ok(AttrResponse::new(NO_TIME, self.fs.attributes(&anyone, ino.0).await?.into()))
+        Ok(AttrResponse::new(NO_TIME, self.fs.attributes(&anyone, ino.0).await?.shown()))
     }
 
     async fn setattr(
@@ -125,7 +123,7 @@ impl AsyncFilesystem for Fuse {
             self.fs.truncate(&caller, ino.0, handle.map(|handle| handle.0), size).await?;
             change.mtime = None;
         }
-        Ok(AttrResponse::new(NO_TIME, self.fs.change(&caller, ino.0, change).await?.into()))
+        Ok(AttrResponse::new(NO_TIME, self.fs.change(&caller, ino.0, change).await?.shown()))
     }
 
     async fn access(&self, cx: &Context, ino: INodeNo, mask: AccessFlags) -> Result<()> {
@@ -316,23 +314,10 @@ impl AsyncFilesystem for Fuse {
         offset: u64,
         mut list: DirEntListBuilder,
     ) -> Result<DirEntList> {
-        let take = |Row { next, name, attributes }: Row| {
-            list.add(next, name, INodeNo(attributes.ino), file_type(attributes.stat.kind)).is_ok()
+        let take = |Row { next, name, stat }: Row| {
+            list.add(next, name, INodeNo(number_of(stat.id)), file_type(stat.kind)).is_ok()
         };
-        self.fs.read_dir((ino.0, handle.0), offset, false, take).await?;
-        Ok(list.build())
-    }
-
-    async fn readdirplus(
-        &self,
-        _: &Context,
-        ino: INodeNo,
-        handle: FileHandle,
-        offset: u64,
-        mut list: DirEntPlusListBuilder,
-    ) -> Result<DirEntPlusList> {
-        let take = |row: Row| list.add(row.next, row.name, &entry(row.attributes)).is_ok();
-        self.fs.read_dir((ino.0, handle.0), offset, true, take).await?;
+        self.fs.read_dir((ino.0, handle.0), offset, take).await?;
         Ok(list.build())
     }
 

@@ -1,9 +1,14 @@
 //! The inodes that the kernel knows, and what was last heard of each.
 //!
-//! An inode's number comes from its id's random part, so it is the same on every mount and for good.
-//! The kernel keeps contents by that number, and a writer chooses its file's id. So an id alone is
-//! never taken as proof that two files are one: an impostor gets the next free number.
+//! **An inode stands for one entry under one name**, and only this mount's own rename gives it another.
+//! For a rename the kernel looks up the source, and then the target. If another mount made that move in
+//! between and both led to one inode, the kernel would take them for hard links, and return 0 without
+//! asking. So what another mount has moved gets a new inode here.
+//!
+//! Programs do not see that. They are shown a number that comes from the random part of the entry's id,
+//! which is the same on every mount and for good. The inode has that number too, if it is free.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
@@ -15,7 +20,7 @@ use crate::attributes::Attributes;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
 
-/// An inode number.
+/// The number by which the kernel refers to an inode.
 pub type Ino = u64;
 
 const ROOT: Ino = 1;
@@ -23,6 +28,9 @@ const ROOT: Ino = 1;
 /// Files are numbered below this, so none can take a directory's number. The top bit stays clear for
 /// programs that store inode numbers with a sign.
 const FIRST_DIRECTORY: Ino = 1 << 62;
+
+/// An inode whose own number is taken gets one from here on, where no entry's is.
+const FIRST_SPARE: Ino = 1 << 63;
 
 /// A name in a directory, wherever that is.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -40,7 +48,7 @@ impl AsPath for Place {
 #[derive(Clone)]
 pub struct Inode {
     pub stat: Stat,
-    /// Where it was last seen. The root is nowhere.
+    /// The name that it stands for. The root is nowhere.
     pub place: Option<Place>,
     pub has_name: bool,
     /// A file's contents, once a lookup has brought them.
@@ -53,14 +61,25 @@ pub struct Inode {
     /// When a directory's attributes were last read. Until then they are made up.
     pub read_at: Option<Instant>,
     found_at: Instant,
-    generation: u64,
+    route: Route,
     /// How often the kernel was given it, less how often it has forgotten it.
     lookups: u64,
+}
+
+/// Through which of its directory's inodes the kernel has looked a name up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    None,
+    Through(Ino),
+    Several,
 }
 
 pub struct Inodes {
     by_number: HashMap<Ino, Inode>,
     by_place: HashMap<Place, Ino>,
+    /// A directory has several while the kernel remembers it under the names that it used to have.
+    by_directory: HashMap<DirId, Vec<Ino>>,
+    next_spare: Ino,
 }
 
 impl Inode {
@@ -76,7 +95,7 @@ impl Inode {
             draft,
             read_at,
             found_at,
-            generation: 0,
+            route: Route::None,
             lookups: 0,
         }
     }
@@ -84,22 +103,15 @@ impl Inode {
     pub fn attributes(&self, ino: Ino) -> Attributes {
         match &self.draft {
             Some(draft) => draft.attributes(),
-            None => Attributes {
-                ino,
-                stat: self.stat,
-                has_name: self.has_name,
-                generation: self.generation,
-            },
+            None => Attributes { ino, stat: self.stat, has_name: self.has_name },
         }
     }
 
-    /// Nobody can give a file another's owner, nor its place without the right to replace it.
-    fn is(&self, stat: &Stat, place: &Place, contents: Option<&Contents>) -> bool {
+    /// The kernel keeps contents by inode, and a writer chooses its file's id. So an id alone is never
+    /// taken as proof that two files are one.
+    fn is(&self, stat: &Stat, contents: Option<&Contents>) -> bool {
         let own = self.draft.as_ref().map_or(self.stat, |draft| draft.attributes().stat);
-        let is_vouched_for =
-            own.access.uid == stat.access.uid || self.place.as_ref() == Some(place);
         (own.id, own.kind, own.size) == (stat.id, stat.kind, stat.size)
-            && (own.kind == Kind::Directory || is_vouched_for)
             && self.contents.as_ref().zip(contents).is_none_or(|(own, other)| own == other)
     }
 }
@@ -107,7 +119,12 @@ impl Inode {
 impl Inodes {
     pub fn new() -> Inodes {
         let root = Inode::new(stat_of(Listed::Directory(DirId::ROOT), Time::ZERO));
-        Inodes { by_number: HashMap::from([(ROOT, root)]), by_place: HashMap::new() }
+        Inodes {
+            by_number: HashMap::from([(ROOT, root)]),
+            by_place: HashMap::new(),
+            by_directory: HashMap::from([(DirId::ROOT, vec![ROOT])]),
+            next_spare: FIRST_SPARE,
+        }
     }
 
     pub fn get(&mut self, ino: Ino) -> Result<&mut Inode> {
@@ -126,17 +143,37 @@ impl Inodes {
         self.by_number.get(self.by_place.get(place)?)
     }
 
+    pub fn of_directory(&self, dir: DirId) -> &[Ino] {
+        self.by_directory.get(&dir).map_or(&[], Vec::as_slice)
+    }
+
+    /// Like [`Inodes::found`], for the answer to a lookup in `parent`.
+    pub fn looked_up(
+        &mut self,
+        parent: Ino,
+        place: Place,
+        stat: Stat,
+        contents: Option<Contents>,
+    ) -> Attributes {
+        let found = self.found(place, stat, contents);
+        if let Ok(Inode { route, .. }) = self.get(found.ino) {
+            let is_only = [Route::None, Route::Through(parent)].contains(route);
+            *route = if is_only { Route::Through(parent) } else { Route::Several };
+        }
+        found
+    }
+
     /// Takes in an entry that the kernel is about to be given.
     pub fn found(&mut self, place: Place, stat: Stat, contents: Option<Contents>) -> Attributes {
-        let mut ino = number_of(stat.id);
-        while self.by_number.get(&ino).is_some_and(|it| !it.is(&stat, &place, contents.as_ref())) {
-            ino += 1;
-        }
-        let inode = self.by_number.entry(ino).or_insert_with(|| Inode::new(stat));
+        let ino =
+            self.known(&place, &stat, contents.as_ref()).unwrap_or_else(|| self.allot(stat.id));
+        // Answers can overtake each other.
+        let is_latest = self.at(&place).is_none_or(|there| stat.as_of >= there.stat.as_of);
+        let new = || Inode { place: Some(place.clone()), ..Inode::new(stat) };
+        let inode = self.by_number.entry(ino).or_insert_with(new);
         (inode.lookups, inode.found_at) = (inode.lookups + 1, Instant::now());
         inode.contents = contents.or(inode.contents.take());
-        // Answers can overtake each other.
-        if inode.draft.take().is_some() || stat.as_of >= inode.stat.as_of {
+        if inode.draft.take().is_some() || is_latest {
             if stat.kind == Kind::Directory {
                 (inode.stat.as_of, inode.stat.ctime) =
                     (stat.as_of, stat.ctime.max(inode.stat.ctime));
@@ -146,6 +183,26 @@ impl Inodes {
             self.put(ino, place);
         }
         self.by_number[&ino].attributes(ino)
+    }
+
+    /// The inode that stands for this entry at `place`. It may be a draft's that has just been saved.
+    fn known(&self, place: &Place, stat: &Stat, contents: Option<&Contents>) -> Option<Ino> {
+        let draft = self.by_number.get(&number_of(stat.id)).and_then(|it| it.draft.as_ref());
+        let draft = draft.filter(|draft| draft.place().as_ref() == Some(place));
+        let ino = draft.map(|draft| draft.ino).or(self.by_place.get(place).copied())?;
+        self.by_number.get(&ino)?.is(stat, contents).then_some(ino)
+    }
+
+    fn allot(&mut self, id: Id) -> Ino {
+        let mut ino = number_of(id);
+        if self.by_number.contains_key(&ino) {
+            ino = self.next_spare;
+            self.next_spare += 1;
+        }
+        if let Id::Directory(dir) = id {
+            self.by_directory.entry(dir).or_default().push(ino);
+        }
+        ino
     }
 
     /// Takes in a draft that the kernel is about to be given.
@@ -171,20 +228,17 @@ impl Inodes {
         self.take(place, time);
     }
 
-    /// The kernel takes `ino` to be removed, and if it is a directory will never look into it again.
-    /// But another mount may have moved it away just in time, so it must be able to come back.
-    pub fn written_off(&mut self, ino: Ino) {
-        if let Some(inode) =
-            self.by_number.get_mut(&ino).filter(|it| it.stat.kind == Kind::Directory)
-        {
-            inode.generation += 1;
-        }
-    }
-
+    /// The kernel keeps two renames of one name apart by locking the directory's inode. That does not
+    /// cover an inode that it reaches through several, which therefore stays behind.
     pub fn moved(&mut self, from: &Place, to: Place, time: Time) {
         self.take(&to, time);
-        if let Some(ino) = self.take(from, time) {
-            self.put(ino, to);
+        if let Some(ino) = self.take(from, time)
+            && let Ok(inode) = self.get(ino)
+        {
+            inode.has_name = true;
+            if std::mem::replace(&mut inode.route, Route::None) != Route::Several {
+                self.put(ino, to);
+            }
         }
     }
 
@@ -215,15 +269,25 @@ impl Inodes {
     pub fn forget(&mut self, ino: Ino, lookups: u64) {
         let Some(inode) = self.by_number.get_mut(&ino) else { return };
         inode.lookups = inode.lookups.saturating_sub(lookups);
-        if inode.lookups == 0 && ino != ROOT {
-            let place = self.by_number.remove(&ino).and_then(|inode| inode.place);
-            self.vacate(place, ino);
+        if inode.lookups > 0 || ino == ROOT {
+            return;
+        }
+        let (id, place) = (inode.stat.id, inode.place.take());
+        self.by_number.remove(&ino);
+        self.vacate(place, ino);
+        if let Id::Directory(dir) = id
+            && let Entry::Occupied(mut inodes) = self.by_directory.entry(dir)
+        {
+            inodes.get_mut().retain(|&other| other != ino);
+            if inodes.get().is_empty() {
+                inodes.remove();
+            }
         }
     }
 
     /// If more than `limit` files are known, the names of the half that was found longest ago.
     /// Directories are left alone, since one may be somebody's working directory.
-    pub fn surplus(&self, limit: usize, open: impl FnOnce() -> HashSet<Ino>) -> Vec<Place> {
+    pub fn surplus(&self, limit: usize, open: impl FnOnce() -> HashSet<Ino>) -> Vec<(Ino, Name)> {
         if self.by_place.len() <= limit {
             return Vec::new();
         }
@@ -236,11 +300,14 @@ impl Inodes {
         }
         let surplus = files.len() - limit / 2;
         let (oldest, ..) = files.select_nth_unstable_by_key(surplus, |(inode, _)| inode.found_at);
-        oldest.iter().map(|&(_, place)| place.clone()).collect()
+        let names = oldest.iter().flat_map(|&(_, place)| {
+            self.of_directory(place.dir).iter().map(|&parent| (parent, place.name.clone()))
+        });
+        names.collect()
     }
 }
 
-/// The number that an inode has unless another took it first.
+/// The number that programs are shown for an entry.
 pub fn number_of(id: Id) -> Ino {
     match id {
         Id::Directory(DirId::ROOT) => ROOT,
@@ -273,36 +340,48 @@ mod tests {
 
     use super::*;
 
-    /// Finds a file whose id is always the same.
-    fn find(inodes: &mut Inodes, name: &str, uid: u32, bytes: &'static str) -> Ino {
+    fn place(name: &str) -> Place {
+        Place { dir: DirId::ROOT, name: Name::new(name).unwrap() }
+    }
+
+    /// Looks up a file whose id is always the same.
+    fn find(inodes: &mut Inodes, parent: Ino, name: &str, bytes: &'static str) -> Ino {
         let file = FileStat {
             id: FileId([7; 16]),
             kind: Kind::File,
             size: bytes.len() as u64,
-            access: Access { mode: 0o644, uid, gid: 0 },
+            access: Access { mode: 0o644, uid: 0, gid: 0 },
             times: Times { mtime_ns: 0, atime_ns: None },
             ctime: Time(1),
         };
-        let place = Place { dir: DirId::ROOT, name: Name::new(name).unwrap() };
         let contents = Contents::Inline { bytes: bytes.into(), crc: 0 };
-        inodes.found(place, Stat::of_file(file, Time(1)), Some(contents)).ino
+        inodes.looked_up(parent, place(name), Stat::of_file(file, Time(1)), Some(contents)).ino
     }
 
     #[test]
     fn a_file_with_a_stolen_id_gets_an_inode_of_its_own() {
         let inodes = &mut Inodes::new();
-        let real = find(inodes, "a", 1, "true");
-        assert_ne!(find(inodes, "b", 2, "true"), real, "another's copy");
-        assert_ne!(find(inodes, "a", 1, "fake"), real, "other contents");
-        assert_eq!(find(inodes, "c", 1, "true"), real, "moved");
-        assert_eq!(find(inodes, "c", 3, "true"), real, "given away");
+        assert_ne!(find(inodes, ROOT, "a", "true"), find(inodes, ROOT, "a", "fake"));
+    }
+
+    #[test]
+    fn an_inode_changes_its_name_only_by_a_rename_that_the_kernel_kept_apart() {
+        let inodes = &mut Inodes::new();
+        let (old, new) = (find(inodes, ROOT, "a", "x"), find(inodes, ROOT, "b", "x"));
+        assert_ne!(old, new, "moved by another mount");
+        inodes.forget(old, 1);
+        inodes.moved(&place("b"), place("c"), Time(2));
+        assert_eq!(find(inodes, ROOT, "c", "x"), new, "moved by this one");
+        assert_eq!(find(inodes, ROOT + 1, "c", "x"), new, "its directory was moved");
+        inodes.moved(&place("c"), place("d"), Time(3));
+        assert_ne!(find(inodes, ROOT, "d", "x"), new, "another rename may be under way");
     }
 
     #[test]
     fn an_inode_lasts_until_every_lookup_is_forgotten() {
         let inodes = &mut Inodes::new();
-        let ino = find(inodes, "a", 1, "x");
-        find(inodes, "b", 1, "x");
+        let ino = find(inodes, ROOT, "a", "x");
+        find(inodes, ROOT, "a", "x");
         inodes.forget(ino, 1);
         assert!(inodes.get(ino).is_ok());
         inodes.forget(ino, 1);

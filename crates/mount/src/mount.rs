@@ -12,13 +12,12 @@ use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL, Session
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{UnmountFlags, unmount};
-use tidewater_client::{Client, Id};
+use tidewater_client::Client;
 use tidewater_net::Task;
 use tidewater_protocol::Role;
 
 use crate::fs::FileSystem;
 use crate::fuse::Fuse;
-use crate::inodes::number_of;
 
 /// The most threads that take requests from the kernel. They only hand them to the runtime.
 const MAX_THREADS: usize = 4;
@@ -171,10 +170,10 @@ async fn trim(fs: Arc<FileSystem>, kernel: Notifier) {
         let surplus = fs.inodes.lock().surplus(MAX_KNOWN_FILES, || fs.open_inodes());
         let kernel = kernel.clone();
         let drop_names = move || {
-            for place in surplus {
-                let name = std::os::unix::ffi::OsStrExt::from_bytes(place.name.as_bytes());
+            for (parent, name) in surplus {
+                let name = std::os::unix::ffi::OsStrExt::from_bytes(name.as_bytes());
                 // It fails if the kernel has dropped the name already.
-                drop(kernel.inval_entry(INodeNo(number_of(Id::Directory(place.dir))), name));
+                drop(kernel.inval_entry(INodeNo(parent), name));
             }
         };
         fs.client.env().blocking(drop_names).await;

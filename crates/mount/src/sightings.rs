@@ -1,8 +1,11 @@
-//! Keeps the kernel from taking one file for two.
+//! Gives the loser of two equal renames the right error.
 //!
 //! For a rename the kernel looks up the source, and then the target. If another mount makes the same
-//! move in between, both lead to one inode. The kernel takes them for hard links, and returns 0
-//! without asking. So that lookup of the target fails with `ESTALE`, and the kernel starts over.
+//! move in between, it finds both, and with `RENAME_NOREPLACE` says `EEXIST` without asking. So that
+//! lookup of the target fails with `ESTALE`, and the kernel starts over, to find the source gone.
+//!
+//! This is guesswork about the caller, and only the errno rests on it. `inodes` sees to it that the
+//! rename fails.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -26,9 +29,9 @@ pub struct Sightings(Mutex<HashMap<Pid, Sighting>>);
 /// The outcome of a thread's lookups of one name in a row.
 #[derive(Clone)]
 pub struct Sighting {
-    pub place: Place,
-    /// What the last of them gave the kernel.
-    pub ino: Option<Ino>,
+    place: Place,
+    /// The number of the entry that the last of them gave the kernel.
+    ino: Option<Ino>,
     /// What the name before this one led to. In a rename, that is the source.
     source: Option<Ino>,
     lookups: u8,

@@ -3,14 +3,13 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
-use tidewater_client::{Id, Listed, Time};
+use tidewater_client::{Listed, Stat, Time};
 use tidewater_protocol::Access;
 
 use super::{FileSystem, Handle};
-use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::error::Result;
-use crate::inodes::{Ino, Place, number_of, stat_of};
+use crate::inodes::{Ino, stat_of};
 use crate::listing::{Cursor, Item};
 
 /// One line of a listing.
@@ -18,7 +17,7 @@ pub struct Row<'a> {
     /// Where the listing goes on after it.
     pub next: u64,
     pub name: &'a OsStr,
-    pub attributes: Attributes,
+    pub stat: Stat,
 }
 
 impl FileSystem {
@@ -34,13 +33,11 @@ impl FileSystem {
         self.directories.remove(handle);
     }
 
-    /// Offers the rows from `offset` on, until `take` refuses one. With `as_lookups`, the kernel
-    /// gets an inode for each row that is taken, and will forget it in time.
+    /// Offers the rows from `offset` on, until `take` refuses one.
     pub async fn read_dir(
         &self,
         (ino, handle): (Ino, Handle),
         offset: u64,
-        as_lookups: bool,
         mut take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
         let (dir, cursor) = (self.inodes.lock().directory(ino)?, self.directories.get(handle)?);
@@ -54,25 +51,16 @@ impl FileSystem {
         let items = cursor.items(&self.desk, start - dots.len() as u64).await?;
         for (next, (name, dir)) in (1..).zip(dots).filter(|&(next, _)| next > offset) {
             let stat = stat_of(Listed::Directory(dir), Time::ZERO);
-            let attributes = Attributes::new(number_of(Id::Directory(dir)), stat);
-            if !take(Row { next, name: name.as_ref(), attributes }) {
+            if !take(Row { next, name: name.as_ref(), stat }) {
                 return Ok(());
             }
         }
-        let mut inodes = self.inodes.lock();
         for (next, (name, item)) in (start + 1..).zip(items) {
-            let attributes = match (item, as_lookups) {
-                (Item::Saved(stat), true) => {
-                    inodes.found(Place { dir, name: name.clone() }, *stat, None)
-                }
-                (&Item::Saved(stat), false) => Attributes::new(number_of(stat.id), stat),
-                (Item::Draft(draft), true) => inodes.found_draft(draft),
-                (Item::Draft(draft), false) => draft.attributes(),
+            let stat = match item {
+                Item::Saved(stat) => *stat,
+                Item::Draft(draft) => draft.attributes().stat,
             };
-            if !take(Row { next, name: OsStr::from_bytes(name.as_bytes()), attributes }) {
-                if as_lookups {
-                    inodes.forget(attributes.ino, 1);
-                }
+            if !take(Row { next, name: OsStr::from_bytes(name.as_bytes()), stat }) {
                 break;
             }
         }

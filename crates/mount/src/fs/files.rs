@@ -14,7 +14,7 @@ use crate::caller::Caller;
 use crate::close::require_seen;
 use crate::draft::{Draft, Outline};
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Inode, Place, number_of};
+use crate::inodes::{Ino, Inode, Place};
 use crate::process::{Pid, is_doomed, prints_to};
 use crate::reading::Reading;
 
@@ -134,7 +134,8 @@ impl FileSystem {
         if let Some(output) = drafts.into_iter().find(is_output) {
             return Ok(output);
         }
-        let directory = self.require_writable(caller, number_of(Id::Directory(place.dir))).await?;
+        let parent = self.inodes.lock().of_directory(place.dir).first().copied();
+        let directory = self.require_writable(caller, parent.ok_or(Error::WALK_AGAIN)?).await?;
         let old = old.attributes(ino).stat.access;
         check_sticky(directory, old, user)?;
         let mut access = of_new_file(directory, user, old.mode & INHERITED_MODE);

@@ -12,7 +12,7 @@ use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Place, stat_of};
+use crate::inodes::{Ino, Place, number_of, stat_of};
 
 /// What a caller means by a name that it removes or moves.
 struct Meant {
@@ -22,17 +22,17 @@ struct Meant {
 }
 
 impl FileSystem {
-    pub async fn lookup(&self, caller: &Caller, place: Place) -> Result<Attributes> {
-        let found = self.find(caller, place.clone()).await;
-        let ino = found.as_ref().ok().map(|found| found.ino);
-        if self.sightings.admit(caller.thread, caller.last_found.as_ref(), place, ino) {
+    pub async fn lookup(&self, caller: &Caller, parent: Ino, place: Place) -> Result<Attributes> {
+        let found = self.find(caller, parent, place.clone()).await;
+        let number = found.as_ref().ok().map(|found| number_of(found.stat.id));
+        if self.sightings.admit(caller.thread, caller.last_found.as_ref(), place, number) {
             return found;
         }
         self.inodes.lock().forget(found?.ino, 1);
         Err(Error::WALK_AGAIN)
     }
 
-    async fn find(&self, caller: &Caller, place: Place) -> Result<Attributes> {
+    async fn find(&self, caller: &Caller, parent: Ino, place: Place) -> Result<Attributes> {
         if let Some(draft) = self.detours.at(caller.thread, &place) {
             return Ok(self.inodes.lock().found_draft(&draft));
         }
@@ -44,18 +44,9 @@ impl FileSystem {
             }
             (found, _) => found.inspect_err(|_| drop(self.detours.end(caller.thread)))?,
         };
-        Ok(self.enter(caller, place, found).await)
-    }
-
-    async fn enter(&self, caller: &Caller, place: Place, found: Timed<Found>) -> Attributes {
-        let listed = stat_of(Listed::from(&found.value), found.time);
-        let stat = Stat { ctime: found.value.since, ..listed };
-        let contents = match found.value.entry {
-            Entry::File(file) => Some(file.contents),
-            Entry::Directory(_) => None,
-        };
-        let attributes = self.inodes.lock().found(place, stat, contents);
-        self.introduce(caller, attributes).await
+        let (stat, contents) = unpack(found);
+        let attributes = self.inodes.lock().looked_up(parent, place, stat, contents);
+        Ok(self.introduce(caller, attributes).await)
     }
 
     /// Reads a directory's attributes the first time that it is found, so that those who ask the
@@ -68,7 +59,7 @@ impl FileSystem {
         found
     }
 
-    /// What a file holds. A lookup brought that, unless the inode came from a draft or a listing.
+    /// What a file holds. A lookup brought that, unless the inode came from a draft.
     pub(super) async fn contents(&self, caller: &Caller, ino: Ino) -> Result<Contents> {
         let inode = self.inode(ino)?;
         if let Some(contents) = inode.contents {
@@ -124,8 +115,8 @@ impl FileSystem {
 
     /// Looks at the time of the save, since the name may lead elsewhere by now.
     async fn find_made<T>(&self, caller: &Caller, at: Place, made: Timed<T>) -> Result<Attributes> {
-        let found = caller.client.at(made.time).lookup(&at).await?;
-        Ok(self.enter(caller, at, found).await)
+        let (stat, contents) = unpack(caller.client.at(made.time).lookup(&at).await?);
+        Ok(self.inodes.lock().found(at, stat, contents))
     }
 
     pub async fn remove(&self, caller: &Caller, parent: Ino, place: &Place) -> Result<()> {
@@ -145,7 +136,6 @@ impl FileSystem {
     pub async fn remove_dir(&self, caller: &Caller, place: &Place) -> Result<()> {
         self.require_no_drafts_within(place)?;
         let time = caller.client.remove_dir(place).await?;
-        self.write_off(caller, place);
         self.inodes.lock().removed(place, time);
         Ok(())
     }
@@ -171,7 +161,6 @@ impl FileSystem {
                 true => caller.client.rename(&from, &to).await?,
                 false => caller.client.rename_no_replace(&from, &to).await?,
             };
-            self.write_off(caller, &to);
             self.inodes.lock().moved(&from, to, time);
         } else if moving.saved {
             // To its writer, the draft took that file's place when it was opened.
@@ -181,14 +170,6 @@ impl FileSystem {
             draft.unlink().await;
         }
         Ok(())
-    }
-
-    /// What the kernel thinks it has removed is what its lookup found, whatever was there by now.
-    fn write_off(&self, caller: &Caller, place: &Place) {
-        let found = caller.last_found.as_ref().filter(|found| found.place == *place);
-        if let Some(ino) = found.and_then(|found| found.ino) {
-            self.inodes.lock().written_off(ino);
-        }
     }
 
     /// Also checks that the caller may take those drafts' name from them.
@@ -231,4 +212,13 @@ impl FileSystem {
             _ => Ok(()),
         }
     }
+}
+
+fn unpack(found: Timed<Found>) -> (Stat, Option<Contents>) {
+    let listed = stat_of(Listed::from(&found.value), found.time);
+    let contents = match found.value.entry {
+        Entry::File(file) => Some(file.contents),
+        Entry::Directory(_) => None,
+    };
+    (Stat { ctime: found.value.since, ..listed }, contents)
 }

@@ -88,6 +88,58 @@ fn of_two_equal_renames_one_wins_though_the_cached_target_is_out_of_date() {
     );
 }
 
+/// The kernel gives the same id, 0, for all callers outside the mount's pid namespace.
+#[test]
+fn of_two_equal_renames_one_wins_though_callers_cannot_be_told_apart() {
+    if !super::is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        def wins(mount, name, delay):
+            time.sleep(delay)
+            with contextlib.suppress(FileNotFoundError):
+                os.rename(f"{mount}/{name}", f"{mount}/{name}.taken")
+                return True
+            return False
+
+        def race():
+            took = 0
+            for round in range(400):
+                os.mkdir(f"a/{round}") if round & 1 else write(f"a/{round}", b"")
+                began, delay = time.monotonic(), random.random() * took
+                winners = sum(together(lambda: wins("a", round, 0), lambda: wins("inner", round, delay)))
+                took = time.monotonic() - began
+                assert winners == 1, (round, winners)
+
+        os.mkdir("inner")
+        command = ["unshare", "--pid", "--kill-child", os.environ["TIDEWATER"], "mount", "inner"]
+        subprocess.Popen(command, stdout=subprocess.PIPE).stdout.readline()
+        try:
+            during(race, *[lambda: os.stat("inner")] * 3)
+        finally:
+            subprocess.run(["umount", "--lazy", "inner"])
+        "#,
+    );
+}
+
+#[test]
+fn a_rename_on_this_mount_keeps_locks_and_working_directories() {
+    Machine::new().python(
+        r#"
+        import fcntl
+        top = os.getcwd()
+        os.mkdir("a/d"), write("a/d/f", b"x")
+        fcntl.flock(os.open("a/d/f", os.O_RDONLY), fcntl.LOCK_EX)
+        os.chdir("a/d")
+        os.rename("f", "g"), os.rename(f"{top}/a/d", f"{top}/a/e")
+        with raises(errno.EAGAIN):
+            fcntl.flock(os.open(f"{top}/a/e/g", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        assert os.getcwd() == f"{top}/a/e"
+        "#,
+    );
+}
+
 #[test]
 fn an_open_that_loses_a_race_leaves_no_empty_file_behind() {
     Machine::new().python(
@@ -299,13 +351,13 @@ fn a_million_entries_are_listed_in_bounded_memory() {
     };
     let puts = stream::iter(0..1_000_000).map(put).buffer_unordered(1024).map(Result::unwrap);
     machine.cluster.block_on(puts.try_collect::<()>()).unwrap();
-    // A stat now and then has the kernel ask for every entry's inode along with its name.
+    // Each stat gives the kernel an inode, and these are more than the mount keeps.
     machine.python(
         r#"
         names = set()
         for entry in os.scandir("a"):
             names.add(entry.name)
-            if len(names) % 100 == 0:
+            if len(names) % 4 == 0:
                 entry.stat()
         assert names == {f"entry-{number}" for number in range(1_000_000)}
         "#,
