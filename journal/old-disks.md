@@ -14,7 +14,7 @@ proves it. What follows was found by reasoning while building that, except where
 The design gave an empty disk a new replica id, added as a learner. That needs two changes of members for each of
 258 groups, a way to mint ids while the registry itself may be down, and a separate way to found a cluster.
 But the proofs assume nothing about how old a disk is. So an empty disk is the oldest disk, and founding is a
-survey among empty logs. The price: a cluster is founded only once all its founders are up.
+survey among empty logs. The price: a cluster is founded only once all its nodes are up.
 
 ## What the design left out
 
@@ -59,10 +59,24 @@ file. Now a node reports a replica as proven only when its log has reached its f
 `status`, `dev up` and the `admin` commands that move replicas wait for that, and for every replica that the map gives
 the node. Who may vote has not changed.
 
+## A set that loses every disk is not new
+
+Found by reasoning, then shown in the simulator. Founding was a survey among empty logs, so three emptied voters founded their groups
+again, denied their files, and fenced them when the sweep asked, after which the blocks were erased.
+
+A marker beside the configuration would be lost with the machine. A founding command would be a step more for every cluster. But other
+nodes have seen the cluster in use: a metadata node holds a log entry, and a storage node a volume. So a survey that finds only empty logs
+now ends only when *every* node of the map has said that it holds nothing, or on `admin vouch --found-empty`. Silence is not such an answer,
+or a primary that was rebuilt while cut off would begin again, and then have the other regions' copies erased. No set begins until every
+voter of the primary has heard everyone, so a slow set does not mistake a quick one for a past (`crates/metadata/src/founding.rs`).
+
+The price: a first founding needs the storage nodes and the other regions up too, and a set that is restarted in the very moment of it
+may need the operator's word. A cluster of one set and one region that has never stored a block has no witness, and still begins again.
+
 ## What is not covered
 
-- If every voter of some past membership comes back with a disk from that time, or every founder comes back empty
-  after the group has moved away, they form a group of their own. Nothing that they can see tells them otherwise.
+- If every voter of some past membership comes back with a disk from that time, they form a group of their own.
+  Nothing that they can see tells them otherwise.
 - A survey does not ask a voter that has been removed. In theory one that does not know of its removal could win
   with a forgotten vote, if its candidacy outlasted the voter's reboot and survey. No run has shown it.
 - With an even number of voters and a promotion in flight at a power cut of all, the newcomer's log can be a floor

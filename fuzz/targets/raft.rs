@@ -77,7 +77,8 @@ fn start(node: NodeId, machine: &sim::Machine, disks: Disks) {
     let placement = Placement { version: 1, voters: voters.into(), learners: Default::default() };
     let addresses = BTreeMap::from(voters.map(|id| (id, id.to_string())));
     let limits = Shape::default().limits;
-    let config = Config { node, addresses, founding: [(GROUP, placement)].into(), limits };
+    let founding = [(GROUP, placement)].into();
+    let config = Config { node, addresses, founding, may_found: true, limits };
     let env = machine.boot(Role::Node(node), drop);
     env.clone().spawn(async move {
         let peers = Peers::new(env.clone());

@@ -16,6 +16,9 @@ pub struct Config {
     /// The members that each group was founded with, which must be the same on every founder at
     /// every start. A node that joins later needs none.
     pub founding: BTreeMap<GroupId, Placement>,
+    /// Whether voters whose logs are all empty may begin at once. If not, they wait for
+    /// [`Host::allow_founding`](crate::Host::allow_founding), since they may all have lost their disks.
+    pub may_found: bool,
     /// Sizes that tests make tiny.
     pub limits: Limits,
 }

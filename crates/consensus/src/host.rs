@@ -192,6 +192,11 @@ impl<M: Machine> Host<M> {
         self.tell(Request::Vouch).await;
     }
 
+    /// Says that groups whose voters all have empty logs are new, and have not lost their past.
+    pub async fn allow_founding(&self) {
+        self.tell(Request::AllowFounding).await;
+    }
+
     /// Gives away every leadership that another node can take, and seeks no more.
     pub async fn hand_over(&self) {
         let (reply, done) = oneshot::channel();

@@ -19,6 +19,9 @@ use crate::{Mark, Placement};
 /// A key in the store that the host leaves to the server that uses it.
 pub const SERVER_KEY: &[u8] = &[2];
 
+/// Where the log of a founder starts.
+pub const FOUNDING: Position = Position { term: 1, index: 1 };
+
 const CHECKPOINTS: u8 = 0;
 const STATES: u8 = 1;
 
@@ -79,8 +82,8 @@ impl Applied {
     /// Founders start after an entry that no log holds, so anyone else needs a snapshot, and learns
     /// the members from it.
     pub fn founding(placement: Placement) -> Applied {
-        let position = Position { term: 1, index: 1 };
-        Applied { position, time: Time::ZERO, members: Members { index: 1, placement } }
+        let members = Members { index: FOUNDING.index, placement };
+        Applied { position: FOUNDING, time: Time::ZERO, members }
     }
 }
 

@@ -5,6 +5,7 @@
 //! the `upkeep` of the shards that it leads. In any other it reads at the `tide` mark, and sends writes
 //! on to the `primary`.
 
+mod founding;
 mod machine;
 mod map;
 mod node;
@@ -71,9 +72,14 @@ impl MetadataServer {
 
         let mut router = Router::new();
         node.host.routes(&mut router);
-        for routes in
-            [reads::routes, writes::routes, upkeep::routes, registry::routes, status::routes]
-        {
+        for routes in [
+            founding::routes,
+            reads::routes,
+            writes::routes,
+            upkeep::routes,
+            registry::routes,
+            status::routes,
+        ] {
             routes(&node, &mut router);
         }
         let mut tasks = vec![
@@ -83,6 +89,7 @@ impl MetadataServer {
         ];
         if node.is_primary() {
             ticks::routes(&node, &mut router);
+            tasks.push(env.spawn_owned(node.clone().found_if_new()));
             tasks.push(env.spawn_owned(node.clone().log_ticks()));
             tasks.push(env.spawn_owned(node.clone().ask_for_ticks()));
             tasks.push(env.spawn_owned(node.clone().coordinate()));

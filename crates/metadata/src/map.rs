@@ -66,6 +66,7 @@ pub fn host_config(Config { node, map, limits, .. }: &Config) -> tidewater_conse
         node: *node,
         addresses: metadata_nodes(map).map(|(id, address)| (id, address.to_owned())).collect(),
         founding: founded.map(|group| (group, placement(map, group))).collect(),
+        may_found: false,
         limits: *limits,
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use tidewater_consensus::{Disks, Host};
 use tidewater_net::{Context, Env, Peer, Peers};
+use tidewater_protocol::node::Past;
 use tidewater_protocol::{
     ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardCount, Time, User, codec,
 };
@@ -36,6 +37,8 @@ pub struct Node {
     pub ticks: Ticks,
     pub tide: watch::Sender<Tide>,
     pub waiters: Waiters,
+    /// What it has found out about the cluster's past, for as long as it holds none itself.
+    pub past: RwLock<Past>,
     pub map: RwLock<Arc<ClusterMap>>,
     /// What this node has heard from the storage nodes.
     pub census: RwLock<Census>,
@@ -66,6 +69,7 @@ impl Node {
             ticks: Ticks::default(),
             tide: watch::Sender::new(tide),
             waiters: Waiters::default(),
+            past: RwLock::new(Past::UnusedHere),
             map: RwLock::new(map),
             census: RwLock::default(),
             peers,

@@ -65,12 +65,14 @@ macro_rules! methods {
 }
 
 methods! {
-    // Any metadata node.
+    // Any metadata node. Storage nodes answer the last too.
     1 Hello: Reader,
     2 Status: Reader,
     3 Instant: Reader,
     4 CatchUp: Reader,
     5 Vouch: Admin,
+    6 FoundEmpty: Admin,
+    7 AskPast: Node,
 
     // The tree.
     10 Resolve: Reader,

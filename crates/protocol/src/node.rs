@@ -108,3 +108,25 @@ call!(SetMap => Result<(), String>);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vouch;
 call!(Vouch => ());
+
+/// The operator's word that this node may help to found its groups empty, whatever the other nodes say
+/// or fail to say. If the groups had a past, their files are gone, and their blocks will be erased.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoundEmpty;
+call!(FoundEmpty => ());
+
+/// Asks a node of either kind whether it has seen the cluster in use.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AskPast;
+call!(AskPast => Past);
+
+/// The reply to [`AskPast`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Past {
+    /// It holds nothing.
+    UnusedHere,
+    /// It holds nothing, and has heard the same from every other node.
+    UnusedEverywhere,
+    /// It holds a log entry or a volume.
+    Used,
+}

@@ -9,6 +9,7 @@ use tidewater_protocol::block::{
     ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, ReadBlock, Refusal, ReplaceBlock,
     ReportDamage, ReportLeftover, WriteBlock,
 };
+use tidewater_protocol::node::{AskPast, Past};
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{Failure, Role};
 
@@ -35,9 +36,20 @@ impl Storage {
             .on(self, Storage::enforce)
             .on(self, Storage::list)
             .on(self, Storage::erase)
+            .on(self, Storage::past)
             .on_notice(move |_, report| same.note_leftover(report))
             .on_notice(move |_, ReportDamage { disk, block }| storage.suspects.add(disk, block));
         router
+    }
+
+    async fn past(self: Arc<Self>, _: Context, _: AskPast) -> Result<Past, Failure> {
+        for disk in self.disks() {
+            let volumes = self.on_disk(disk, Urgency::Background, Disk::volumes).await;
+            if !volumes.map_err(|_| Failure::Busy)?.is_empty() {
+                return Ok(Past::Used);
+            }
+        }
+        Ok(Past::UnusedHere)
     }
 
     async fn store(

@@ -146,6 +146,10 @@ impl Storage {
         timeout(DISK_PATIENCE, run).await.unwrap_or(Err(Refusal::Broken))
     }
 
+    pub(crate) fn disks(&self) -> Vec<DiskId> {
+        self.drives.keys().copied().collect()
+    }
+
     /// How many reads and writes users have asked for. Background work slows down while it rises.
     pub fn user_calls(&self) -> u64 {
         self.user_calls.load(Relaxed)

@@ -134,6 +134,10 @@ pub struct Vouch {
     /// The nodes
     #[arg(required = true)]
     nodes: Vec<String>,
+    /// Instead, let a replica set whose disks are all empty begin with nothing. Any files that it had are
+    /// given up, and their blocks will be ERASED
+    #[arg(long)]
+    found_empty: bool,
 }
 
 impl Vouch {
@@ -141,8 +145,12 @@ impl Vouch {
         let map = cluster.client.map();
         for name in &self.nodes {
             let id = node_named(&map, name)?;
-            let told = cluster.client.peers().node(id, &map.nodes[&id].address).call(&node::Vouch);
-            told.await.map_err(|failure| refusal(format!("{name}: {failure}")))?;
+            let peer = cluster.client.peers().node(id, &map.nodes[&id].address);
+            let told = match self.found_empty {
+                true => peer.call(&node::FoundEmpty).await,
+                false => peer.call(&node::Vouch).await,
+            };
+            told.map_err(|failure| refusal(format!("{name}: {failure}")))?;
         }
         Ok(())
     }

@@ -30,6 +30,7 @@ pub enum Request<M: Machine> {
     Place(GroupId, Placement),
     Status(oneshot::Sender<Vec<Status>>),
     Vouch,
+    AllowFounding,
     HandOver(oneshot::Sender<()>),
 }
 
@@ -65,6 +66,10 @@ impl<M: Machine> Node<M> {
                 drop(reply.send(all));
             }
             Request::Vouch => self.wake_all(Replica::vouch),
+            Request::AllowFounding => {
+                self.cx.may_found = true;
+                self.wake_all(Replica::seek_proof);
+            }
             Request::HandOver(reply) => {
                 self.farewells.push(reply);
                 (self.cx.is_leaving, self.cx.willing) = (true, false);

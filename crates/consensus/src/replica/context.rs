@@ -22,6 +22,7 @@ pub struct Context<M> {
     pub boot: u64,
     pub lineage: u64,
     pub limits: Limits,
+    pub may_found: bool,
     pub shared: Arc<Shared<M>>,
     pub load: Loader<M>,
     /// Only to be read, by machines and snapshots.
@@ -66,6 +67,7 @@ impl<M> Context<M> {
             boot,
             lineage: header.lineage,
             limits: config.limits,
+            may_found: config.may_found,
             shared,
             load,
             store,

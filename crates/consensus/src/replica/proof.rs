@@ -7,7 +7,8 @@
 //! * an entry with its boot nonce. That was committed without it, so the leader was current after the
 //!   boot, and the log up to there has all that the replica can have acknowledged;
 //! * a *survey* of every other voter. It then sits out the highest term heard, and helps to elect no
-//!   log that is behind the best heard. Founding a group is a survey among empty logs;
+//!   log that is behind the best heard. Founding a group is a survey among empty logs, which
+//!   takes the server's leave, since voters that have all lost their disks look the same;
 //! * or an operator's word, which ends a survey early.
 
 use std::collections::BTreeSet;
@@ -18,7 +19,7 @@ use tidewater_protocol::planted::{self, Bug};
 
 use super::{Context, Replica};
 use crate::Machine;
-use crate::layout::Proof;
+use crate::layout::{FOUNDING, Proof};
 use crate::members::Members;
 use crate::message::{Message, Payload, Position, Report};
 
@@ -41,7 +42,7 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    pub(super) fn seek_proof(&mut self, cx: &mut Context<M>) {
+    pub fn seek_proof(&mut self, cx: &mut Context<M>) {
         if !self.is_unsure() {
             return self.reports.clear();
         }
@@ -136,6 +137,10 @@ impl<M: Machine> Replica<M> {
     }
 
     fn accept_reports(&mut self, cx: &mut Context<M>) {
+        let best = self.reports.values().map(|it| it.last).fold(self.tail().last(), Ord::max);
+        if best <= FOUNDING && !cx.may_found {
+            return;
+        }
         if self.proof.is_none() {
             let term = self.reports.values().map(|report| report.term).max().unwrap_or(0);
             if term > self.raft.term {

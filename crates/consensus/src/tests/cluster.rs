@@ -118,8 +118,13 @@ impl Cluster {
         let handle = self.runtime.handle().clone();
         let _virtual_time = handle.enter();
         let founding = self.groups.iter().map(|&group| (group, self.founders.clone())).collect();
-        let config =
-            Config { node: NodeId(id), addresses: BTreeMap::new(), founding, limits: self.limits };
+        let config = Config {
+            node: NodeId(id),
+            addresses: BTreeMap::new(),
+            founding,
+            may_found: true,
+            limits: self.limits,
+        };
         let (disks, shared) = (self.server(id).disks.open(), Arc::new(Shared::new()));
         let (boot, load) = (self.rng.random(), self.witness.loader());
         let node = Node::recover(&config, &disks, boot, shared.clone(), load).unwrap();

@@ -5,8 +5,10 @@ use std::time::Duration;
 use tidewater_lab::cluster::{Cluster, Node, PATIENCE, Shape};
 use tidewater_lab::history::{Data, Op, Outcome};
 use tidewater_lab::sim::{Death, Harm, Route, Side, Trouble};
+use tidewater_protocol::node::{FoundEmpty, Vouch};
 use tidewater_protocol::registry::Care;
-use tidewater_protocol::{NodeKind, RegionId, User};
+use tidewater_protocol::{DirId, GroupId, NodeKind, RegionId, User};
+use tokio::time::sleep;
 
 use crate::{EAST, WEST, check};
 
@@ -218,5 +220,58 @@ fn a_file_whose_blocks_were_swept_after_all_clocks_jumped_is_not_saved() {
         let (record, ()) = tokio::join!(caller.call(put(0, SIZES[0])), jump_and_sweep);
         assert_eq!(record.outcome, Outcome::Refused);
         caller.must(put(1, SIZES[0])).await.map(drop)
+    });
+}
+
+/// With one set, only the storage nodes are left to say that the cluster is not new.
+#[test]
+fn a_set_that_has_lost_all_its_disks_serves_nothing_and_erases_nothing() {
+    for sets in [1, 2] {
+        let care = Care { abandon_after: Duration::from_secs(8), ..Shape::default().care };
+        check(0..4, Shape { sets, care, ..with_storage(8) }, async |cluster| {
+            let caller = cluster.caller(EAST).await?;
+            caller.must(put(1, SIZES[1])).await?;
+            let (stored, map) = (blocks(cluster, EAST), cluster.map());
+            let set = cluster.voters(map.shards.of(DirId::ROOT).into());
+            every_node(cluster).iter().for_each(|node| node.machine.stop(Death::PowerCut));
+            let disks = set.iter().map(|node| cluster.meta_disks(node.id));
+            let backups: Vec<_> = disks.map(|disks| (disks.image(), disks)).collect();
+            backups.iter().for_each(|(_, disks)| disks.restore(Default::default()));
+
+            // Neither the silence of the witnesses nor the usual vouching lets the set begin again.
+            set.iter().for_each(Node::start);
+            sleep(care.abandon_after).await;
+            for node in &set {
+                cluster.observer.call(&map.nodes[&node.id].address, &Vouch).await.unwrap();
+            }
+            let is_witness = |node: &&Node| set.iter().all(|it| it.id != node.id);
+            every_node(cluster).iter().filter(is_witness).for_each(Node::start);
+            let read = caller.call_as(User::ROOT, "get /1".into(), care.abandon_after).await;
+            assert_eq!(read.outcome, Outcome::RetryLater);
+            sleep(3 * care.abandon_after).await;
+            assert_eq!(blocks(cluster, EAST), stored);
+
+            set.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+            backups.into_iter().for_each(|(image, disks)| disks.restore(image));
+            set.iter().for_each(Node::start);
+            caller.must("get /1").await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_set_that_has_lost_all_its_disks_begins_again_on_the_operators_word() {
+    check(0..4, Shape { sets: 2, ..Shape::default() }, async |cluster| {
+        let map = cluster.map();
+        let set = cluster.voters(GroupId::Coordinator);
+        set.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        set.iter().for_each(|node| cluster.meta_disks(node.id).restore(Default::default()));
+        set.iter().for_each(Node::start);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(cluster.survey().await.leader(GroupId::Coordinator), None);
+        for node in &set {
+            cluster.observer.call(&map.nodes[&node.id].address, &FoundEmpty).await.unwrap();
+        }
+        cluster.caller(EAST).await?.script(&["mkdir /a", "put /a/x 1"]).await
     });
 }
