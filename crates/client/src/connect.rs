@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use tidewater_net::{ClusterFile, Env, Peer, Peers};
 use tidewater_protocol::node::{Hello, Welcome};
 use tidewater_protocol::{
-    ClientId, ClusterMap, Failure, GroupId, NodeId, RegionId, Role, Time, User,
+    ClientId, ClusterMap, Failure, GroupId, NodeId, RegionId, Role, Time, User, codec,
 };
 use tokio::time::Instant;
 
@@ -87,6 +87,7 @@ impl Client {
             peers,
         };
         let client = Client { shared: Arc::new(shared), user: Arc::new(user), past: None, timeout };
+        client.follow_announced_maps();
         if client.region() != RegionId::PRIMARY {
             client.see_tide_mark(deadline).await?;
         }
@@ -104,6 +105,17 @@ impl Client {
     /// Goes by `map` from now on, if it is newer than the client's.
     pub fn take_map(&self, map: ClusterMap) {
         self.shared.routing.take_map(map);
+    }
+
+    /// Nodes announce each new map. That reaches a client that asks nothing because it is idle, and
+    /// waits in the socket of one that is stopped, even if those nodes are gone by the time it wakes.
+    fn follow_announced_maps(&self) {
+        let shared = Arc::downgrade(&self.shared);
+        self.peers().on_news(move |news| {
+            if let (Some(shared), Ok(map)) = (shared.upgrade(), codec::decode(news)) {
+                shared.routing.take_map(map);
+            }
+        });
     }
 
     /// Asks the next node in turn for the map and the time, while the caller goes on.

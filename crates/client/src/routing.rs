@@ -25,8 +25,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// The least time between two refreshes of the map that failures set off.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
-/// A client that makes calls asks for the map this often. It keeps to few nodes, and would not
-/// otherwise notice that the others are being replaced.
+/// A client that makes calls asks for the map this often. Nodes announce a new one only to those
+/// who are connected at that moment.
 const MAP_AGES: Duration = Duration::from_secs(1);
 
 pub(crate) struct Routing {

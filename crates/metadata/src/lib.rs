@@ -71,6 +71,7 @@ impl MetadataServer {
         let node = Arc::new(Node::start(env, &config, disks).await?);
 
         let mut router = Router::new();
+        router.announce(node.news.subscribe());
         node.host.routes(&mut router);
         for routes in [
             founding::routes,

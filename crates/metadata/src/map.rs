@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewater_consensus::Placement;
 use tidewater_protocol::node::Hello;
-use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionId};
+use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionId, codec};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
@@ -21,6 +21,7 @@ impl Node {
         loop {
             if let Some(map) = self.newer_map().await {
                 tracing::info!(version = map.version, "the cluster map has changed");
+                self.news.send_replace(codec::encode(&map).into());
                 *self.map.write() = Arc::new(map);
                 self.place_groups().await;
             }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::RwLock;
 use tidewater_consensus::{Disks, Host};
 use tidewater_net::{Context, Env, Peer, Peers};
@@ -40,6 +41,8 @@ pub struct Node {
     /// What it has found out about the cluster's past, for as long as it holds none itself.
     pub past: RwLock<Past>,
     pub map: RwLock<Arc<ClusterMap>>,
+    /// Each new map, encoded, on its way to the clients that are connected.
+    pub news: watch::Sender<Bytes>,
     /// What this node has heard from the storage nodes.
     pub census: RwLock<Census>,
     peers: Peers,
@@ -71,6 +74,7 @@ impl Node {
             waiters: Waiters::default(),
             past: RwLock::new(Past::UnusedHere),
             map: RwLock::new(map),
+            news: watch::Sender::default(),
             census: RwLock::default(),
             peers,
             fault: watch::Sender::new(None),

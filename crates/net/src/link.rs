@@ -5,7 +5,7 @@
 //! for as long as anyone keeps trying it. After that it forgets, and rests again.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -53,11 +53,15 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// The frame that answers a call, or why none will come.
 pub type Answer = Result<Frame, Failure>;
 
+/// Who is given the news that servers send, once anybody wants it.
+pub type Audience = Arc<OnceLock<Box<dyn Fn(&[u8]) + Send + Sync>>>;
+
 pub struct Link {
     env: Env,
     address: Arc<str>,
     expected: Option<NodeId>,
     silent_intervals: u32,
+    audience: Audience,
     state: Mutex<State>,
     /// Pushed to only under the lock on `state`, so its frames are in order of id.
     outbox: Outbox,
@@ -92,9 +96,10 @@ impl Link {
         address: Arc<str>,
         expected: Option<NodeId>,
         silent_intervals: u32,
+        audience: Audience,
     ) -> Link {
         let (state, outbox, used) = Default::default();
-        Link { env, address, expected, silent_intervals, state, outbox, used }
+        Link { env, address, expected, silent_intervals, audience, state, outbox, used }
     }
 
     /// Queues a call, and returns its id and where its answer will arrive.
@@ -235,6 +240,10 @@ impl Link {
     }
 
     fn deliver(&self, frames: Vec<Frame>) {
+        if let Some(hear) = self.audience.get() {
+            let news = frames.iter().filter(|frame| frame.kind == FrameKind::Notice);
+            news.for_each(|frame| hear(&frame.message));
+        }
         let mut state = self.state.lock();
         state.silent_since = None;
         state.heard = true;

@@ -9,7 +9,7 @@ use futures::TryFutureExt;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Call, Failure, HashMap, NodeId, codec};
 
-use crate::link::{Link, PING_INTERVAL, SILENT_INTERVALS, STARVED_INTERVALS};
+use crate::link::{Audience, Link, PING_INTERVAL, SILENT_INTERVALS, STARVED_INTERVALS};
 use crate::{Env, Frame, FrameKind, Task};
 
 /// A pool of connections, each made when it is first used. Clones share the pool.
@@ -17,19 +17,27 @@ use crate::{Env, Frame, FrameKind, Task};
 pub struct Peers {
     env: Env,
     silent_intervals: u32,
+    audience: Audience,
     by_address: Arc<RwLock<HashMap<String, Vec<Peer>>>>,
 }
 
 impl Peers {
     /// An empty pool.
     pub fn new(env: Env) -> Peers {
-        Peers { env, silent_intervals: SILENT_INTERVALS, by_address: Arc::default() }
+        let (audience, by_address) = Default::default();
+        Peers { env, silent_intervals: SILENT_INTERVALS, audience, by_address }
     }
 
     /// An empty pool for bulk transfers that nobody waits for. Its calls fail only after fifteen
     /// seconds of silence, since hanging up throws away all that is on its way.
     pub fn patient(env: Env) -> Peers {
         Peers { silent_intervals: STARVED_INTERVALS, ..Peers::new(env) }
+    }
+
+    /// Gives `hear` what the servers of this pool [announce](crate::Router::announce) from now on. It
+    /// runs on a connection's task, so it must not block.
+    pub fn on_news(&self, hear: impl Fn(&[u8]) + Send + Sync + 'static) {
+        assert!(self.audience.set(Box::new(hear)).is_ok(), "two handlers for news");
     }
 
     /// Whichever node of this cluster listens at `address`.
@@ -50,11 +58,15 @@ impl Peers {
         let mut by_address = self.by_address.write();
         let peers = by_address.entry(address.to_owned()).or_default();
         find(peers).unwrap_or_else(|| {
-            let (env, silent_intervals, links) =
-                (self.env.clone(), self.silent_intervals, Mutex::default());
-            let peer =
-                Arc::new(Lanes { env, address: address.into(), expected, silent_intervals, links })
-                    .lane(0);
+            let lanes = Lanes {
+                env: self.env.clone(),
+                address: address.into(),
+                expected,
+                silent_intervals: self.silent_intervals,
+                audience: self.audience.clone(),
+                links: Mutex::default(),
+            };
+            let peer = Arc::new(lanes).lane(0);
             peers.push(peer.clone());
             peer
         })
@@ -67,6 +79,7 @@ struct Lanes {
     address: Arc<str>,
     expected: Option<NodeId>,
     silent_intervals: u32,
+    audience: Audience,
     links: Mutex<BTreeMap<u8, (Arc<Link>, Task)>>,
 }
 
@@ -79,6 +92,7 @@ impl Lanes {
                 self.address.clone(),
                 self.expected,
                 self.silent_intervals,
+                self.audience.clone(),
             ));
             (link.clone(), self.env.spawn_owned(link.run()))
         });

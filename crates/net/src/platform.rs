@@ -91,7 +91,7 @@ pub struct Frame {
 pub enum FrameKind {
     /// From the dialer: asks for a `Reply` or a `Failure`.
     Call = 1,
-    /// From the dialer: asks for nothing.
+    /// From the dialer: asks for nothing. From the server: news that nobody asked for.
     Notice = 2,
     /// From the dialer: asks for a `Pong`.
     Ping = 3,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use tidewater_protocol::{Call, Failure, Method, Role, codec};
+use tokio::sync::watch;
 
 use crate::Frame;
 
@@ -38,6 +39,7 @@ type Handler<T> = Box<dyn Fn(Context, &[u8]) -> Result<T, Failure> + Send + Sync
 pub struct Router {
     calls: Table<Handling>,
     notices: Table<()>,
+    pub(crate) news: Option<watch::Receiver<Bytes>>,
 }
 
 impl Router {
@@ -90,6 +92,12 @@ impl Router {
         handler: impl Fn(Context, C) + Send + Sync + 'static,
     ) -> &mut Router {
         self.notices.insert(handler);
+        self
+    }
+
+    /// Sends each new value of `news` to every client that is connected at that time. Nodes get none.
+    pub fn announce(&mut self, news: watch::Receiver<Bytes>) -> &mut Router {
+        self.news = Some(news);
         self
     }
 

@@ -83,7 +83,7 @@ async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<R
             outbox: Outbox::default(),
         });
         env.spawn(async move {
-            let may_read = || !session.outbox.holds(MAX_UNSENT_FRAMES, MAX_UNSENT_BYTES);
+            let may_read = || !session.is_backed_up();
             let (mut repeats, mut pulse) = (Repeats::default(), Pulse::new());
             let deliver = |frames: Vec<Frame>| {
                 if pulse.is_due(&frames) {
@@ -95,6 +95,7 @@ async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<R
             tokio::select! {
                 biased;
                 _ = stopped.changed() => {}
+                () = session.pass_on_news() => {}
                 error = exchange(sender, receiver, &session.outbox, may_read, deliver) => {
                     tracing::debug!(role = ?session.role, %error, "connection closed");
                 }
@@ -114,6 +115,25 @@ struct Session {
 }
 
 impl Session {
+    fn is_backed_up(&self) -> bool {
+        self.outbox.holds(MAX_UNSENT_FRAMES, MAX_UNSENT_BYTES)
+    }
+
+    /// Never returns. A client that does not read what it has been sent misses the news.
+    async fn pass_on_news(&self) {
+        let is_client = !matches!(*self.role, Role::Node(_));
+        if let Some(mut news) = self.router.news.clone().filter(|_| is_client) {
+            news.mark_unchanged();
+            while news.changed().await.is_ok() {
+                let message = news.borrow_and_update().clone();
+                if !self.is_backed_up() && Frame::check_size(message.len(), 0).is_ok() {
+                    self.outbox.push(Frame { message, ..Frame::empty(FrameKind::Notice, 0) });
+                }
+            }
+        }
+        std::future::pending().await
+    }
+
     fn deliver(self: &Arc<Self>, frame: Frame) {
         match frame.kind {
             FrameKind::Call => self.start(frame),
