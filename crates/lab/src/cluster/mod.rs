@@ -17,6 +17,7 @@ use tidewater_consensus::memory::MemoryDisks;
 use tidewater_protocol::node::SetMap;
 use tidewater_protocol::volume::Health;
 use tidewater_protocol::{ClusterMap, GroupId, No, NodeId, NodeKind, RegionId};
+use tokio::time::sleep;
 
 pub use self::caller::Caller;
 use self::meta::MetaServer;
@@ -30,6 +31,12 @@ use crate::sim::{Detail, Files, Report, World};
 
 /// How long a cluster gets to do anything, once no fault is in its way.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// For how long after the last fault a region may still refuse writes, since its nodes have yet to
+/// hear from the primary again. They may have to give up a connection first, which takes two seconds.
+pub const REFUSALS_END: Duration = Duration::from_secs(3);
+
+const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
 
 /// Servers, an observer, and any number of clients.
 pub struct Cluster {
@@ -184,10 +191,13 @@ impl Cluster {
     /// and shows every file, the checkers accept the whole history, and all replicas agree.
     pub async fn verify(&self) -> Result<(), Violation> {
         self.world.note("verifying");
+        let healed = self.world.now();
         self.until_at_rest().await?;
         self.until_storage_is_whole().await?;
         for region in self.map().region_ids() {
-            self.read_everything(region).await?;
+            let caller = self.caller(region).await?;
+            self.write_again(&caller, healed).await?;
+            self.read_everything(&caller).await?;
         }
         self.until_at_rest().await?;
         let mut history = self.history();
@@ -204,12 +214,27 @@ impl Cluster {
         self.replicas_agree(history.iter().filter_map(Record::time).max().unwrap_or_default()).await
     }
 
+    /// Makes a directory. The only failure that is excused is a refusal outside the primary, within
+    /// [`REFUSALS_END`] of `healed`. Since the name stays the same, a refusal must have changed nothing.
+    async fn write_again(&self, caller: &Caller<'_>, healed: Duration) -> Result<(), Violation> {
+        let region = caller.machine.region();
+        loop {
+            let write = caller.call(format!("mkdir /healed-{region}")).await;
+            if write.is_applied() {
+                return Ok(());
+            }
+            let may_refuse = region != RegionId::PRIMARY && write.ended <= healed + REFUSALS_END;
+            if !may_refuse || write.outcome != Outcome::Refused {
+                return Err(Violation(format!("this should have succeeded:\n  {write}")));
+            }
+            sleep(REFUSAL_PAUSE).await;
+        }
+    }
+
     /// Ends only once a listing has been read through without a miss. A write whose client gave up may
     /// still be on its way, and take an entry from under the reader. So each such write allows one more
     /// try. The miss stays in the history, where the checkers must explain it like any other answer.
-    async fn read_everything(&self, region: RegionId) -> Result<(), Violation> {
-        let caller = self.caller(region).await?;
-        caller.must(format!("mkdir /healed-{region}")).await?;
+    async fn read_everything(&self, caller: &Caller<'_>) -> Result<(), Violation> {
         let mut spare_tries =
             self.history().iter().filter(|it| it.outcome == Outcome::Unknown).count();
         while let Some(miss) = caller.first_unreadable().await? {

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 use tidewater_lab::check::Violation;
-use tidewater_lab::cluster::{Caller, Cluster, Node, PATIENCE, Shape};
+use tidewater_lab::cluster::{Caller, Cluster, Node, PATIENCE, REFUSALS_END, Shape};
 use tidewater_lab::faults::{Fault, Nemesis};
 use tidewater_lab::history::{Listing, Outcome};
-use tidewater_lab::sim::{Death, Report, Route, Side, Trouble};
+use tidewater_lab::sim::{Death, Detail, Report, Route, Side, Trouble, World};
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::{NodeKind, RegionId, ShardId};
+use tidewater_protocol::{Method, NodeKind, RegionId, ShardId};
 use tokio::time::sleep;
 
 use crate::{EAST, NORTH, WEST, check};
@@ -221,4 +221,29 @@ fn one_learner_that_remembers_keeps_two_with_old_disks_from_showing_an_old_tree(
         sleep(Duration::from_secs(3)).await;
         Ok(())
     });
+}
+
+/// Verifies a cluster whose west hears no answer from the primary until `late` after that has begun.
+fn verify_while_west_is_refusing(late: Duration) -> Result<(), Violation> {
+    let report = World::run(0, Detail::from_environment(), async |world| {
+        let cluster = Cluster::found(world, three_regions()).await?;
+        let censorship = Trouble::Censorship(Method::RegionMark);
+        let trouble = cluster.world.afflict(Route::around(Side::Region(WEST)), censorship);
+        sleep(Duration::from_secs(2)).await;
+        let mend = async {
+            sleep(late).await;
+            cluster.world.mend(trouble);
+        };
+        tokio::join!(cluster.verify(), mend).0?;
+        assert!(cluster.history().iter().any(|record| record.outcome == Outcome::Refused));
+        Ok(())
+    });
+    report.result
+}
+
+#[test]
+fn verification_excuses_refusals_only_for_a_while() {
+    verify_while_west_is_refusing(REFUSALS_END / 2).unwrap();
+    let Violation(violation) = verify_while_west_is_refusing(REFUSALS_END).unwrap_err();
+    assert!(violation.contains("mkdir /healed-1") && violation.contains("Refused"), "{violation}");
 }
