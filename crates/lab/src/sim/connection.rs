@@ -141,7 +141,11 @@ impl FrameReceiver for Receiving {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             };
             sleep_until(arrival).await;
-            to.world().network().until_open(from, to).await;
+            // A process that was paused finds in its socket what came before the sender lost power.
+            let network = to.world().network();
+            if !from.went_dark_after(arrival) || network.is_cut(from, to) {
+                network.until_open(from, to).await;
+            }
             self.process.step().await;
             Ok(to.take_in(frames))
         })

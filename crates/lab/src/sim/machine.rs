@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_net::{Env, Frame};
 use tidewater_protocol::{RegionId, Role, Time};
+use tokio::time::Instant;
 
 use super::process::Process;
 use super::world::World;
@@ -33,7 +34,8 @@ struct State {
     on_death: Option<Box<dyn FnOnce(Death) + Send>>,
     /// After how many more steps the process dies, and how.
     fuse: Option<(u32, Death)>,
-    has_power: bool,
+    /// Since when it has had no power, if it has none.
+    dark_since: Option<Instant>,
     tamper: Option<Tamper>,
     clock_error_ns: i64,
     disk_latency_ms: RangeInclusive<u64>,
@@ -57,7 +59,7 @@ impl Machine {
             process: None,
             on_death: None,
             fuse: None,
-            has_power: true,
+            dark_since: None,
             tamper: None,
             clock_error_ns: 0,
             disk_latency_ms: Self::DISK_LATENCY_MS,
@@ -73,7 +75,7 @@ impl Machine {
             assert!(state.process.is_none(), "{self} is running already");
             state.process = Some(process.clone());
             state.on_death = Some(Box::new(on_death));
-            state.has_power = true;
+            state.dark_since = None;
         }
         self.world().network().wake();
         Env::new(process.platform())
@@ -84,7 +86,9 @@ impl Machine {
         let (process, on_death) = {
             let mut state = self.0.state.lock();
             state.fuse = None;
-            state.has_power &= death != Death::PowerCut;
+            if death == Death::PowerCut {
+                state.dark_since.get_or_insert_with(Instant::now);
+            }
             (state.process.take(), state.on_death.take())
         };
         if let Some((process, on_death)) = process.zip(on_death) {
@@ -163,7 +167,12 @@ impl Machine {
     }
 
     pub(super) fn has_power(&self) -> bool {
-        self.0.state.lock().has_power
+        self.0.state.lock().dark_since.is_none()
+    }
+
+    /// Whether it has no power, and still had some at `instant`.
+    pub(super) fn went_dark_after(&self, instant: Instant) -> bool {
+        self.0.state.lock().dark_since.is_some_and(|since| since > instant)
     }
 
     pub(super) fn process(&self) -> Option<Arc<Process>> {

@@ -106,12 +106,15 @@ impl Network {
         from.world().draw_ms(distance_ms + 1..=distance_ms + 2)
     }
 
+    pub(super) fn is_cut(&self, from: &Machine, to: &Machine) -> bool {
+        self.troubles(from, to).iter().any(|it| matches!(it, Trouble::Cut))
+    }
+
     /// Waits until frames get from one machine to the other.
     pub(super) async fn until_open(&self, from: &Machine, to: &Machine) {
         loop {
             let changed = self.changed.notified();
-            let is_cut = self.troubles(from, to).iter().any(|it| matches!(it, Trouble::Cut));
-            if !is_cut && from.has_power() && to.has_power() {
+            if !self.is_cut(from, to) && from.has_power() && to.has_power() {
                 return;
             }
             changed.await;

@@ -299,17 +299,21 @@ fn a_write_that_was_given_up_excuses_no_other_miss_while_the_cluster_is_verified
 }
 
 #[test]
-fn an_idle_client_outlives_every_node_that_it_began_with() {
-    check(0..8, Shape::default(), async |cluster| {
-        let caller = cluster.caller(EAST).await?;
-        // Writes go to the leaders, which are spread, so this connects it to every node.
-        for shard in cluster.map().shards.all() {
-            caller.mkdir_on(&format!("/{}", shard.0), shard).await?;
-            caller.must(format!("put /{0}/x {0}", shard.0)).await?;
-        }
-        for _ in 0..cluster.shape.voters {
-            replace_a_voter(cluster).await?;
-        }
-        caller.must("put /y 9").await.map(drop)
-    });
+fn a_client_that_is_idle_or_paused_outlives_every_node_that_it_began_with() {
+    for is_paused in [false, true] {
+        check(0..8, Shape::default(), async |cluster| {
+            let caller = cluster.caller(EAST).await?;
+            // Writes go to the leaders, which are spread, so this connects it to every node.
+            for shard in cluster.map().shards.all() {
+                caller.mkdir_on(&format!("/{}", shard.0), shard).await?;
+                caller.must(format!("put /{0}/x {0}", shard.0)).await?;
+            }
+            caller.machine.set_paused(is_paused);
+            for _ in 0..cluster.shape.voters {
+                replace_a_voter(cluster).await?;
+            }
+            caller.machine.set_paused(false);
+            caller.must("put /y 9").await.map(drop)
+        });
+    }
 }
