@@ -117,7 +117,9 @@ impl<M: Machine> Replica<M> {
         self.finish_hand_over(cx);
         self.replicate(cx);
         self.serve_reads(cx);
-        let (applied, replicated) = (self.applied_index(), self.replicated_index(cx));
+        // Followers that are away count too. Reading each tick of each group back from the disk, for
+        // each of them, would keep a region behind for many seconds after a cut.
+        let (applied, replicated) = (self.applied_index(), self.lowest_held(|_| true));
         self.raft.mut_store().evict(applied, replicated);
         self.show_seat(cx);
     }

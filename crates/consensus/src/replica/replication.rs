@@ -243,9 +243,13 @@ impl<M: Machine> Replica<M> {
 
     /// How far the logs reach of all followers that are in touch and can be served from this log.
     pub(super) fn replicated_index(&self, cx: &Context<M>) -> u64 {
+        self.lowest_held(|node| cx.links.is_in_touch(node))
+    }
+
+    /// The same among the followers that `counts` picks.
+    pub(super) fn lowest_held(&self, counts: impl Fn(NodeId) -> bool) -> u64 {
         let (cut, followers) = (self.tail().cut(), self.reign.iter().flat_map(|r| &r.followers));
-        let served =
-            followers.filter(|(node, f)| f.holds >= cut.index && cx.links.is_in_touch(**node));
+        let served = followers.filter(|(node, f)| f.holds >= cut.index && counts(**node));
         served.map(|(_, follower)| follower.holds).min().unwrap_or(u64::MAX)
     }
 

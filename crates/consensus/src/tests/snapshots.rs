@@ -192,3 +192,19 @@ fn a_node_is_handed_no_group_while_it_is_catching_up_in_another() {
     assert!(cluster.now_ms - start_ms > 1500, "the snapshot was too quick to show anything");
     cluster.wait(leads);
 }
+
+/// The voters' disks are made so slow that one read would show.
+#[test]
+fn small_entries_that_a_learner_missed_during_a_cut_are_not_read_from_the_disk() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4]), 1, Limits::default());
+    cluster.fill(5);
+    cluster.catch_up(4);
+    cluster.isolate(&[4]);
+    cluster.run(1000);
+    cluster.fill(500);
+    cluster.run(1000);
+    (1..=3).for_each(|id| cluster.server(id).disk_delay_ms = 2000);
+    cluster.cuts.clear();
+    cluster.run(1000);
+    assert_eq!(cluster.held(4, FIRST).unwrap().len(), 505);
+}
