@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::node::SetMap;
+use tidewater_protocol::node::{BadMap, SetMap};
 use tidewater_protocol::registry::{
     Drain, Heartbeat, ListDisks, Release, Succeed, Summons, VolumeChanges,
 };
@@ -101,7 +101,7 @@ impl Node {
         self: Arc<Self>,
         _: Context,
         call: SetMap,
-    ) -> Result<Result<(), String>, Failure> {
+    ) -> Result<Result<(), BadMap>, Failure> {
         if !self.is_primary() {
             return self.forward(GroupId::Registry, &call).await;
         }

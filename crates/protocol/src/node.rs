@@ -98,10 +98,21 @@ pub struct ReplicaStatus {
 }
 
 /// Replaces the map, if this one's version is the next. It is routed like a
-/// [`Mutate`](crate::write::Mutate), to the registry. The reply says why not.
+/// [`Mutate`](crate::write::Mutate), to the registry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetMap(pub ClusterMap);
-call!(SetMap => Result<(), String>);
+call!(SetMap => Result<(), BadMap>);
+
+/// Why the registry did not take a map.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum BadMap {
+    /// It was not made from the registry's map, which has this version.
+    #[error("the map has changed meanwhile, and is at version {0}")]
+    Outdated(u64),
+    /// It makes no sense, for this reason.
+    #[error("{0}")]
+    Invalid(String),
+}
 
 /// The operator's word that this node's disk is not old, so that it need not hear from voters that are
 /// gone for good. If the word is wrong, saved files may be lost.

@@ -13,7 +13,7 @@ use super::{Cluster, refusal, wait};
 use crate::output;
 
 /// List every disk, how full it is, and whether it answers
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin disks")]
 pub struct Disks {
     /// Print one JSON value
@@ -67,7 +67,7 @@ fn describe(map: &ClusterMap, disk: &DiskStatus) -> Described {
 }
 
 /// Add a disk to a storage node's configuration. It takes its share once the node is restarted
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin add-disk s7 /mnt/d:8TiB")]
 pub struct AddDisk {
     /// The node
@@ -94,7 +94,7 @@ pub fn disk(text: &str) -> Result<Disk> {
 /// Move everything off a storage node or a disk, and wait until it can be switched off
 ///
 /// This is refused if the rest of the region has too few machines or too little room.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin drain east-storage-3")]
 pub struct Drain {
     /// The names of nodes, or the ids of disks

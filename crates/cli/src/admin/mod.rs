@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use tidewater_client::Client;
 use tidewater_deploy::Deployment;
-use tidewater_protocol::node::SetMap;
+use tidewater_protocol::node::{BadMap, SetMap};
 use tidewater_protocol::{ClusterMap, GroupId, NodeId};
 use tokio::time::sleep;
 
@@ -17,6 +17,9 @@ use crate::process::Exit;
 use crate::times::duration;
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
+
+/// How often a command starts, if each time the map is changed under it.
+const MAX_STARTS: usize = 5;
 
 /// Shorter settings would fail calls that are merely under way.
 const MIN_SETTING: Duration = Duration::from_secs(1);
@@ -29,7 +32,7 @@ pub struct Admin {
     command: Command,
 }
 
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Subcommand)]
 enum Command {
     Disks(disks::Disks),
     Add(nodes::Add),
@@ -43,9 +46,23 @@ enum Command {
 }
 
 impl Admin {
+    /// A command starts over if another's change to the map gets in first. That may be the last word
+    /// of this same command, killed a moment ago.
     pub async fn run(self, options: &Options) -> Result<()> {
+        for _ in 1..MAX_STARTS {
+            match self.command.clone().run(options).await {
+                Err(error) if matches!(error.downcast_ref(), Some(BadMap::Outdated(_))) => {}
+                ended => return ended,
+            }
+        }
+        self.command.run(options).await
+    }
+}
+
+impl Command {
+    async fn run(self, options: &Options) -> Result<()> {
         let cluster = async || Cluster::connect(options).await;
-        match self.command {
+        match self {
             Command::Disks(command) => command.run(&cluster().await?).await,
             Command::Add(command) => command.run(&cluster().await?).await,
             Command::AddDisk(command) => command.run(&deployment(options)?),
@@ -60,7 +77,7 @@ impl Admin {
 }
 
 /// Change how long things are kept and waited for
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin set --retention 7d")]
 #[group(required = true, multiple = true)]
 struct Set {
@@ -111,11 +128,17 @@ impl Cluster<'_> {
         Ok(ClusterMap { version: map.version + 1, ..map })
     }
 
-    /// Returns once the change is in force, so that the next command starts from it.
+    /// Returns once the change is in force, or the one that got in first, so that the next command
+    /// starts from it.
     async fn set_map(&self, map: ClusterMap) -> Result<()> {
         let version = map.version;
-        self.client.call_leader(GroupId::Registry, &SetMap(map)).await?.map_err(refusal)?;
-        self.map_of_version(version).await.map(drop)
+        let verdict = self.client.call_leader(GroupId::Registry, &SetMap(map)).await?;
+        match verdict {
+            Ok(()) => self.map_of_version(version).await?,
+            Err(BadMap::Outdated(newer)) => self.map_of_version(newer).await?,
+            Err(BadMap::Invalid(reason)) => bail!(refusal(reason)),
+        };
+        Ok(verdict?)
     }
 
     async fn map_of_version(&self, at_least: u64) -> Result<ClusterMap> {

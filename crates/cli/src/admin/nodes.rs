@@ -25,7 +25,7 @@ const MIN_VOTERS: usize = 3;
 ///
 /// A storage node takes its share once it is started. A metadata node stands by until `replace` or
 /// `place` gives it work.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(after_help = "Examples:\n  tidewater admin add s9 10.0.0.9:7200 --disk /mnt/a:8TiB\n  \
                         tidewater admin add m4 10.0.0.4:7100 --data-dir /var/lib/tidewater")]
 pub struct Add {
@@ -66,7 +66,7 @@ impl Add {
 }
 
 /// Put a metadata node that stands by in the place of another, dead or alive, and remove that one
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin replace m1 m4")]
 pub struct Replace {
     /// The node that goes
@@ -78,9 +78,18 @@ pub struct Replace {
 impl Replace {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
         let map = cluster.next_map().await?;
-        let (old, new) = (node_named(&map, &self.old)?, node_named(&map, &self.new)?);
+        let new = node_named(&map, &self.new)?;
         let region = map.nodes[&new].region;
         let mut sets = map.sets(region).to_vec();
+        let old = match node_named(&map, &self.old) {
+            // An earlier run changed the map for the last time, but may not have got to the files.
+            Err(_) if sets.concat().contains(&new) => {
+                cluster.update_files(&map)?;
+                let Replace { old, new } = self;
+                return output::lines([format!("{new} has a place, and there is no node {old}.")]);
+            }
+            found => found?,
+        };
         // If only the new one has a place, this has been run before, and was interrupted.
         if !sets.iter().flatten().any(|&node| node == old || node == new) {
             bail!(refusal(format!("{} holds nothing in the region of {}", self.old, self.new)));
@@ -92,7 +101,7 @@ impl Replace {
 }
 
 /// Say which metadata nodes form the replica sets of their region, and wait until the shards have moved
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin place m1,m2,m3 m4,m5,m6")]
 pub struct Place {
     /// Each set, as names with commas between them
@@ -111,7 +120,7 @@ impl Place {
 }
 
 /// Take a node that holds nothing out of the cluster
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin drain s3 && tidewater admin remove s3")]
 pub struct Remove {
     /// The node
@@ -128,7 +137,7 @@ impl Remove {
 ///
 /// After a power cut of a majority, the voters wait to hear from all of the others. If one is gone for
 /// good, vouch for the rest. If a disk was in truth rolled back, saved files may be lost.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin vouch m1 m2")]
 pub struct Vouch {
     /// The nodes
@@ -189,6 +198,10 @@ impl Cluster<'_> {
         .await
     }
 
+    fn update_files(&self, map: &ClusterMap) -> Result<()> {
+        Ok(self.options.deployment().map_or(Ok(()), |deployment| deployment.follow(map))?)
+    }
+
     async fn remove(&self, name: &str) -> Result<()> {
         let mut map = self.next_map().await?;
         let id = node_named(&map, name)?;
@@ -210,7 +223,7 @@ impl Cluster<'_> {
         }
         map.nodes.remove(&id);
         self.set_map(map.clone()).await?;
-        self.options.deployment().map(|deployment| deployment.follow(&map)).transpose()?;
+        self.update_files(&map)?;
         output::lines([format!(
             "{name} is no longer part of the cluster, and can be switched off."
         )])

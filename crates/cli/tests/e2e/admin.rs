@@ -1,9 +1,14 @@
 //! Growing, shrinking and renewing a cluster while it is written to.
 
+use std::io::Write;
 use std::net::TcpListener;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tidewater_protocol::node::SetMap;
+use tidewater_protocol::{ClusterMap, GroupId};
 
 use crate::harness::{Cluster, eventually, noise};
 
@@ -83,6 +88,25 @@ fn every_metadata_node_is_replaced_one_at_a_time_and_nothing_is_lost() {
 }
 
 #[test]
+fn a_client_that_is_stopped_while_every_metadata_node_is_replaced_finds_the_new_ones() {
+    let cluster = Cluster::up("--regions 1 --storage-nodes 6 --shards 4");
+    let mut put = cluster.command("put - /f").stdin(Stdio::piped()).spawn().unwrap();
+    // This is more than a pipe holds, so afterwards it has connected and begun to read.
+    let contents = noise(1, 200_000);
+    put.stdin.as_mut().unwrap().write_all(&contents).unwrap();
+    kill_process(Pid::from_child(&put), Signal::STOP).unwrap();
+    for number in 1..=3 {
+        let (old, new) = (format!("east-meta-{number}"), format!("new-{number}"));
+        add_meta(&cluster, &new);
+        cluster.ok(&format!("admin replace {old} {new}"));
+        cluster.kill(&old);
+    }
+    kill_process(Pid::from_child(&put), Signal::CONT).unwrap();
+    assert!(put.wait().unwrap().success());
+    assert!(cluster.get("/f") == contents);
+}
+
+#[test]
 fn a_second_replica_set_takes_half_of_the_shards() {
     let cluster = Cluster::up("--regions 1 --storage-nodes 6 --shards 16");
     under_load(&cluster, || {
@@ -154,4 +178,35 @@ fn after_a_power_cut_that_one_voter_does_not_survive_the_others_wait_to_be_vouch
     cluster.fails("get /f - --timeout 3s", 75, "");
     cluster.ok("admin vouch east-meta-1 east-meta-2");
     assert_eq!(cluster.get("/f"), b"kept");
+}
+
+/// Does what a command does that is killed as soon as it has sent its change, which the nodes have
+/// then yet to act on.
+fn change_map_and_die(cluster: &Cluster, change: impl FnOnce(&mut ClusterMap)) {
+    let client = cluster.client("east");
+    eventually("every node has the map", || {
+        let status = cluster.block_on(client.status()).unwrap();
+        cluster.block_on(client.refresh_map()).unwrap();
+        status.nodes.values().all(|node| node.map_version == client.map().version)
+    });
+    let mut map = ClusterMap { version: client.map().version + 1, ..(*client.map()).clone() };
+    change(&mut map);
+    cluster.block_on(client.call_leader(GroupId::Registry, &SetMap(map))).unwrap().unwrap();
+}
+
+#[test]
+fn a_command_that_was_killed_can_be_run_again_at_once() {
+    let cluster = Cluster::small();
+    for hours in 1..=4 {
+        change_map_and_die(&cluster, |map| map.retention *= 2);
+        cluster.ok(&format!("admin set --retention {hours}h"));
+    }
+    add_meta(&cluster, "new");
+    cluster.ok("admin place new,east-meta-2,east-meta-3");
+    change_map_and_die(&cluster, |map| map.nodes.retain(|_, node| node.name != "east-meta-1"));
+    cluster.kill("east-meta-1");
+    cluster.ok("admin replace east-meta-1 new");
+    assert!(cluster.dev.nodes().iter().all(|node| node.name != "east-meta-1"));
+    add_meta(&cluster, "spare");
+    cluster.fails("admin replace east-meta-1 spare", 1, "there is no node");
 }

@@ -149,7 +149,8 @@ impl Cluster {
             }
             let leader = self.node(survey.leader(GroupId::Registry).ok_or("no registry")?);
             let reply = self.observer.call(leader.machine.name(), &SetMap(map.clone())).await;
-            reply.map_err(|failure| format!("the map was not taken: {failure}"))?
+            let verdict = reply.map_err(|failure| format!("the map was not taken: {failure}"))?;
+            verdict.map_err(|refusal| refusal.to_string())
         };
         self.world.until(PATIENCE, offer).await?;
         *self.map.lock() = map;

@@ -14,6 +14,7 @@ mod survey;
 mod tests;
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::node::BadMap;
 use tidewater_protocol::{ClusterMap, Time};
 use tidewater_store::{Fault, State};
 
@@ -38,7 +39,7 @@ pub enum Command {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Output {
     /// It was done, or why it was not.
-    Verdict(Result<(), String>),
+    Verdict(Result<(), BadMap>),
     /// What became of each amendment.
     Amended(Vec<Amended>),
 }
@@ -87,9 +88,12 @@ impl Registry {
         census.tick(&self.map, &self.catalog);
     }
 
-    fn set_map(&mut self, state: &mut dyn State, map: ClusterMap) -> Result<(), String> {
+    fn set_map(&mut self, state: &mut dyn State, map: ClusterMap) -> Result<(), BadMap> {
         if map != self.map {
-            check_successor(&self.map, &map)?;
+            if map.version != self.map.version + 1 {
+                return Err(BadMap::Outdated(self.map.version));
+            }
+            check_successor(&self.map, &map).map_err(BadMap::Invalid)?;
             MAP.put(state, &(), &map);
             self.map = map;
         }
@@ -99,9 +103,6 @@ impl Registry {
 
 fn check_successor(old: &ClusterMap, new: &ClusterMap) -> Result<(), String> {
     new.validate()?;
-    if new.version != old.version + 1 {
-        return Err(format!("the map has changed meanwhile, and is at version {}", old.version));
-    }
     if (new.cluster, new.shards, new.regions.len()) != (old.cluster, old.shards, old.regions.len())
     {
         return Err("a cluster keeps its id, its shards and its regions".into());
