@@ -47,6 +47,26 @@ whose load average was about 100 from other work. The coordinator's leader was a
   that they cannot reach the primary. They say so after 1.5 s without a word from *any* of its nodes, which one leader's failover does not cause.
   The price is that a cut of a few seconds leaves an outcome unknown that waiting would have settled.
 
+## When the nodes are replaced
+
+A client that learns the map only by asking is lost if all the nodes it knows go between two questions
+([two seeds](simulator-bugs.md) did that).
+
+| | A busy client | An idle one | One that is stopped |
+|---|---|---|---|
+| Ask more often, or ask every node after a failure | a smaller window | lost | lost |
+| Ask storage nodes and other regions too | found, if there are any | the same | the same |
+| Keep a long poll open | found | found, at five pings a second | gets one map |
+| **Nodes announce each map on the connections they have** | found | found | finds them in its socket |
+
+Only the last was built. It costs nothing while the map stands, and one map for each connection when it changes. A client is
+still lost if no node that it is connected to lives to see the next map, and it then asks nothing until the rest are gone too.
+The second row would narrow that further.
+
+An `admin` command that is killed may have sent a map that the nodes have yet to adopt, since they look twice a second. Run
+again at once, it built on the map before, and was told that the map had changed. Asking the registry's leader first would
+still lose to a change in flight, so the command starts over instead, up to five times.
+
 ## Paths
 
 A stale path first costs the cache, then the coordinator, whose replica may lag and give the same stale answer again. From the

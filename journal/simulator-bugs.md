@@ -71,10 +71,22 @@ read of an entry. Each unknown write now allows one more listing. The last must 
 
 With the first thirteen fixed, seeds 0 to 9,999 passed.
 
-## Still open after 100,000 seeds at ef845a4
+## What 100,000 seeds at ef845a4 left
 
-- **Stranded clients** (268372 and 290961). Every node that the client knew is replaced within seconds, and its call fails at
-  its timeout. We guessed that a `Hello` each second would end these; it took the count from 3 in 96,000 to 2 in 100,000,
-  which is no evidence of anything. In both, a known node was still in the map for some seconds of the call.
-- **The harness is too eager** (141177 at d1bd277). It requires a write to succeed 300 ms after a heal, when the learner has
-  yet to hear the primary's first reply. The refusal is right.
+**Stranded clients** (268372 and 290961). Every node that the client knew was destroyed within seconds, and its call failed
+at its timeout. We had guessed that a `Hello` each second would end these, and then that the client overlooked a known node
+that was still in the map. That node was in the map, but had no power.
+
+- In 290961 the last known node had a newer map for 1.6 s before it died, and answered the client three times meanwhile. But
+  no `Hello` was due when those calls began.
+- In 268372 the client was paused from before the first death until after the third. No way of asking could have helped.
+
+So nodes now [announce each new map](client-retries.md#when-the-nodes-are-replaced).
+
+**The simulator lost what a paused process had been sent**, if the sender lost power before the process woke. It asked whether
+frames could pass when they were read, not when they arrived. A kernel keeps them, as a test with `SIGSTOP` on real processes
+shows, and now the simulator does too.
+
+**The harness was too eager** (141177 at d1bd277). It required a write to succeed 300 ms after a heal, when the learner had
+yet to hear the primary's first reply. Now a region other than the primary may refuse it until 3 s after the last fault, and must
+then take it. Any other failure is still a violation. In that seed the second try succeeds, 50 ms later.
