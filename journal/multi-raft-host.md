@@ -55,6 +55,24 @@ unless it must go. If it does go, the receiver drops its snapshot as soon as the
 it. We could instead have every voter keep its log for the receiver. That would save the first snapshot too, but only
 when the old leader lives on, and it needs a new message and an expiry on each voter.
 
+## Catching up after a cut
+
+An audit saw writes from the north hang for 12 s after a cut of 38 s had healed. Such a write waits until its region's mark has
+passed it, so until *every* shard has caught up. A cut of an idle cluster did not show it: writes were back in 0.7 s. It takes
+recursive listings in the primary, each of which makes all 256 shards log a tick. A leader freed entries as soon as the followers
+*in touch* had them, so it then read them back one at a time, for each of six learners, and those reads led its profile.
+
+A leader now keeps them for followers that are away too: up to the same 512 KiB a group, and only while its log reaches them.
+
+| Real processes, at a load average of 70 to 110 on 32 cores | Before | After |
+|---|---|---|
+| From the heal to the north's first write, each run | 6.4, 9.9, 10.4, 12.8, 16.1 s | 2.0, 5.8, 6.5, 6.7 s |
+| One voter's CPU time meanwhile | 4.9 s | 1.7 and 2.5 s |
+| Its memory at the end of the cut | 169 MB | 233 and 234 MB |
+
+That only halves the wait. Each learner still spends about 1.9 s of CPU time catching up, and our guess is that the rest is that
+time on a crowded machine. Logging fewer ticks, or sending a snapshot where that is smaller than the log, would remove it.
+
 ## Measured
 
 Real processes on one 32-core machine that other work kept at a load average of 100 to 400, so the rates say little.
