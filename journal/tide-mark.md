@@ -72,3 +72,7 @@ really reached it ([simulator-bugs](simulator-bugs.md), 14).
 
 A node reports one safe time, the lowest over its shards, and not one for each shard. All members of a set hold
 the same shards, so little is lost.
+
+A cut can leave one learner behind the mark for as long as it lasts. That learner used to keep each read for 50 ms before it sent the
+client on. It now does so only while it hears the shard's leader. We saw this once the scenario that cuts during a move had been given
+slow disks, because by chance alone its 16 seeds had stopped catching `MarkPastIntent`. Now 4 of them do.

@@ -11,7 +11,9 @@ use tidewater_protocol::node::{CatchUp, Instant};
 use tidewater_protocol::read::{
     Answer, GetLayout, List, ListRemoved, Lookup, Resolve, StatDir, When,
 };
-use tidewater_protocol::{DirId, Failure, GroupId, Layout, No, RegionId, Time, Timed, call};
+use tidewater_protocol::{
+    DirId, Failure, GroupId, Layout, No, RegionId, ShardId, Time, Timed, call,
+};
 use tidewater_store::{Fault, State};
 use tidewater_tree::shard::{Query, Reading};
 use tidewater_tree::{Inspection, coordinator};
@@ -61,7 +63,7 @@ impl Node {
             When::At(time) => self.tick_to(shard, time).await?,
         }
         let mut reading = Reading::new(when);
-        let answer = self.read_until(shard, self.patience(), |it, state, now| {
+        let answer = self.read_until(shard, self.patience(shard), |it, state, now| {
             reading.poll(&query, it, state, now)
         });
         match answer.await? {
@@ -105,7 +107,7 @@ impl Node {
             return Ok(Ok(layout));
         }
         self.tick_to(file.home(), seen).await?;
-        self.read_until(file.home(), self.patience(), |shard, state, now| {
+        self.read_until(file.home(), self.patience(file.home()), |shard, state, now| {
             let is_final = shard.safe_time(now) >= seen;
             Ok(shard.files().layout(state, file)?.map(Ok).or(is_final.then_some(Err(No::NotFound))))
         })
@@ -213,7 +215,12 @@ impl Node {
         }
     }
 
-    fn patience(&self) -> Duration {
-        if self.is_primary() { PATIENCE } else { LEARNER_PATIENCE }
+    fn patience(&self, shard: ShardId) -> Duration {
+        match self.host.leader(shard.into()) {
+            _ if self.is_primary() => PATIENCE,
+            Some(_) => LEARNER_PATIENCE,
+            // Nothing is on its way, so the client had better ask another learner at once.
+            None => Duration::ZERO,
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Other regions lag, are cut off, and catch up.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
@@ -19,6 +20,7 @@ const AT_ONCE: Duration = Duration::from_millis(50);
 const NOT_AT_ONCE: &str = "a read had to wait";
 
 const FILES: usize = 4;
+const CUTS: usize = 3;
 
 fn three_regions() -> Shape {
     Shape { regions: 3, ..Shape::default() }
@@ -144,16 +146,29 @@ fn without_the_primary_writes_are_refused_and_reads_go_on() {
     });
 }
 
-/// The cut can fall between a prepare and its settle, and then leaves an intent in the region.
+/// The cut can fall between a prepare and its settle, and then leaves an intent in the region. That
+/// holds back the mark only if every shard has ticked in between, which on quick disks is rare. So after
+/// the first cut the primary's disks are slow, and a move outlasts a round of ticks.
 fn cut_off_during_a_move(seed: u64) -> Report {
     Cluster::run(seed, three_regions(), async |cluster| {
         plant(cluster).await?;
         let (world, west) = (&cluster.world, cluster.caller(WEST).await?);
         let cut_and_read = async {
-            sleep(world.draw_ms(500..1_000)).await;
-            let cut = world.afflict(Route::around(Side::Region(EAST)), Trouble::Cut);
-            sleep(Duration::from_secs(1)).await;
-            read_at_once(&west).await.map(|()| world.mend(cut))
+            let set_latency = |latency_ms: RangeInclusive<u64>| {
+                for node in cluster.nodes(EAST, NodeKind::Meta) {
+                    node.machine.set_disk_latency(latency_ms.clone());
+                }
+            };
+            for _ in 0..CUTS {
+                sleep(world.draw_ms(500..1_000)).await;
+                let cut = world.afflict(Route::around(Side::Region(EAST)), Trouble::Cut);
+                sleep(Duration::from_secs(1)).await;
+                read_at_once(&west).await?;
+                world.mend(cut);
+                set_latency(50..=100);
+            }
+            set_latency(cluster.shape.disk_latency_ms.clone());
+            Ok(())
         };
         move_and_list(cluster, &[EAST], cut_and_read).await.map(drop)
     })
