@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// Room for a number of calls and a number of bytes, within the room of a wider budget.
 ///
-/// Checking and charging are separate steps, so that a call which is answered at once writes to no
-/// counter that other threads share. Each thread can therefore overshoot by one call.
+/// Checking and charging are separate steps, so that counters which threads share are written once
+/// for a batch of calls, if at all. Each thread can therefore overshoot by one batch.
 pub struct Budget {
     max_calls: usize,
     max_bytes: usize,
@@ -29,13 +29,11 @@ impl Budget {
         })
     }
 
-    /// Takes room until the charge is dropped.
-    pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
-        for budget in self.chain() {
-            budget.calls.fetch_add(1, Relaxed);
-            budget.bytes.fetch_add(bytes, Relaxed);
-        }
-        Charge { budget: self.clone(), bytes }
+    /// Takes room for that many calls and bytes, until the charge is changed or dropped.
+    pub fn charge(self: &Arc<Self>, calls: usize, bytes: usize) -> Charge {
+        let mut charge = Charge { budget: self.clone(), calls: 0, bytes: 0 };
+        charge.set(calls, bytes);
+        charge
     }
 
     fn chain(&self) -> impl Iterator<Item = &Budget> {
@@ -43,17 +41,28 @@ impl Budget {
     }
 }
 
-/// One call's share of a [`Budget`].
+/// A share of a [`Budget`].
 pub struct Charge {
     budget: Arc<Budget>,
+    calls: usize,
     bytes: usize,
+}
+
+impl Charge {
+    pub fn set(&mut self, calls: usize, bytes: usize) {
+        if (calls, bytes) != (self.calls, self.bytes) {
+            // Sums that wrap make one addition do for growing and for shrinking.
+            for budget in self.budget.chain() {
+                budget.calls.fetch_add(calls.wrapping_sub(self.calls), Relaxed);
+                budget.bytes.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+            }
+            (self.calls, self.bytes) = (calls, bytes);
+        }
+    }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        for budget in self.budget.chain() {
-            budget.calls.fetch_sub(1, Relaxed);
-            budget.bytes.fetch_sub(self.bytes, Relaxed);
-        }
+        self.set(0, 0);
     }
 }

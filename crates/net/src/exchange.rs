@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
-use std::task::{Poll, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::future::poll_fn;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::{Frame, FrameReceiver, FrameSender};
+use crate::{Connection, Frame, FrameSender};
 
 /// A batch ends once it is this large. What stays in the outbox can still be withdrawn.
 const BATCH_BYTES: usize = 256 << 10;
@@ -98,14 +98,25 @@ impl Outbox {
     }
 }
 
-/// Sends what is in the outbox and hands what arrives to `deliver`, until the connection fails.
-/// Nothing is read unless `may_read` agrees, and only sending may make it change its mind.
+/// A dialer's or a server's part in an [`exchange`].
+pub trait End {
+    /// Whether more may be read. Only sending may turn a no into a yes.
+    fn may_read(&self) -> bool {
+        true
+    }
+
+    /// Takes the frames that have arrived.
+    fn deliver(&mut self, frames: Vec<Frame>);
+
+    /// Goes on with its own work. What that adds to the outbox is sent next, all together.
+    fn advance(&mut self, _: &mut Context<'_>) {}
+}
+
+/// Sends what is in the outbox and hands what arrives to `end`, until the connection fails.
 pub async fn exchange(
-    sender: Box<dyn FrameSender>,
-    receiver: Box<dyn FrameReceiver>,
+    Connection { sender, receiver, .. }: Connection,
     outbox: &Outbox,
-    may_read: impl Fn() -> bool,
-    mut deliver: impl FnMut(Vec<Frame>),
+    end: &mut impl End,
 ) -> io::Error {
     let mut sending = pin!(send_forever(sender, outbox));
     let mut batches = pin!(stream::unfold(receiver, |mut receiver| async move {
@@ -113,22 +124,21 @@ pub async fn exchange(
     }));
     poll_fn(|context| {
         loop {
+            // Sending comes last, so nothing that is queued before it need wake this task again.
+            outbox.0.lock().writer = None;
             let mut starved = false;
-            if may_read() {
+            if end.may_read() {
                 match batches.poll_next_unpin(context) {
-                    Poll::Ready(Some(Ok(frames))) => {
-                        // Sending comes next, so the answers need not wake this task again.
-                        outbox.0.lock().writer = None;
-                        deliver(frames);
-                    }
+                    Poll::Ready(Some(Ok(frames))) => end.deliver(frames),
                     Poll::Ready(Some(Err(error))) => return Poll::Ready(error),
                     Poll::Ready(None) | Poll::Pending => starved = true,
                 }
             }
+            end.advance(context);
             if let Poll::Ready(error) = sending.as_mut().poll(context) {
                 return Poll::Ready(error);
             }
-            if starved || !may_read() {
+            if starved || !end.may_read() {
                 return Poll::Pending;
             }
         }

@@ -19,7 +19,9 @@ mod pulse;
 mod repeats;
 mod router;
 mod server;
+mod session;
 mod tls;
+mod waiting;
 
 pub use cluster_file::{ClusterFile, ConfigError, RegionEntry, Routes, check_address, read_toml};
 pub use env::{Env, Task};

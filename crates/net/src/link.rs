@@ -15,7 +15,7 @@ use tidewater_protocol::{Failure, HashMap, NodeId, Role};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::exchange::{Outbox, exchange};
+use crate::exchange::{End, Outbox, exchange};
 use crate::{Connection, Env, Frame, FrameKind};
 
 /// How often a server is pinged while it owes an answer or a notice is unconfirmed.
@@ -218,16 +218,17 @@ impl Link {
         forgotten.is_some()
     }
 
-    async fn converse(&self, Connection { sender, receiver, .. }: Connection) {
+    async fn converse(&self, connection: Connection) {
         {
             let mut state = self.state.lock();
             state.down = None;
             state.silent_since = None;
         }
+        let mut end = self;
         // The connection is gone before any call fails, so that an unsent call stays unsent.
         let down = tokio::select! {
             biased;
-            error = exchange(sender, receiver, &self.outbox, || true, |batch| self.deliver(batch)) => {
+            error = exchange(connection, &self.outbox, &mut end) => {
                 tracing::debug!(address = %self.address, %error, "connection closed");
                 None
             }
@@ -237,25 +238,6 @@ impl Link {
             }
         };
         self.fail_calls(down);
-    }
-
-    fn deliver(&self, frames: Vec<Frame>) {
-        if let Some(hear) = self.audience.get() {
-            let news = frames.iter().filter(|frame| frame.kind == FrameKind::Notice);
-            news.for_each(|frame| hear(&frame.message));
-        }
-        let mut state = self.state.lock();
-        state.silent_since = None;
-        state.heard = true;
-        let answers: Vec<_> = frames
-            .into_iter()
-            .filter(|frame| matches!(frame.kind, FrameKind::Reply | FrameKind::Failure))
-            .filter_map(|frame| Some((state.calls.remove(&frame.id)?, frame)))
-            .collect();
-        drop(state);
-        for (caller, frame) in answers {
-            drop(caller.send(Ok(frame)));
-        }
     }
 
     /// Pings the server while anything is outstanding, and returns if it stops answering.
@@ -288,6 +270,27 @@ impl Link {
         state.down = down.map(|failure| Down { failure, last_tried });
         if state.down.is_none() {
             state.silent_since = None;
+        }
+    }
+}
+
+impl End for &Link {
+    fn deliver(&mut self, frames: Vec<Frame>) {
+        if let Some(hear) = self.audience.get() {
+            let news = frames.iter().filter(|frame| frame.kind == FrameKind::Notice);
+            news.for_each(|frame| hear(&frame.message));
+        }
+        let mut state = self.state.lock();
+        state.silent_since = None;
+        state.heard = true;
+        let answers: Vec<_> = frames
+            .into_iter()
+            .filter(|frame| matches!(frame.kind, FrameKind::Reply | FrameKind::Failure))
+            .filter_map(|frame| Some((state.calls.remove(&frame.id)?, frame)))
+            .collect();
+        drop(state);
+        for (caller, frame) in answers {
+            drop(caller.send(Ok(frame)));
         }
     }
 }

@@ -22,8 +22,11 @@ pub struct Context {
     pub payload: Bytes,
 }
 
-/// A running handler. It yields the encoded reply and the reply's payload.
-pub(crate) type Handling = BoxFuture<'static, Result<(Bytes, Bytes), Failure>>;
+/// An encoded reply and its payload.
+pub(crate) type Handled = Result<(Bytes, Bytes), Failure>;
+
+/// A running handler.
+pub(crate) type Handling = BoxFuture<'static, Handled>;
 
 type Handler<T> = Box<dyn Fn(Context, &[u8]) -> Result<T, Failure> + Send + Sync>;
 
@@ -33,7 +36,7 @@ type Handler<T> = Box<dyn Fn(Context, &[u8]) -> Result<T, Failure> + Send + Sync
 /// `async fn stat(self: Arc<Self>, _: Context, call: Stat) -> Result<Attributes, Failure>` is added
 /// by `router.on(&node, Node::stat)`.
 ///
-/// A handler runs on its connection's task until it first waits, so it must not block. It runs to
+/// A handler runs on its connection's task, so it must neither block nor compute for long. It runs to
 /// its end even if the caller goes away, so it must bound its own waits.
 #[derive(Default)]
 pub struct Router {

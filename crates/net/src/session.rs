@@ -1,0 +1,195 @@
+//! The server's end of one connection.
+//!
+//! All its calls run on the connection's own task, those that wait too. So calls that came together
+//! and wait for the same thing cost one wake and one write, and share nothing with other cores.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use tidewater_protocol::{Failure, Role, codec};
+use tokio::sync::watch;
+
+use crate::budget::{Budget, Charge};
+use crate::exchange::{End, Outbox, exchange};
+use crate::pulse::Pulse;
+use crate::repeats::Repeats;
+use crate::router::Handled;
+use crate::waiting::{Started, Waiting};
+use crate::{Connection, Env, Frame, FrameKind, Router};
+
+/// A connection is not read while this much waits to be sent on it.
+const MAX_UNSENT_FRAMES: usize = 4096;
+const MAX_UNSENT_BYTES: usize = 32 << 20;
+
+/// A call this large gets its own task at once, since its handler will take a while.
+const INLINE_BYTES: usize = 64 << 10;
+
+/// After this many answers they are sent, and other tasks get a turn.
+const ANSWERS_IN_A_TURN: usize = 128;
+
+/// Answers calls until the connection fails or the server is `stopped`, and lets those end that had begun.
+pub async fn converse(
+    env: Env,
+    router: Arc<Router>,
+    budget: Arc<Budget>,
+    connection: Connection,
+    mut stopped: watch::Receiver<()>,
+) {
+    let (outbox, role) = (Outbox::default(), Arc::new(connection.role.clone()));
+    let news = router.news.clone().filter(|_| !matches!(*role, Role::Node(_)));
+    let mut session = Session {
+        env,
+        router,
+        role,
+        outbox: &outbox,
+        repeats: Repeats::default(),
+        pulse: Pulse::new(),
+        waiting: Waiting::default(),
+        charge: budget.charge(0, 0),
+        budget,
+    };
+    tokio::select! {
+        biased;
+        _ = stopped.changed() => {}
+        () = pass_on(news, &outbox) => {}
+        error = exchange(connection, &outbox, &mut session) => {
+            tracing::debug!(role = ?session.role, %error, "connection closed");
+        }
+    }
+    drop((stopped, outbox.withdraw_all()));
+    while session.waiting.calls() > 0 {
+        drop(poll_fn(|context| session.waiting.poll_next(context)).await);
+        session.settle();
+    }
+}
+
+/// Never returns. A client that does not read what it has been sent misses the news.
+async fn pass_on(news: Option<watch::Receiver<Bytes>>, outbox: &Outbox) {
+    if let Some(mut news) = news {
+        news.mark_unchanged();
+        while news.changed().await.is_ok() {
+            let message = news.borrow_and_update().clone();
+            if !is_backed_up(outbox) && Frame::check_size(message.len(), 0).is_ok() {
+                outbox.push(Frame { message, ..Frame::empty(FrameKind::Notice, 0) });
+            }
+        }
+    }
+    std::future::pending().await
+}
+
+fn is_backed_up(outbox: &Outbox) -> bool {
+    outbox.holds(MAX_UNSENT_FRAMES, MAX_UNSENT_BYTES)
+}
+
+struct Session<'a> {
+    env: Env,
+    router: Arc<Router>,
+    role: Arc<Role>,
+    outbox: &'a Outbox,
+    repeats: Repeats,
+    pulse: Pulse,
+    waiting: Waiting,
+    budget: Arc<Budget>,
+    /// For all that are waiting.
+    charge: Charge,
+}
+
+impl End for Session<'_> {
+    fn may_read(&self) -> bool {
+        !is_backed_up(self.outbox)
+    }
+
+    fn deliver(&mut self, frames: Vec<Frame>) {
+        if self.pulse.is_due(&frames) {
+            self.outbox.push(Frame::empty(FrameKind::Pong, 0));
+        }
+        for frame in frames {
+            if self.repeats.is_new(frame.id) {
+                self.handle(frame);
+            }
+        }
+    }
+
+    fn advance(&mut self, context: &mut Context<'_>) {
+        let mut answers = 0;
+        while let Poll::Ready((id, result)) = self.waiting.poll_next(context) {
+            self.answer(id, result);
+            answers += 1;
+            if answers == ANSWERS_IN_A_TURN {
+                context.waker().wake_by_ref();
+                break;
+            }
+        }
+        self.settle();
+    }
+}
+
+impl Session<'_> {
+    fn settle(&mut self) {
+        self.charge.set(self.waiting.calls(), self.waiting.bytes());
+    }
+
+    fn handle(&mut self, frame: Frame) {
+        match frame.kind {
+            FrameKind::Call => self.start(frame),
+            FrameKind::Ping => self.outbox.push(Frame::empty(FrameKind::Pong, frame.id)),
+            FrameKind::Notice => {
+                if let Err(failure) = self.router.notice(&self.role, frame) {
+                    tracing::debug!(role = ?self.role, %failure, "dropped a notice");
+                }
+            }
+            FrameKind::Reply | FrameKind::Failure | FrameKind::Pong => {}
+        }
+    }
+
+    fn start(&mut self, frame: Frame) {
+        let (id, bytes) = (frame.id, frame.size_bytes());
+        if !self.budget.has_room(bytes) {
+            return self.answer(id, Err(Failure::Busy));
+        }
+        let handling = match self.router.call(&self.role, frame) {
+            Ok(handling) if bytes >= INLINE_BYTES => Box::pin(self.env.spawn_owned(handling)),
+            Ok(handling) => handling,
+            Err(failure) => return self.answer(id, Err(failure)),
+        };
+        if let Some((id, result)) = self.waiting.start(Started { id, bytes, handling }) {
+            self.answer(id, result);
+        }
+    }
+
+    fn answer(&self, id: u64, result: Handled) {
+        let reply = result.and_then(|(message, payload)| {
+            Frame::check_size(message.len(), payload.len())?;
+            let payload = self.charge_until_sent(payload)?;
+            Ok(Frame { message, payload, ..Frame::empty(FrameKind::Reply, id) })
+        });
+        self.outbox.push(reply.unwrap_or_else(|failure| Frame {
+            message: codec::encode(&failure).into(),
+            ..Frame::empty(FrameKind::Failure, id)
+        }));
+    }
+
+    fn charge_until_sent(&self, payload: Bytes) -> Result<Bytes, Failure> {
+        if payload.is_empty() {
+            return Ok(payload);
+        }
+        if !self.budget.has_room(payload.len()) {
+            return Err(Failure::Busy);
+        }
+        Ok(Bytes::from_owner(Charged { _charge: self.budget.charge(1, payload.len()), payload }))
+    }
+}
+
+/// A payload that counts against a budget for as long as it exists.
+struct Charged {
+    payload: Bytes,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.payload
+    }
+}
