@@ -10,7 +10,7 @@ use tidewater_net::{Env, Peer, Peers, Task};
 use tidewater_protocol::NodeId;
 use tidewater_store::Fault;
 use tokio::sync::mpsc::Receiver;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::job::Done;
 use crate::links::PULSE;
@@ -40,6 +40,10 @@ impl Addresses {
 
     pub fn set(&self, node: NodeId, address: &str) {
         self.known.write().insert(node, self.peers.node(node, address).lane(LANE));
+    }
+
+    pub fn of(&self, node: NodeId) -> Option<Peer> {
+        self.known.read().get(&node).cloned()
     }
 
     /// A node that was away while its leader joined has no other way to learn where that one is.
@@ -72,7 +76,7 @@ impl<M: Machine> Driver<M> {
         let mut pulses = interval(PULSE);
         pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let mut pulse_is_due = false;
+            let (mut pulse_is_due, gathering) = (false, self.node.next_envelope_in());
             tokio::select! {
                 biased;
                 _ = pulses.tick() => pulse_is_due = true,
@@ -83,6 +87,7 @@ impl<M: Machine> Driver<M> {
                 },
                 Some(envelope) = envelopes.recv() => self.deliver(envelope),
                 () = std::future::ready(()), if self.node.has_work() => {}
+                () = sleep(gathering.unwrap_or_default()), if gathering.is_some() => {}
             }
             // The tasks that are ready to run may have more for this turn, and then share its packets.
             tokio::task::yield_now().await;

@@ -1,13 +1,15 @@
 //! The part of a replica that the rest of the server sees.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use parking_lot::RwLock;
-use tidewater_protocol::{Failure, GroupId, HashMap, NodeId, Time};
+use parking_lot::{Mutex, RwLock};
+use tidewater_protocol::{Failure, GroupId, NodeId, ShardCount, ShardId, Time};
 use tidewater_store::{Fault, Overlay, State};
 use tokio::sync::watch;
 
+use crate::reads::Standing;
 use crate::{Clock, Placement};
 
 /// A deterministic state machine. All that it keeps in memory must follow from its [`State`].
@@ -60,7 +62,7 @@ pub struct Status {
     pub caught_up: bool,
     /// The index of its last applied entry.
     pub applied: u64,
-    /// Its log time.
+    /// The log time of that entry.
     pub time: Time,
     /// How many entries its log holds.
     pub log_entries: u64,
@@ -77,22 +79,26 @@ pub struct Contents<M> {
 pub struct Group<M> {
     /// Nothing while the replica is blank: before its first snapshot, and after its removal.
     pub contents: RwLock<Option<Contents<M>>>,
-    /// Follows the log time of the contents.
+    /// The time through which the contents are sealed. It falls only when they are replaced.
+    pub sealed_ns: AtomicU64,
+    /// Follows the time that readers are shown.
     pub time: watch::Sender<Option<Time>>,
+    pub standing: Mutex<Standing>,
 }
 
 impl<M> Group<M> {
     pub fn read<R>(&self, read: impl FnOnce(&M, &dyn State, Time) -> R) -> Result<R, Failure> {
         let contents = self.contents.read();
         let Contents { machine, state, time } = contents.as_ref().ok_or(Failure::NotHere)?;
-        Ok(read(machine, state, *time))
+        Ok(read(machine, state, Time(self.sealed_ns.load(Ordering::Acquire)).max(*time)))
     }
 }
 
 /// All that a node shows without being asked.
 pub struct Shared<M> {
     pub clock: Clock,
-    pub groups: RwLock<HashMap<GroupId, Arc<Group<M>>>>,
+    /// By number, so that finding one writes to no memory that threads share.
+    groups: Box<[OnceLock<Arc<Group<M>>>]>,
     pub seats: watch::Sender<Seats>,
     /// Rung after each turn in which anything was applied.
     pub applied: watch::Sender<()>,
@@ -100,17 +106,26 @@ pub struct Shared<M> {
 
 impl<M> Shared<M> {
     pub fn new() -> Shared<M> {
-        let (groups, seats, applied) = Default::default();
-        Shared { clock: Clock::new(), groups, seats, applied }
+        let last = GroupId::Shard(ShardId(ShardCount::MAX - 1)).number();
+        let (groups, (seats, applied)) = ((0..=last).map(|_| OnceLock::new()), Default::default());
+        Shared { clock: Clock::new(), groups: groups.collect(), seats, applied }
     }
 
-    pub fn group(&self, group: GroupId) -> Result<Arc<Group<M>>, Failure> {
-        self.groups.read().get(&group).cloned().ok_or(Failure::NotHere)
+    pub fn group(&self, group: GroupId) -> Result<&Group<M>, Failure> {
+        let place = self.groups.get(group.number() as usize);
+        place.and_then(OnceLock::get).map(Arc::as_ref).ok_or(Failure::NotHere)
+    }
+
+    /// Whether any cluster could have such a group.
+    pub fn has_place_for(&self, group: GroupId) -> bool {
+        (group.number() as usize) < self.groups.len()
     }
 
     pub fn add_group(&self, group: GroupId) -> Arc<Group<M>> {
-        let added = Arc::new(Group { contents: RwLock::new(None), time: watch::Sender::new(None) });
-        self.groups.write().insert(group, added.clone());
-        added
+        let blank = || {
+            let (contents, sealed_ns, time, standing) = Default::default();
+            Arc::new(Group { contents, sealed_ns, time, standing })
+        };
+        self.groups[group.number() as usize].get_or_init(blank).clone()
     }
 }

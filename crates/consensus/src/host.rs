@@ -11,10 +11,12 @@ use tidewater_store::{Fault, State};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
+use crate::confirmer::confirm_reads;
 use crate::driver::{Addresses, Driver};
 use crate::group::Shared;
 use crate::message::Envelope;
 use crate::node::{Node, Request};
+use crate::reads::{Ask, Reader, Reads};
 use crate::replica::Proposal;
 use crate::{Clock, Config, Disks, Machine, Placement, Seats, Status};
 
@@ -40,6 +42,7 @@ struct Handles<M: Machine> {
     shared: Arc<Shared<M>>,
     addresses: Arc<Addresses>,
     requests: mpsc::Sender<Request<M>>,
+    readers: mpsc::Sender<(GroupId, Reader)>,
     envelopes: mpsc::Sender<(NodeId, Envelope)>,
     proposal_room: Arc<Semaphore>,
     fault: watch::Receiver<Option<Fault>>,
@@ -65,6 +68,7 @@ impl<M: Machine> Host<M> {
     ) -> Result<Host<M>, Fault> {
         let shared = Arc::new(Shared::new());
         let addresses = Arc::new(Addresses::new(peers.clone(), &config));
+        let reads = Reads::new(config.node, shared.clone());
         let (boot, shown, used) = (env.random(), shared.clone(), disks.clone());
         let recover = move || Node::recover(&config, &used, boot, shown, Box::new(load));
         let node = env.blocking(recover).await?;
@@ -79,12 +83,25 @@ impl<M: Machine> Host<M> {
                 report.send_replace(Some(fault));
             }
         });
+        let (readers, queued_readers) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let applied = shared.applied.subscribe();
+        env.spawn(confirm_reads(reads, queued_readers, applied, addresses.clone()));
         let proposal_room = Arc::new(Semaphore::new(PROPOSAL_ROOM_BYTES));
-        Ok(Host(Arc::new(Handles { shared, addresses, requests, envelopes, proposal_room, fault })))
+        Ok(Host(Arc::new(Handles {
+            shared,
+            addresses,
+            requests,
+            readers,
+            envelopes,
+            proposal_room,
+            fault,
+        })))
     }
 
-    /// Adds the handler for what other hosts send.
+    /// Adds the handlers for what other hosts send.
     pub fn routes(&self, router: &mut Router) {
+        router
+            .on(&self.0.shared, |shared, _, ask: Ask| std::future::ready(Ok(ask.answer(&shared))));
         let envelopes = self.0.envelopes.clone();
         router.on_notice(move |context, envelope: Envelope| {
             if let Role::Node(from) = *context.role {
@@ -114,18 +131,19 @@ impl<M: Machine> Host<M> {
         let bytes = (command.len() + PROPOSAL_OVERHEAD_BYTES) as u32;
         let room = self.0.proposal_room.clone().try_acquire_many_owned(bytes);
         let (proposal, outcome) = Proposal::new(command, room.map_err(|_| Failure::Busy)?);
-        self.offer(Request::Propose(group, proposal))?;
+        offer(&self.0.requests, Request::Propose(group, proposal))?;
         outcome.await.unwrap_or(Err(Failure::Lost))
     }
 
     /// Waits until this replica has applied all that was committed before the call, so that a
     /// [`Host::read`] after it is linearizable. Any member can, at one round trip to the voters.
+    /// It gives up after about a second.
     pub async fn confirm(&self, group: GroupId) -> Result<(), Failure> {
         if planted::is(Bug::ReadWithoutConfirming) {
             return Ok(());
         }
         let (reply, outcome) = oneshot::channel();
-        self.offer(Request::Confirm(group, reply))?;
+        offer(&self.0.readers, (group, reply))?;
         outcome.await.unwrap_or(Err(Failure::Behind))
     }
 
@@ -162,10 +180,10 @@ impl<M: Machine> Host<M> {
         self.0.shared.seats.borrow().get(&group)?.leader
     }
 
-    /// Has every group that this node leads log a tick, unless its log reaches `at_least` already.
-    /// It does not wait for them.
-    pub async fn tick(&self, at_least: Time) {
-        self.tell(Request::Tick(at_least)).await;
+    /// Has every group that this node leads *seal* a time of `at_least` or later: all its members
+    /// will take their state for that of that time, with no entry. It does not wait for them.
+    pub async fn seal(&self, at_least: Time) {
+        self.tell(Request::Seal(at_least)).await;
     }
 
     /// Says where a node listens.
@@ -211,15 +229,15 @@ impl<M: Machine> Host<M> {
         fault.unwrap_or_else(|| Fault("the driver has gone".into()))
     }
 
-    fn offer(&self, request: Request<M>) -> Result<(), Failure> {
-        self.0.requests.try_send(request).map_err(|error| match error {
-            TrySendError::Full(_) => Failure::Busy,
-            TrySendError::Closed(_) => Failure::Unreachable,
-        })
-    }
-
     /// A driver that has stopped has said why through [`Host::failed`].
     async fn tell(&self, request: Request<M>) {
         drop(self.0.requests.send(request).await);
     }
+}
+
+fn offer<T>(queue: &mpsc::Sender<T>, item: T) -> Result<(), Failure> {
+    queue.try_send(item).map_err(|error| match error {
+        TrySendError::Full(_) => Failure::Busy,
+        TrySendError::Closed(_) => Failure::Unreachable,
+    })
 }

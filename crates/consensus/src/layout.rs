@@ -14,6 +14,7 @@ use tidewater_store::{Fault, Store};
 
 use crate::members::Members;
 use crate::message::{MAX_NUMBER, Position};
+use crate::replica::Seal;
 use crate::{Mark, Placement};
 
 /// A key in the store that the host leaves to the server that uses it.
@@ -29,13 +30,17 @@ const STATES: u8 = 1;
 const MAX_GENERATION: u32 = 1 << 31;
 
 /// The header of the log.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Header {
     /// Names the write that it came with.
     pub mark: Mark,
     /// The nonce of the last process that could not be sure of this log. A proof lasts for one
     /// lineage, so starting a new one makes every replica unproven.
     pub lineage: u64,
+    /// The node's clock, which is past every time that it has helped to seal.
+    pub clock: Time,
+    /// The latest seals of the groups in which it is a learner.
+    pub seals: Vec<(GroupId, Seal)>,
 }
 
 /// A group's record in the log.

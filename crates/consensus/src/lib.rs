@@ -6,10 +6,12 @@
 //!   through `handle_*`, and envelopes and disk jobs come out through `poll_*`. The `raft` crate
 //!   decides what is appended, committed and voted for. When to do so is decided here.
 //! * `driver` is the one task that connects the protocol to the machine it runs on.
+//! * `reads` confirms that a replica is up to date. It runs beside the driver, in the `confirmer`.
 //! * [`Disks`] are three small traits, and [`open`] gives the real ones.
 
 mod clock;
 mod config;
+mod confirmer;
 mod disks;
 mod driver;
 mod group;
@@ -22,6 +24,7 @@ mod members;
 pub mod memory;
 mod message;
 mod node;
+mod reads;
 mod real;
 mod replica;
 #[cfg(test)]

@@ -28,6 +28,11 @@ pub const WINDOW_BYTES: u64 = 8 << 20;
 /// An envelope is closed once it is this large.
 const ENVELOPE_BYTES: usize = 1 << 20;
 
+/// What is sent to a peer that is no voter gathers for this long, unless it is large or has a seal.
+/// No commit waits for such a peer, and its region's mark moves only with seals.
+const GATHER: Duration = Duration::from_millis(10);
+const GATHER_BYTES: u64 = 64 << 10;
+
 #[derive(Default)]
 struct Link {
     boot: Option<u64>,
@@ -45,6 +50,9 @@ struct Link {
     received_bytes: u64,
     outbox: Vec<(GroupId, Message)>,
     owes_envelope: bool,
+    gathers: bool,
+    /// When the outbox is next sent.
+    due: Time,
 }
 
 impl Link {
@@ -90,6 +98,8 @@ impl Links {
     pub fn send(&mut self, to: NodeId, group: GroupId, message: Message) {
         if let Some(link) = self.links.get_mut(&to).filter(|link| link.boot.is_some()) {
             link.queued_bytes += message.size_bytes() as u64;
+            link.owes_envelope |= matches!(message, Message::Sealed(_))
+                || link.queued_bytes - link.sent_bytes >= GATHER_BYTES;
             link.outbox.push((group, message));
         }
     }
@@ -134,12 +144,19 @@ impl Links {
     }
 
     /// Owes an envelope to each of `partners`, and to whoever else is calling. Forgets the rest.
-    pub fn beat(&mut self, partners: &BTreeSet<NodeId>) {
+    pub fn beat(&mut self, partners: &BTreeSet<NodeId>, voters: &BTreeSet<NodeId>) {
         self.links.retain(|node, link| link.heard_for > 0 || partners.contains(node));
         for &node in partners.iter().filter(|&&node| node != self.me) {
             self.links.entry(node).or_default();
         }
-        self.links.values_mut().for_each(|link| link.owes_envelope = true);
+        for (node, link) in &mut self.links {
+            (link.owes_envelope, link.gathers) = (true, !voters.contains(node));
+        }
+    }
+
+    /// When the first of the envelopes that are being gathered is due.
+    pub fn next_due(&self) -> Option<Time> {
+        self.links.values().filter(|link| !link.outbox.is_empty()).map(|link| link.due).min()
     }
 
     /// The origin of a peer's wall clock, while it can be heard.
@@ -153,8 +170,10 @@ impl Links {
         wall: Time,
         willing: bool,
     ) -> Option<(NodeId, Envelope)> {
-        let mut links = self.links.iter_mut();
-        let (&to, link) = links.find(|(_, link)| link.owes_envelope || !link.outbox.is_empty())?;
+        let now = clock.now();
+        let is_due =
+            |link: &Link| link.owes_envelope || (!link.outbox.is_empty() && link.due <= now);
+        let (&to, link) = self.links.iter_mut().find(|(_, link)| is_due(link))?;
         let mut bytes = 0;
         let fitting = link.outbox.iter().take_while(|(_, message)| {
             let fits = bytes < ENVELOPE_BYTES;
@@ -164,11 +183,12 @@ impl Links {
         let count = fitting.count();
         let left = link.outbox.split_off(count);
         link.sent_bytes += bytes as u64;
-        link.owes_envelope = false;
+        link.owes_envelope = !left.is_empty();
+        link.due = if link.gathers { now + GATHER } else { now };
         let envelope = Envelope {
             from_boot: self.boot,
             to_boot: link.boot,
-            clock: clock.now(),
+            clock: now,
             wall,
             sent_bytes: link.sent_bytes,
             received_bytes: link.received_bytes,

@@ -7,6 +7,7 @@ use tidewater_protocol::{GroupId, NodeId, Time, call, codec};
 use crate::Placement;
 use crate::layout::Applied;
 use crate::members::Members;
+use crate::replica::Seal;
 
 /// No honest term or index comes near this, and sums below it cannot overflow.
 pub const MAX_NUMBER: u64 = 1 << 62;
@@ -67,10 +68,12 @@ pub enum Message {
     /// From a leader that hands over: stand for election now.
     Succeed { term: u64 },
 
-    /// From a replica with reads waiting.
-    Ask { round: u64 },
-    /// The sender's term, if it is proven, and its claim if it leads.
-    Answer { round: u64, term: Option<u64>, claim: Option<Claim> },
+    /// From the leader, to the voters: it would seal this time.
+    Motion { term: u64, time: Time },
+    /// The answer to a motion, if the sender upholds it.
+    Uphold { term: u64, time: Time },
+    /// From the leader, to all members.
+    Sealed(Seal),
 
     /// From a replica that is unsure of its past, or of its membership.
     Inquire,
@@ -81,15 +84,6 @@ pub enum Message {
     Pull { index: u64, from: Bytes, max_bytes: u32 },
     /// The answer to a pull.
     Chunk(Box<Chunk>),
-}
-
-/// The word of a leader that has committed in its term.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Claim {
-    pub term: u64,
-    /// Names the voters that it goes by.
-    pub members_index: u64,
-    pub commit: u64,
 }
 
 /// What a replica knows.
@@ -144,15 +138,16 @@ impl Message {
             | Message::Lead { term, .. }
             | Message::Canvass { term, .. }
             | Message::Vote { term, .. }
+            | Message::Motion { term, .. }
+            | Message::Uphold { term, .. }
             | Message::Succeed { term } => is_term(*term),
-            Message::Answer { claim, .. } => claim.is_none_or(|claim| is_term(claim.term)),
             Message::Report(report) => report.term < MAX_NUMBER,
             Message::Chunk(chunk) => {
                 is_entry(&chunk.applied.position)
                     && chunk.applied.members.placement.is_valid()
                     && chunk.pairs.is_sorted_by(|(a, _), (b, _)| a < b)
             }
-            Message::Ask { .. } | Message::Inquire | Message::Pull { .. } => true,
+            Message::Sealed(_) | Message::Inquire | Message::Pull { .. } => true,
         }
     }
 }
@@ -168,8 +163,6 @@ pub enum Payload {
     Members(Placement),
     /// Proves the replica of the process that drew `boot`.
     Proof { node: NodeId, boot: u64 },
-    /// Only moves the log time.
-    Tick(Time),
     /// For the machine.
     Command(Time, Bytes),
 }
@@ -183,7 +176,7 @@ impl Payload {
     /// The time in an entry's data, if it has one.
     pub fn stamp(data: &[u8]) -> Option<Time> {
         match codec::decode(data).ok()? {
-            Payload::Tick(stamp) | Payload::Command(stamp, _) => Some(stamp),
+            Payload::Command(stamp, _) => Some(stamp),
             Payload::Members(_) | Payload::Proof { .. } => None,
         }
     }

@@ -1,7 +1,7 @@
 //! The metadata server. It runs the state machines of `tree` on the host of `consensus`, and does
 //! all the waiting and talking that they cannot.
 //!
-//! In the primary region it serves `reads` and `writes`, drives `transactions`, logs `ticks` and does
+//! In the primary region it serves `reads` and `writes`, drives `transactions`, asks for `seals` and does
 //! the `upkeep` of the shards that it leads. In any other it reads at the `tide` mark, and sends writes
 //! on to the `primary`.
 
@@ -13,8 +13,8 @@ mod primary;
 mod reads;
 mod registry;
 mod routing;
+mod seals;
 mod status;
-mod ticks;
 mod tide;
 mod transactions;
 mod upkeep;
@@ -89,10 +89,10 @@ impl MetadataServer {
             env.spawn_owned(node.clone().summon_the_silent()),
         ];
         if node.is_primary() {
-            ticks::routes(&node, &mut router);
+            seals::routes(&node, &mut router);
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
-            tasks.push(env.spawn_owned(node.clone().log_ticks()));
-            tasks.push(env.spawn_owned(node.clone().ask_for_ticks()));
+            tasks.push(env.spawn_owned(node.clone().seal()));
+            tasks.push(env.spawn_owned(node.clone().ask_for_seals()));
             tasks.push(env.spawn_owned(node.clone().coordinate()));
             tasks.push(env.spawn_owned(node.clone().keep_up()));
             tasks.push(env.spawn_owned(node.clone().plan_volumes()));

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::machine::{Group, Machine};
 use crate::primary::Regions;
 use crate::routing::Leaders;
-use crate::ticks::Ticks;
+use crate::seals::Seals;
 use crate::tide::Tide;
 use crate::transactions::Waiters;
 use crate::{Config, StartError, map};
@@ -35,7 +35,7 @@ pub struct Node {
     pub host: Host<Machine>,
     pub leaders: Leaders,
     pub regions: Regions,
-    pub ticks: Ticks,
+    pub seals: Seals,
     pub tide: watch::Sender<Tide>,
     pub waiters: Waiters,
     /// What it has found out about the cluster's past, for as long as it holds none itself.
@@ -69,7 +69,7 @@ impl Node {
             host: Host::start(env, map::host_config(config), disks, &peers, load).await?,
             leaders: Leaders::default(),
             regions: Regions::new(map.regions.len()),
-            ticks: Ticks::default(),
+            seals: Seals::default(),
             tide: watch::Sender::new(tide),
             waiters: Waiters::default(),
             past: RwLock::new(Past::UnusedHere),

@@ -57,16 +57,18 @@ impl Node {
         let shard = self.shards.of(scope.dir.id);
         let when = self.in_region(scope.when)?;
         match when {
-            When::Latest { .. } => {
-                within(PATIENCE, Failure::Behind, self.host.confirm(shard.into())).await?
-            }
-            When::At(time) => self.tick_to(shard, time).await?,
+            When::Latest { .. } => self.host.confirm(shard.into()).await?,
+            When::At(time) if self.is_primary() => Box::pin(self.bring_to(shard, time)).await?,
+            When::At(_) => {}
         }
         let mut reading = Reading::new(when);
-        let answer = self.read_until(shard, self.patience(shard), |it, state, now| {
-            reading.poll(&query, it, state, now)
-        });
-        match answer.await? {
+        let mut poll = |it: &_, state: &dyn State, now| reading.poll(&query, it, state, now);
+        let answer = match self.read(shard, &mut poll)? {
+            Some(answer) => answer,
+            // Few reads wait here, and the others should not have to carry a timer around.
+            None => Box::pin(self.read_until(shard, self.patience(shard), poll)).await?,
+        };
+        match answer {
             // The caller did not ask for that time: this node's mark is out of date.
             Timed { value: Err(No::Pruned), .. } if !matches!(scope.when, When::At(_)) => {
                 Err(Failure::Behind)
@@ -106,7 +108,7 @@ impl Node {
         {
             return Ok(Ok(layout));
         }
-        self.tick_to(file.home(), seen).await?;
+        self.bring_to(file.home(), seen).await?;
         self.read_until(file.home(), self.patience(file.home()), |shard, state, now| {
             let is_final = shard.safe_time(now) >= seen;
             Ok(shard.files().layout(state, file)?.map(Ok).or(is_final.then_some(Err(No::NotFound))))
@@ -141,7 +143,7 @@ impl Node {
         Inspect { seen, from, .. }: Inspect,
         fill: impl Fn(&G::Machine, &dyn State, &mut Inspection) -> Result<Option<Time>, Fault>,
     ) -> Result<Rows, Failure> {
-        self.tick_to(group, seen).await?;
+        self.bring_to(group, seen).await?;
         self.read_until(group, PATIENCE, |machine, state, now| {
             let mut page = Inspection::new(from.clone());
             let filled = (now >= seen).then(|| fill(machine, state, &mut page));
@@ -184,7 +186,7 @@ impl Node {
             self.call_any(set, &LogTime(map.shards.groups().filter(held).collect())).await
         });
         let time = try_join_all(asks).await?.into_iter().max().unwrap_or_default();
-        self.ticks.want(time);
+        self.seals.want(time);
         Ok(time)
     }
 

@@ -50,7 +50,7 @@ impl Node {
         };
         if matches!(*context.role, Role::Node(_)) {
             // Another region holds this answer until all of its shards have reached this time.
-            self.ticks.want(outcome.time);
+            self.seals.want(outcome.time);
         }
         Ok(outcome)
     }

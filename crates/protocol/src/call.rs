@@ -86,13 +86,14 @@ methods! {
     // Between metadata nodes.
     20 Steps: Node,
     21 LogTime: Node,
-    22 WantTicks: Node,
+    22 WantSeals: Node,
     23 Tide: Node,
     24 RegionMark: Node,
     25 PassSteps: Node,
 
     // Consensus: 30 to 39.
     30 Envelope: Node,
+    31 Ask: Node,
 
     // Background work: 40 to 59.
     40 Chores: Node,

@@ -7,14 +7,15 @@ mod recovery;
 mod schedule;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use tidewater_protocol::{Failure, GroupId, HashMap, NodeId, ShardCount, Time};
+use tidewater_protocol::{Failure, GroupId, HashMap, NodeId, Time};
 use tidewater_store::Fault;
 use tokio::sync::oneshot;
 
 use crate::links::BEAT_PULSES;
 use crate::message::{Envelope, Message};
-use crate::replica::{Context, Proposal, Reader, Replica};
+use crate::replica::{Context, Proposal, Replica};
 use crate::{Machine, Placement, Status};
 use schedule::Schedule;
 
@@ -25,8 +26,7 @@ const MIN_GROUP_ENTRIES: usize = 16;
 /// What a [`Host`](crate::Host) asks of its node. Each is described at the host's method.
 pub enum Request<M: Machine> {
     Propose(GroupId, Proposal<M>),
-    Confirm(GroupId, Reader),
-    Tick(Time),
+    Seal(Time),
     Place(GroupId, Placement),
     Status(oneshot::Sender<Vec<Status>>),
     Vouch,
@@ -54,11 +54,7 @@ impl<M: Machine> Node<M> {
                 Some((replica, cx)) => replica.handle_proposal(cx, proposal),
                 None => proposal.fail(Failure::NotHere),
             },
-            Request::Confirm(group, reader) => match self.wake(group) {
-                Some((replica, _)) => replica.handle_reader(reader),
-                None => drop(reader.send(Err(Failure::NotHere))),
-            },
-            Request::Tick(at_least) => self.tick(at_least),
+            Request::Seal(at_least) => self.seal(at_least),
             Request::Place(group, placement) => self.place(group, placement),
             Request::Status(reply) => {
                 let mut all: Vec<_> = self.replicas.values().filter_map(|r| r.status()).collect();
@@ -88,7 +84,7 @@ impl<M: Machine> Node<M> {
             return;
         }
         for (group, message) in envelope.messages {
-            if !is_possible(group) || !message.is_well_formed() {
+            if !self.cx.shared.has_place_for(group) || !message.is_well_formed() {
                 tracing::warn!(%from, %group, "dropped a malformed message");
             } else if self.schedule.admits(&message) {
                 self.deliver(from, group, message);
@@ -108,7 +104,7 @@ impl<M: Machine> Node<M> {
         }
         self.follow_wall_clocks(wall);
         if self.cx.pulse % BEAT_PULSES == 1 {
-            self.cx.links.beat(&self.partners);
+            self.cx.links.beat(&self.partners, &self.voters);
             self.wake_all(Replica::announce);
         }
         self.wake_all(Replica::handle_pulse);
@@ -147,6 +143,11 @@ impl<M: Machine> Node<M> {
         self.cx.links.poll_envelope(&self.cx.shared.clock, wall, self.cx.willing)
     }
 
+    /// How long until an envelope that is being gathered will be due.
+    pub fn next_envelope_in(&self) -> Option<Duration> {
+        Some(self.cx.links.next_due()?.since(self.cx.shared.clock.now()))
+    }
+
     /// A node learns that it is a member of a group from the other members.
     fn deliver(&mut self, from: NodeId, group: GroupId, message: Message) {
         let blank = || Box::new(Replica::blank(&self.cx, group));
@@ -155,9 +156,11 @@ impl<M: Machine> Node<M> {
         replica.handle_message(&mut self.cx, from, message);
     }
 
-    fn tick(&mut self, at_least: Time) {
+    fn seal(&mut self, at_least: Time) {
         self.cx.shared.clock.observe(at_least);
-        self.wake_all(|replica, cx| replica.log_tick(cx, at_least));
+        self.cx.seal_wanted = at_least.max(self.cx.seal_wanted);
+        let leaders = self.replicas.values_mut().filter(|replica| replica.is_leader());
+        leaders.for_each(|replica| activate(&mut self.active, replica));
     }
 
     fn place(&mut self, group: GroupId, placement: Placement) {
@@ -208,8 +211,4 @@ fn activate<M: Machine>(active: &mut Vec<GroupId>, replica: &mut Replica<M>) {
     if !std::mem::replace(&mut replica.is_active, true) {
         active.push(replica.group);
     }
-}
-
-fn is_possible(group: GroupId) -> bool {
-    !matches!(group, GroupId::Shard(shard) if shard.0 >= ShardCount::MAX)
 }

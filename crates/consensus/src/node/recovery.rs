@@ -24,10 +24,13 @@ impl<M: Machine> Node<M> {
         load: Loader<M>,
     ) -> Result<Node<M>, Fault> {
         let recovered = disks.log.recover()?;
-        let header = recovered.header.as_deref().map(layout::decode).transpose()?;
-        let lineage = header.filter(|header| is_whole(header, disks)).map(|header| header.lineage);
+        let old: Option<Header> = recovered.header.as_deref().map(layout::decode).transpose()?;
+        let lineage = old.as_ref().filter(|old| is_whole(old, disks)).map(|old| old.lineage);
         tracing::info!(log_is_whole = lineage.is_some(), "recovering the replicas");
-        let header = Header { mark: Mark { boot, writes: 0 }, lineage: lineage.unwrap_or(boot) };
+        let (clock, seals) = old.map(|old| (old.clock, old.seals)).unwrap_or_default();
+        shared.clock.observe(clock);
+        let (mark, lineage) = (Mark { boot, writes: 0 }, lineage.unwrap_or(boot));
+        let mut header = Header { mark, lineage, clock, seals };
         // This also syncs what a killed process wrote last, which is about to be relied on.
         let write = LogWrite { header: codec::encode(&header).into(), groups: Vec::new() };
         Job::WriteLog(write, header.mark).run(disks)?;
@@ -39,9 +42,15 @@ impl<M: Machine> Node<M> {
         let mut cx = Context::new(config, &header, disks.store.clone(), shared, load);
         let mut replicas = HashMap::default();
         for (group, remains) in groups {
+            if !cx.shared.has_place_for(group) {
+                return Err(Fault(format!("the disks hold {group}, which cannot be")));
+            }
             let replica = Replica::recover(&mut cx, group, remains, &*disks.log)?;
             replicas.insert(group, Box::new(replica));
         }
+        header.seals.retain(|(group, seal)| {
+            replicas.get_mut(group).map(|replica| replica.trust_seal(&mut cx, *seal)).is_some()
+        });
         let (schedule, voters, partners) =
             (Schedule::new(header), BTreeSet::new(), BTreeSet::new());
         Ok(Node {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::mem::{replace, take};
 
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::{GroupId, codec};
+use tidewater_protocol::{GroupId, NodeId, codec};
 use tidewater_store::Fault;
 
 use super::Node;
@@ -34,6 +34,8 @@ pub struct Schedule {
     /// The groups that the next write is for, and those that the running one is for.
     unwritten: Vec<GroupId>,
     writing: Option<Vec<GroupId>>,
+    /// The messages that wait for the header of the running write.
+    held: Vec<(NodeId, GroupId, Message)>,
     /// Since the last write began.
     write_pulses: u64,
     admitted_bytes: usize,
@@ -53,6 +55,7 @@ impl Schedule {
             header,
             unwritten: Vec::new(),
             writing: None,
+            held: Vec::new(),
             write_pulses: 0,
             admitted_bytes: 0,
             unflushed: BTreeSet::new(),
@@ -116,6 +119,7 @@ impl<M: Machine> Node<M> {
                 for group in self.schedule.writing.take().unwrap_or_default() {
                     self.finish(group, Replica::handle_written);
                 }
+                self.handle_header_written();
             }
             Done::Flushed => {
                 for group in self.schedule.flushing.take().unwrap_or_default() {
@@ -150,6 +154,19 @@ impl<M: Machine> Node<M> {
         Ok(())
     }
 
+    fn handle_header_written(&mut self) {
+        for (to, group, message) in take(&mut self.schedule.held) {
+            match to == self.cx.me {
+                true => self.deliver(to, group, message),
+                false => self.cx.links.send(to, group, message),
+            }
+        }
+        for &(group, seal) in &self.schedule.header.seals {
+            let replica = self.replicas.get_mut(&group).expect("a replica is never removed");
+            replica.trust_seal(&mut self.cx, seal);
+        }
+    }
+
     fn finish<R>(
         &mut self,
         group: GroupId,
@@ -160,9 +177,16 @@ impl<M: Machine> Node<M> {
     }
 
     fn poll_write(&mut self) -> Option<Job> {
-        let schedule = &mut self.schedule;
-        if schedule.writing.is_some() || schedule.unwritten.is_empty() {
+        let (schedule, cx) = (&mut self.schedule, &mut self.cx);
+        let is_header_due = cx.has_unwritten_seals || !cx.after_clock_is_written.is_empty();
+        if schedule.writing.is_some() || (schedule.unwritten.is_empty() && !is_header_due) {
             return None;
+        }
+        (schedule.header.clock, schedule.held) =
+            (cx.shared.clock.now(), take(&mut cx.after_clock_is_written));
+        if take(&mut cx.has_unwritten_seals) {
+            schedule.header.seals =
+                self.replicas.values().filter_map(|it| it.seal_to_write()).collect();
         }
         let groups = take(&mut schedule.unwritten);
         let writes =

@@ -1,6 +1,9 @@
 //! Running committed entries.
 
+use std::sync::atomic::Ordering;
+
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use tidewater_protocol::Time;
 use tidewater_store::{Fault, Overlay};
 
 use super::{Context, Replica, raft_id};
@@ -24,7 +27,10 @@ impl<M: Machine> Replica<M> {
             true => None,
             false => Some(Contents { machine: (cx.load)(self.group, &state)?, state, time }),
         };
-        *self.shown.contents.write() = contents;
+        let mut shown = self.shown.contents.write();
+        self.shown.sealed_ns.store(0, Ordering::Release);
+        *shown = contents;
+        drop(shown);
         cx.members_changed = true;
         self.show_time(cx);
         Ok(())
@@ -36,6 +42,8 @@ impl<M: Machine> Replica<M> {
         if count == 0 || self.is_installing() {
             return Ok(0);
         }
+        // Whoever is answered from here on may tell a reader elsewhere.
+        self.show_standing();
         // Readers stay out until the end, so that none is behind a proposer who has been answered.
         let shown = self.shown.clone();
         let mut guard = shown.contents.write();
@@ -80,7 +88,6 @@ impl<M: Machine> Replica<M> {
             None => {}
             Some(Payload::Members(placement)) => self.change_members(cx, index, placement)?,
             Some(Payload::Proof { node, boot }) => self.apply_proof(cx, node, boot),
-            Some(Payload::Tick(stamp)) => *time = stamp.max(time.next()),
             Some(Payload::Command(stamp, command)) => {
                 *time = stamp.max(time.next());
                 let mut now = *time;
@@ -134,8 +141,11 @@ impl<M: Machine> Replica<M> {
         Ok(())
     }
 
-    fn show_time(&self, cx: &mut Context<M>) {
-        let time = self.state.applied.time;
+    /// Shows the latest time of which the state that has been applied is the state.
+    pub(super) fn show_time(&self, cx: &mut Context<M>) {
+        let sealed = self.sealed_time();
+        let shown = Time(self.shown.sealed_ns.fetch_max(sealed.0, Ordering::Release));
+        let time = self.state.applied.time.max(sealed).max(shown);
         cx.shared.clock.observe(time);
         self.shown.time.send_replace((!self.is_blank()).then_some(time));
         cx.has_applied = true;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_protocol::{GroupId, HashMap, NodeId};
+use tidewater_protocol::{GroupId, HashMap, NodeId, Time};
 use tidewater_store::Store;
 use tokio::sync::Semaphore;
 
@@ -15,6 +15,7 @@ use crate::group::{Loader, Shared};
 use crate::job::{APPEND_BYTES, Fetch, Job};
 use crate::layout::Header;
 use crate::links::{Links, WINDOW_BYTES};
+use crate::message::Message;
 use crate::{Config, Limits, Placement};
 
 pub struct Context<M> {
@@ -39,12 +40,17 @@ pub struct Context<M> {
     pub lagging_until: u64,
     /// Where each group should be.
     pub wanted: HashMap<GroupId, Placement>,
+    /// Leaders seal times until they have reached this one.
+    pub seal_wanted: Time,
     pub download_slots: Arc<Semaphore>,
 
     /// For the disks. A group has at most one fetch and one chunk waiting for each peer.
     pub fetches: VecDeque<Fetch>,
     pub chunk_jobs: VecDeque<Job>,
     pub garbage: VecDeque<Range<Bytes>>,
+    /// Messages that wait for the log's header, and whether seals do.
+    pub after_clock_is_written: Vec<(NodeId, GroupId, Message)>,
+    pub has_unwritten_seals: bool,
     /// The size of the changes that the next flush will take.
     pub dirty_bytes: usize,
 
@@ -78,10 +84,13 @@ impl<M> Context<M> {
             is_log_stalled: false,
             lagging_until: 0,
             wanted: HashMap::default(),
+            seal_wanted: Time::ZERO,
             download_slots: Arc::new(Semaphore::new(MAX_DOWNLOADS)),
             fetches: VecDeque::new(),
             chunk_jobs: VecDeque::new(),
             garbage: VecDeque::new(),
+            after_clock_is_written: Vec::new(),
+            has_unwritten_seals: false,
             dirty_bytes: 0,
             has_applied: false,
             members_changed: true,

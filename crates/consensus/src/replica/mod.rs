@@ -12,9 +12,9 @@ mod durability;
 mod election;
 mod proof;
 mod proposals;
-mod reads;
 mod recovery;
 mod replication;
+mod seal;
 mod steering;
 mod tail;
 mod upload;
@@ -27,13 +27,14 @@ use tidewater_protocol::{GroupId, NodeId};
 
 pub use context::Context;
 pub use proposals::Proposal;
-pub use reads::Reader;
 pub use recovery::Remains;
+pub use seal::Seal;
 
 use crate::group::Group;
 use crate::layout::{Checkpoint, Proof};
 use crate::members::Part;
 use crate::message::{Message, Report};
+use crate::reads::{Claim, Stance};
 use crate::{Machine, Placement, Seat, Status};
 
 pub struct Replica<M: Machine> {
@@ -61,7 +62,7 @@ pub struct Replica<M: Machine> {
     /// How far all members' logs reach, by the leader's word.
     everywhere: u64,
     proposals: proposals::Proposals<M>,
-    reads: reads::Reads,
+    seals: seal::Seals,
     download: Option<download::Download>,
     uploads: BTreeMap<NodeId, upload::Upload>,
 }
@@ -81,10 +82,9 @@ impl<M: Machine> Replica<M> {
             Message::Canvass { .. } | Message::Vote { .. } | Message::Succeed { .. } => {
                 self.handle_ballot(cx, from, message);
             }
-            Message::Ask { round } => self.handle_ask(cx, from, round),
-            Message::Answer { round, term, claim } => {
-                self.handle_answer(cx, from, round, term, claim);
-            }
+            Message::Motion { term, time } => self.handle_motion(cx, from, term, time),
+            Message::Uphold { term, time } => self.handle_uphold(from, term, time),
+            Message::Sealed(seal) => self.handle_sealed(cx, seal),
             Message::Inquire => self.handle_inquiry(cx, from),
             Message::Report(report) => self.handle_report(cx, from, *report),
             Message::Pull { index, from: key, max_bytes } => {
@@ -106,7 +106,6 @@ impl<M: Machine> Replica<M> {
         self.run_election_timers(cx);
         self.nudge_followers(cx);
         self.steer(cx);
-        self.retry_reads(cx);
         self.retry_download(cx);
         self.expire_uploads(cx);
     }
@@ -116,11 +115,12 @@ impl<M: Machine> Replica<M> {
         self.unpark_proposals(cx);
         self.finish_hand_over(cx);
         self.replicate(cx);
-        self.serve_reads(cx);
-        // Followers that are away count too. Reading each tick of each group back from the disk, for
+        self.pursue_seal(cx);
+        // Followers that are away count too. Reading the entries of each group back from the disk, for
         // each of them, would keep a region behind for many seconds after a cut.
         let (applied, replicated) = (self.applied_index(), self.lowest_held(|_| true));
         self.raft.mut_store().evict(applied, replicated);
+        self.show_standing();
         self.show_seat(cx);
     }
 
@@ -161,6 +161,23 @@ impl<M: Machine> Replica<M> {
         }
     }
 
+    fn show_standing(&self) {
+        let (term, members) = (self.raft.term, &self.state.applied.members);
+        let claim = (self.is_leader() && self.raft.commit_to_current_term()).then(|| Claim {
+            term,
+            members_index: members.index,
+            commit: self.committed_index(),
+        });
+        let mut standing = self.shown.standing.lock();
+        standing.stance = Stance { term: self.proof.map(|_| term), claim };
+        standing.applied = self.applied_index();
+        standing.other_leader = self.other_leader();
+        standing.is_behind = self.download.is_some() || (self.proof.is_none() && self.is_voter());
+        if standing.members.index != members.index {
+            standing.members = members.clone();
+        }
+    }
+
     fn me(&self) -> NodeId {
         node_id(self.raft.id)
     }
@@ -169,7 +186,7 @@ impl<M: Machine> Replica<M> {
         (self.raft.leader_id != raft::INVALID_ID).then(|| node_id(self.raft.leader_id))
     }
 
-    fn is_leader(&self) -> bool {
+    pub fn is_leader(&self) -> bool {
         self.raft.state == StateRole::Leader
     }
 

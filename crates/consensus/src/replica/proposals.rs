@@ -90,23 +90,12 @@ impl<M: Machine> Replica<M> {
             } else if self.is_full() {
                 proposal.fail(Failure::Busy);
             } else {
-                let (stamp, command) = (self.stamp(cx), std::mem::take(&mut proposal.command));
-                let index = self.append(&Payload::Command(stamp, command));
+                let command = std::mem::take(&mut proposal.command);
+                let index = self.append(&Payload::Command(cx.shared.clock.now(), command));
                 self.proposals
                     .logged
                     .push_back((Position { term: self.raft.term, index }, proposal));
             }
-        }
-    }
-
-    pub fn log_tick(&mut self, cx: &mut Context<M>, at_least: Time) {
-        let Some(reign) = &self.reign else { return };
-        if reign.stamped.max(self.state.applied.time) < at_least
-            && self.is_open()
-            && !self.is_full()
-        {
-            let stamp = self.stamp(cx);
-            self.append(&Payload::Tick(stamp));
         }
     }
 
@@ -122,11 +111,5 @@ impl<M: Machine> Replica<M> {
     fn is_full(&self) -> bool {
         self.tail().last().index - self.applied_index() >= MAX_UNAPPLIED_ENTRIES
             || self.tail().recent_bytes() >= MAX_UNAPPLIED_BYTES
-    }
-
-    fn stamp(&mut self, cx: &Context<M>) -> Time {
-        let now = cx.shared.clock.now();
-        self.reign.iter_mut().for_each(|reign| reign.stamped = now);
-        now
     }
 }

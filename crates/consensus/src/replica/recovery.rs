@@ -55,6 +55,7 @@ impl<M: Machine> Replica<M> {
         replica.last_generation = generations.into_iter().fold(in_use, Ord::max);
         replica.load(cx)?;
         replica.apply(cx, usize::MAX)?;
+        replica.show_standing();
         replica.show_seat(cx);
         Ok(replica)
     }
@@ -83,7 +84,7 @@ impl<M: Machine> Replica<M> {
             reign: None,
             everywhere: 0,
             proposals: Default::default(),
-            reads: Default::default(),
+            seals: Default::default(),
             download: None,
             uploads: BTreeMap::new(),
         }

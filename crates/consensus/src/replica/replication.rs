@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use raft::{Progress, ProgressState};
 use tidewater_protocol::{NodeId, Time};
 
+use super::seal::Motion;
 use super::steering::HandOver;
 use super::{Context, Replica, raft_id};
 use crate::job::Fetch;
@@ -30,8 +31,9 @@ pub struct Reign {
     /// The safe index, and the last pulse at which that was not stuck.
     safe_index: u64,
     moved_at: u64,
-    /// The latest stamp on an entry of this term.
-    pub stamped: Time,
+    /// The latest time that it has sealed, and the next.
+    pub sealed: Time,
+    pub motion: Option<Motion>,
     pub hand_over: Option<HandOver>,
     /// The pulse before which no hand-over starts, unless the node must hand over.
     pub settled_at: u64,
@@ -63,7 +65,8 @@ impl<M: Machine> Replica<M> {
             announced_commit: 0,
             safe_index: 0,
             moved_at: cx.pulse,
-            stamped: Time::ZERO,
+            sealed: Time::ZERO,
+            motion: None,
             hand_over: None,
             settled_at: cx.pulse + super::steering::STEADY_PULSES,
         });

@@ -12,12 +12,14 @@ use tidewater_store::Fault;
 use tokio::runtime::{Builder, Runtime};
 
 use super::ledger::{Ledger, Witness};
+use crate::confirmer::ASK_PATIENCE;
 use crate::group::Shared;
 use crate::job::Job;
 use crate::links::PULSE;
 use crate::memory::MemoryDisks;
-use crate::message::Envelope;
+use crate::message::{Envelope, Message};
 use crate::node::Node;
+use crate::reads::{Ask, RETRY_PERIOD, Reads, Stance, Ticket};
 use crate::{Config, Disks, Limits, Placement};
 
 /// The true wall time when a test starts.
@@ -39,6 +41,8 @@ pub struct Cluster {
     /// The chances that an envelope is lost, and that it comes again up to a second later.
     pub loss: f64,
     pub repeats: f64,
+    /// If present, only the messages that it lets through are sent.
+    pub filter: Option<fn(&Message) -> bool>,
     /// If present, gathers every envelope that is delivered.
     pub tape: Option<Vec<Parcel>>,
     /// By when each is due, and then in the order of sending.
@@ -53,7 +57,25 @@ pub struct Cluster {
 pub struct Parcel {
     pub from: u32,
     pub to: u32,
-    pub envelope: Envelope,
+    pub content: Content,
+}
+
+#[derive(Clone)]
+pub enum Content {
+    Envelope(Envelope),
+    /// A call and its reply belong to a connection of the asking process, which has that boot nonce.
+    Ask(u64, Ticket, Ask),
+    Answer(u64, Ticket, Vec<Stance>),
+}
+
+impl Parcel {
+    pub fn envelope(&mut self) -> Option<&mut Envelope> {
+        if let Content::Envelope(envelope) = &mut self.content { Some(envelope) } else { None }
+    }
+
+    pub fn messages(&self) -> &[(GroupId, Message)] {
+        if let Content::Envelope(envelope) = &self.content { &envelope.messages } else { &[] }
+    }
 }
 
 #[derive(Default)]
@@ -72,6 +94,10 @@ pub struct Server {
 pub struct Process {
     pub node: Node<Ledger>,
     pub shared: Arc<Shared<Ledger>>,
+    pub reads: Reads<Ledger>,
+    boot: u64,
+    /// When each ask is given up, if it has had no answer.
+    asks: Vec<(u64, NodeId, Ticket)>,
     disks: Disks,
     inbox: Vec<Parcel>,
     jobs: Vec<(u64, Job)>,
@@ -97,6 +123,7 @@ impl Cluster {
             cuts: BTreeSet::new(),
             loss: 0.0,
             repeats: 0.0,
+            filter: None,
             tape: None,
             wire: BTreeMap::new(),
             envelopes_sent: 0,
@@ -129,8 +156,10 @@ impl Cluster {
         let (boot, load) = (self.rng.random(), self.witness.loader());
         let node = Node::recover(&config, &disks, boot, shared.clone(), load).unwrap();
         let (inbox, jobs, next_pulse_ms) = (Vec::new(), Vec::new(), self.now_ms);
+        let (reads, asks) = (Reads::new(NodeId(id), shared.clone()), Vec::new());
         let server = self.server(id);
-        server.process = Some(Process { node, shared, disks, inbox, jobs, next_pulse_ms });
+        server.process =
+            Some(Process { node, shared, reads, boot, asks, disks, inbox, jobs, next_pulse_ms });
         server.is_paused = false;
     }
 
@@ -162,7 +191,10 @@ impl Cluster {
         sent.into_iter().for_each(|parcel| self.post(parcel));
     }
 
-    fn post(&mut self, parcel: Parcel) {
+    fn post(&mut self, mut parcel: Parcel) {
+        if let Some((filter, envelope)) = self.filter.zip(parcel.envelope()) {
+            envelope.messages.retain(|(_, message)| filter(message));
+        }
         let delay_ms =
             1 + self.server(parcel.from).distance_ms + self.server(parcel.to).distance_ms;
         if self.rng.random_bool(self.repeats) {
@@ -189,16 +221,16 @@ impl Server {
         rng: &mut StdRng,
         sent: &mut Vec<Parcel>,
     ) -> Result<(), Fault> {
-        let Some(Process { node, disks, inbox, jobs, next_pulse_ms, .. }) = &mut self.process
-        else {
-            return Ok(());
-        };
+        let Some(process) = &mut self.process else { return Ok(()) };
+        process.confirm(id, now_ms, sent);
+        let Process { node, disks, inbox, jobs, next_pulse_ms, .. } = process;
         let wall = EPOCH + Duration::from_millis(now_ms);
         let wall = Time(wall.0.saturating_add_signed(self.wall_error_s * 1_000_000_000));
         for (_, job) in jobs.extract_if(.., |(due_ms, _)| *due_ms <= now_ms) {
             node.handle_done(job.run(disks)?)?;
         }
-        for Parcel { from, envelope, .. } in inbox.drain(..) {
+        for Parcel { from, content, .. } in inbox.drain(..) {
+            let Content::Envelope(envelope) = content else { unreachable!("taken to confirm") };
             node.handle_envelope(NodeId(from), codec::decode(&codec::encode(&envelope)).unwrap());
         }
         if now_ms >= *next_pulse_ms {
@@ -211,8 +243,38 @@ impl Server {
         }
         while let Some((to, envelope)) = node.poll_envelope(wall) {
             assert!(envelope.messages.iter().all(|(_, m)| m.is_well_formed()), "{envelope:?}");
-            sent.push(Parcel { from: id, to: to.0, envelope });
+            sent.push(Parcel { from: id, to: to.0, content: Content::Envelope(envelope) });
         }
         Ok(())
+    }
+}
+
+impl Process {
+    /// Does what the confirmer does.
+    fn confirm(&mut self, id: u32, now_ms: u64, sent: &mut Vec<Parcel>) {
+        let is_for_it = |parcel: &mut Parcel| !matches!(parcel.content, Content::Envelope(_));
+        for Parcel { from, content, .. } in self.inbox.extract_if(.., is_for_it) {
+            match content {
+                Content::Ask(boot, ticket, ask) => {
+                    let content = Content::Answer(boot, ticket, ask.answer(&self.shared));
+                    sent.push(Parcel { from: id, to: from, content });
+                }
+                Content::Answer(boot, ticket, stances) if boot == self.boot => {
+                    self.reads.handle_answer(NodeId(from), ticket, Some(stances));
+                }
+                _ => {}
+            }
+        }
+        for (_, to, ticket) in self.asks.extract_if(.., |(due_ms, ..)| *due_ms <= now_ms) {
+            self.reads.handle_answer(to, ticket, None);
+        }
+        self.reads.handle_applied();
+        if now_ms.is_multiple_of(RETRY_PERIOD.as_millis() as u64) {
+            self.reads.handle_retry();
+        }
+        while let Some((to, ticket, ask)) = self.reads.poll_ask() {
+            self.asks.push((now_ms + ASK_PATIENCE.as_millis() as u64, to, ticket));
+            sent.push(Parcel { from: id, to: to.0, content: Content::Ask(self.boot, ticket, ask) });
+        }
     }
 }

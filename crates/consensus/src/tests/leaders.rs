@@ -1,6 +1,6 @@
 //! Elections, failover, and the spread of leaders.
 
-use tidewater_protocol::{Failure, NodeId, Time};
+use tidewater_protocol::{Failure, NodeId};
 use tokio::sync::oneshot;
 
 use super::cluster::{Cluster, placement};
@@ -146,21 +146,6 @@ fn a_leader_that_cannot_commit_says_busy_instead_of_growing() {
 }
 
 #[test]
-fn a_tick_moves_log_time_on_every_member_and_not_the_machine() {
-    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4]), 1, Limits::default());
-    let [leader] = cluster.cast();
-    let at_least = Time(cluster.write("line").0 + 5_000_000_000);
-    let applied = cluster.status(leader).applied;
-    (0..3).for_each(|_| cluster.ask(leader, Request::Tick(at_least)));
-    cluster.run(20);
-    for id in 1..=4 {
-        let status = cluster.status(id);
-        assert!(status.time >= at_least && status.applied == applied + 1, "{status:?}");
-        assert_eq!(cluster.held(id, FIRST).unwrap(), ["line"]);
-    }
-}
-
-#[test]
 fn impossible_messages_are_dropped() {
     let mut cluster = Cluster::of(3);
     cluster.tape = Some(Vec::new());
@@ -182,8 +167,9 @@ fn impossible_messages_are_dropped() {
         Message::Offer { term, cut: at(0, 0) },
     ];
     for mut parcel in cluster.tape.take().unwrap() {
-        parcel.envelope.messages = messages.iter().map(|m| (FIRST, m.clone())).collect();
-        parcel.envelope.received_bytes = far;
+        let envelope = parcel.envelope().unwrap();
+        envelope.messages = messages.iter().map(|m| (FIRST, m.clone())).collect();
+        envelope.received_bytes = far;
         cluster.deliver(parcel);
     }
     cluster.write("after");

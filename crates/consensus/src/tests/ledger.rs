@@ -13,7 +13,14 @@ use crate::group::Loader;
 
 /// What any replica has ever applied at each place of each group.
 #[derive(Clone, Default)]
-pub struct Witness(Arc<Mutex<BTreeMap<GroupId, Vec<Line>>>>);
+pub struct Witness(Arc<Mutex<BTreeMap<GroupId, History>>>);
+
+#[derive(Default)]
+struct History {
+    lines: Vec<Line>,
+    /// The latest time at which any replica has shown all those lines and no more.
+    shown: Time,
+}
 
 type Line = (Bytes, Time);
 
@@ -37,7 +44,18 @@ impl Witness {
     }
 
     pub fn lines(&self, group: GroupId) -> Vec<Bytes> {
-        self.0.lock().get(&group).into_iter().flatten().map(|(line, _)| line.clone()).collect()
+        let mut all = self.0.lock();
+        all.entry(group).or_default().lines.iter().map(|(line, _)| line.clone()).collect()
+    }
+
+    /// A replica has shown `count` lines at `time`, so the next line must be later.
+    pub fn note_shown(&self, group: GroupId, count: usize, time: Time) {
+        let mut all = self.0.lock();
+        let History { lines, shown } = all.entry(group).or_default();
+        match lines.get(count) {
+            Some((_, next)) => assert!(time < *next, "{group} hid line {count}"),
+            None => *shown = time.max(*shown),
+        }
     }
 }
 
@@ -57,9 +75,10 @@ impl Machine for Ledger {
     ) -> Result<usize, Fault> {
         let line = (Bytes::copy_from_slice(command), *now);
         let mut all = self.witness.0.lock();
-        let applied = all.entry(self.group).or_default();
+        let History { lines: applied, shown } = all.entry(self.group).or_default();
         if applied.len() == self.count {
             assert!(applied.last().is_none_or(|(_, last)| last < now), "log time stood still");
+            assert!(shown < now, "{} broke a seal", self.group);
             applied.push(line.clone());
         }
         assert_eq!(applied[self.count], line, "{} forked at line {}", self.group, self.count);

@@ -11,4 +11,5 @@ mod reads;
 mod real_disks;
 mod real_hosts;
 mod script;
+mod seals;
 mod snapshots;

@@ -183,11 +183,12 @@ fn grants_vote(cluster: &mut Cluster, voter: u32, candidate: u32, term: u64) -> 
     cluster.tape = Some(Vec::new());
     let mut parcel = cluster.until(|cluster| taped(cluster, (candidate, voter)).pop());
     let (last, commit) = (Position { term: term - 1, index: 1000 }, Position::default());
-    parcel.envelope.messages = vec![(FIRST, Message::Canvass { term, trial: false, last, commit })];
+    parcel.envelope().unwrap().messages =
+        vec![(FIRST, Message::Canvass { term, trial: false, last, commit })];
     cluster.deliver(parcel);
     cluster.until(|cluster| {
         let mut sent =
-            taped(cluster, (voter, candidate)).into_iter().flat_map(|it| it.envelope.messages);
+            taped(cluster, (voter, candidate)).into_iter().flat_map(|it| it.messages().to_vec());
         sent.find_map(|(_, message)| match message {
             Message::Vote { trial: false, granted, .. } => Some(granted),
             _ => None,

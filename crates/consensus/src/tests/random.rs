@@ -87,7 +87,7 @@ impl Run {
                 let pending = cluster.confirm(anyone, group);
                 self.reads.push((anyone, group, self.shown[&group], pending));
             }
-            4 => cluster.ask(anyone, Request::Tick(cluster_time(cluster.now_ms))),
+            4 => cluster.ask(anyone, Request::Seal(cluster_time(cluster.now_ms))),
             choice => {
                 let line = cluster.now_ms.to_string();
                 let pending =
@@ -98,6 +98,9 @@ impl Run {
     }
 
     fn check_answers(&mut self) {
+        for group in self.cluster.groups.clone() {
+            (1..=NODES).for_each(|id| _ = self.cluster.shown_time(id, group));
+        }
         let Run { cluster, writes, reads, shown, refused, .. } = self;
         let mut show = |group, count: usize| shown.insert(group, count.max(shown[&group]));
         writes.retain_mut(|(group, line, pending)| {

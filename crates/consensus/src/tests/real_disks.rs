@@ -149,8 +149,8 @@ fn a_directory_is_refused_to_a_second_process_to_others_and_in_another_format() 
     }
 
     let path = site.path().join("identity");
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace("format 1", "format 2")).unwrap();
-    assert!(refusal(site.cluster, site.node).ends_with("only knows format 1"));
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("format ", "format 9")).unwrap();
+    assert!(refusal(site.cluster, site.node).contains("but this program only knows format"));
 }
 
 #[test]

@@ -158,7 +158,9 @@ impl Cluster {
 
     pub fn confirm(&mut self, id: u32, group: GroupId) -> Pending<()> {
         let (reader, outcome) = oneshot::channel();
-        self.ask(id, Request::Confirm(group, reader));
+        if let Some(process) = &mut self.server(id).process {
+            process.reads.handle_reader(group, reader);
+        }
         outcome
     }
 
@@ -200,6 +202,14 @@ impl Cluster {
     /// What a replica holds now, however old.
     pub fn held(&mut self, id: u32, group: GroupId) -> Result<Vec<Bytes>, Failure> {
         self.process(id).shared.group(group)?.read(|_, state, _| lines(state).unwrap())
+    }
+
+    /// The time at which a replica shows what it holds, which the witness then holds it to.
+    pub fn shown_time(&mut self, id: u32, group: GroupId) -> Option<Time> {
+        let shared = &self.servers.get(&id)?.process.as_ref()?.shared;
+        let (count, time) = shared.group(group).ok()?.read(|it, _, now| (it.count, now)).ok()?;
+        self.witness.note_shown(group, count, time);
+        Some(time)
     }
 
     /// A linearizable read.

@@ -24,18 +24,17 @@ fn with_laggard(groups: u16) -> Cluster {
 }
 
 fn chunks(cluster: &Cluster) -> usize {
-    let messages = cluster.tape.iter().flatten().flat_map(|parcel| &parcel.envelope.messages);
+    let messages = cluster.tape.iter().flatten().flat_map(|parcel| parcel.messages());
     messages.filter(|(_, message)| matches!(message, Message::Chunk(_))).count()
 }
 
 /// How many different snapshots a node has been sent a piece of.
 fn snapshots_for(id: u32, cluster: &Cluster) -> usize {
     let parcels = cluster.tape.iter().flatten().filter(|parcel| parcel.to == id);
-    let positions =
-        parcels.flat_map(|parcel| &parcel.envelope.messages).filter_map(|it| match it {
-            (_, Message::Chunk(chunk)) => Some(chunk.applied.position),
-            _ => None,
-        });
+    let positions = parcels.flat_map(|parcel| parcel.messages()).filter_map(|it| match it {
+        (_, Message::Chunk(chunk)) => Some(chunk.applied.position),
+        _ => None,
+    });
     positions.collect::<BTreeSet<_>>().len()
 }
 
