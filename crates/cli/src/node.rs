@@ -59,13 +59,16 @@ async fn serve_metadata(env: &Env, config: &NodeConfig, data_dir: &Path) -> Resu
     use tidewater_metadata::{Config, StartError};
 
     let (node, cache) = (config.id()?, config.cache.unwrap_or(DEFAULT_CACHE));
-    let disks = match tidewater_consensus::open(data_dir, config.cluster.id, node, cache.as_u64()) {
+    // The store caches blocks, and the host what the machines have read from them.
+    let blocks_bytes = cache.as_u64() / 4;
+    let limits = Limits { cache_bytes: cache.as_u64() - blocks_bytes, ..Limits::default() };
+    let disks = match tidewater_consensus::open(data_dir, config.cluster.id, node, blocks_bytes) {
         Ok(disks) => disks,
         Err(error @ (OpenError::Fault(_) | OpenError::Io { .. })) => Err(error)?,
         Err(mistake) => Err(Exit::usage(mistake))?,
     };
     let (listen, map) = (config.listen.clone(), config.founding.clone());
-    let settings = Config { node, listen, map, limits: Limits::default() };
+    let settings = Config { node, listen, map, limits };
     let server = match MetadataServer::start(env, settings, disks).await {
         Ok(server) => server,
         Err(StartError::Fault(fault)) => Err(fault)?,

@@ -34,6 +34,8 @@ pub struct Limits {
     pub flush_bytes: usize,
     /// The largest piece of a snapshot.
     pub chunk_bytes: usize,
+    /// How much of the stored states is kept in memory.
+    pub cache_bytes: u64,
 }
 
 impl Default for Limits {
@@ -43,6 +45,7 @@ impl Default for Limits {
             max_log_entries: 10_000,
             flush_bytes: 4 << 20,
             chunk_bytes: 2 << 20,
+            cache_bytes: 64 << 20,
         }
     }
 }

@@ -77,11 +77,13 @@ impl Job {
             }
             Job::Flush(groups) => {
                 let mut batch = Batch::new();
-                for (group, checkpoint, changes) in groups {
-                    batch.push((checkpoint_key(group), Some(codec::encode(&checkpoint).into())));
-                    changes.inspect(|changes| changes.add_to(&mut batch));
+                for (group, checkpoint, changes) in &groups {
+                    batch.push((checkpoint_key(*group), Some(codec::encode(checkpoint).into())));
+                    changes.as_ref().inspect(|changes| changes.add_to(&mut batch));
                 }
-                store.write(batch, true).map(|()| Done::Flushed)
+                store.write(batch, true)?;
+                groups.into_iter().filter_map(|(.., changes)| changes).for_each(Changes::written);
+                Ok(Done::Flushed)
             }
             Job::Sweep(keys) => {
                 let found = store.scan(&keys.start, &keys.end).take(SWEEP_KEYS);

@@ -1,4 +1,4 @@
-//! The real store: fjall, with a cache in front that also remembers which keys are absent.
+//! The real store: fjall.
 
 use std::fs;
 use std::path::Path;
@@ -8,8 +8,6 @@ use bytes::Bytes;
 use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
 use parking_lot::Mutex;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward};
@@ -18,10 +16,6 @@ use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward};
 const MEMTABLE_BYTES: u64 = 32 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
 
-/// What a cached key costs beyond its own bytes, and a guess at the whole.
-const CACHED_OVERHEAD_BYTES: usize = 128;
-const TYPICAL_CACHED_BYTES: u64 = 256;
-
 /// Starts the keys that number the writes.
 const SERIAL_PREFIX: u8 = 0xff;
 
@@ -29,7 +23,6 @@ const SERIAL_PREFIX: u8 = 0xff;
 pub struct DiskStore {
     tree: Tree,
     database: Database,
-    cache: Cache<Bytes, Option<Bytes>, BySize>,
     /// The number of the last write.
     ///
     /// fjall silently cuts a damaged journal short even when newer journals follow it, and has no
@@ -44,22 +37,11 @@ struct Tree {
     ward: Ward,
 }
 
-#[derive(Clone)]
-struct BySize;
-
-impl Weighter<Bytes, Option<Bytes>> for BySize {
-    fn weight(&self, key: &Bytes, value: &Option<Bytes>) -> u64 {
-        (CACHED_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)) as u64
-    }
-}
-
 impl DiskStore {
-    /// Opens the ward's directory, empty if it was damaged. The caches grow to `cache_bytes`.
+    /// Opens the ward's directory, empty if it was damaged. Its cache of blocks grows to `cache_bytes`.
     pub fn open(ward: Ward, cache_bytes: u64) -> Result<DiskStore, Fault> {
-        let share = cache_bytes / 2;
-        let (database, keys, serial) = ward.open(|directory| recover(directory, share))?;
-        let cache = Cache::with_weighter((share / TYPICAL_CACHED_BYTES) as usize, share, BySize);
-        Ok(DiskStore { tree: Tree { keys, ward }, database, cache, serial: serial.into() })
+        let (database, keys, serial) = ward.open(|directory| recover(directory, cache_bytes))?;
+        Ok(DiskStore { tree: Tree { keys, ward }, database, serial: serial.into() })
     }
 
     fn commit(&self, changes: &Batch) -> fjall::Result<()> {
@@ -165,12 +147,7 @@ impl Tree {
 
 impl Source for DiskStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        if let Some(cached) = self.cache.get(key) {
-            return Ok(cached);
-        }
-        let value = self.tree.value(self.tree.keys.get(key))?;
-        self.cache.insert(Bytes::copy_from_slice(key), value.clone());
-        Ok(value)
+        self.tree.value(self.tree.keys.get(key))
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
@@ -181,9 +158,6 @@ impl Source for DiskStore {
 impl Store for DiskStore {
     fn write(&self, batch: Batch, sync: bool) -> Result<(), Fault> {
         self.commit(&batch).map_err(|error| self.tree.fault(error))?;
-        for (key, _) in &batch {
-            self.cache.remove(key);
-        }
         if sync {
             self.database.persist(PersistMode::SyncData).map_err(|error| self.tree.fault(error))?;
         }

@@ -1,16 +1,22 @@
 //! Ordered keys and values. This crate knows nothing of what they mean.
 //!
 //! A state machine sees a [`State`]. On a server that is an [`Overlay`], which gathers its writes in
-//! memory above one prefix of a [`Store`] that all the node's machines share.
+//! memory above one prefix of a [`Store`] that all the node's machines share, as they do the [`Cache`].
 
+mod cache;
 mod damage;
 mod disk;
 mod overlay;
+mod run;
 mod state;
 mod store;
+mod stored;
 
+pub use cache::Cache;
 pub use damage::{Trouble, Ward};
 pub use disk::DiskStore;
 pub use overlay::{Changes, Overlay};
+pub use run::IN_RUN;
 pub use state::{Fault, MemoryState, Scan, State};
 pub use store::{Batch, Source, Store};
+pub use stored::successor;

@@ -2,27 +2,30 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Batch, Fault, Scan, Source, State};
+use crate::stored::Stored;
+use crate::{Batch, Cache, Fault, Scan, Source, State};
 
 /// What a changed key costs in memory, beyond its own bytes.
 const CHANGE_OVERHEAD_BYTES: usize = 96;
 
-/// Most keys fit in this much stack, so that looking them up allocates nothing.
-const SHORT_KEY_BYTES: usize = 320;
+pub type Layer = BTreeMap<Bytes, Change>;
 
-type Layer = BTreeMap<Bytes, Option<Bytes>>;
+#[derive(Clone)]
+pub struct Change {
+    pub value: Option<Bytes>,
+    /// Whether the key is absent below, so that deleting it need leave no trace.
+    is_new: bool,
+}
 
 /// A write-back [`State`]. Writing to it never touches the disk.
 pub struct Overlay {
-    below: Arc<dyn Source>,
-    prefix: Bytes,
-    /// The first key after all those with the prefix.
-    end: Bytes,
+    below: Arc<Stored>,
     dirty: Layer,
     dirty_bytes: usize,
     /// On its way to the store. Until it is there, it answers for its keys.
@@ -31,44 +34,42 @@ pub struct Overlay {
 
 /// The writes that an [`Overlay`] has handed over for the store.
 pub struct Changes {
-    prefix: Bytes,
+    below: Arc<Stored>,
     layer: Arc<Layer>,
 }
 
 impl Changes {
     /// Adds them to `batch`, under their prefix.
     pub fn add_to(&self, batch: &mut Batch) {
-        let changes = self.layer.iter();
-        batch.extend(changes.map(|(key, value)| (join(&self.prefix, key), value.clone())));
+        let whole = |key: &Bytes| self.below.whole_key(key).into();
+        batch.extend(self.layer.iter().map(|(key, change)| (whole(key), change.value.clone())));
+    }
+
+    /// Tells the cache that the store has them.
+    pub fn written(self) {
+        self.below.note_written(&self.layer);
     }
 }
 
 impl Overlay {
-    /// The keys of `below` that start with `prefix`, which must have a byte below 0xff.
-    pub fn new(below: Arc<dyn Source>, prefix: Bytes) -> Overlay {
-        let raised = prefix.iter().rposition(|&byte| byte < 0xff).expect("a prefix has an end");
-        let end = join(&prefix[..raised], &[prefix[raised] + 1]);
-        Overlay {
-            below,
-            prefix,
-            end,
-            dirty: Layer::new(),
-            dirty_bytes: 0,
-            flushing: Arc::default(),
-        }
+    /// The keys of `below` that start with `prefix`, which must have a byte below 0xff. Nothing else
+    /// may write to them while this is in use.
+    pub fn new(below: Arc<dyn Source>, cache: Arc<Cache>, prefix: Bytes) -> Overlay {
+        let below = Arc::new(Stored::new(below, cache, prefix));
+        Overlay { below, dirty: Layer::new(), dirty_bytes: 0, flushing: Arc::default() }
     }
 
-    /// About how much memory the writes since the last flush began take.
+    /// About how much memory the writes since the last flush began take. Only a flush lowers it.
     pub fn dirty_bytes(&self) -> usize {
         self.dirty_bytes
     }
 
-    /// Hands over the writes so far. Call [`Overlay::end_flush`] once the store has them.
+    /// Hands over the writes so far. Call [`Overlay::end_flush`] after [`Changes::written`].
     pub fn begin_flush(&mut self) -> Changes {
         assert!(self.flushing.is_empty(), "one flush at a time");
         self.flushing = Arc::new(std::mem::take(&mut self.dirty));
         self.dirty_bytes = 0;
-        Changes { prefix: self.prefix.clone(), layer: self.flushing.clone() }
+        Changes { below: self.below.clone(), layer: self.flushing.clone() }
     }
 
     /// Forgets the writes that were handed over.
@@ -79,7 +80,7 @@ impl Overlay {
     /// A copy that later writes do not reach, given the store as it is at this moment.
     pub fn freeze(&self, frozen: Arc<dyn Source>) -> Overlay {
         let (dirty, flushing) = (self.dirty.clone(), self.flushing.clone());
-        Overlay { dirty, flushing, ..Overlay::new(frozen, self.prefix.clone()) }
+        Overlay { below: Arc::new(self.below.within(frozen)), dirty, dirty_bytes: 0, flushing }
     }
 
     /// Every key from `from` on.
@@ -88,39 +89,40 @@ impl Overlay {
     }
 
     fn range(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
-        let end = to.map_or_else(|| self.end.clone(), |to| join(&self.prefix, to));
-        let stored = self.below.scan(&join(&self.prefix, from), &end);
-        let strip = |(key, value): (Bytes, Bytes)| (key.slice(self.prefix.len()..), value);
-        let mut scan: Scan<'_> = Box::new(stored.map(move |pair| pair.map(strip)));
+        let stored = self.below.scan(from, to);
+        let mut scan = stored.unwrap_or_else(|fault| Box::new(std::iter::once(Err(fault))));
         let bounds = (Included(from), to.map_or(Unbounded, |to| Excluded(to.max(from))));
         for layer in [&*self.flushing, &self.dirty] {
-            if !layer.is_empty() {
-                scan = cover(scan, layer.range::<[u8], _>(bounds));
+            let changes = layer.range::<[u8], _>(bounds);
+            if changes.clone().next().is_some() {
+                scan = cover(scan, changes);
             }
         }
         scan
     }
 
-    fn change(&mut self, key: Bytes, value: Option<Bytes>) {
-        self.dirty_bytes +=
-            CHANGE_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
-        self.dirty.insert(key, value);
+    fn change(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
+        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len);
+        match self.dirty.entry(key) {
+            Entry::Occupied(old) if value.is_none() && old.get().is_new => drop(old.remove()),
+            Entry::Occupied(mut old) => {
+                self.dirty_bytes += size(&value).saturating_sub(size(&old.get().value));
+                old.get_mut().value = value;
+            }
+            Entry::Vacant(place) => {
+                self.dirty_bytes += CHANGE_OVERHEAD_BYTES + place.key().len() + size(&value);
+                place.insert(Change { value, is_new });
+            }
+        }
     }
 }
 
 impl State for Overlay {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        if let Some(changed) = self.dirty.get(key).or_else(|| self.flushing.get(key)) {
-            return Ok(changed.clone());
+        match self.dirty.get(key).or_else(|| self.flushing.get(key)) {
+            Some(change) => Ok(change.value.clone()),
+            None => self.below.get(key),
         }
-        let mut buffer = [0; SHORT_KEY_BYTES];
-        let Some(whole) = buffer.get_mut(..self.prefix.len() + key.len()) else {
-            return self.below.get(&join(&self.prefix, key));
-        };
-        let (head, rest) = whole.split_at_mut(self.prefix.len());
-        head.copy_from_slice(&self.prefix);
-        rest.copy_from_slice(key);
-        self.below.get(whole)
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
@@ -128,22 +130,22 @@ impl State for Overlay {
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) {
-        self.change(key, Some(value));
+        self.change(key, Some(value), false);
+    }
+
+    fn insert(&mut self, key: Bytes, value: Bytes) {
+        self.change(key, Some(value), true);
     }
 
     fn delete(&mut self, key: Bytes) {
-        self.change(key, None);
+        self.change(key, None, false);
     }
-}
-
-fn join(prefix: &[u8], key: &[u8]) -> Bytes {
-    [prefix, key].concat().into()
 }
 
 /// Merges two ordered streams. Where both have a key, the change wins.
 fn cover<'a>(
     below: Scan<'a>,
-    changes: impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)> + 'a,
+    changes: impl Iterator<Item = (&'a Bytes, &'a Change)> + 'a,
 ) -> Scan<'a> {
     let (mut below, mut changes) = (below.peekable(), changes.peekable());
     Box::new(std::iter::from_fn(move || {
@@ -158,7 +160,7 @@ fn cover<'a>(
                 Ordering::Equal => drop(below.next()),
                 Ordering::Greater => {}
             }
-            if let (key, Some(value)) = changes.next()? {
+            if let (key, Change { value: Some(value), .. }) = changes.next()? {
                 return Some(Ok((key.clone(), value.clone())));
             }
         }

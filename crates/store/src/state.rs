@@ -25,6 +25,9 @@ pub trait State {
     /// Sets the value at `key`.
     fn put(&mut self, key: Bytes, value: Bytes);
 
+    /// Sets the value at a `key` that has none. If it is deleted soon, the disk hears of neither.
+    fn insert(&mut self, key: Bytes, value: Bytes);
+
     /// Removes `key`, if it is there.
     fn delete(&mut self, key: Bytes);
 }
@@ -45,6 +48,10 @@ impl State for MemoryState {
 
     fn put(&mut self, key: Bytes, value: Bytes) {
         self.0.insert(key, value);
+    }
+
+    fn insert(&mut self, key: Bytes, value: Bytes) {
+        assert!(self.0.insert(key, value).is_none(), "only a new key is inserted");
     }
 
     fn delete(&mut self, key: Bytes) {

@@ -22,9 +22,6 @@ pub trait Source: Send + Sync {
 pub trait Store: Source {
     /// Writes all of `batch` or none of it. A power cut loses only a suffix of the writes since the
     /// last one with `sync`.
-    ///
-    /// Nobody may `get` a key while it is being written, which lets a store cache without locks.
-    /// An [`Overlay`](crate::Overlay) sees to that, by answering for such keys itself.
     fn write(&self, batch: Batch, sync: bool) -> Result<(), Fault>;
 
     /// The contents as they are now, whatever is written later.

@@ -1,4 +1,4 @@
-//! An overlay on the real store behaves like a plain map, whenever it is flushed.
+//! An overlay on the real store behaves like a plain map, whenever it is flushed and whatever is cached.
 
 use std::sync::Arc;
 
@@ -6,7 +6,9 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tempfile::TempDir;
-use tidewater_store::{Batch, DiskStore, MemoryState, Overlay, Scan, State, Store, Ward};
+use tidewater_store::{
+    Batch, Cache, DiskStore, IN_RUN, MemoryState, Overlay, Scan, State, Store, Ward,
+};
 
 /// It ends in 0xff, and has neighbours on both sides that must never show.
 const PREFIX: &[u8] = &[1, 0xff];
@@ -17,14 +19,16 @@ enum Step {
     Put(Bytes, Bytes),
     Delete(Bytes),
     Read(Bytes, Bytes),
-    /// Takes the next of a flush's three steps: begin, write and end.
+    /// Takes the next of a flush's four steps: begin, write, tell the cache and end.
     Flush,
     Freeze,
 }
 
 fn key() -> impl Strategy<Value = Bytes> {
     let short = vec(prop_oneof![Just(0), Just(1), Just(0xff)], 0..3);
-    prop_oneof![9 => short, 1 => Just(vec![7; 400])].prop_map(Bytes::from)
+    let in_run = (0xfe..=0xffu8, short.clone())
+        .prop_map(|(run, rest)| [&[IN_RUN][..], &[0; 7], &[run], &rest].concat());
+    prop_oneof![4 => short, 9 => in_run, 1 => Just(vec![7; 400])].prop_map(Bytes::from)
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -45,54 +49,62 @@ fn open(directory: &TempDir) -> Arc<DiskStore> {
     Arc::new(DiskStore::open(Ward::new(directory.path().join("store")), 1 << 20).unwrap())
 }
 
-fn check(steps: Vec<Step>) {
+fn check(cache_bytes: u64, steps: Vec<Step>) {
+    let overlay = |store| Overlay::new(store, Arc::new(Cache::new(cache_bytes)), PREFIX.into());
     let directory = TempDir::new().unwrap();
     let store = open(&directory);
     store.write(NEIGHBOURS.map(|key| (key.into(), Some("foreign".into()))).into(), false).unwrap();
-    let (mut overlay, mut model) =
-        (Overlay::new(store.clone(), PREFIX.into()), MemoryState::default());
-    let (mut flushes, mut batch, mut frozen) = (0, Batch::new(), Vec::new());
-    for step in steps.into_iter().chain(vec![Step::Flush; 5]) {
+    let (mut state, mut model) = (overlay(store.clone()), MemoryState::default());
+    let (mut flushes, mut changes, mut frozen) = (0, None, Vec::new());
+    for step in steps.into_iter().chain(vec![Step::Flush; 7]) {
         match step {
             Step::Put(key, value) => {
-                overlay.put(key.clone(), value.clone());
+                match model.get(&key).unwrap() {
+                    None if value.len() % 2 == 0 => state.insert(key.clone(), value.clone()),
+                    _ => state.put(key.clone(), value.clone()),
+                }
                 model.put(key, value);
             }
             Step::Delete(key) => {
-                overlay.delete(key.clone());
+                state.delete(key.clone());
                 model.delete(key);
             }
             Step::Read(from, to) => {
-                assert_eq!(overlay.get(&from).unwrap(), model.get(&from).unwrap());
-                assert_eq!(all(overlay.scan(&from, &to)), all(model.scan(&from, &to)));
+                assert_eq!(state.get(&from).unwrap(), model.get(&from).unwrap());
+                assert_eq!(all(state.scan(&from, &to)), all(model.scan(&from, &to)));
             }
             Step::Flush => {
-                match flushes % 3 {
-                    0 => overlay.begin_flush().add_to(&mut batch),
-                    1 => store.write(std::mem::take(&mut batch), false).unwrap(),
-                    _ => overlay.end_flush(),
+                match flushes % 4 {
+                    0 => changes = Some(state.begin_flush()),
+                    1 => {
+                        let mut batch = Batch::new();
+                        changes.as_ref().unwrap().add_to(&mut batch);
+                        store.write(batch, false).unwrap();
+                    }
+                    2 => changes.take().unwrap().written(),
+                    _ => state.end_flush(),
                 }
                 flushes += 1;
             }
-            Step::Freeze => frozen.push((overlay.freeze(store.freeze()), model.clone())),
+            Step::Freeze => frozen.push((state.freeze(store.freeze()), model.clone())),
         }
     }
     let everything = |model: &MemoryState| all(model.scan(&[], &[0xff; 3]));
     for (overlay, model) in frozen {
         assert_eq!(all(overlay.scan_from(&[])), everything(&model));
     }
-    drop((overlay, store));
-    assert_eq!(
-        all(Overlay::new(open(&directory), PREFIX.into()).scan_from(&[])),
-        everything(&model)
-    );
+    drop((state, changes, store));
+    assert_eq!(all(overlay(open(&directory)).scan_from(&[])), everything(&model));
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
-    fn an_overlay_is_a_map(steps in vec(step(), 0..200)) {
-        check(steps);
+    fn an_overlay_is_a_map(
+        cache_bytes in prop_oneof![0..2000u64, Just(1 << 20)],
+        steps in vec(step(), 0..400),
+    ) {
+        check(cache_bytes, steps);
     }
 }

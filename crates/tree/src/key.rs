@@ -4,10 +4,19 @@ use bytes::{Buf, Bytes};
 use tidewater_protocol::write::RequestId;
 use tidewater_protocol::{ClientId, DirId, DiskId, FileId, Name, RegionId, Time, TxnId, VolumeId};
 
+/// Room for most keys, so that writing one allocates only once.
+pub const TYPICAL_KEY_BYTES: usize = 64;
+
 /// A key, or part of one.
 pub trait Key: Sized {
     fn write(&self, bytes: &mut Vec<u8>);
     fn read(bytes: &mut Bytes) -> Option<Self>;
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(TYPICAL_KEY_BYTES);
+        self.write(&mut bytes);
+        bytes
+    }
 }
 
 fn take<const N: usize>(bytes: &mut Bytes) -> Option<[u8; N]> {

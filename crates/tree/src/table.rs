@@ -9,10 +9,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_protocol::codec;
 use tidewater_protocol::inspect::Row;
-use tidewater_store::{Fault, State};
+use tidewater_store::{Fault, IN_RUN, State, successor};
 
 use crate::Inspection;
-use crate::key::Key;
+use crate::key::{Key, TYPICAL_KEY_BYTES};
 
 /// Rows from keys `K` to values `V`.
 pub struct Table<K, V> {
@@ -29,16 +29,26 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         Table { tag, row: PhantomData }
     }
 
+    /// A table whose rows are cached in runs: all those together whose keys begin with the same id.
+    pub const fn in_runs(tag: u8) -> Self {
+        Table::new(tag | IN_RUN)
+    }
+
     pub fn get(&self, state: &dyn State, key: &K) -> Result<Option<V>, Fault> {
         state.get(&self.encode(key))?.map(|value| decode(&value)).transpose()
     }
 
     pub fn put(&self, state: &mut dyn State, key: &K, value: &V) {
-        state.put(self.encode(key).into(), codec::encode(value).into());
+        state.put(exact(self.encode(key)), exact(codec::encode(value)));
+    }
+
+    /// Puts a row whose key has none. If it is deleted soon, the disk hears of neither.
+    pub fn insert(&self, state: &mut dyn State, key: &K, value: &V) {
+        state.insert(exact(self.encode(key)), exact(codec::encode(value)));
     }
 
     pub fn delete(&self, state: &mut dyn State, key: &K) {
-        state.delete(self.encode(key).into());
+        state.delete(exact(self.encode(key)));
     }
 
     /// Every row, in order.
@@ -57,7 +67,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         from: &F,
     ) -> impl Iterator<Item = Result<(K, V), Fault>> + use<'a, K, V, P, F> {
         let mut start = self.encode(prefix);
-        let end = successor(start.clone());
+        let end = successor(&start);
         from.write(&mut start);
         state.scan(&start, &end).map(|row| row.and_then(Self::decode_row))
     }
@@ -88,7 +98,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     }
 
     fn encode(&self, key: &impl Key) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(48);
+        let mut bytes = Vec::with_capacity(TYPICAL_KEY_BYTES);
         bytes.push(self.tag);
         key.write(&mut bytes);
         bytes
@@ -101,15 +111,13 @@ impl<V: Serialize + DeserializeOwned + Default> Cell<V> {
     }
 }
 
-fn decode<V: DeserializeOwned>(bytes: &[u8]) -> Result<V, Fault> {
+pub fn decode<V: DeserializeOwned>(bytes: &[u8]) -> Result<V, Fault> {
     codec::decode(bytes).map_err(|error| Fault(error.to_string()))
 }
 
-/// The lowest key above all that begin with `prefix`.
-fn successor(mut prefix: Vec<u8>) -> Vec<u8> {
-    while prefix.pop_if(|byte| *byte == u8::MAX).is_some() {}
-    *prefix.last_mut().expect("no table has the highest tag") += 1;
-    prefix
+/// Leaves the spare room behind, since the cache may keep these bytes for long.
+fn exact(bytes: Vec<u8>) -> Bytes {
+    Bytes::copy_from_slice(&bytes)
 }
 
 /// The most rows that one command prunes from one table, so that no log entry takes long.

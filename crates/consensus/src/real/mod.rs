@@ -18,7 +18,7 @@ use tidewater_store::{DiskStore, Fault, Trouble, Ward};
 use crate::Disks;
 
 /// The version of all that a data directory holds.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -37,7 +37,7 @@ pub enum OpenError {
 }
 
 /// Opens a node's data directory, or makes it. A damaged log or store is set aside, and the node
-/// then catches up like one with an empty disk. The store's caches grow to `cache_bytes`.
+/// then catches up like one with an empty disk. The store's cache of blocks grows to `cache_bytes`.
 pub fn open(
     directory: &Path,
     cluster: ClusterId,

@@ -21,7 +21,8 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 impl<M: Machine> Replica<M> {
     /// Makes the machine from the stored state, and shows both to readers.
     pub(super) fn load(&mut self, cx: &mut Context<M>) -> Result<(), Fault> {
-        let state = Overlay::new(cx.store.clone(), state_prefix(self.group, self.state.generation));
+        let prefix = state_prefix(self.group, self.state.generation);
+        let state = Overlay::new(cx.store.clone(), cx.cache.clone(), prefix);
         let time = self.state.applied.time;
         let contents = match self.is_blank() {
             true => None,

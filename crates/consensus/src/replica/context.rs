@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_protocol::{GroupId, HashMap, NodeId, Time};
-use tidewater_store::Store;
+use tidewater_store::{Cache, Store};
 use tokio::sync::Semaphore;
 
 use super::download::MAX_DOWNLOADS;
@@ -28,6 +28,7 @@ pub struct Context<M> {
     pub load: Loader<M>,
     /// Only to be read, by machines and snapshots.
     pub store: Arc<dyn Store>,
+    pub cache: Arc<Cache>,
     pub links: Links,
     /// How many pulses there have been.
     pub pulse: u64,
@@ -77,6 +78,7 @@ impl<M> Context<M> {
             shared,
             load,
             store,
+            cache: Arc::new(Cache::new(config.limits.cache_bytes)),
             links: Links::new(me, boot, config.addresses.get(&me).cloned()),
             pulse: 0,
             willing: true,

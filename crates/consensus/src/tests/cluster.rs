@@ -25,8 +25,13 @@ use crate::{Config, Disks, Limits, Placement};
 /// The true wall time when a test starts.
 pub const EPOCH: Time = Time(1_800_000_000_000_000_000);
 
-pub const TINY: Limits =
-    Limits { min_log_entries: 2, max_log_entries: 12, flush_bytes: 1024, chunk_bytes: 256 };
+pub const TINY: Limits = Limits {
+    min_log_entries: 2,
+    max_log_entries: 12,
+    flush_bytes: 1024,
+    chunk_bytes: 256,
+    cache_bytes: 2048,
+};
 
 /// Nodes are named by plain numbers here, which keeps the scenarios short.
 pub struct Cluster {

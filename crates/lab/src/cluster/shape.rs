@@ -60,6 +60,7 @@ impl Default for Shape {
                 max_log_entries: 8,
                 flush_bytes: 2048,
                 chunk_bytes: 1024,
+                cache_bytes: 4096,
             },
         }
     }
@@ -82,6 +83,8 @@ impl Shape {
                 max_log_entries: min_log_entries * world.pick(&[2, 8, 100]),
                 flush_bytes: world.pick(&[256, 4096, 1 << 20]),
                 chunk_bytes: world.pick(&[512, 4096, 1 << 20]),
+                // From room for a few rows to room for all.
+                cache_bytes: 1024 * min_log_entries.pow(2),
             },
             ..Shape::default()
         }

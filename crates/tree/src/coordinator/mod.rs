@@ -25,7 +25,7 @@ use tidewater_protocol::{
 use tidewater_store::{Fault, State};
 
 use crate::locks::{self, Locks};
-use crate::outcomes;
+use crate::outcomes::Outcomes;
 use crate::rules::{Case, alters_search};
 use crate::table::Table;
 pub use dirs::{inspect, resolve};
@@ -83,6 +83,7 @@ pub struct Coordinator {
     held: Locks,
     /// The locks of those that are waiting. A newcomer queues behind these too, so nobody starves.
     wanted: Locks,
+    outcomes: Outcomes,
 }
 
 impl Coordinator {
@@ -97,6 +98,7 @@ impl Coordinator {
             waiting: BTreeSet::new(),
             held: Locks::default(),
             wanted: Locks::default(),
+            outcomes: Outcomes::default(),
         };
         for row in TXNS.all(state) {
             let (txn, phase) = row?;
@@ -118,7 +120,7 @@ impl Coordinator {
     ) -> Result<Output, Fault> {
         match command {
             Command::Begin(begin) if self.undecided.contains(&begin.request.id) => {}
-            Command::Begin(begin) => match outcomes::recall(state, &begin.request.id, *now)? {
+            Command::Begin(begin) => match self.outcomes.recall(state, &begin.request.id, *now)? {
                 Some(reply) => return Ok(Some(reply)),
                 None => {
                     let phase = self.line_up(state, *begin)?;
@@ -130,7 +132,7 @@ impl Coordinator {
                 decide.iter().try_for_each(|vote| self.decide(state, now, vote))?;
                 self.start_waiting(state)?;
             }
-            Command::Prune => outcomes::prune(state, *now)?,
+            Command::Prune => self.outcomes.prune(state, *now)?,
         }
         Ok(None)
     }
@@ -142,7 +144,7 @@ impl Coordinator {
 
     /// Whether [`Command::Prune`] would find anything to drop at log time `now`.
     pub fn needs_pruning(&self, state: &dyn State, now: Time) -> Result<bool, Fault> {
-        outcomes::any_expired(state, now)
+        self.outcomes.any_expired(state, now)
     }
 
     /// Whether a transaction can start now, or has to wait.
@@ -186,7 +188,7 @@ impl Coordinator {
         };
         dirs::carry_out(state, *now, &effects)?;
         let (request, outcome) = (begin.request.id, Timed { time: *now, value });
-        outcomes::remember(state, &request, &outcome, *now);
+        self.outcomes.remember(state, &request, &outcome, *now)?;
         let settling = Phase::Settling { request, outcome, locks: locks.clone(), effects };
         self.remove(vote.txn);
         self.save(state, vote.txn, settling);

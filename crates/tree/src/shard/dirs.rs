@@ -1,5 +1,6 @@
 //! Directories and their entries as they are now. Each change moves what it ends into the history.
 
+use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::permissions::changed_times;
 use tidewater_protocol::read::Found;
@@ -12,11 +13,19 @@ use crate::Inspection;
 use crate::rules::{ROOT_ACCESS, times_at};
 use crate::table::Table;
 
-/// Each directory's attributes, and since when they have changed only through its entries.
-const DIRS: Table<DirId, Timed<Directory>> = Table::new(b'd');
-const ENTRIES: Table<(DirId, Name), Found> = Table::new(b'e');
+const DIRS: Table<DirId, Live> = Table::new(b'd');
+const ENTRIES: Table<(DirId, Name), Found> = Table::in_runs(b'e');
 
-pub fn get(state: &dyn State, dir: DirId) -> Result<Option<Timed<Directory>>, Fault> {
+/// A directory that exists.
+#[derive(Serialize, Deserialize)]
+pub struct Live {
+    /// Its attributes, and since when they have changed only through its entries.
+    pub version: Timed<Directory>,
+    /// How many entries it has. A scan for the first would step over all that were ever removed.
+    pub entries: u64,
+}
+
+pub fn get(state: &dyn State, dir: DirId) -> Result<Option<Live>, Fault> {
     let root = || (dir == DirId::ROOT).then(|| empty(Time::ZERO, ROOT_ACCESS));
     Ok(DIRS.get(state, &dir)?.or_else(root))
 }
@@ -36,7 +45,7 @@ pub fn entries<'a>(
 }
 
 pub fn is_empty(state: &dyn State, dir: DirId) -> Result<bool, Fault> {
-    Ok(entries(state, dir, &None).next().transpose()?.is_none())
+    Ok(get(state, dir)?.is_none_or(|live| live.entries == 0))
 }
 
 /// Sets or clears a name, and moves the directory's mtime.
@@ -48,18 +57,20 @@ pub fn set(
     entry: Option<Entry>,
     ending: Ending,
 ) -> Result<(), Fault> {
-    let is_dir = |entry: Option<&Entry>| u32::from(matches!(entry, Some(Entry::Directory(_))));
-    let gained = is_dir(entry.as_ref());
-    let lost = is_dir(swap(state, time, dir, name, entry, ending)?.as_ref());
+    let counts = |entry: Option<&Entry>| {
+        (u64::from(entry.is_some()), u32::from(matches!(entry, Some(Entry::Directory(_)))))
+    };
+    let (added, gained) = counts(entry.as_ref());
+    let (removed, lost) = counts(swap(state, time, dir, name, entry, ending)?.as_ref());
 
-    let mut version = existing(state, dir)?;
+    let Live { mut version, entries } = existing(state, dir)?;
     keep_mtime_until(state, time, dir, &mut version)?;
     let directory = &mut version.value;
     // A transaction can settle after a later change to another name. The mtime must move even so.
     directory.ctime = time.max(directory.ctime.next());
     directory.times.mtime_ns = times_at(directory.ctime).mtime_ns;
     directory.subdirectories = directory.subdirectories.map(|count| count + gained - lost);
-    DIRS.put(state, &dir, &version);
+    DIRS.put(state, &dir, &Live { version, entries: entries + added - removed });
     Ok(())
 }
 
@@ -105,6 +116,7 @@ fn swap(
     let key = (dir, name);
     let old = ENTRIES.get(state, &key)?;
     match entry {
+        Some(entry) if old.is_none() => ENTRIES.insert(state, &key, &Found { since: time, entry }),
         Some(entry) => ENTRIES.put(state, &key, &Found { since: time, entry }),
         None => ENTRIES.delete(state, &key),
     }
@@ -127,34 +139,34 @@ pub fn change(
     access: Access,
     change: &Change,
 ) -> Result<(), Fault> {
-    let old = existing(state, dir)?;
+    let Live { version: old, entries } = existing(state, dir)?;
     history::add_dir(state, dir, time, &old);
     let times = changed_times(old.value.times, change, time);
     let value = Directory { access, times, ctime: time.max(old.value.ctime), ..old.value };
-    DIRS.put(state, &dir, &Timed { time, value });
+    DIRS.put(state, &dir, &Live { version: Timed { time, value }, entries });
     Ok(())
 }
 
 pub fn remove(state: &mut dyn State, time: Time, dir: DirId) -> Result<(), Fault> {
-    assert!(is_empty(state, dir)?, "an intent keeps a directory empty until it is removed");
     let old = existing(state, dir)?;
-    history::add_dir(state, dir, time, &old);
+    assert!(old.entries == 0, "an intent keeps a directory empty until it is removed");
+    history::add_dir(state, dir, time, &old.version);
     DIRS.delete(state, &dir);
     Ok(())
 }
 
-fn existing(state: &dyn State, dir: DirId) -> Result<Timed<Directory>, Fault> {
+fn existing(state: &dyn State, dir: DirId) -> Result<Live, Fault> {
     get(state, dir)?.ok_or_else(|| Fault(format!("directory {dir} is changed, but does not exist")))
 }
 
-fn empty(time: Time, access: Access) -> Timed<Directory> {
+fn empty(time: Time, access: Access) -> Live {
     let value = Directory { access, times: times_at(time), ctime: time, subdirectories: Some(0) };
-    Timed { time, value }
+    Live { version: Timed { time, value }, entries: 0 }
 }
 
 pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
     let until = Time::MAX;
-    DIRS.inspect(state, page, |id, version| {
+    DIRS.inspect(state, page, |id, Live { version, .. }| {
         Ok(Some(Row::Dir { id, access: version.value.access, since: version.time, until }))
     })?;
     ENTRIES

@@ -46,6 +46,8 @@ struct Record {
 struct Counts {
     next_chore: u64,
     backlog_bytes: Vec<u64>,
+    /// The highest id that was ever fenced. Nearly every file that is being saved is younger.
+    last_fenced: Option<FileId>,
 }
 
 /// A shard's records, fences and chores.
@@ -109,9 +111,12 @@ impl Files {
 
     /// Whether `file` can no longer be saved.
     pub(super) fn is_spent(&self, state: &dyn State, file: FileId) -> Result<bool, Fault> {
-        Ok(Some(file) <= FENCED_UP_TO.load(state)?
-            || RECORDS.get(state, &file)?.is_some()
-            || FENCES.get(state, &file)?.is_some())
+        Ok(self.is_fenced(state, file)? || RECORDS.get(state, &file)?.is_some())
+    }
+
+    fn is_fenced(&self, state: &dyn State, file: FileId) -> Result<bool, Fault> {
+        Ok(Some(file) <= self.counts.last_fenced
+            && (Some(file) <= FENCED_UP_TO.load(state)? || FENCES.get(state, &file)?.is_some()))
     }
 
     pub(super) fn record(
@@ -120,7 +125,11 @@ impl Files {
         file: FileId,
         layout: Layout,
     ) -> Result<(), Fault> {
-        assert!(FENCES.get(state, &file)?.is_none(), "a fenced file is never saved");
+        let may_be_fenced = Some(file) <= self.counts.last_fenced;
+        assert!(
+            !may_be_fenced || FENCES.get(state, &file)?.is_none(),
+            "a fenced file is never saved"
+        );
         let chore = self.add_chores(state, file, ChoreKind::Copy, &layout);
         RECORDS.put(state, &file, &Record { layout, chore });
         Ok(())
@@ -173,7 +182,7 @@ impl Files {
     }
 
     fn fence(
-        &self,
+        &mut self,
         state: &mut dyn State,
         files: Vec<FileId>,
         locks: &Locks,
@@ -184,6 +193,8 @@ impl Files {
             let is_ours = file.home() == self.shard && locks.on(&Lock::Record(file)).is_none();
             if is_ours && RECORDS.get(state, &file)?.is_none() {
                 FENCES.put(state, &file, &());
+                self.counts.last_fenced = self.counts.last_fenced.max(Some(file));
+                COUNTS.put(state, &(), &self.counts);
                 fenced.push(file);
             }
         }
@@ -210,7 +221,7 @@ impl Files {
         let chore = Chore { number: self.counts.next_chore, file, kind, layout: layout.clone() };
         for region in self.regions() {
             if kind == ChoreKind::Erase || region != layout.origin {
-                CHORES.put(state, &(region, chore.number), &chore);
+                CHORES.insert(state, &(region, chore.number), &chore);
                 self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(&chore);
             }
         }

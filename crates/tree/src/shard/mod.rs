@@ -14,8 +14,9 @@ use tidewater_protocol::write::{Mutate, Op, Outcome};
 use tidewater_protocol::{ClusterMap, Entry, Failure, FileId, No, RegionId, ShardId, Time, Timed};
 use tidewater_store::{Fault, State};
 
+use crate::outcomes::Outcomes;
 use crate::rules::Case;
-use crate::{Inspection, locks, outcomes};
+use crate::{Inspection, locks};
 pub use files::Files;
 use intents::Intents;
 use paths::Breaks;
@@ -57,6 +58,9 @@ pub struct Shard {
     intents: Intents,
     breaks: Breaks,
     files: Files,
+    outcomes: Outcomes,
+    /// The earliest time that can still be read.
+    history_begins: Time,
 }
 
 impl Shard {
@@ -66,6 +70,8 @@ impl Shard {
             intents: Intents::load(state)?,
             breaks: Breaks::load(state)?,
             files: Files::load(id, map.regions.len(), state)?,
+            outcomes: Outcomes::default(),
+            history_begins: history::begins(state)?,
         })
     }
 
@@ -122,7 +128,7 @@ impl Shard {
 
     /// Whether `Command::Prune(until)` would find anything to drop at log time `now`.
     pub fn needs_pruning(&self, state: &dyn State, now: Time, until: Time) -> Result<bool, Fault> {
-        Ok(outcomes::any_expired(state, now)?
+        Ok(self.outcomes.any_expired(state, now)?
             || history::any_ended_by(state, self.prunable(now, until))?
             || self.files.any_stale_fence(state, now)?)
     }
@@ -145,7 +151,7 @@ impl Shard {
         now: Time,
         request: &Mutate,
     ) -> Result<Output, Fault> {
-        if let Some(reply) = outcomes::recall(state, &request.id, now)? {
+        if let Some(reply) = self.outcomes.recall(state, &request.id, now)? {
             return Ok(Output::Outcome(reply));
         }
         if self.blocks(&request.op) {
@@ -156,7 +162,7 @@ impl Shard {
             Err(no) => Err(no),
         };
         let outcome = Timed { time: now, value };
-        outcomes::remember(state, &request.id, &outcome, now);
+        self.outcomes.remember(state, &request.id, &outcome, now)?;
         Ok(Output::Outcome(Ok(outcome)))
     }
 
@@ -172,7 +178,7 @@ impl Shard {
         let mut dirs = Vec::new();
         for dir in op.dirs() {
             match dirs::get(state, dir.id)? {
-                Some(version) => dirs.push((dir.id, version.value.access)),
+                Some(live) => dirs.push((dir.id, live.version.value.access)),
                 None => return Ok(Err(dir.gone())),
             }
         }
@@ -261,13 +267,14 @@ impl Shard {
     }
 
     fn prune(&mut self, state: &mut dyn State, now: Time, until: Time) -> Result<(), Fault> {
-        outcomes::prune(state, now)?;
+        self.outcomes.prune(state, now)?;
         self.files.prune_fences(state, now)?;
         for entry in history::prune(state, self.prunable(now, until))? {
             if let Entry::File(file) = entry {
                 self.files.let_go(state, &file)?;
             }
         }
+        self.history_begins = history::begins(state)?;
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use tidewater_protocol::read::{
 use tidewater_protocol::{Access, Call, DirId, Directory, MAX_DEPTH, Name, No, Time, Timed};
 use tidewater_store::{Fault, State};
 
+use super::dirs::Live;
 use super::{Shard, dirs, history};
 use crate::rules::times_at;
 
@@ -38,6 +39,8 @@ pub struct View<'a> {
     state: &'a dyn State,
     id: DirId,
     directory: Directory,
+    /// A guess at how many entries it has.
+    entries: usize,
     /// [`Time::MAX`] for the newest state.
     time: Time,
     /// Whether its entries may have changed since.
@@ -102,17 +105,17 @@ impl Reading {
                     // Later intents are not waited for, or a busy name would never be read. Under one,
                     // a name is as it was when the intent was logged, which was during this call.
                     Some(since) if query.name().is_some() => {
-                        return answer(query, state, Time::MAX, since).map(Some);
+                        return answer(query, shard, state, Time::MAX, since).map(Some);
                     }
                     // A whole directory does not stand still like that.
                     Some(_) => Stage::Snapshot(now),
-                    None => return answer(query, state, Time::MAX, now).map(Some),
+                    None => return answer(query, shard, state, Time::MAX, now).map(Some),
                 },
                 Stage::At(time) if now < time || may_commit_by(on_path, time) => return Ok(None),
                 Stage::At(time) if !shard.breaks.holds(dir, time) => return stale(time),
                 Stage::At(time) => Stage::Snapshot(time),
                 Stage::Snapshot(time) if may_commit_by(on_target, time) => return Ok(None),
-                Stage::Snapshot(time) => return answer(query, state, time, time).map(Some),
+                Stage::Snapshot(time) => return answer(query, shard, state, time, time).map(Some),
             };
         }
     }
@@ -121,12 +124,13 @@ impl Reading {
 /// Reads the state at `read_at`, which is known to be that of `time`.
 fn answer<Q: Query>(
     query: &Q,
+    shard: &Shard,
     state: &dyn State,
     read_at: Time,
     time: Time,
 ) -> Result<Answer<Q::Value>, Fault> {
     let Scope { user, dir, .. } = query.scope();
-    if read_at != Time::MAX && read_at < history::begins(state)? {
+    if read_at < shard.history_begins {
         return Ok(Timed { time, value: Err(No::Pruned) });
     }
     // The path to a removed directory may lead to another one by now.
@@ -147,14 +151,28 @@ impl<'a> View<'a> {
         even_removed: bool,
     ) -> Result<Option<View<'a>>, Fault> {
         let directory = match dirs::get(state, id)? {
-            Some(live) if live.time <= time => {
-                let (directory, is_past) = (live.value, live.value.ctime > time);
-                return Ok(Some(View { state, id, directory, time, is_past }));
+            Some(Live { version, entries }) if version.time <= time => {
+                let (directory, is_past) = (version.value, version.value.ctime > time);
+                return Ok(Some(View {
+                    state,
+                    id,
+                    directory,
+                    entries: entries as usize,
+                    time,
+                    is_past,
+                }));
             }
             None if even_removed => history::last_of_dir(state, id)?,
             _ => history::dir_at(state, id, time)?,
         };
-        Ok(directory.map(|directory| View { state, id, directory, time, is_past: true }))
+        Ok(directory.map(|directory| View {
+            state,
+            id,
+            directory,
+            entries: 0,
+            time,
+            is_past: true,
+        }))
     }
 
     /// The entries of that time that have ended since.
@@ -216,7 +234,7 @@ impl Query for List {
     fn read(&self, view: &View) -> Result<Result<Page, No>, Fault> {
         let limit = self.limit.clamp(1, List::MAX_LIMIT) as usize;
         // One entry beyond the limit shows whether there are more.
-        let mut entries = Vec::new();
+        let mut entries = Vec::with_capacity(view.entries.min(limit + 1));
         let mut is_past = view.is_past;
         for row in dirs::entries(view.state, view.id, &self.after) {
             let (name, found) = row?;

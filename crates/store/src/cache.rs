@@ -1,0 +1,112 @@
+//! What a node keeps in memory of all its machines' stored keys: whole runs, and single rows.
+//!
+//! Each kind has its own room. A wide run is a dear way to hold one hot row, so once the room for runs
+//! is full only a scan brings a run in, or keeps it there.
+
+use std::hash::Hash;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use quick_cache::sync::DefaultLifecycle;
+use quick_cache::{Equivalent, OptionsBuilder, Weighter};
+
+use crate::run::{Head, Packer, Run};
+
+/// A run that is larger is read row by row. Each flush that changes a cached run copies all of it.
+const MAX_RUN_BYTES: usize = 192 << 10;
+
+/// What an item costs beyond its own bytes.
+const ITEM_OVERHEAD_BYTES: usize = 160;
+
+/// Guesses, by which the cache sizes its memory of what it has evicted.
+const TYPICAL_RUN_BYTES: u64 = 4096;
+const TYPICAL_ROW_BYTES: u64 = 256;
+
+/// Each part has its own lock.
+const PARTS: usize = 64;
+
+/// Whose keys these are. A state that a snapshot replaces gets a new one.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Owner(u64);
+
+/// What is known of a run.
+#[derive(Clone)]
+pub enum Known {
+    Whole(Arc<Run>),
+    TooWide,
+}
+
+/// The cache that the [`Overlay`](crate::Overlay)s of one node share.
+pub struct Cache {
+    pub(crate) runs: Items<(Owner, Head), Known>,
+    /// It also remembers which keys are absent.
+    pub(crate) rows: Items<(Owner, Bytes), Option<Bytes>>,
+    owners: AtomicU64,
+}
+
+type Items<K, V> = quick_cache::sync::Cache<K, V, BySize, FixedState>;
+
+impl Cache {
+    /// An empty cache that grows to `bytes`.
+    pub fn new(bytes: u64) -> Cache {
+        let (runs, rows) =
+            (items(bytes / 2, TYPICAL_RUN_BYTES), items(bytes / 2, TYPICAL_ROW_BYTES));
+        Cache { runs, rows, owners: AtomicU64::new(0) }
+    }
+
+    pub(crate) fn new_owner(&self) -> Owner {
+        Owner(self.owners.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Whether a run can be brought in without pushing another out.
+    pub(crate) fn has_spare_room(&self) -> bool {
+        self.runs.weight() < self.runs.capacity() / 4 * 3
+    }
+
+    pub(crate) fn is_too_wide(&self, run: &Packer) -> bool {
+        run.size_bytes() > MAX_RUN_BYTES.min(self.runs.shard_capacity() as usize / 2)
+    }
+
+    pub(crate) fn finish(&self, run: Packer) -> Known {
+        if self.is_too_wide(&run) { Known::TooWide } else { Known::Whole(Arc::new(run.finish())) }
+    }
+}
+
+fn items<K: Eq + Hash, V: Clone>(bytes: u64, typical_bytes: u64) -> Items<K, V>
+where
+    BySize: Weighter<K, V>,
+{
+    let mut options = OptionsBuilder::new();
+    options.shards(PARTS).weight_capacity(bytes);
+    let options = options.estimated_items_capacity((bytes / typical_bytes) as usize).build();
+    let options = options.expect("both capacities are set");
+    Items::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default())
+}
+
+/// Looks a row up without making a key of its own.
+#[derive(Hash)]
+pub struct RowKey<'a>(pub Owner, pub &'a [u8]);
+
+impl Equivalent<(Owner, Bytes)> for RowKey<'_> {
+    fn equivalent(&self, (owner, key): &(Owner, Bytes)) -> bool {
+        self.0 == *owner && self.1 == key
+    }
+}
+
+#[derive(Clone)]
+pub struct BySize;
+
+impl Weighter<(Owner, Bytes), Option<Bytes>> for BySize {
+    fn weight(&self, (_, key): &(Owner, Bytes), value: &Option<Bytes>) -> u64 {
+        (ITEM_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)) as u64
+    }
+}
+
+impl Weighter<(Owner, Head), Known> for BySize {
+    fn weight(&self, _: &(Owner, Head), known: &Known) -> u64 {
+        let own_bytes = if let Known::Whole(run) = known { run.size_bytes() } else { 0 };
+        (ITEM_OVERHEAD_BYTES + own_bytes) as u64
+    }
+}

@@ -1,0 +1,126 @@
+//! Runs: rows that belong together, and are cached together.
+//!
+//! With a whole run in memory, neither a scan nor the search for a key that is absent needs the store.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+
+/// A key whose first byte has this bit is in a run, with all the keys that have the same [`Head`].
+pub const IN_RUN: u8 = 0x80;
+
+/// How the keys of one run begin: a byte, and then eight more.
+pub type Head = [u8; 9];
+
+/// What a row takes beyond its key and its value.
+const ROW_OVERHEAD_BYTES: usize = size_of::<u16>() + size_of::<Place>();
+
+/// The head of the run that `key` is in, if it is in one.
+pub fn head_of(key: &[u8]) -> Option<Head> {
+    key.first_chunk().copied().filter(|head: &Head| head[0] & IN_RUN != 0)
+}
+
+/// All the rows of a run, packed in key order.
+pub struct Run {
+    /// A short hash of each key. Going through these touches less memory than a binary search does.
+    prints: Box<[u16]>,
+    places: Box<[Place]>,
+    bytes: Bytes,
+}
+
+/// Where a row's key begins, where its value does, and where that ends.
+#[derive(Clone, Copy)]
+struct Place([u32; 3]);
+
+impl Place {
+    fn key(self) -> Range<usize> {
+        self.0[0] as usize..self.0[1] as usize
+    }
+
+    fn value(self) -> Range<usize> {
+        self.0[1] as usize..self.0[2] as usize
+    }
+}
+
+fn print_of(key: &[u8]) -> u16 {
+    FixedState::default().hash_one(key) as u16
+}
+
+impl Run {
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len() + self.places.len() * ROW_OVERHEAD_BYTES
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<Bytes> {
+        let wanted = print_of(key);
+        let alike = self.prints.iter().zip(&self.places).filter(|(print, _)| **print == wanted);
+        let place = alike.map(|(_, place)| *place).find(|place| self.bytes[place.key()] == *key)?;
+        Some(self.bytes.slice(place.value()))
+    }
+
+    /// The number of the first row whose key is not below `key`.
+    pub fn seek(&self, key: &[u8]) -> usize {
+        self.places.partition_point(|place| self.bytes[place.key()] < *key)
+    }
+
+    pub fn row(&self, number: usize) -> (Bytes, Bytes) {
+        let place = self.places[number];
+        (self.bytes.slice(place.key()), self.bytes.slice(place.value()))
+    }
+
+    /// The run after `changes`, which come in key order.
+    pub fn changed<'a>(
+        &self,
+        changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> Packer {
+        let (mut packer, mut next) = (Packer::default(), 0);
+        for (key, value) in changes {
+            let at = self.seek(key);
+            packer.copy(self, next..at);
+            let is_replaced = self.places.get(at).is_some_and(|old| self.bytes[old.key()] == *key);
+            next = at + usize::from(is_replaced);
+            value.inspect(|value| packer.push(key, value));
+        }
+        packer.copy(self, next..self.places.len());
+        packer
+    }
+}
+
+/// A run that is being put together, in key order.
+#[derive(Default)]
+pub struct Packer {
+    prints: Vec<u16>,
+    places: Vec<Place>,
+    bytes: Vec<u8>,
+}
+
+impl Packer {
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len() + self.places.len() * ROW_OVERHEAD_BYTES
+    }
+
+    pub fn push(&mut self, key: &[u8], value: &[u8]) {
+        let ends = [0, key.len(), key.len() + value.len()];
+        self.prints.push(print_of(key));
+        self.places.push(Place(ends.map(|end| (self.bytes.len() + end) as u32)));
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value);
+    }
+
+    fn copy(&mut self, run: &Run, rows: Range<usize>) {
+        let places = &run.places[rows.clone()];
+        let (Some(first), Some(last)) = (places.first(), places.last()) else { return };
+        let (from, to) = (first.0[0], self.bytes.len() as u32);
+        self.prints.extend_from_slice(&run.prints[rows]);
+        self.places.extend(places.iter().map(|place| Place(place.0.map(|at| at - from + to))));
+        self.bytes.extend_from_slice(&run.bytes[first.key().start..last.value().end]);
+    }
+
+    /// Copies it all, since an allocator may keep the spare room of a vector that shrinks.
+    pub fn finish(self) -> Run {
+        let (prints, places) = (self.prints[..].into(), self.places[..].into());
+        Run { prints, places, bytes: Bytes::copy_from_slice(&self.bytes) }
+    }
+}

@@ -1,0 +1,144 @@
+//! One machine's prefix of the store, read through the cache.
+//!
+//! A flush is written to the store first, and then to whatever the cache holds of its keys. In
+//! between the cache is out of date, but only for keys that the overlay still answers for.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+
+use crate::cache::{Cache, Known, Owner, RowKey};
+use crate::overlay::Layer;
+use crate::run::{Head, Packer, head_of};
+use crate::{Fault, Scan, Source};
+
+pub struct Stored {
+    source: Arc<dyn Source>,
+    prefix: Bytes,
+    cache: Arc<Cache>,
+    owner: Owner,
+    /// How many flushes the cache has been told of. It is locked while it is being told.
+    flushes: RwLock<u64>,
+}
+
+impl Stored {
+    pub fn new(source: Arc<dyn Source>, cache: Arc<Cache>, prefix: Bytes) -> Stored {
+        Stored { source, prefix, owner: cache.new_owner(), cache, flushes: RwLock::new(0) }
+    }
+
+    /// The same prefix of another source.
+    pub fn within(&self, source: Arc<dyn Source>) -> Stored {
+        Stored::new(source, self.cache.clone(), self.prefix.clone())
+    }
+
+    /// The key as the store has it.
+    pub fn whole_key(&self, key: &[u8]) -> Vec<u8> {
+        [&self.prefix, key].concat()
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        let run = head_of(key).map(|head| (head, self.cache.runs.peek(&(self.owner, head))));
+        if let Some((_, Some(Known::Whole(run)))) = run {
+            return Ok(run.get(key));
+        }
+        if let Some(value) = self.cache.rows.get(&RowKey(self.owner, key)) {
+            return Ok(value);
+        }
+        if let Some((head, None)) = run
+            && self.cache.has_spare_room()
+            && let Known::Whole(run) = self.load_run(head)?
+        {
+            return Ok(run.get(key));
+        }
+        self.load_row(key)
+    }
+
+    /// The keys from `from` up to `to`, or to the last.
+    pub fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Result<Scan<'_>, Fault> {
+        let (Some(head), Some(to)) = (head_of(from), to) else {
+            return Ok(self.scan_source(from, to));
+        };
+        if *to > *successor(&head) {
+            return Ok(self.scan_source(from, Some(to)));
+        }
+        let known = self.cache.runs.get(&(self.owner, head));
+        Ok(match known.map_or_else(|| self.load_run(head), Ok)? {
+            Known::TooWide => self.scan_source(from, Some(to)),
+            Known::Whole(run) => {
+                Box::new((run.seek(from)..run.seek(to)).map(move |number| Ok(run.row(number))))
+            }
+        })
+    }
+
+    /// Brings the cache up to date with changes that the store has taken.
+    pub fn note_written(&self, layer: &Layer) {
+        let mut flushes = self.flushes.write();
+        *flushes += 1;
+        let changes: Vec<_> = layer.iter().map(|(key, change)| (key, &change.value)).collect();
+        for &(key, value) in &changes {
+            if self.cache.rows.contains_key(&RowKey(self.owner, key)) {
+                // This fails only if the row has just been evicted.
+                let _ = self.cache.rows.replace((self.owner, key.clone()), value.clone(), true);
+            }
+        }
+        for changes in changes.chunk_by(|(a, _), (b, _)| head_of(a) == head_of(b)) {
+            if let Some(head) = head_of(changes[0].0)
+                && let Some(Known::Whole(run)) = self.cache.runs.peek(&(self.owner, head))
+            {
+                let run = run.changed(changes.iter().map(|(key, it)| (&key[..], it.as_deref())));
+                let _ = self.cache.runs.replace((self.owner, head), self.cache.finish(run), true);
+            }
+        }
+    }
+
+    fn load_row(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.load(
+            || self.source.get(&self.whole_key(key)),
+            |value| self.cache.rows.insert((self.owner, Bytes::copy_from_slice(key)), value),
+        )
+    }
+
+    fn load_run(&self, head: Head) -> Result<Known, Fault> {
+        let read = || {
+            let mut run = Packer::default();
+            for row in self.scan_source(&head, Some(&successor(&head))) {
+                let (key, value) = row?;
+                run.push(&key, &value);
+                if self.cache.is_too_wide(&run) {
+                    break;
+                }
+            }
+            Ok(self.cache.finish(run))
+        };
+        self.load(read, |known| self.cache.runs.insert((self.owner, head), known))
+    }
+
+    /// Caches what `read` finds, unless a flush has overtaken it, which would never correct it.
+    fn load<T: Clone>(
+        &self,
+        read: impl FnOnce() -> Result<T, Fault>,
+        cache: impl FnOnce(T),
+    ) -> Result<T, Fault> {
+        let before = self.flushes.try_read().map(|flushes| *flushes);
+        let found = read()?;
+        if let Some(flushes) = self.flushes.try_read()
+            && Some(*flushes) == before
+        {
+            cache(found.clone());
+        }
+        Ok(found)
+    }
+
+    fn scan_source(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        let end = to.map_or_else(|| successor(&self.prefix), |to| self.whole_key(to));
+        let strip = |(key, value): (Bytes, Bytes)| (key.slice(self.prefix.len()..), value);
+        Box::new(self.source.scan(&self.whole_key(from), &end).map(move |row| row.map(strip)))
+    }
+}
+
+/// The lowest key above all that begin with `prefix`, which must have a byte below 0xff.
+pub fn successor(prefix: &[u8]) -> Vec<u8> {
+    let raised = prefix.iter().rposition(|&byte| byte < 0xff).expect("a prefix has an end");
+    [&prefix[..raised], &[prefix[raised] + 1]].concat()
+}
