@@ -10,6 +10,7 @@ use tidewater_lab::cluster::Cluster;
 use tidewater_net::Peers;
 use tidewater_protocol::block::{FetchBlock, ReadBlock, ReportDamage, WriteBlock};
 use tidewater_protocol::node::{CatchUp, Hello, Instant, Status};
+use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::read::{GetLayout, List, ListRemoved, Lookup, Resolve, StatDir};
 use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes};
 use tidewater_protocol::write::Mutate;
@@ -51,6 +52,8 @@ impl Attacker<'_> {
             Method::Instant => self.call::<Instant>(Meta).await,
             Method::CatchUp => self.call::<CatchUp>(Meta).await,
             Method::Resolve => self.call::<Resolve>(Meta).await,
+            Method::LookupByPath => self.call::<ByPath<Lookup>>(Meta).await,
+            Method::ListByPath => self.call::<ByPath<List>>(Meta).await,
             Method::Lookup => self.call::<Lookup>(Meta).await,
             Method::StatDir => self.call::<StatDir>(Meta).await,
             Method::List => self.call::<List>(Meta).await,

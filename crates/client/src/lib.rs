@@ -40,6 +40,7 @@
 //! [`Error`] tells a definite no from a write that was refused, a write whose outcome is unknown,
 //! and a read that cannot be served now. Dropping a write's future leaves its outcome unknown.
 
+mod by_path;
 mod cache;
 mod client;
 mod clock;

@@ -100,12 +100,20 @@ impl Client {
 
 impl Walk<'_> {
     async fn list(&mut self, after: Option<Name>) -> Result<Listing> {
-        let Target::Directory(dir) = self.target(Ending::Name).await? else {
-            unreachable!("the path is walked to its end")
+        let list = |scope| List { scope, after: after.clone(), limit: List::MAX_LIMIT };
+        let by_path = self.read_by_path(self.path.end(), |scope, _| Ok(list(scope))).await?;
+        let (dir, Timed { time, value: page }) = match by_path {
+            Some(answered) => answered,
+            None => {
+                let Target::Directory(dir) = self.target(Ending::Name).await? else {
+                    unreachable!("the path is walked to its end")
+                };
+                let call = list(self.scope(dir));
+                let page = self.ask(&call.scope, &call).await?;
+                (call.scope.dir, page)
+            }
         };
-        let call = List { scope: self.scope(dir), after, limit: List::MAX_LIMIT };
-        let Timed { time, value: page } = self.ask(&call.scope, &call).await?;
-        self.redate(&call.scope.dir, self.path.end(), time);
-        Ok(Listing { dir: call.scope.dir.id, time, entries: page.entries, more: page.more })
+        self.redate(&dir, self.path.end(), time);
+        Ok(Listing { dir: dir.id, time, entries: page.entries, more: page.more })
     }
 }

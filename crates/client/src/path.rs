@@ -123,6 +123,11 @@ impl Path {
         self.text.len()
     }
 
+    /// The last component.
+    pub fn last(&self) -> Range<usize> {
+        self.before(self.end())..self.end()
+    }
+
     pub fn prefix(&self, end: usize) -> &[u8] {
         &self.text[..end]
     }
@@ -142,8 +147,17 @@ impl Path {
         })
     }
 
+    pub fn bytes(&self, component: &Range<usize>) -> &[u8] {
+        &self.text[component.start..component.end - 1]
+    }
+
     pub fn name(&self, component: &Range<usize>) -> Result<Name, No> {
-        Name::new(&self.text[component.start..component.end - 1])
+        Name::new(self.bytes(component))
+    }
+
+    /// The names as far as `end`.
+    pub fn names(&self, end: usize) -> Result<Vec<Name>, No> {
+        self.components(0..end).map(|component| self.name(&component)).collect()
     }
 
     pub fn first_dot_dot(&self) -> Option<Range<usize>> {

@@ -1,7 +1,7 @@
 //! Reading one entry or one directory's attributes.
 
 use bytes::Bytes;
-use tidewater_protocol::read::{FileStat, Found, Listed};
+use tidewater_protocol::read::{FileStat, Found, Listed, Lookup};
 use tidewater_protocol::{
     Access, Contents, DirId, Directory, Entry, File, FileId, Kind, No, Place, Resolved, Time,
     Timed, Times,
@@ -123,18 +123,31 @@ impl Client {
 impl Walk<'_> {
     pub(crate) async fn reach(&mut self, last_link: LastLink) -> Result<Reached> {
         loop {
-            let place = match self.target(Ending::Slash).await? {
-                Target::Directory(dir) => return Ok(Reached::Directory(dir)),
-                Target::Entry(place) => place,
+            let (place, found) = match self.lookup_by_path().await? {
+                Some(entry) => entry,
+                None => match self.target(Ending::Slash).await? {
+                    Target::Directory(dir) => return Ok(Reached::Directory(dir)),
+                    Target::Entry(place) => self.lookup(place, self.path.last().start).await?,
+                },
             };
-            let last = self.path.before(self.path.end())..self.path.end();
-            let (place, found) = self.lookup(place, last.start).await?;
             let is_link = matches!(&found.value.entry, Entry::File(file) if file.contents.kind() == Kind::Symlink);
             if !is_link || last_link == LastLink::Keep {
                 return Ok(Reached::Entry(place, found));
             }
-            self.follow(last, place, &found)?;
+            self.follow(self.path.last(), place, &found)?;
         }
+    }
+
+    async fn lookup_by_path(&mut self) -> Result<Option<(Place, Timed<Found>)>> {
+        if self.path.ending != Ending::Name {
+            return Ok(None);
+        }
+        let last = self.path.last();
+        let lookup = |scope, path: &Path| Ok(Lookup { scope, name: path.name(&last)? });
+        let Some((dir, found)) = self.read_by_path(last.start, lookup).await? else {
+            return Ok(None);
+        };
+        Ok(Some((Place { dir, name: self.path.name(&last)? }, found)))
     }
 
     /// Like [`Walk::reach`], but every directory is [`Reached::Directory`], from the cache if it can be.

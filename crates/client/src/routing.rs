@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidewater_net::{Peer, Peers};
 use tidewater_protocol::node::Welcome;
 use tidewater_protocol::{
-    ClusterMap, Failure, GroupId, HashMap, NodeId, NodeKind, RegionId, ShardCount,
+    ClusterId, ClusterMap, Failure, GroupId, HashMap, NodeId, NodeKind, RegionId, ShardCount,
 };
 use tokio::time::Instant;
 
@@ -30,6 +30,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const MAP_AGES: Duration = Duration::from_secs(1);
 
 pub(crate) struct Routing {
+    pub cluster: ClusterId,
     pub region: RegionId,
     pub shards: ShardCount,
     /// Picks this client's node in each replica set.
@@ -76,6 +77,7 @@ impl Routing {
         let map = map.ok_or_else(|| Error::Config("the cluster sent no valid map".into()))?;
         let unknown = || Error::Config(format!("the cluster has no region `{region}`"));
         let (region, shards) = (map.region_named(region).ok_or_else(unknown)?, map.shards);
+        let cluster = map.cluster;
         let state = Mutex::new(State {
             map: Arc::new(map),
             leaders: vec![None; shards.groups().count()],
@@ -83,7 +85,8 @@ impl Routing {
             refreshes: 0,
             last_refresh: None,
         });
-        let routing = Routing { region, shards, affinity, seeds, connected: Instant::now(), state };
+        let routing =
+            Routing { cluster, region, shards, affinity, seeds, connected: Instant::now(), state };
         routing.learn(welcome);
         Ok(routing)
     }

@@ -39,7 +39,9 @@ pub(crate) struct Walk<'a> {
     /// The given path, with the links and `..` that have been passed taken out.
     pub path: Cow<'a, Path>,
     links: u8,
-    stale_tries: u32,
+    pub stale_tries: u32,
+    /// How far every shortcut has led already, and to which directory.
+    pub head_start: Option<(usize, Resolved)>,
     detours: Vec<Detour>,
 }
 
@@ -69,6 +71,7 @@ impl<'a> Walk<'a> {
             path: Cow::Borrowed(given),
             links: 0,
             stale_tries: 0,
+            head_start: None,
             detours: Vec::new(),
         }
     }
@@ -92,11 +95,10 @@ impl<'a> Walk<'a> {
 
     /// The directory that the path leads to as far as `end`. None if a link changed the path.
     async fn directory(&mut self, end: usize) -> Result<Option<Resolved>> {
-        let (mut reached, mut dir) = self.longest_cached(end);
-        // A single name costs one request either way, and only its shard has the last word.
-        if reached < self.path.before(end) && self.path.base == DirId::ROOT && self.may_shortcut() {
-            (reached, dir) = self.resolve(end, (reached, dir)).await?;
-        }
+        let (mut reached, mut dir) = match self.head_start.take() {
+            Some(head_start) => head_start,
+            None => self.shortcut(end).await?,
+        };
         while reached < end {
             let next = self.path.components(reached..end).next().expect("it is not at the end");
             let place = Place { dir, name: self.path.name(&next)? };
@@ -110,8 +112,18 @@ impl<'a> Walk<'a> {
         Ok(Some(dir))
     }
 
+    /// As far toward `end` as the cache and the coordinator know the way.
+    async fn shortcut(&self, end: usize) -> Result<(usize, Resolved)> {
+        let known = self.longest_cached(end);
+        // A single name costs one request either way, and only its shard has the last word.
+        if known.0 < self.path.before(end) && self.path.base == DirId::ROOT && self.may_shortcut() {
+            return self.resolve(end, known).await;
+        }
+        Ok(known)
+    }
+
     /// A view of the past takes none: what is cached was mostly resolved later than its time.
-    fn may_shortcut(&self) -> bool {
+    pub fn may_shortcut(&self) -> bool {
         self.client.past.is_none() && self.stale_tries < TRIES_WITH_SHORTCUTS
     }
 
@@ -120,7 +132,7 @@ impl<'a> Walk<'a> {
         paths.get(&self.client.user, &self.path, end)
     }
 
-    fn longest_cached(&self, mut end: usize) -> (usize, Resolved) {
+    pub fn longest_cached(&self, mut end: usize) -> (usize, Resolved) {
         while end > 0 {
             if let Some(dir) = self.cached(end) {
                 return (end, dir);
@@ -132,9 +144,8 @@ impl<'a> Walk<'a> {
 
     /// Asks the coordinator, and returns how far that got if it is further than what is `known`.
     async fn resolve(&self, end: usize, known: (usize, Resolved)) -> Result<(usize, Resolved)> {
-        let names = self.path.components(0..end).map(|component| self.path.name(&component));
         let (user, when) = (self.client.user().clone(), self.client.when());
-        let call = Resolve { user, when, names: names.collect::<Result<_, _>>()? };
+        let call = Resolve { user, when, names: self.path.names(end)? };
         let Timed { time, value: ids } = self.send(GroupId::Coordinator, &call).await?;
         self.client.shared.clock.saw(time);
         let (mut reached, mut dir) = (0, Resolved::handle(DirId::ROOT));
@@ -218,7 +229,10 @@ impl<'a> Walk<'a> {
         C: Call<Reply = Answer<T>>,
     {
         let shard = self.client.shared.routing.shards.of(scope.dir.id);
-        let answer = self.send(shard.into(), call).await?;
+        self.take_in(self.send(shard.into(), call).await?)
+    }
+
+    pub fn take_in<T>(&self, answer: Answer<T>) -> Result<Timed<T>> {
         // The time of an invalid read may be one that the caller made up.
         if !matches!(answer.value, Err(No::Invalid)) {
             self.client.shared.clock.saw(answer.time);
@@ -226,7 +240,7 @@ impl<'a> Walk<'a> {
         answered(answer)
     }
 
-    async fn send<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply> {
+    pub async fn send<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply> {
         let reply = self.client.call(Purpose::Read, group, call, self.deadline).await;
         reply.map_err(|error| self.for_purpose(error))
     }

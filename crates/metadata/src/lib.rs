@@ -9,6 +9,7 @@ mod founding;
 mod machine;
 mod map;
 mod node;
+mod paths;
 mod primary;
 mod reads;
 mod registry;
@@ -76,6 +77,7 @@ impl MetadataServer {
         for routes in [
             founding::routes,
             reads::routes,
+            paths::routes,
             writes::routes,
             upkeep::routes,
             registry::routes,

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::machine::{Group, Machine};
+use crate::paths::KnownPaths;
 use crate::primary::Regions;
 use crate::routing::Leaders;
 use crate::seals::Seals;
@@ -34,6 +35,7 @@ pub struct Node {
     pub shards: ShardCount,
     pub host: Host<Machine>,
     pub leaders: Leaders,
+    pub paths: KnownPaths,
     pub regions: Regions,
     pub seals: Seals,
     pub tide: watch::Sender<Tide>,
@@ -68,6 +70,7 @@ impl Node {
             shards: map.shards,
             host: Host::start(env, map::host_config(config), disks, &peers, load).await?,
             leaders: Leaders::default(),
+            paths: KnownPaths::default(),
             regions: Regions::new(map.regions.len()),
             seals: Seals::default(),
             tide: watch::Sender::new(tide),

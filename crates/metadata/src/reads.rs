@@ -47,7 +47,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
-    async fn query<Q: Query>(
+    pub async fn query<Q: Query>(
         self: Arc<Self>,
         context: Context,
         query: Q,
@@ -84,12 +84,17 @@ impl Node {
         call: Resolve,
     ) -> Result<Timed<Vec<DirId>>, Failure> {
         authorize(&context, &call.user)?;
-        let latest = match self.in_region(call.when)? {
-            When::Latest { .. } => Time::MAX,
-            When::At(time) => time,
-        };
+        let latest = self.latest_for_paths(call.when)?;
         self.read(TheCoordinator, |_, state, now| {
             coordinator::resolve(state, &call.user, &call.names, latest.min(now))
+        })
+    }
+
+    /// No path that is resolved for a read at `when` may be dated later than this.
+    pub fn latest_for_paths(&self, when: When) -> Result<Time, Failure> {
+        Ok(match self.in_region(when)? {
+            When::Latest { .. } => Time::MAX,
+            When::At(time) => time,
         })
     }
 

@@ -11,7 +11,7 @@ use tidewater_consensus::Seats;
 use tidewater_net::Context;
 use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::write::{Mutate, Outcome, RequestId};
-use tidewater_protocol::{DirId, Failure, GroupId, HashMap, call};
+use tidewater_protocol::{Failure, GroupId, HashMap, call};
 use tidewater_tree::coordinator::{Begin, Command, Driver};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -63,7 +63,8 @@ impl Node {
         request: Mutate,
         decision: oneshot::Receiver<Outcome>,
     ) -> Result<Outcome, Failure> {
-        let begin = Command::Begin(Box::new(Begin { request, new_dir: DirId(self.env.random()) }));
+        let begin =
+            Command::Begin(Box::new(Begin { new_dir: self.new_dir_id(&request.op), request }));
         if let Some(reply) = self.propose(TheCoordinator, &begin).await? {
             return reply;
         }

@@ -15,6 +15,7 @@ use crate::Frame;
 const MAX_USER_MESSAGE_BYTES: usize = 2 << 20;
 
 /// What a handler gets besides the call itself.
+#[derive(Clone)]
 pub struct Context {
     /// What the caller has proven itself to be. The method allows it.
     pub role: Arc<Role>,

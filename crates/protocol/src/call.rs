@@ -82,6 +82,9 @@ methods! {
     14 ListRemoved: Reader,
     15 GetLayout: Reader,
     16 Mutate: Writer,
+    17 LookupByPath: Reader,
+    18 ListByPath: Reader,
+    19 Trace: Node,
 
     // Between metadata nodes.
     20 Steps: Node,

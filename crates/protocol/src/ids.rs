@@ -44,8 +44,8 @@ id! {
     ShardId(u16), "{}"
 }
 id! {
-    /// A directory. Never reused, and drawn at random: a user who may not search a directory cannot
-    /// guess the ids of those below it.
+    /// A directory. Never reused, and mostly drawn at random: a user who may not search a directory
+    /// cannot guess the ids of those below it.
     DirId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
 }
 id! {
@@ -93,7 +93,7 @@ impl ShardCount {
 
     /// The shard that holds `dir` and its entries.
     pub fn of(self, dir: DirId) -> ShardId {
-        ShardId((dir.0 % u64::from(self.0)) as u16)
+        ShardId(dir.lineage() % self.0)
     }
 
     /// Whether there is such a shard.

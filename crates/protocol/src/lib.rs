@@ -4,6 +4,7 @@
 
 mod access;
 pub mod block;
+pub mod by_path;
 mod call;
 pub mod codec;
 mod entry;

@@ -103,16 +103,19 @@ impl Caller<'_> {
         Ok(())
     }
 
-    /// Makes a directory again and again until it lands on `shard`.
+    /// Makes a directory under one name after another until it lands on `shard`, and then renames it.
     pub async fn mkdir_on(&self, path: &str, shard: ShardId) -> Result<DirId, Violation> {
+        let mut made = path.to_owned();
         loop {
-            self.must(format!("mkdir {path}")).await?;
-            let listing = self.client.list(path).await;
+            self.must(format!("mkdir {made}")).await?;
+            let listing = self.client.list(&made).await;
             let dir = listing.map_err(|error| Violation(error.to_string()))?.dir;
             if self.cluster.map().shards.of(dir) == shard {
+                self.must(format!("mv {made} {path}")).await?;
                 return Ok(dir);
             }
-            self.must(format!("rmdir {path}")).await?;
+            self.must(format!("rmdir {made}")).await?;
+            made.push('+');
         }
     }
 }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tidewater_consensus::memory::MemoryDisks;
 use tidewater_protocol::node::SetMap;
 use tidewater_protocol::volume::Health;
-use tidewater_protocol::{ClusterMap, GroupId, No, NodeId, NodeKind, RegionId};
+use tidewater_protocol::{ClusterId, ClusterMap, GroupId, No, NodeId, NodeKind, RegionId};
 use tokio::time::sleep;
 
 pub use self::caller::Caller;
@@ -70,7 +70,9 @@ impl Cluster {
     /// Starts every node, and waits until all are ready.
     pub async fn found(world: World, shape: Shape) -> Result<Cluster, Violation> {
         world.note(format_args!("{shape:?}"));
-        let (observer, map) = (Observer::new(&world), Mutex::new(shape.map()));
+        // The cluster's id decides the shard of each path, which should differ from seed to seed.
+        let map = ClusterMap { cluster: ClusterId(world.seed()), ..shape.map() };
+        let (observer, map) = (Observer::new(&world), Mutex::new(map));
         let (nodes, meta_disks, storage_disks, history) = Default::default();
         let cluster =
             Cluster { world, shape, observer, map, nodes, meta_disks, storage_disks, history };

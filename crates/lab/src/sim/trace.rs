@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_net::{Frame, FrameKind};
+use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::read::{List, Lookup, Resolve, StatDir};
 use tidewater_protocol::txn::Steps;
 use tidewater_protocol::write::Mutate;
@@ -99,6 +100,8 @@ fn describe(frame: &Frame) -> String {
             codec::decode::<Failure>(&frame.message).ok().map(|failure| format!("{failure:?}"))
         }
         Some(Method::Resolve) => show::<Resolve>(frame),
+        Some(Method::LookupByPath) => show::<ByPath<Lookup>>(frame),
+        Some(Method::ListByPath) => show::<ByPath<List>>(frame),
         Some(Method::Lookup) => show::<Lookup>(frame),
         Some(Method::StatDir) => show::<StatDir>(frame),
         Some(Method::List) => show::<List>(frame),

@@ -35,6 +35,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct World(Arc<Shared>);
 
 struct Shared {
+    seed: u64,
     start: Instant,
     chance: Mutex<Xoshiro256PlusPlus>,
     trace: Arc<Trace>,
@@ -99,6 +100,7 @@ impl World {
 
     fn new(seed: u64, detail: Detail) -> World {
         World(Arc::new(Shared {
+            seed,
             start: Instant::now(),
             chance: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed)),
             trace: Arc::new(Trace::new(detail)),
@@ -107,6 +109,11 @@ impl World {
             polls: Mutex::new((Instant::now(), 0)),
             violation: watch::Sender::new(None),
         }))
+    }
+
+    /// What decides the whole run.
+    pub fn seed(&self) -> u64 {
+        self.0.seed
     }
 
     /// Adds a machine on which nothing runs yet.

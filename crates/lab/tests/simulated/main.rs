@@ -9,6 +9,7 @@ mod failover;
 mod hostile;
 mod old_regions;
 mod one_client;
+mod paths;
 mod patience;
 mod races;
 mod regions;

@@ -149,9 +149,7 @@ impl Node {
     }
 
     fn safe_time(&self) -> Time {
-        let map = self.map();
-        let held =
-            self.shards.all().filter(|&it| map.replicas(it.into(), self.region).contains(&self.id));
+        let held = self.shards.all().filter(|&shard| self.holds(shard));
         let times = held.map(|shard| self.read(shard, |shard, _, now| Ok(shard.safe_time(now))));
         times.map(Result::unwrap_or_default).min().unwrap_or_default()
     }

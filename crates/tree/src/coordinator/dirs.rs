@@ -1,6 +1,7 @@
 //! The tree of directories, without their files, as of the coordinator's last decision.
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::by_path::{Link, follow};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::txn::Effect;
 use tidewater_protocol::{Access, DirId, Entry, MAX_DEPTH, Name, Resolved, Time, Timed, User};
@@ -76,19 +77,27 @@ pub fn resolve(
     names: &[Name],
     time: Time,
 ) -> Result<Timed<Vec<DirId>>, Fault> {
-    let mut found = Vec::new();
-    let (mut id, mut dir) = (DirId::ROOT, existing(state, DirId::ROOT)?);
+    Ok(follow(&trace(state, names)?, user, time))
+}
+
+/// The links along `names` from the root, as far as they are directories.
+pub fn trace(state: &dyn State, names: &[Name]) -> Result<Vec<Link>, Fault> {
+    let mut links = Vec::new();
+    let (mut id, mut parent) = (DirId::ROOT, existing(state, DirId::ROOT)?);
     for name in names.iter().take(MAX_DEPTH) {
-        if dir.changed > time || !dir.access.allows(user, Access::SEARCH) {
-            break;
-        }
         let Some(next) = child(state, id, name)? else { break };
-        (id, dir) = (next, existing(state, next)?);
-        if dir.changed <= time {
-            found.push(id);
-        }
+        let dir = existing(state, next)?;
+        links.push(Link { id: next, gate: parent.access, since: parent.changed.max(dir.changed) });
+        (id, parent) = (next, dir);
     }
-    Ok(Timed { time, value: found })
+    Ok(links)
+}
+
+/// The directories in `parent`, or as many as are cheap to read on the off chance.
+pub fn first_children(state: &dyn State, parent: DirId) -> Result<Vec<(Name, DirId)>, Fault> {
+    const MAX_CHILDREN: usize = 128;
+    let rows = CHILDREN.scan(state, &parent, &()).take(MAX_CHILDREN);
+    rows.map(|row| row.map(|((_, name), id)| (name, id))).collect()
 }
 
 /// Applies what a decision at `time` does to directories.

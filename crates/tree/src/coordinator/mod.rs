@@ -28,7 +28,7 @@ use crate::locks::{self, Locks};
 use crate::outcomes::Outcomes;
 use crate::rules::{Case, alters_search};
 use crate::table::Table;
-pub use dirs::{inspect, resolve};
+pub use dirs::{first_children, inspect, resolve, trace};
 pub use driver::Driver;
 
 const TXNS: Table<TxnId, Phase> = Table::new(b't');

@@ -1,0 +1,67 @@
+//! A read whose directory is not in the cache takes its path along, to where that probably leads.
+
+use tidewater_protocol::by_path::{ByPath, PathRead, Walked};
+use tidewater_protocol::read::Scope;
+use tidewater_protocol::{DirId, No, Resolved, Timed};
+
+use crate::Result;
+use crate::path::Path;
+use crate::walk::Walk;
+
+impl Walk<'_> {
+    /// Answers a `read` of the directory that the path leads to as far as `end`, unless that is cached
+    /// or takes more than one request. Then the walk goes on from wherever this has got to.
+    pub async fn read_by_path<R: PathRead>(
+        &mut self,
+        end: usize,
+        read: impl FnOnce(Scope, &Path) -> Result<R, No>,
+    ) -> Result<Option<(Resolved, Timed<R::Found>)>> {
+        if self.path.base != DirId::ROOT || !self.may_shortcut() {
+            return Ok(None);
+        }
+        let (reached, dir) = self.longest_cached(end);
+        if reached == end {
+            self.head_start = Some((reached, dir));
+            return Ok(None);
+        }
+        if self.path.first_dot_dot().is_some() {
+            return Ok(None);
+        }
+        let read = read(self.scope(Resolved::handle(DirId::ROOT)), &self.path)?;
+        Box::pin(self.send_path((reached, dir.id), end, read)).await
+    }
+
+    async fn send_path<R: PathRead>(
+        &mut self,
+        (known, known_id): (usize, DirId),
+        end: usize,
+        read: R,
+    ) -> Result<Option<(Resolved, Timed<R::Found>)>> {
+        let (shared, cluster) = (&self.client.shared, self.client.shared.routing.cluster);
+        let call = ByPath { names: self.path.names(end)?, afresh: self.stale_tries > 0, read };
+        let expected = |parent: DirId, name: &[u8]| parent.child(cluster, name, 0);
+        let unknown = self.path.components(known..end).map(|it| self.path.bytes(&it));
+        let shard = shared.routing.shards.of(unknown.fold(known_id, expected));
+        let Walked { dirs, answer } = self.send(shard.into(), &call).await?;
+        shared.clock.saw(dirs.time);
+
+        let (mut reached, mut dir) =
+            (0, Resolved { at: dirs.time, ..Resolved::handle(DirId::ROOT) });
+        for (component, id) in self.path.components(0..end).zip(dirs.value) {
+            let has_moved = expected(dir.id, self.path.bytes(&component)).lineage() != id.lineage();
+            (reached, dir.id) = (component.end, id);
+            dir.via.push(id);
+            // One that is where it was made tells nothing about the shards of those below it.
+            if has_moved || reached == end {
+                shared.paths.insert(&self.client.user, &self.path, reached, dir.clone());
+            }
+        }
+        match answer {
+            Some(answer) => Ok(Some((dir, self.take_in(answer)?))),
+            None => {
+                self.head_start = Some((reached, dir));
+                Ok(None)
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Reads that come with a path in place of a directory's id.
+//!
+//! The node finds the id among the paths that it has met, or else asks a replica of the coordinator.
+//! From there on it is an ordinary read, whose path the shard checks like any client's.
+
+mod known;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_net::{Context, Router};
+use tidewater_protocol::by_path::{ByPath, Link, PathRead, Walked, follow};
+use tidewater_protocol::read::{List, Lookup};
+use tidewater_protocol::write::Op;
+use tidewater_protocol::{
+    DirId, Failure, GroupId, MAX_DEPTH, Name, No, Resolved, ShardId, Timed, call,
+};
+use tidewater_tree::coordinator;
+use tidewater_tree::shard::Query;
+
+use crate::machine::TheCoordinator;
+use crate::node::{Node, authorize};
+pub use known::KnownPaths;
+
+/// Asks a replica of the coordinator for the links along a path from the root.
+#[derive(Serialize, Deserialize)]
+struct Trace(Vec<Name>);
+call!(Trace => Timed<Traced>);
+
+#[derive(Serialize, Deserialize)]
+struct Traced {
+    links: Vec<Link>,
+    /// Some directories beside the last, if the links reach it. They warm a node many times faster.
+    siblings: Vec<(Name, DirId)>,
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, Node::by_path::<Lookup>).on(node, Node::by_path::<List>);
+    router.on(node, |node, _, Trace(names)| async move { node.trace_here(&names) });
+}
+
+impl Node {
+    async fn by_path<R: PathRead + Query<Value = R::Found>>(
+        self: Arc<Self>,
+        context: Context,
+        ByPath { names, afresh, read }: ByPath<R>,
+    ) -> Result<Walked<R::Found>, Failure> {
+        let user = &read.scope().user;
+        authorize(&context, user)?;
+        if names.len() > MAX_DEPTH {
+            return Err(Failure::Malformed("the path is too deep".into()));
+        }
+        let latest = self.latest_for_paths(read.scope().when)?;
+        let open = |chain: Timed<Vec<Link>>| follow(&chain.value, user, latest.min(chain.time));
+
+        let known = self.paths.chain(&names).filter(|_| !afresh).map(open);
+        if let Some(dirs) = known.filter(|dirs| dirs.value.len() == names.len()) {
+            let walked = self.read_at_end(&context, &names, dirs, &read).await?;
+            if !matches!(walked.answer, Some(Timed { value: Err(No::StalePath), .. })) {
+                return Ok(walked);
+            }
+        }
+        let dirs = open(Box::pin(self.trace(&names)).await?);
+        self.read_at_end(&context, &names, dirs, &read).await
+    }
+
+    async fn read_at_end<R: PathRead + Query<Value = R::Found>>(
+        self: &Arc<Self>,
+        context: &Context,
+        names: &[Name],
+        dirs: Timed<Vec<DirId>>,
+        read: &R,
+    ) -> Result<Walked<R::Found>, Failure> {
+        let (dir, mut answer) = (Resolved::along(dirs.clone()), None);
+        if dirs.value.len() == names.len() && self.holds(self.shards.of(dir.id)) {
+            let mut read = read.clone();
+            read.scope_mut().dir = dir;
+            answer = Some(self.clone().query(context.clone(), read).await?);
+        }
+        Ok(Walked { dirs, answer })
+    }
+
+    /// The links along `names` as far as the coordinator has them, and its time.
+    async fn trace(&self, names: &[Name]) -> Result<Timed<Vec<Link>>, Failure> {
+        let Timed { time, value: Traced { links, siblings } } = match self.trace_here(names) {
+            Ok(traced) => traced,
+            Err(_) => {
+                let map = self.map();
+                let replicas = map.replicas(GroupId::Coordinator, self.region);
+                self.call_any(replicas, &Trace(names.to_vec())).await?
+            }
+        };
+        self.paths.learn(names, &links, time);
+        if let Some((last, above)) = links.split_last() {
+            let parent = above.last().map_or(DirId::ROOT, |link| link.id);
+            for (name, id) in siblings.into_iter().filter(|it| self.holds(self.shards.of(it.1))) {
+                let value = Link { id, gate: last.gate, since: time };
+                self.paths.overhear(parent, name, Timed { time, value });
+            }
+        }
+        Ok(Timed { time, value: links })
+    }
+
+    fn trace_here(&self, names: &[Name]) -> Result<Timed<Traced>, Failure> {
+        self.read(TheCoordinator, |_, state, time| {
+            let links = coordinator::trace(state, names)?;
+            let siblings = match &links[..] {
+                [.., parent, _] if links.len() == names.len() => {
+                    coordinator::first_children(state, parent.id)?
+                }
+                _ => Vec::new(),
+            };
+            Ok(Timed { time, value: Traced { links, siblings } })
+        })
+    }
+
+    /// Whether the map gives `shard` to this node.
+    pub fn holds(&self, shard: ShardId) -> bool {
+        self.map.read().replicas(shard.into(), self.region).contains(&self.id)
+    }
+
+    /// The id for the directory that `op` makes, if it makes one.
+    pub fn new_dir_id(&self, op: &Op) -> DirId {
+        match op {
+            Op::MakeDir { at, .. } => {
+                at.dir.id.child(self.map.read().cluster, at.name.as_bytes(), self.env.random())
+            }
+            _ => DirId(self.env.random()),
+        }
+    }
+}
