@@ -39,7 +39,8 @@ still pauses the paths through it. One that the user has no right to make does n
 ## What came with it
 
 - The coordinator draws directory ids at random, and keeps every directory's permissions. It checks search
-  permission when it resolves a path, and any change of who may search visits all shards, as a move does. At first
+  permission when it resolves a path, and any change of who may search visits the shards below, as
+  [a move does](directory-moves.md). At first
   only one that took the permission away did ([simulator-bugs](simulator-bugs.md), 11). With counted ids, a user
   could have skipped a closed directory by guessing the id of an open one below it.
 - A file can be saved into a directory of any shard, by a transaction that locks its id at home. The design had

@@ -1,8 +1,9 @@
 //! Seals, which move an idle shard's time on.
 //!
 //! A shard can be read at a time only once it has reached it, and a tide mark is held back by the
-//! slowest shard. So with other regions all leaders seal the time now and then, and eagerly for a
-//! while after someone has had to wait.
+//! slowest shard. And a path is dated by the shard that it was looked up on, so one that stood still
+//! would give out paths too old for the others to check. So all leaders seal the time now and then, and
+//! eagerly for a while after someone has had to wait.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -77,14 +78,13 @@ impl Node {
     }
 
     pub async fn seal(self: Arc<Self>) {
-        let has_other_regions = self.map().regions.len() > 1;
         let (mut owed, mut eager_until) = (self.seals.owed.subscribe(), Instant::now());
         loop {
             let is_eager = Instant::now() < eager_until;
             let period = if is_eager { EAGER_PERIOD } else { IDLE_PERIOD };
             tokio::select! {
                 biased;
-                () = sleep(self.until_next(period)), if is_eager || has_other_regions => {}
+                () = sleep(self.until_next(period)) => {}
                 _ = owed.changed(), if !is_eager => owed.mark_changed(),
             }
             if owed.has_changed().is_ok_and(|has_changed| has_changed) {

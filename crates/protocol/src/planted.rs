@@ -20,6 +20,10 @@ pub enum Bug {
     AcceptLatePrepare,
     /// A cached path is trusted after a directory on it has moved.
     TrustStalePath,
+    /// A directory's move is not told to the shards of the directories below it.
+    MissSubdirectories,
+    /// Nor to the shard of one that got there while the move was being prepared.
+    MissGrownSubtree,
     /// Safe time runs past a pending intent.
     MarkPastIntent,
 }

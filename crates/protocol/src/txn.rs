@@ -42,7 +42,7 @@ pub enum Lock {
     Removed(Removed),
     /// A new file's id, so that it is not fenced.
     Record(FileId),
-    /// Every path through a directory. Taken on all shards.
+    /// Every path through a directory. Taken on the shards where such a path can end.
     PathsThrough(DirId),
 }
 
@@ -102,6 +102,6 @@ pub enum Effect {
     ChangeDir(DirId, Access, Change),
     /// Removes an empty directory.
     RemoveDir(DirId),
-    /// Makes every cached path through a directory stale. Applied on all shards.
+    /// Makes every cached path through a directory stale. Applied wherever those are locked.
     BreakPaths(DirId),
 }

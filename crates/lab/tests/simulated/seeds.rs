@@ -62,6 +62,8 @@ tests! {
     catches_read_past_intent: is_caught(Bug::ReadPastIntent),
     catches_accept_late_prepare: is_caught(Bug::AcceptLatePrepare),
     catches_trust_stale_path: is_caught(Bug::TrustStalePath),
+    catches_miss_subdirectories: is_caught(Bug::MissSubdirectories),
+    catches_miss_grown_subtree: is_caught(Bug::MissGrownSubtree),
 }
 
 #[test]

@@ -39,6 +39,10 @@ pub fn access(state: &dyn State, id: DirId) -> Result<Option<Access>, Fault> {
     Ok(get(state, id)?.map(|dir| dir.access))
 }
 
+pub fn parent(state: &dyn State, id: DirId) -> Result<DirId, Fault> {
+    Ok(existing(state, id)?.parent)
+}
+
 pub fn child(state: &dyn State, parent: DirId, name: &Name) -> Result<Option<DirId>, Fault> {
     CHILDREN.get(state, &(parent, name.clone()))
 }
@@ -67,6 +71,21 @@ pub fn is_within(state: &dyn State, mut dir: DirId, ancestor: DirId) -> Result<b
         dir = existing(state, dir)?.parent;
     }
     Ok(dir == ancestor)
+}
+
+/// `top` and all the directories below it, unless they are more than `limit`.
+pub fn subtree(state: &dyn State, top: DirId, limit: usize) -> Result<Option<Vec<DirId>>, Fault> {
+    let (mut found, mut walked) = (vec![top], 0);
+    while let Some(&dir) = found.get(walked) {
+        for row in CHILDREN.scan(state, &dir, &()) {
+            if found.len() >= limit {
+                return Ok(None);
+            }
+            found.push(row?.1);
+        }
+        walked += 1;
+    }
+    Ok(Some(found))
 }
 
 /// Follows `names` from the root as `user`, as far as the tree has been unchanged since `time`, which

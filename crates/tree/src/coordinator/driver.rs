@@ -10,7 +10,8 @@ use tidewater_protocol::txn::{Effect, Lock, Prepare, Settle, Steps, Vote};
 use tidewater_protocol::write::{Outcome, RequestId};
 use tidewater_protocol::{ShardCount, ShardId, Time, TxnId};
 
-use super::{Command, Coordinator, Phase, shard_of_effect, shard_of_lock};
+use super::reach::{Reach, shard_of_effect, shard_of_lock};
+use super::{Command, Coordinator, Phase, Tally};
 
 /// The most prepares, settles or decisions in one log entry. Each is at most a few kilobytes.
 const MAX_BATCH: usize = 256;
@@ -29,16 +30,16 @@ pub struct Driver {
     outboxes: BTreeMap<ShardId, Outbox>,
     /// The shards that have something to send and nothing under way.
     ready: BTreeSet<ShardId>,
-    to_decide: VecDeque<Vote>,
+    to_decide: VecDeque<Tally>,
     to_finish: Vec<TxnId>,
     decided: VecDeque<(RequestId, Outcome)>,
 }
 
-/// How many shards have yet to reply.
+/// The shards that have yet to reply.
 #[derive(Debug)]
 enum Awaited {
     /// With the votes so far, in one.
-    Votes(usize, Vote),
+    Votes(Reach, Tally),
     Settles(usize),
 }
 
@@ -57,10 +58,10 @@ impl Driver {
         for (_, &txn) in coordinator.changes.range(self.last_change + 1..) {
             match &coordinator.txns[&txn].0 {
                 Phase::Waiting(_) => {}
-                Phase::Preparing(_, locks) => self.prepare(shards, txn, locks),
-                Phase::Settling { request, outcome, locks, effects } => {
+                Phase::Preparing(_, locks, reach) => self.prepare(shards, txn, locks, reach),
+                Phase::Settling { request, outcome, reach, effects } => {
                     self.decided.push_back((*request, outcome.clone()));
-                    self.settle(shards, txn, outcome.time, locks, effects);
+                    self.settle(shards, txn, outcome.time, reach, effects);
                 }
             }
         }
@@ -90,7 +91,7 @@ impl Driver {
         let mut votes = votes.into_iter().peekable();
         for prepare in steps.prepares {
             match votes.next_if(|vote| vote.txn == prepare.txn) {
-                Some(vote) => self.count_vote(vote),
+                Some(vote) => self.count_vote(steps.shard, vote),
                 None if matches!(self.awaited.get(&prepare.txn), Some(Awaited::Votes(..))) => {
                     self.outbox(steps.shard).prepares.push_back(prepare);
                 }
@@ -116,11 +117,11 @@ impl Driver {
         self.decided.pop_front()
     }
 
-    fn prepare(&mut self, shards: ShardCount, txn: TxnId, locks: &[Lock]) {
-        let involved = involved(shards, locks);
+    fn prepare(&mut self, shards: ShardCount, txn: TxnId, locks: &[Lock], reach: &Reach) {
         let vote = Vote { txn, time: Time::ZERO, facts: Vec::new() };
-        self.awaited.insert(txn, Awaited::Votes(involved.len(), vote));
-        for shard in involved {
+        self.awaited
+            .insert(txn, Awaited::Votes(reach.clone(), Tally { shards: reach.len(), vote }));
+        for &shard in reach {
             let locks = part(locks, shard, |lock| shard_of_lock(shards, lock));
             self.outbox(shard).prepares.push_back(Prepare { txn, locks });
         }
@@ -131,29 +132,27 @@ impl Driver {
         shards: ShardCount,
         txn: TxnId,
         time: Time,
-        locks: &[Lock],
+        reach: &Reach,
         effects: &[Effect],
     ) {
-        let involved = involved(shards, locks);
-        let prepared = |effect| match shard_of_effect(shards, effect) {
-            Some(shard) => involved.contains(&shard),
-            None => involved.len() == shards.all().len(),
-        };
+        let prepared =
+            |effect| shard_of_effect(shards, effect).is_none_or(|it| reach.contains(&it));
         assert!(effects.iter().all(prepared), "only a shard that holds an intent is changed");
-        self.awaited.insert(txn, Awaited::Settles(involved.len()));
-        for shard in involved {
+        self.awaited.insert(txn, Awaited::Settles(reach.len()));
+        for &shard in reach {
             let effects = part(effects, shard, |effect| shard_of_effect(shards, effect));
             self.outbox(shard).settles.push_back(Settle { txn, time, effects });
         }
     }
 
-    fn count_vote(&mut self, vote: Vote) {
+    fn count_vote(&mut self, shard: ShardId, vote: Vote) {
         // An earlier leader's decision may have been applied since the prepare went out.
         let Some(Awaited::Votes(missing, all)) = self.awaited.get_mut(&vote.txn) else { return };
-        all.time = all.time.max(vote.time);
-        all.facts.extend(vote.facts);
-        *missing -= 1;
-        if *missing == 0
+        if missing.remove(&shard) {
+            all.vote.time = all.vote.time.max(vote.time);
+            all.vote.facts.extend(vote.facts);
+        }
+        if missing.is_empty()
             && let Some(Awaited::Votes(_, all)) = self.awaited.remove(&vote.txn)
         {
             self.to_decide.push_back(all);
@@ -177,12 +176,6 @@ impl Driver {
         }
         outbox
     }
-}
-
-/// The shards that take any of `locks`.
-fn involved(shards: ShardCount, locks: &[Lock]) -> BTreeSet<ShardId> {
-    let some: Option<_> = locks.iter().map(|lock| shard_of_lock(shards, lock)).collect();
-    some.unwrap_or_else(|| shards.all().collect())
 }
 
 /// Those of `items` that are for `shard`, or for all shards.

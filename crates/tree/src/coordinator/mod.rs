@@ -12,6 +12,7 @@
 
 mod dirs;
 mod driver;
+mod reach;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +21,7 @@ use tidewater_protocol::permissions::changed_access;
 use tidewater_protocol::txn::{Effect, Lock, Vote};
 use tidewater_protocol::write::{Mutate, Op, Outcome, RequestId};
 use tidewater_protocol::{
-    Access, DirId, Failure, HashSet, No, Place, ShardCount, ShardId, Time, Timed, TxnId,
+    Access, DirId, Failure, HashSet, No, Place, ShardCount, Time, Timed, TxnId,
 };
 use tidewater_store::{Fault, State};
 
@@ -30,6 +31,7 @@ use crate::rules::{Case, alters_search};
 use crate::table::Table;
 pub use dirs::{first_children, inspect, resolve, trace};
 pub use driver::Driver;
+use reach::Reach;
 
 const TXNS: Table<TxnId, Phase> = Table::new(b't');
 
@@ -41,7 +43,7 @@ pub enum Command {
     /// Moves transactions on.
     Advance {
         /// For each that is fully prepared, all of its shards' votes in one.
-        decide: Vec<Vote>,
+        decide: Vec<Tally>,
         /// Those that are settled on all of their shards.
         finish: Vec<TxnId>,
     },
@@ -58,14 +60,23 @@ pub struct Begin {
     pub new_dir: DirId,
 }
 
+/// The votes of all the shards that were asked.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// How many those were. More may have been asked since.
+    pub shards: usize,
+    /// Their votes in one.
+    pub vote: Vote,
+}
+
 /// The reply to a [`Command::Begin`], if it has one already. If not, the [`Driver`] will.
 pub type Output = Option<Result<Outcome, Failure>>;
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Phase {
     Waiting(Begin),
-    Preparing(Begin, Vec<Lock>),
-    Settling { request: RequestId, outcome: Outcome, locks: Vec<Lock>, effects: Vec<Effect> },
+    Preparing(Begin, Vec<Lock>, Reach),
+    Settling { request: RequestId, outcome: Outcome, reach: Reach, effects: Vec<Effect> },
 }
 
 /// The part of the coordinator that is also kept in memory. All of it can be loaded from its keys.
@@ -129,7 +140,7 @@ impl Coordinator {
             },
             Command::Advance { decide, finish } => {
                 finish.into_iter().for_each(|txn| self.finish(state, txn));
-                decide.iter().try_for_each(|vote| self.decide(state, now, vote))?;
+                decide.iter().try_for_each(|tally| self.decide(state, now, tally))?;
                 self.start_waiting(state)?;
             }
             Command::Prune => self.outcomes.prune(state, *now)?,
@@ -154,7 +165,8 @@ impl Coordinator {
             self.wanted.take(&locks, Time::ZERO);
             return Ok(Phase::Waiting(begin));
         }
-        Ok(Phase::Preparing(begin, locks))
+        let reach = reach::of(state, self.shards, &locks)?;
+        Ok(Phase::Preparing(begin, locks, reach))
     }
 
     /// Decisions free locks, and change which locks the waiting need. So they all line up again.
@@ -172,9 +184,17 @@ impl Coordinator {
         Ok(())
     }
 
-    fn decide(&mut self, state: &mut dyn State, now: &mut Time, vote: &Vote) -> Result<(), Fault> {
-        let Some((Phase::Preparing(begin, locks), _)) = self.txns.get(&vote.txn) else {
-            return Ok(());
+    fn decide(
+        &mut self,
+        state: &mut dyn State,
+        now: &mut Time,
+        Tally { shards, vote }: &Tally,
+    ) -> Result<(), Fault> {
+        let (begin, locks, reach) = match self.txns.get(&vote.txn) {
+            Some((Phase::Preparing(begin, locks, reach), _)) if reach.len() == *shards => {
+                (begin, locks, reach)
+            }
+            _ => return Ok(()),
         };
         // After every prepare, so that no shard has called that time safe. And after every earlier
         // decision, so that the order of commit times is the order in which these checks were made.
@@ -186,10 +206,17 @@ impl Coordinator {
             }
             Err(no) => (Err(no), Vec::new()),
         };
+        if !reach::covers(state, self.shards, reach, &effects)? {
+            // With all shards it cannot fall short a second time.
+            let wider = Phase::Preparing(begin.clone(), locks.clone(), self.shards.all().collect());
+            self.remove(vote.txn);
+            self.save(state, vote.txn, wider);
+            return Ok(());
+        }
         dirs::carry_out(state, *now, &effects)?;
         let (request, outcome) = (begin.request.id, Timed { time: *now, value });
         self.outcomes.remember(state, &request, &outcome, *now)?;
-        let settling = Phase::Settling { request, outcome, locks: locks.clone(), effects };
+        let settling = Phase::Settling { request, outcome, reach: reach.clone(), effects };
         self.remove(vote.txn);
         self.save(state, vote.txn, settling);
         Ok(())
@@ -213,7 +240,7 @@ impl Coordinator {
                 self.undecided.insert(begin.request.id);
                 self.waiting.insert(txn);
             }
-            Phase::Preparing(begin, locks) => {
+            Phase::Preparing(begin, locks, _) => {
                 self.undecided.insert(begin.request.id);
                 self.held.take(locks, Time::ZERO);
             }
@@ -233,7 +260,7 @@ impl Coordinator {
                 self.undecided.remove(&begin.request.id);
                 self.waiting.remove(&txn);
             }
-            Phase::Preparing(begin, locks) => {
+            Phase::Preparing(begin, locks, _) => {
                 self.undecided.remove(&begin.request.id);
                 self.held.release(locks);
             }
@@ -302,30 +329,4 @@ fn verdict(
     }
     let (new_dir, makes_cycle) = (Some(begin.new_dir), Some(makes_cycle));
     Ok(Case { op, user, now, facts: &vote.facts, dirs: &known, new_dir, makes_cycle }.decide())
-}
-
-/// The shard that takes `lock`, or `None` if all do.
-fn shard_of_lock(shards: ShardCount, lock: &Lock) -> Option<ShardId> {
-    match lock {
-        Lock::Name(dir, _) | Lock::Directory(dir) => Some(shards.of(*dir)),
-        Lock::Removed(removed) => Some(shards.of(removed.dir)),
-        Lock::Record(file) => Some(file.home()),
-        Lock::PathsThrough(_) => None,
-    }
-}
-
-/// The shard that `effect` changes, or `None` if it changes all.
-fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
-    match effect {
-        Effect::Put(dir, ..)
-        | Effect::Amend(dir, ..)
-        | Effect::Remove(dir, _)
-        | Effect::MoveOut(dir, _)
-        | Effect::MakeDir(dir, _)
-        | Effect::ChangeDir(dir, ..)
-        | Effect::RemoveDir(dir) => Some(shards.of(*dir)),
-        Effect::Reclaim(removed) => Some(shards.of(removed.dir)),
-        Effect::Record(file, _) => Some(file.home()),
-        Effect::BreakPaths(_) => None,
-    }
 }

@@ -232,7 +232,7 @@ pub fn times_at(now: Time) -> Times {
     Times { mtime_ns: now.0.cast_signed(), atime_ns: None }
 }
 
-/// Whether a change alters who may search a directory. All shards must then log it: those who lose
+/// Whether a change alters who may search a directory. The shards below must log it: those who lose
 /// the right have cached paths, and those who gain it must not be answered as of an earlier time.
 pub fn alters_search(old: Access, new: Access) -> bool {
     let same_people = (old.uid, old.gid) == (new.uid, new.gid);

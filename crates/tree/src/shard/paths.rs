@@ -1,7 +1,8 @@
 //! Checking a client's cached path without asking anyone.
 //!
-//! Every directory move visits every shard, so each shard knows the recent ones. A path that was good at
-//! one time is good at a later one if no directory on it has moved in between.
+//! A directory move visits the shards of all the directories that it takes along, so a shard hears of
+//! the first move that breaks a path to one of its own. A path that was good at one time is good at a
+//! later one if no directory on it has moved in between.
 
 use std::collections::BTreeSet;
 

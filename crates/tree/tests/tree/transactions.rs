@@ -153,6 +153,65 @@ fn a_path_is_stale_on_every_shard_once_a_directory_on_it_has_moved_or_closed() {
 }
 
 #[test]
+fn a_directory_move_visits_only_the_shards_that_hold_something_below_it() {
+    let mut world = World::new();
+    let request = world.request(mv(at(DirId::ROOT, "a"), at(DirId::ROOT, "z")));
+    world.begin(&request);
+    let visited = |world: &World| Vec::from_iter(world.steps().1.iter().map(|it| it.shard.0));
+    assert_eq!(visited(&world), [0]);
+    world.finish();
+
+    world.make_dir(A, "c", DirId(13));
+    let request = world.request(mv(at(DirId::ROOT, "z"), at(DirId::ROOT, "a")));
+    world.begin(&request);
+    assert_eq!(visited(&world), [0, 1]);
+}
+
+#[test]
+fn a_directory_move_visits_the_shard_of_one_that_was_made_below_it_meanwhile() {
+    let (mut world, below) = (World::new(), DirId(13));
+    let request = world.request(mv(at(DirId::ROOT, "a"), at(DirId::ROOT, "z")));
+    world.begin(&request);
+    let (mut slow, prepares) = world.steps();
+    let votes = world.deliver(&prepares[0]);
+    slow.handle_votes(prepares[0].clone(), votes);
+    let too_few_votes = slow.poll_command().unwrap();
+
+    // The votes for the move are held back, so the directory is made first.
+    let made = world.request(Op::MakeDir { at: at(A, "c"), mode: 0o755 });
+    let begin = coordinator::Begin { request: made.clone(), new_dir: below };
+    world.on_coordinator(coordinator::Command::Begin(Box::new(begin)));
+    let (mut driver, all) = world.steps();
+    for steps in all {
+        let mut votes = world.deliver(&steps);
+        votes.retain(|vote| vote.txn != prepares[0].prepares[0].txn);
+        driver.handle_votes(steps, votes);
+    }
+    world.on_coordinator(driver.poll_command().unwrap());
+    let dir = Resolved { id: below, via: vec![A, below], at: world.coordinator.now };
+
+    world.on_coordinator(too_few_votes.clone());
+    world.on_coordinator(too_few_votes);
+    assert_eq!(world.begin(&request), None, "it cannot be decided yet");
+    world.finish();
+    let place = Place { dir, name: name("f") };
+    assert_eq!(world.read(&lookup(place, LATEST)), Some(Err(No::StalePath)));
+}
+
+#[test]
+fn a_path_that_is_looked_up_after_it_broke_is_good() {
+    let mut world = World::new();
+    let change = Change { mode: Some(0o700), ..Change::default() };
+    world.run(Op::ChangeDir { dir: Resolved::handle(B), change }).unwrap();
+    let found = world.poll(&mut Reading::new(LATEST), &lookup(at(DirId::ROOT, "b"), LATEST));
+    let dir = Resolved { id: B, via: vec![B], at: found.unwrap().time };
+    assert_eq!(
+        world.read(&lookup(Place { dir, name: name("f") }, LATEST)),
+        Some(Err(No::NotFound))
+    );
+}
+
+#[test]
 fn resolving_stops_where_the_user_may_not_search_or_the_tree_has_changed_since() {
     let mut world = World::new();
     world.make_dir(A, "c", DirId(13));
