@@ -36,6 +36,8 @@ pub struct Limits {
     pub chunk_bytes: usize,
     /// How much of the stored states is kept in memory.
     pub cache_bytes: u64,
+    /// The driver applies this many entries itself, since waking another thread would cost more.
+    pub inline_entries: usize,
 }
 
 impl Default for Limits {
@@ -46,6 +48,7 @@ impl Default for Limits {
             flush_bytes: 4 << 20,
             chunk_bytes: 2 << 20,
             cache_bytes: 64 << 20,
+            inline_entries: 8,
         }
     }
 }

@@ -12,6 +12,7 @@ use tidewater_store::Fault;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
+use crate::applier::Progress;
 use crate::job::Done;
 use crate::links::PULSE;
 use crate::message::Envelope;
@@ -60,11 +61,13 @@ pub struct Driver<M: Machine> {
     disks: Disks,
     addresses: Arc<Addresses>,
     jobs: FuturesUnordered<Task<Result<Done, Fault>>>,
+    batches: FuturesUnordered<Task<Result<Vec<Progress>, Fault>>>,
 }
 
 impl<M: Machine> Driver<M> {
     pub fn new(env: Env, node: Node<M>, disks: Disks, addresses: Arc<Addresses>) -> Driver<M> {
-        Driver { env, node, disks, addresses, jobs: FuturesUnordered::new() }
+        let (jobs, batches) = Default::default();
+        Driver { env, node, disks, addresses, jobs, batches }
     }
 
     /// Runs until there is a fault, or nobody is left to make requests.
@@ -81,6 +84,7 @@ impl<M: Machine> Driver<M> {
                 biased;
                 _ = pulses.tick() => pulse_is_due = true,
                 Some(done) = self.jobs.next() => self.node.handle_done(done?)?,
+                Some(progress) = self.batches.next() => self.node.handle_applied(progress?)?,
                 request = requests.recv() => match request {
                     Some(request) => self.node.handle_request(request),
                     None => return Ok(()),
@@ -94,13 +98,17 @@ impl<M: Machine> Driver<M> {
             while let Some(Some(done)) = self.jobs.next().now_or_never() {
                 self.node.handle_done(done?)?;
             }
+            while let Some(Some(progress)) = self.batches.next().now_or_never() {
+                self.node.handle_applied(progress?)?;
+            }
             drain(&mut envelopes, TURN_ENVELOPES).for_each(|envelope| self.deliver(envelope));
             drain(&mut requests, TURN_REQUESTS).for_each(|call| self.node.handle_request(call));
             // After the envelopes, so that nobody is thought silent whose beat was waiting here.
             if pulse_is_due {
                 self.node.handle_pulse(self.env.wall_time());
             }
-            self.node.turn()?;
+            self.node.turn();
+            self.apply()?;
             self.carry_out();
         }
     }
@@ -110,6 +118,18 @@ impl<M: Machine> Driver<M> {
             self.addresses.learn(from, address);
         }
         self.node.handle_envelope(from, envelope);
+    }
+
+    fn apply(&mut self) -> Result<(), Fault> {
+        while let Some(batch) = self.node.poll_batch() {
+            if self.node.is_small(&batch) {
+                self.node.handle_applied(batch.run()?)?;
+                self.node.turn();
+            } else {
+                self.batches.push(self.env.blocking(move || batch.run()));
+            }
+        }
+        Ok(())
     }
 
     fn carry_out(&mut self) {

@@ -9,6 +9,7 @@ use tidewater_protocol::{Failure, GroupId, NodeId, ShardCount, ShardId, Time};
 use tidewater_store::{Fault, Overlay, State};
 use tokio::sync::watch;
 
+use crate::layout::Applied;
 use crate::reads::Standing;
 use crate::{Clock, Placement};
 
@@ -68,14 +69,14 @@ pub struct Status {
     pub log_entries: u64,
 }
 
-/// A machine and its state, as of a log time.
+/// A machine and its state, and how far they have come.
 pub struct Contents<M> {
     pub machine: M,
     pub state: Overlay,
-    pub time: Time,
+    pub applied: Applied,
 }
 
-/// Written by the driver, and read by any thread.
+/// Written by the driver and by the batch that has the group, and read by any thread.
 pub struct Group<M> {
     /// Nothing while the replica is blank: before its first snapshot, and after its removal.
     pub contents: RwLock<Option<Contents<M>>>,
@@ -89,8 +90,16 @@ pub struct Group<M> {
 impl<M> Group<M> {
     pub fn read<R>(&self, read: impl FnOnce(&M, &dyn State, Time) -> R) -> Result<R, Failure> {
         let contents = self.contents.read();
-        let Contents { machine, state, time } = contents.as_ref().ok_or(Failure::NotHere)?;
-        Ok(read(machine, state, Time(self.sealed_ns.load(Ordering::Acquire)).max(*time)))
+        let Contents { machine, state, applied } = contents.as_ref().ok_or(Failure::NotHere)?;
+        Ok(read(machine, state, Time(self.sealed_ns.load(Ordering::Acquire)).max(applied.time)))
+    }
+
+    /// Tells those who wait for a time, of whom there are seldom any.
+    pub fn raise_time(&self, time: Time) {
+        self.time.send_if_modified(|shown| {
+            *shown = shown.map(|shown| shown.max(time));
+            self.time.receiver_count() > 0
+        });
     }
 }
 
@@ -100,7 +109,7 @@ pub struct Shared<M> {
     /// By number, so that finding one writes to no memory that threads share.
     groups: Box<[OnceLock<Arc<Group<M>>>]>,
     pub seats: watch::Sender<Seats>,
-    /// Rung after each turn in which anything was applied.
+    /// Rung whenever anything has been applied or sealed.
     pub applied: watch::Sender<()>,
 }
 

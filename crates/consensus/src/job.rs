@@ -26,6 +26,8 @@ pub enum Job {
     Fetch(Vec<Fetch>),
     /// Writes and syncs checkpoints, each with the changes since the group's last one.
     Flush(Vec<(GroupId, Checkpoint, Option<Changes>)>),
+    /// Frees changes that have been flushed, which takes milliseconds.
+    Discard(Vec<Changes>),
     /// Removes some keys of a generation that is not in use.
     Sweep(Range<Bytes>),
     /// Reads a piece of a snapshot.
@@ -40,7 +42,8 @@ pub enum Done {
     /// These groups should cut their logs.
     LogTidied(Vec<GroupId>),
     Fetched(Vec<(Fetch, Vec<Entry>)>),
-    Flushed,
+    Flushed(Vec<Changes>),
+    Discarded,
     /// These keys are left.
     Swept(Option<Range<Bytes>>),
     ChunkRead(GroupId, NodeId, Box<Chunk>),
@@ -82,8 +85,13 @@ impl Job {
                     changes.as_ref().inspect(|changes| changes.add_to(&mut batch));
                 }
                 store.write(batch, true)?;
-                groups.into_iter().filter_map(|(.., changes)| changes).for_each(Changes::written);
-                Ok(Done::Flushed)
+                let flushed: Vec<_> = groups.into_iter().filter_map(|(.., it)| it).collect();
+                flushed.iter().for_each(Changes::written);
+                Ok(Done::Flushed(flushed))
+            }
+            Job::Discard(changes) => {
+                drop(changes);
+                Ok(Done::Discarded)
             }
             Job::Sweep(keys) => {
                 let found = store.scan(&keys.start, &keys.end).take(SWEEP_KEYS);

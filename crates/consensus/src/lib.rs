@@ -6,9 +6,11 @@
 //!   through `handle_*`, and envelopes and disk jobs come out through `poll_*`. The `raft` crate
 //!   decides what is appended, committed and voted for. When to do so is decided here.
 //! * `driver` is the one task that connects the protocol to the machine it runs on.
+//! * `applier` runs committed entries on their machines, in batches that run beside the driver.
 //! * `reads` confirms that a replica is up to date. It runs beside the driver, in the `confirmer`.
 //! * [`Disks`] are three small traits, and [`open`] gives the real ones.
 
+mod applier;
 mod clock;
 mod config;
 mod confirmer;

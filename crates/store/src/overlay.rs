@@ -46,7 +46,7 @@ impl Changes {
     }
 
     /// Tells the cache that the store has them.
-    pub fn written(self) {
+    pub fn written(&self) {
         self.below.note_written(&self.layer);
     }
 }

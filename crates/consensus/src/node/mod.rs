@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_protocol::{Failure, GroupId, HashMap, NodeId, Time};
-use tidewater_store::Fault;
 use tokio::sync::oneshot;
 
 use crate::links::BEAT_PULSES;
@@ -18,10 +17,6 @@ use crate::message::{Envelope, Message};
 use crate::replica::{Context, Proposal, Replica};
 use crate::{Machine, Placement, Status};
 use schedule::Schedule;
-
-/// How many entries a turn applies, shared among its groups, so that beats are never late.
-const TURN_ENTRIES: usize = 4096;
-const MIN_GROUP_ENTRIES: usize = 16;
 
 /// What a [`Host`](crate::Host) asks of its node. Each is described at the host's method.
 pub enum Request<M: Machine> {
@@ -116,17 +111,12 @@ impl<M: Machine> Node<M> {
     }
 
     /// Acts on all that has been handled since the last turn.
-    pub fn turn(&mut self) -> Result<(), Fault> {
-        let active = std::mem::take(&mut self.active);
-        let share = MIN_GROUP_ENTRIES.max(TURN_ENTRIES / active.len().max(1));
-        for group in active {
-            let max_entries = if self.schedule.is_store_behind(&self.cx) { 0 } else { share };
+    pub fn turn(&mut self) {
+        for group in self.active.drain(..) {
             let replica = self.replicas.get_mut(&group).expect("a replica is never removed");
-            let applied = replica.apply(&mut self.cx, max_entries)?;
+            replica.is_active = false;
             replica.advance(&mut self.cx);
             self.schedule.note(group, replica);
-            replica.is_active = applied == share;
-            self.active.extend(replica.is_active.then_some(group));
         }
         if std::mem::take(&mut self.cx.has_applied) {
             self.cx.shared.applied.send_replace(());
@@ -136,7 +126,6 @@ impl<M: Machine> Node<M> {
         {
             self.farewells.clear();
         }
-        Ok(())
     }
 
     pub fn poll_envelope(&mut self, wall: Time) -> Option<(NodeId, Envelope)> {

@@ -1,9 +1,9 @@
-//! When the disks are given which work.
+//! When the disks are given which work, and when entries are applied.
 //!
 //! One job of each kind runs at a time, and takes all that has gathered since the last one began.
 //! So one fsync serves every group, and batches grow by themselves with the load.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem::{replace, take};
 
 use tidewater_protocol::planted::{self, Bug};
@@ -11,6 +11,7 @@ use tidewater_protocol::{GroupId, NodeId, codec};
 use tidewater_store::Fault;
 
 use super::Node;
+use crate::applier::{Batch, Progress};
 use crate::job::{Done, Job};
 use crate::layout::Header;
 use crate::message::Message;
@@ -29,8 +30,17 @@ const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 /// Nothing is applied while this much waits for the store.
 const MAX_DIRTY_BYTES: usize = 64 << 20;
 
+/// A batch is closed at this size, and a group gives it no more, since its readers wait meanwhile.
+const BATCH_ENTRIES: usize = 32;
+
+/// How many batches run at once.
+const MAX_BATCHES: usize = 4;
+
 pub struct Schedule {
     header: Header,
+    /// The groups that wait for a batch, and how many batches are running.
+    unapplied: VecDeque<GroupId>,
+    batches: usize,
     /// The groups that the next write is for, and those that the running one is for.
     unwritten: Vec<GroupId>,
     writing: Option<Vec<GroupId>>,
@@ -53,6 +63,8 @@ impl Schedule {
     pub fn new(header: Header) -> Schedule {
         Schedule {
             header,
+            unapplied: VecDeque::new(),
+            batches: 0,
             unwritten: Vec::new(),
             writing: None,
             held: Vec::new(),
@@ -78,7 +90,7 @@ impl Schedule {
         self.writing.is_some() && self.write_pulses >= STALLED_PULSES
     }
 
-    pub fn is_store_behind<M>(&self, cx: &Context<M>) -> bool {
+    fn is_store_behind<M>(&self, cx: &Context<M>) -> bool {
         self.flushing.is_some() && cx.dirty_bytes > MAX_DIRTY_BYTES
     }
 
@@ -91,10 +103,13 @@ impl Schedule {
         self.admitted_bytes <= MAX_UNWRITTEN_BYTES
     }
 
-    /// Notes what a replica has for the disks.
+    /// Notes what a replica has for the disks, and for a batch.
     pub fn note<M: Machine>(&mut self, group: GroupId, replica: &mut Replica<M>) {
         if replica.needs_write() && !replace(&mut replica.is_due_a_write, true) {
             self.unwritten.push(group);
+        }
+        if replica.needs_applying() && !replace(&mut replica.is_due_a_batch, true) {
+            self.unapplied.push_back(group);
         }
         if replica.needs_flush() {
             self.unflushed.insert(group);
@@ -113,6 +128,37 @@ impl<M: Machine> Node<M> {
             .or_else(|| self.cx.chunk_jobs.pop_front())
     }
 
+    /// Each batch must be run, and its result be given to [`Node::handle_applied`].
+    pub fn poll_batch(&mut self) -> Option<Batch<M>> {
+        let schedule = &mut self.schedule;
+        let has_room = schedule.batches < MAX_BATCHES && !schedule.is_store_behind(&self.cx);
+        if !has_room || schedule.unapplied.is_empty() {
+            return None;
+        }
+        let mut batch = Batch::new(self.cx.shared.clone());
+        while batch.entries() < BATCH_ENTRIES
+            && let Some(group) = schedule.unapplied.pop_front()
+        {
+            let replica = self.replicas.get_mut(&group).expect("a replica is never removed");
+            replica.is_due_a_batch = false;
+            replica.fill_batch(&mut batch, BATCH_ENTRIES);
+        }
+        schedule.batches += 1;
+        Some(batch)
+    }
+
+    /// Whether a batch is best run at once, by whoever drives the node.
+    pub fn is_small(&self, batch: &Batch<M>) -> bool {
+        batch.entries() <= self.cx.limits.inline_entries
+    }
+
+    pub fn handle_applied(&mut self, progress: Vec<Progress>) -> Result<(), Fault> {
+        self.schedule.batches -= 1;
+        progress.into_iter().try_for_each(|progress| {
+            self.finish(progress.group, |replica, cx| replica.handle_applied(cx, progress))
+        })
+    }
+
     pub fn handle_done(&mut self, done: Done) -> Result<(), Fault> {
         match done {
             Done::LogWritten => {
@@ -121,11 +167,13 @@ impl<M: Machine> Node<M> {
                 }
                 self.handle_header_written();
             }
-            Done::Flushed => {
+            Done::Flushed(changes) => {
                 for group in self.schedule.flushing.take().unwrap_or_default() {
                     self.finish(group, Replica::handle_flushed)?;
                 }
+                self.cx.chunk_jobs.push_back(Job::Discard(changes));
             }
+            Done::Discarded => {}
             Done::LogTidied(crowding) => {
                 self.schedule.is_tidying = false;
                 for group in crowding {

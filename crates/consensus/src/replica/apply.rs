@@ -1,4 +1,4 @@
-//! Running committed entries.
+//! Handing committed entries to a batch, and following what it did.
 
 use std::sync::atomic::Ordering;
 
@@ -7,11 +7,12 @@ use tidewater_protocol::Time;
 use tidewater_store::{Fault, Overlay};
 
 use super::{Context, Replica, raft_id};
+use crate::applier::{Batch, Progress};
 use crate::group::Contents;
-use crate::layout::{self, state_prefix};
+use crate::layout::state_prefix;
 use crate::members::{Members, Part};
 use crate::message::{Payload, Position};
-use crate::{Entry, Machine, Placement};
+use crate::{Machine, Placement};
 
 /// A follower takes no more entries while this many that it could apply are waiting, or while those
 /// in memory are this large and any could be applied.
@@ -23,43 +24,58 @@ impl<M: Machine> Replica<M> {
     pub(super) fn load(&mut self, cx: &mut Context<M>) -> Result<(), Fault> {
         let prefix = state_prefix(self.group, self.state.generation);
         let state = Overlay::new(cx.store.clone(), cx.cache.clone(), prefix);
-        let time = self.state.applied.time;
+        let applied = self.state.applied.clone();
         let contents = match self.is_blank() {
             true => None,
-            false => Some(Contents { machine: (cx.load)(self.group, &state)?, state, time }),
+            false => Some(Contents { machine: (cx.load)(self.group, &state)?, state, applied }),
         };
         let mut shown = self.shown.contents.write();
         self.shown.sealed_ns.store(0, Ordering::Release);
         *shown = contents;
         drop(shown);
+        self.shown.standing.lock().applied = self.applied_index();
+        self.shown.time.send_replace((!self.is_blank()).then_some(self.state.applied.time));
         cx.members_changed = true;
         self.show_time(cx);
         Ok(())
     }
 
-    /// Applies up to `max_entries`, and returns how many.
-    pub fn apply(&mut self, cx: &mut Context<M>, max_entries: usize) -> Result<usize, Fault> {
-        let count = max_entries.min(self.backlog() as usize);
-        if count == 0 || self.is_installing() {
-            return Ok(0);
+    /// Whether it has entries for a batch. A state that is about to be replaced takes no more.
+    pub fn needs_applying(&self) -> bool {
+        !self.is_applying && self.backlog() > 0 && !self.awaits_install() && !self.is_installing()
+    }
+
+    /// Adds up to `max_entries` to `batch`, if it has any.
+    pub fn fill_batch(&mut self, batch: &mut Batch<M>, max_entries: usize) {
+        if !self.needs_applying() {
+            return;
         }
         // Whoever is answered from here on may tell a reader elsewhere.
         self.show_standing();
-        // Readers stay out until the end, so that none is behind a proposer who has been answered.
-        let shown = self.shown.clone();
-        let mut guard = shown.contents.write();
-        let contents = guard.as_mut().expect("a blank replica has no entries");
-        let dirty_before = contents.state.dirty_bytes();
-        for _ in 0..count {
-            let next = self.tail().recent_from(self.applied_index() + 1).next();
-            let entry = next.expect("unapplied entries are in memory").clone();
-            self.apply_entry(cx, contents, entry)?;
+        self.is_applying = true;
+        let count = max_entries.min(self.backlog() as usize);
+        for entry in self.raft.store().recent_from(self.applied_index() + 1).take(count) {
+            let proposal = self.proposals.take(Position { term: entry.term, index: entry.index });
+            batch.push(self.group, entry.clone(), proposal);
         }
-        cx.dirty_bytes += contents.state.dirty_bytes() - dirty_before;
-        drop(guard);
+    }
+
+    pub fn handle_applied(&mut self, cx: &mut Context<M>, progress: Progress) -> Result<(), Fault> {
+        self.is_applying = false;
+        for (index, notice) in progress.notices {
+            match notice {
+                Payload::Members(placement) => self.change_members(cx, index, placement)?,
+                Payload::Proof { node, boot } => self.apply_proof(cx, node, boot),
+                Payload::Command(..) => unreachable!("commands are for the machine"),
+            }
+        }
+        (self.state.applied.position, self.state.applied.time) = (progress.position, progress.time);
+        cx.dirty_bytes += progress.dirty_bytes;
         self.raft.commit_apply(self.applied_index());
-        self.show_time(cx);
-        Ok(count)
+        if self.sealed_time() > progress.time {
+            self.show_time(cx);
+        }
+        Ok(())
     }
 
     pub(super) fn is_swamped(&self) -> bool {
@@ -75,33 +91,6 @@ impl<M: Machine> Replica<M> {
             ready = ready.min(self.durability.synced_commit);
         }
         ready.saturating_sub(self.applied_index())
-    }
-
-    fn apply_entry(
-        &mut self,
-        cx: &mut Context<M>,
-        Contents { machine, state, time }: &mut Contents<M>,
-        Entry { index, term, data }: Entry,
-    ) -> Result<(), Fault> {
-        let position = Position { term, index };
-        let mut output = None;
-        match (!data.is_empty()).then(|| layout::decode(&data)).transpose()? {
-            None => {}
-            Some(Payload::Members(placement)) => self.change_members(cx, index, placement)?,
-            Some(Payload::Proof { node, boot }) => self.apply_proof(cx, node, boot),
-            Some(Payload::Command(stamp, command)) => {
-                *time = stamp.max(time.next());
-                let mut now = *time;
-                output = Some(machine.apply(state, index, &mut now, &command)?);
-                *time = now.max(*time);
-            }
-        }
-        if *time > self.state.applied.time {
-            cx.shared.clock.observe(*time);
-        }
-        (self.state.applied.position, self.state.applied.time) = (position, *time);
-        self.proposals.answer(position, output.map(|output| (output, *time)));
-        Ok(())
     }
 
     fn change_members(
@@ -148,7 +137,7 @@ impl<M: Machine> Replica<M> {
         let shown = Time(self.shown.sealed_ns.fetch_max(sealed.0, Ordering::Release));
         let time = self.state.applied.time.max(sealed).max(shown);
         cx.shared.clock.observe(time);
-        self.shown.time.send_replace((!self.is_blank()).then_some(time));
+        self.shown.raise_time(time);
         cx.has_applied = true;
     }
 }

@@ -148,10 +148,11 @@ impl<M: Machine> Replica<M> {
         matches!(self.download, Some(Download { stage: Stage::Installing, .. }))
     }
 
-    /// The checkpoint of a whole snapshot, unless the log has overtaken it meanwhile.
+    /// The checkpoint of a whole snapshot, once the old state is at rest, unless that has overtaken it.
     pub(super) fn begin_install(&mut self, cx: &mut Context<M>) -> Option<Checkpoint> {
         let applied = self.applied_index();
-        let download = self.download.as_mut().filter(|d| matches!(d.stage, Stage::Whole))?;
+        let is_due = self.awaits_install() && !self.is_applying;
+        let download = self.download.as_mut().filter(|_| is_due)?;
         if (1..=applied).contains(&download.checkpoint.applied.position.index) {
             self.abandon_download(cx);
             return None;

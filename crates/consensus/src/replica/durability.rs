@@ -7,6 +7,7 @@ use tidewater_protocol::{NodeId, codec};
 use tidewater_store::{Changes, Fault};
 
 use super::{Context, Replica};
+use crate::group::Contents;
 use crate::layout::{Checkpoint, Record};
 use crate::message::{Message, Position};
 use crate::{GroupWrite, Machine, Placement};
@@ -155,9 +156,11 @@ impl<M: Machine> Replica<M> {
         if let Some(checkpoint) = self.begin_install(cx) {
             return Some((checkpoint, None));
         }
-        self.durability.flushing_index = self.applied_index();
-        let changes = self.shown.contents.write().as_mut()?.state.begin_flush();
-        Some((self.state.clone(), Some(changes)))
+        let mut contents = self.shown.contents.write();
+        let Contents { state, applied, .. } = contents.as_mut()?;
+        self.durability.flushing_index = applied.position.index;
+        let checkpoint = Checkpoint { applied: applied.clone(), generation: self.state.generation };
+        Some((checkpoint, Some(state.begin_flush())))
     }
 
     pub fn handle_flushed(&mut self, cx: &mut Context<M>) -> Result<(), Fault> {
@@ -189,7 +192,8 @@ impl<M: Machine> Replica<M> {
     /// Cuts the log, but only behind a synced state, and not past a snapshot that is being sent.
     pub(super) fn cut_log(&mut self, index: u64) {
         let sent = self.uploads.values().map(|upload| upload.index());
-        let index = sent.fold(index.min(self.durability.flushed_index), Ord::min);
+        let done = self.durability.flushed_index.min(self.applied_index());
+        let index = sent.fold(index.min(done), Ord::min);
         if index > self.tail().cut().index {
             self.raft.mut_store().cut_to(index);
             self.durability.is_record_stale = true;

@@ -39,14 +39,18 @@ use crate::{Machine, Placement, Seat, Status};
 
 pub struct Replica<M: Machine> {
     pub group: GroupId,
-    /// Whether the node has it on its list for this turn, and on that for the next log write.
+    /// Whether the node has it on its list for this turn, on that for the next log write, and on
+    /// that for a batch.
     pub is_active: bool,
     pub is_due_a_write: bool,
+    pub is_due_a_batch: bool,
 
     raft: Raft<tail::Tail>,
     /// How far the state in memory has come, and where in the store the rest of it is.
     state: Checkpoint,
     last_generation: u32,
+    /// Whether a batch has the group. The contents that are shown may then be ahead of `state`.
+    is_applying: bool,
     shown: Arc<Group<M>>,
     shown_seat: Option<Seat>,
     durability: durability::Durability,
@@ -110,7 +114,7 @@ impl<M: Machine> Replica<M> {
         self.expire_uploads(cx);
     }
 
-    /// Ends a turn, after [`Replica::apply`].
+    /// Ends a turn.
     pub fn advance(&mut self, cx: &mut Context<M>) {
         self.unpark_proposals(cx);
         self.finish_hand_over(cx);
@@ -170,7 +174,6 @@ impl<M: Machine> Replica<M> {
         });
         let mut standing = self.shown.standing.lock();
         standing.stance = Stance { term: self.proof.map(|_| term), claim };
-        standing.applied = self.applied_index();
         standing.other_leader = self.other_leader();
         standing.is_behind = self.download.is_some() || (self.proof.is_none() && self.is_voter());
         if standing.members.index != members.index {

@@ -37,6 +37,11 @@ impl<M: Machine> Proposal<M> {
         (Proposal { command, reply, _room: room }, outcome)
     }
 
+    /// One that is dropped without an answer counts as lost.
+    pub fn answer(self, outcome: (M::Output, Time)) {
+        drop(self.reply.send(Ok(outcome)));
+    }
+
     pub fn fail(self, failure: Failure) {
         drop(self.reply.send(Err(failure)));
     }
@@ -55,12 +60,10 @@ impl<M: Machine> Default for Proposals<M> {
 }
 
 impl<M: Machine> Proposals<M> {
-    /// The entry at `applied` has been run. If another leader's took the place of ours, it is lost.
-    pub fn answer(&mut self, applied: Position, outcome: Option<(M::Output, Time)>) {
-        if let Some((at, proposal)) = self.logged.pop_front_if(|(at, _)| at.index == applied.index)
-        {
-            drop(proposal.reply.send(outcome.filter(|_| at == applied).ok_or(Failure::Lost)));
-        }
+    /// The proposal of a committed entry. If another leader's took the place of ours, ours is lost.
+    pub fn take(&mut self, committed: Position) -> Option<Proposal<M>> {
+        let (at, proposal) = self.logged.pop_front_if(|(at, _)| at.index == committed.index)?;
+        (at == committed).then_some(proposal)
     }
 
     /// Stops waiting for the entries after `index`, whose fate is now up to another leader.

@@ -10,6 +10,7 @@ use super::bridge::new_raft;
 use super::durability::Durability;
 use super::tail::Tail;
 use super::{Context, Replica};
+use crate::applier::Batch;
 use crate::layout::{Checkpoint, Record, state_keys};
 use crate::message::{Payload, Position};
 use crate::{Log, Machine};
@@ -54,7 +55,9 @@ impl<M: Machine> Replica<M> {
         replica.proof = proof;
         replica.last_generation = generations.into_iter().fold(in_use, Ord::max);
         replica.load(cx)?;
-        replica.apply(cx, usize::MAX)?;
+        let mut batch = Batch::new(cx.shared.clone());
+        replica.fill_batch(&mut batch, usize::MAX);
+        batch.run()?.into_iter().try_for_each(|progress| replica.handle_applied(cx, progress))?;
         replica.show_standing();
         replica.show_seat(cx);
         Ok(replica)
@@ -72,6 +75,8 @@ impl<M: Machine> Replica<M> {
             group,
             is_active: false,
             is_due_a_write: false,
+            is_due_a_batch: false,
+            is_applying: false,
             durability: Durability::new(&raft.hard_state(), state.applied.position.index),
             timers: super::election::Timers::new(raft.term),
             raft,

@@ -38,7 +38,7 @@ impl<M: Machine> Replica<M> {
         let Some(contents) = &*contents else { return };
         let upload = self.uploads.entry(to).or_insert_with(|| {
             let state = contents.state.freeze(cx.store.freeze());
-            let snapshot = Arc::new(Snapshot { applied: self.state.applied.clone(), state });
+            let snapshot = Arc::new(Snapshot { applied: contents.applied.clone(), state });
             Upload { snapshot, pulled_at: 0, is_reading: false }
         });
         upload.pulled_at = cx.pulse;

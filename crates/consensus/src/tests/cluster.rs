@@ -12,6 +12,7 @@ use tidewater_store::Fault;
 use tokio::runtime::{Builder, Runtime};
 
 use super::ledger::{Ledger, Witness};
+use crate::applier::{Batch, Progress};
 use crate::confirmer::ASK_PATIENCE;
 use crate::group::Shared;
 use crate::job::Job;
@@ -31,6 +32,7 @@ pub const TINY: Limits = Limits {
     flush_bytes: 1024,
     chunk_bytes: 256,
     cache_bytes: 2048,
+    inline_entries: 0,
 };
 
 /// Nodes are named by plain numbers here, which keeps the scenarios short.
@@ -106,6 +108,9 @@ pub struct Process {
     disks: Disks,
     inbox: Vec<Parcel>,
     jobs: Vec<(u64, Job)>,
+    /// Batches that will run in the next turn, and those that have run, with when the node will hear.
+    batches: Vec<Batch<Ledger>>,
+    applied: Vec<(u64, Vec<Progress>)>,
     next_pulse_ms: u64,
 }
 
@@ -162,9 +167,21 @@ impl Cluster {
         let node = Node::recover(&config, &disks, boot, shared.clone(), load).unwrap();
         let (inbox, jobs, next_pulse_ms) = (Vec::new(), Vec::new(), self.now_ms);
         let (reads, asks) = (Reads::new(NodeId(id), shared.clone()), Vec::new());
+        let (batches, applied) = Default::default();
         let server = self.server(id);
-        server.process =
-            Some(Process { node, shared, reads, boot, asks, disks, inbox, jobs, next_pulse_ms });
+        server.process = Some(Process {
+            node,
+            shared,
+            reads,
+            boot,
+            asks,
+            disks,
+            inbox,
+            jobs,
+            batches,
+            applied,
+            next_pulse_ms,
+        });
         server.is_paused = false;
     }
 
@@ -228,11 +245,18 @@ impl Server {
     ) -> Result<(), Fault> {
         let Some(process) = &mut self.process else { return Ok(()) };
         process.confirm(id, now_ms, sent);
-        let Process { node, disks, inbox, jobs, next_pulse_ms, .. } = process;
+        let Process { node, disks, inbox, jobs, batches, applied, next_pulse_ms, .. } = process;
         let wall = EPOCH + Duration::from_millis(now_ms);
         let wall = Time(wall.0.saturating_add_signed(self.wall_error_s * 1_000_000_000));
         for (_, job) in jobs.extract_if(.., |(due_ms, _)| *due_ms <= now_ms) {
             node.handle_done(job.run(disks)?)?;
+        }
+        for batch in batches.drain(..) {
+            // A flush or a snapshot may find the state ahead of its replica.
+            applied.push((now_ms + now_ms % 5, batch.run()?));
+        }
+        for (_, progress) in applied.extract_if(.., |(due_ms, _)| *due_ms <= now_ms) {
+            node.handle_applied(progress)?;
         }
         for Parcel { from, content, .. } in inbox.drain(..) {
             let Content::Envelope(envelope) = content else { unreachable!("taken to confirm") };
@@ -242,7 +266,15 @@ impl Server {
             *next_pulse_ms = now_ms + PULSE.as_millis() as u64;
             node.handle_pulse(wall);
         }
-        node.turn()?;
+        node.turn();
+        while let Some(batch) = node.poll_batch() {
+            if node.is_small(&batch) {
+                node.handle_applied(batch.run()?)?;
+                node.turn();
+            } else {
+                batches.push(batch);
+            }
+        }
         while let Some(job) = node.poll_job() {
             jobs.push((now_ms + self.disk_delay_ms + rng.random_range(1..=3), job));
         }

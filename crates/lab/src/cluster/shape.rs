@@ -61,6 +61,7 @@ impl Default for Shape {
                 flush_bytes: 2048,
                 chunk_bytes: 1024,
                 cache_bytes: 4096,
+                inline_entries: 2,
             },
         }
     }
@@ -85,6 +86,7 @@ impl Shape {
                 chunk_bytes: world.pick(&[512, 4096, 1 << 20]),
                 // From room for a few rows to room for all.
                 cache_bytes: 1024 * min_log_entries.pow(2),
+                inline_entries: min_log_entries as usize / 4,
             },
             ..Shape::default()
         }

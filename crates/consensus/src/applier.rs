@@ -1,0 +1,101 @@
+//! Running committed entries on their machines, which any thread can do.
+//!
+//! A group is in one [`Batch`] at a time, so batches run side by side. Readers and proposers see
+//! the effects at once. The replica hears of them afterwards, through a [`Progress`].
+
+use std::sync::Arc;
+
+use tidewater_protocol::{GroupId, Time};
+use tidewater_store::Fault;
+
+use crate::group::{Contents, Shared};
+use crate::layout;
+use crate::members::Members;
+use crate::message::{Payload, Position};
+use crate::replica::Proposal;
+use crate::{Entry, Machine};
+
+/// The next committed entries of some groups.
+pub struct Batch<M: Machine> {
+    shared: Arc<Shared<M>>,
+    /// Those of one group are together, and in order.
+    items: Vec<Item<M>>,
+}
+
+struct Item<M: Machine> {
+    group: GroupId,
+    entry: Entry,
+    proposal: Option<Proposal<M>>,
+    outcome: Option<(M::Output, Time)>,
+}
+
+/// What a batch did to one group.
+pub struct Progress {
+    pub group: GroupId,
+    pub position: Position,
+    pub time: Time,
+    /// How much the changes that wait for the store have grown.
+    pub dirty_bytes: usize,
+    /// The entries that are meant for the replica itself, by index.
+    pub notices: Vec<(u64, Payload)>,
+}
+
+impl<M: Machine> Batch<M> {
+    pub fn new(shared: Arc<Shared<M>>) -> Batch<M> {
+        Batch { shared, items: Vec::new() }
+    }
+
+    pub fn push(&mut self, group: GroupId, entry: Entry, proposal: Option<Proposal<M>>) {
+        self.items.push(Item { group, entry, proposal, outcome: None });
+    }
+
+    pub fn entries(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Applies the entries and answers their proposers. A machine may block on the store.
+    pub fn run(mut self) -> Result<Vec<Progress>, Fault> {
+        let groups = self.items.chunk_by_mut(|a, b| a.group == b.group);
+        let progress = groups.map(|items| apply(&self.shared, items)).collect::<Result<_, _>>()?;
+        self.shared.applied.send_replace(());
+        // Answers that leave together share their wake-ups and their packets.
+        for Item { proposal, outcome, .. } in self.items {
+            proposal.into_iter().zip(outcome).for_each(|(it, outcome)| it.answer(outcome));
+        }
+        Ok(progress)
+    }
+}
+
+fn apply<M: Machine>(shared: &Shared<M>, items: &mut [Item<M>]) -> Result<Progress, Fault> {
+    let (group, mut notices) = (items[0].group, Vec::new());
+    let shown = shared.group(group).expect("it has a replica");
+    let mut guard = shown.contents.write();
+    let Contents { machine, state, applied } = guard.as_mut().expect("it is not blank");
+    let dirty_before = state.dirty_bytes();
+    for Item { entry: Entry { index, term, data }, outcome, .. } in items {
+        match (!data.is_empty()).then(|| layout::decode(data)).transpose()? {
+            None => {}
+            Some(Payload::Command(stamp, command)) => {
+                let earliest = stamp.max(applied.time.next());
+                let mut now = earliest;
+                let output = machine.apply(state, *index, &mut now, &command)?;
+                applied.time = now.max(earliest);
+                *outcome = Some((output, applied.time));
+            }
+            Some(notice) => {
+                if let Payload::Members(placement) = &notice {
+                    applied.members = Members { index: *index, placement: placement.clone() };
+                }
+                notices.push((*index, notice));
+            }
+        }
+        applied.position = Position { term: *term, index: *index };
+    }
+    let (position, time) = (applied.position, applied.time);
+    let dirty_bytes = state.dirty_bytes().saturating_sub(dirty_before);
+    shared.clock.observe(time);
+    drop(guard);
+    shown.standing.lock().applied = position.index;
+    shown.raise_time(time);
+    Ok(Progress { group, position, time, dirty_bytes, notices })
+}
