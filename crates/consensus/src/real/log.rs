@@ -8,9 +8,10 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use raft::eraftpb;
 use raft_engine::{Command, Engine, Error, LogBatch, MessageExt, ReadableSize};
-use tidewater_protocol::GroupId;
+use tidewater_protocol::{GroupId, HashMap};
 use tidewater_store::{Fault, Trouble, Ward};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -36,8 +37,15 @@ const DIGEST: &[u8] = b"d";
 pub struct FileLog {
     engine: Engine,
     ward: Ward,
+    /// Of the groups that have been written, since asking the engine costs as much as writing.
+    written: Mutex<HashMap<u64, Written>>,
     /// The data directory's lock, which must outlast the engine.
     _lock: File,
+}
+
+struct Written {
+    record_digest: u64,
+    first_index: u64,
 }
 
 struct Entries;
@@ -52,7 +60,7 @@ impl MessageExt for Entries {
 
 impl FileLog {
     pub fn open(ward: Ward, lock: File) -> Result<FileLog, Fault> {
-        Ok(FileLog { engine: ward.open(recover)?, ward, _lock: lock })
+        Ok(FileLog { engine: ward.open(recover)?, ward, written: Mutex::default(), _lock: lock })
     }
 
     fn fault(&self, error: Error) -> Fault {
@@ -61,10 +69,15 @@ impl FileLog {
 
     fn commit(&self, write: LogWrite) -> Result<(), Error> {
         let mut batch = LogBatch::with_capacity(2 * write.groups.len() + 2);
-        let mut digest = stored_digest(&self.engine);
+        let (mut digest, mut written) = (stored_digest(&self.engine), self.written.lock());
         for write in write.groups {
             let id = write.group.number().into();
-            digest ^= record_digest(&self.engine, id) ^ xxh3_64_with_seed(&write.record, id);
+            let (first_index, new_digest) =
+                (write.first_index, xxh3_64_with_seed(&write.record, id));
+            let old = written.insert(id, Written { record_digest: new_digest, first_index });
+            let is_cut = old.as_ref().is_none_or(|old| old.first_index != first_index);
+            digest ^= new_digest
+                ^ old.map_or_else(|| record_digest(&self.engine, id), |it| it.record_digest);
             if write.clear {
                 batch.add_command(id, Command::Clean);
             }
@@ -72,8 +85,8 @@ impl FileLog {
                 eraftpb::Entry { index, term, data, ..Default::default() }
             });
             batch.add_entries::<Entries>(id, &entries.collect::<Vec<_>>())?;
-            if self.engine.first_index(id).is_some_and(|first| first < write.first_index) {
-                batch.add_command(id, Command::Compact { index: write.first_index });
+            if is_cut && self.engine.first_index(id).is_some_and(|first| first < first_index) {
+                batch.add_command(id, Command::Compact { index: first_index });
             }
             batch.put(id, RECORD.to_vec(), write.record.into())?;
         }

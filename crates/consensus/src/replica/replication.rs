@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use raft::{Progress, ProgressState};
 use tidewater_protocol::{NodeId, Time};
 
 use super::seal::Motion;
 use super::steering::HandOver;
-use super::{Context, Replica, raft_id};
-use crate::job::Fetch;
+use super::tail::fitting;
+use super::{Context, Replica, node_id, raft_id};
+use crate::job::{APPEND_BYTES, Fetch};
 use crate::members::Part;
 use crate::message::{Message, Payload, Position};
 use crate::{Entry, Machine};
@@ -143,14 +145,15 @@ impl<M: Machine> Replica<M> {
 
     /// Sends each follower what is new.
     pub(super) fn replicate(&mut self, cx: &mut Context<M>) {
-        let last = self.tail().last().index;
-        self.for_each_follower(|replica, node| {
-            if replica.follower(node).is_some_and(|(_, progress)| progress.next_idx <= last) {
-                replica.send_next(cx, node);
-            }
-        });
-        if self.reign.as_ref().is_some_and(|reign| reign.announced_commit < self.committed_index())
-        {
+        let Some(reign) = &self.reign else { return };
+        let (last, has_news) =
+            (self.tail().last().index, reign.announced_commit < self.committed_index());
+        let lacking = self.raft.prs().iter().filter(|(_, progress)| progress.next_idx <= last);
+        let mut lacking: Vec<_> =
+            lacking.map(|(&id, _)| node_id(id)).filter(|&it| it != cx.me).collect();
+        lacking.sort_unstable();
+        lacking.into_iter().for_each(|node| self.send_next(cx, node));
+        if has_news {
             self.announce(cx);
         }
     }
@@ -169,31 +172,40 @@ impl<M: Machine> Replica<M> {
     /// Repeats what may have been lost.
     pub(super) fn nudge_followers(&mut self, cx: &mut Context<M>) {
         let last = self.tail().last().index;
-        self.for_each_follower(|replica, node| {
-            let Some((follower, progress)) = replica.follower(node) else { return };
+        let followers = self.reign.iter().flat_map(|reign| reign.followers.keys());
+        for node in followers.copied().collect::<Vec<_>>() {
+            let Some((follower, progress)) = self.follower(node) else { continue };
             if progress.matched == last && follower.is_proven {
                 follower.nudge_at = cx.pulse + NUDGE_PULSES + 1;
             } else if cx.pulse >= follower.nudge_at && cx.links.has_room(node) {
                 follower.nudge_at = cx.pulse + NUDGE_PULSES;
                 progress.resume();
-                replica.probe(cx, node);
+                self.probe(cx, node);
             }
-        });
+        }
     }
 
     /// Sends something that must be answered, even if the follower's window is full.
     fn probe(&mut self, cx: &mut Context<M>, node: NodeId) {
-        let (term, commit) = (self.raft.term, self.committed_index());
         let Some((_, progress)) = self.follower(node) else { return };
         let (index, is_pipelined) = (progress.next_idx - 1, progress.state != ProgressState::Probe);
-        match self.tail().term_at(index).filter(|_| is_pipelined) {
-            Some(after_term) => {
-                let after = Position { term: after_term, index };
-                let message = Message::Append { term, after, entries: Vec::new(), commit };
-                self.send_when_synced(cx, node, message);
-            }
-            None => self.send_next(cx, node),
+        match is_pipelined && self.tail().term_at(index).is_some() {
+            true => self.send_entries(cx, node, Vec::new()),
+            false => self.send_next(cx, node),
         }
+    }
+
+    /// Sends the entries that come next for a follower, whose place must be in the log.
+    fn send_entries(&mut self, cx: &mut Context<M>, node: NodeId, entries: Vec<(u64, Bytes)>) {
+        let Some((_, progress)) = self.follower(node) else { return };
+        let index = progress.next_idx - 1;
+        if !entries.is_empty() {
+            progress.update_state(index + entries.len() as u64);
+        }
+        let Some(term) = self.tail().term_at(index) else { return };
+        let (after, commit) = (Position { term, index }, self.committed_index());
+        let message = Message::Append { term: self.raft.term, after, entries, commit };
+        self.send_when_synced(cx, node, message);
     }
 
     /// Sends from memory, or has entries fetched, or offers a snapshot.
@@ -211,8 +223,9 @@ impl<M: Machine> Replica<M> {
             progress.pause();
             self.send_when_synced(cx, node, Message::Offer { term, cut });
         } else if progress.next_idx >= first_recent {
-            self.raft.send_append(raft_id(node));
-            self.collect(cx);
+            let next = progress.next_idx;
+            let entries = for_append(self.tail().recent_from(next));
+            self.send_entries(cx, node, entries);
         } else if progress.ins.count() < FETCHES_IN_FLIGHT && !follower.is_fetching {
             follower.is_fetching = true;
             cx.fetches.push_back(Fetch {
@@ -236,11 +249,11 @@ impl<M: Machine> Replica<M> {
             progress.next_idx = indexes.start;
             progress.pause();
             self.cut_log(indexes.start);
-        } else if progress.next_idx == indexes.start && cx.links.has_room(to) {
-            self.raft.mut_store().fetched = entries;
-            self.raft.send_append(raft_id(to));
-            self.raft.mut_store().fetched = Vec::new();
-            self.collect(cx);
+        } else if progress.next_idx == indexes.start
+            && !progress.is_paused()
+            && cx.links.has_room(to)
+        {
+            self.send_entries(cx, to, for_append(entries.iter()));
         }
     }
 
@@ -276,10 +289,8 @@ impl<M: Machine> Replica<M> {
         let follower = self.reign.as_mut()?.followers.get_mut(&node)?;
         Some((follower, self.raft.mut_prs().get_mut(raft_id(node))?))
     }
+}
 
-    fn for_each_follower(&mut self, mut visit: impl FnMut(&mut Self, NodeId)) {
-        let Some(reign) = &self.reign else { return };
-        let nodes: Vec<_> = reign.followers.keys().copied().collect();
-        nodes.into_iter().for_each(|node| visit(self, node));
-    }
+fn for_append<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<(u64, Bytes)> {
+    fitting(entries, APPEND_BYTES as u64).map(|entry| (entry.term, entry.data.clone())).collect()
 }

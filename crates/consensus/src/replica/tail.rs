@@ -25,8 +25,6 @@ pub struct Tail {
     /// The last entries.
     recent: VecDeque<Entry>,
     recent_bytes: usize,
-    /// Older entries, for the moment in which they are sent.
-    pub fetched: Vec<Entry>,
     /// The first entry that the disk has yet to be given, and whether it must drop the others.
     unwritten_from: Option<u64>,
     must_clear: bool,
@@ -154,18 +152,17 @@ pub fn to_raft(Entry { index, term, data }: Entry) -> eraftpb::Entry {
     eraftpb::Entry { entry_type, term, index, data, ..Default::default() }
 }
 
-fn gather<'a>(
+/// The first entries, as far as they fit. One always does.
+pub fn fitting<'a>(
     entries: impl Iterator<Item = &'a Entry>,
-    end: u64,
     max_bytes: u64,
-) -> Vec<eraftpb::Entry> {
+) -> impl Iterator<Item = &'a Entry> {
     let mut bytes = 0;
-    let fits = |entry: &&Entry| {
+    entries.take_while(move |entry| {
         let is_first = bytes == 0;
         bytes += size_bytes(entry) as u64;
-        entry.index < end && (is_first || bytes <= max_bytes)
-    };
-    entries.take_while(fits).cloned().map(to_raft).collect()
+        is_first || bytes <= max_bytes
+    })
 }
 
 impl raft::Storage for Tail {
@@ -180,14 +177,11 @@ impl raft::Storage for Tail {
         max_bytes: impl Into<Option<u64>>,
         _: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
-        let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
-        if low >= self.first_recent() {
-            Ok(gather(self.recent_from(low), high, max_bytes))
-        } else if self.fetched.first().is_some_and(|first| first.index == low) {
-            Ok(gather(self.fetched.iter(), high, max_bytes))
-        } else {
-            Err(StorageError::LogTemporarilyUnavailable.into())
+        if low < self.first_recent() {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
         }
+        let wanted = self.recent_from(low).take_while(|entry| entry.index < high);
+        Ok(fitting(wanted, max_bytes.into().unwrap_or(u64::MAX)).cloned().map(to_raft).collect())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
