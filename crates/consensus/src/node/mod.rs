@@ -141,15 +141,18 @@ impl<M: Machine> Node<M> {
     fn deliver(&mut self, from: NodeId, group: GroupId, message: Message) {
         let blank = || Box::new(Replica::blank(&self.cx, group));
         let replica = self.replicas.entry(group).or_insert_with(blank);
-        activate(&mut self.active, replica);
+        // Seals come for every group many times a second, and leave nothing for the end of the turn.
+        if !matches!(message, Message::Motion { .. } | Message::Uphold { .. } | Message::Sealed(_))
+        {
+            activate(&mut self.active, replica);
+        }
         replica.handle_message(&mut self.cx, from, message);
     }
 
     fn seal(&mut self, at_least: Time) {
         self.cx.shared.clock.observe(at_least);
         self.cx.seal_wanted = at_least.max(self.cx.seal_wanted);
-        let leaders = self.replicas.values_mut().filter(|replica| replica.is_leader());
-        leaders.for_each(|replica| activate(&mut self.active, replica));
+        self.replicas.values_mut().for_each(|replica| replica.pursue_seal(&mut self.cx));
     }
 
     fn place(&mut self, group: GroupId, placement: Placement) {

@@ -87,7 +87,7 @@ impl<M: Machine> Replica<M> {
                 self.handle_ballot(cx, from, message);
             }
             Message::Motion { term, time } => self.handle_motion(cx, from, term, time),
-            Message::Uphold { term, time } => self.handle_uphold(from, term, time),
+            Message::Uphold { term, time } => self.handle_uphold(cx, from, term, time),
             Message::Sealed(seal) => self.handle_sealed(cx, seal),
             Message::Inquire => self.handle_inquiry(cx, from),
             Message::Report(report) => self.handle_report(cx, from, *report),
@@ -189,7 +189,7 @@ impl<M: Machine> Replica<M> {
         (self.raft.leader_id != raft::INVALID_ID).then(|| node_id(self.raft.leader_id))
     }
 
-    pub fn is_leader(&self) -> bool {
+    fn is_leader(&self) -> bool {
         self.raft.state == StateRole::Leader
     }
 

@@ -42,7 +42,7 @@ pub struct Seals {
 
 impl<M: Machine> Replica<M> {
     /// Moves to seal the time now, if that is wanted. Announces a seal that has become certain.
-    pub(super) fn pursue_seal(&mut self, cx: &mut Context<M>) {
+    pub fn pursue_seal(&mut self, cx: &mut Context<M>) {
         self.conclude_motion(cx);
         let (is_established, index) = (self.is_established(), self.tail().last().index);
         let Some(reign) = self.reign.as_mut().filter(|_| is_established) else { return };
@@ -71,13 +71,20 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    pub(super) fn handle_uphold(&mut self, from: NodeId, term: u64, time: Time) {
+    pub(super) fn handle_uphold(
+        &mut self,
+        cx: &mut Context<M>,
+        from: NodeId,
+        term: u64,
+        time: Time,
+    ) {
         let reign = self.reign.as_mut().filter(|_| term == self.raft.term);
         if let Some(motion) = reign.and_then(|reign| reign.motion.as_mut())
             && motion.seal.time == time
             && !motion.upheld_by.contains(&from)
         {
             motion.upheld_by.push(from);
+            self.pursue_seal(cx);
         }
     }
 
