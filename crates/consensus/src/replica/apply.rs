@@ -71,7 +71,8 @@ impl<M: Machine> Replica<M> {
         }
         (self.state.applied.position, self.state.applied.time) = (progress.position, progress.time);
         cx.dirty_bytes += progress.dirty_bytes;
-        self.raft.commit_apply(self.applied_index());
+        // Raft's own way to say this would insist that the entries are synced here.
+        self.raft.raft_log.applied = self.applied_index();
         if self.sealed_time() > progress.time {
             self.show_time(cx);
         }
@@ -84,12 +85,14 @@ impl<M: Machine> Replica<M> {
             || (backlog > 0 && self.tail().recent_bytes() > MAX_BACKLOG_BYTES)
     }
 
-    /// How many entries could be applied now.
+    /// How many entries could be applied now. A committed entry is safe on a majority, so no proposer
+    /// or reader need wait for this one disk. A proof and a learner's word do rest on it.
     fn backlog(&self) -> u64 {
-        let mut ready = self.safe_index();
-        if !self.is_voter() {
-            ready = ready.min(self.durability.synced_commit);
-        }
+        let ready = match (self.is_voter(), self.proof) {
+            (true, Some(_)) => self.committed_index(),
+            (true, None) => self.safe_index(),
+            (false, _) => self.safe_index().min(self.durability.synced_commit),
+        };
         ready.saturating_sub(self.applied_index())
     }
 

@@ -192,7 +192,7 @@ impl<M: Machine> Replica<M> {
     /// Cuts the log, but only behind a synced state, and not past a snapshot that is being sent.
     pub(super) fn cut_log(&mut self, index: u64) {
         let sent = self.uploads.values().map(|upload| upload.index());
-        let done = self.durability.flushed_index.min(self.applied_index());
+        let done = self.durability.flushed_index.min(self.done_index());
         let index = sent.fold(index.min(done), Ord::min);
         if index > self.tail().cut().index {
             self.raft.mut_store().cut_to(index);

@@ -122,8 +122,8 @@ impl<M: Machine> Replica<M> {
         self.pursue_seal(cx);
         // Followers that are away count too. Reading the entries of each group back from the disk, for
         // each of them, would keep a region behind for many seconds after a cut.
-        let (applied, replicated) = (self.applied_index(), self.lowest_held(|_| true));
-        self.raft.mut_store().evict(applied, replicated);
+        let (done, replicated) = (self.done_index(), self.lowest_held(|_| true));
+        self.raft.mut_store().evict(done, replicated);
         self.show_standing();
         self.show_seat(cx);
     }
@@ -222,6 +222,11 @@ impl<M: Machine> Replica<M> {
     /// How far the log is both committed and synced here.
     fn safe_index(&self) -> u64 {
         self.committed_index().min(self.raft.raft_log.persisted)
+    }
+
+    /// How far the log is both applied and synced here.
+    fn done_index(&self) -> u64 {
+        self.applied_index().min(self.raft.raft_log.persisted)
     }
 
     fn tail(&self) -> &tail::Tail {

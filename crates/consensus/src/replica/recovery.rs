@@ -108,7 +108,7 @@ fn read_tail(
     }
     let stored = |recent| Tail::stored(record.terms.clone(), record.last_index, recent);
     let outline = stored(Vec::new());
-    // A snapshot was installed, and the process ended before the log had been told.
+    // The state got ahead, by a snapshot or past a slow write, and the process ended there.
     if outline.term_at(applied.index) != Some(applied.term) {
         return Ok(Some(Tail::after(applied)));
     }

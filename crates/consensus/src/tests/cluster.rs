@@ -94,6 +94,8 @@ pub struct Server {
     /// Added to each envelope to or from it, and to each job.
     pub distance_ms: u64,
     pub disk_delay_ms: u64,
+    /// Holds back the writes to its log, and no other job.
+    pub is_log_stuck: bool,
     /// What stopped its last process.
     pub fault: Option<Fault>,
 }
@@ -248,7 +250,8 @@ impl Server {
         let Process { node, disks, inbox, jobs, batches, applied, next_pulse_ms, .. } = process;
         let wall = EPOCH + Duration::from_millis(now_ms);
         let wall = Time(wall.0.saturating_add_signed(self.wall_error_s * 1_000_000_000));
-        for (_, job) in jobs.extract_if(.., |(due_ms, _)| *due_ms <= now_ms) {
+        let is_stuck = |job: &Job| self.is_log_stuck && matches!(job, Job::WriteLog(..));
+        for (_, job) in jobs.extract_if(.., |(due_ms, job)| *due_ms <= now_ms && !is_stuck(job)) {
             node.handle_done(job.run(disks)?)?;
         }
         for batch in batches.drain(..) {

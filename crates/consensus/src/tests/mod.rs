@@ -12,4 +12,5 @@ mod real_disks;
 mod real_hosts;
 mod script;
 mod seals;
+mod slow_disks;
 mod snapshots;
