@@ -14,7 +14,7 @@ use tidewater_lab::cluster::Shape;
 use tidewater_lab::sim::{self, Death, Detail, World};
 use tidewater_net::{Peers, Router, serve};
 use tidewater_protocol::{GroupId, NodeId, RegionId, Role, Time};
-use tidewater_store::{Fault, State};
+use tidewater_store::{Fault, State, Write};
 use tokio::time::{sleep, timeout};
 
 const GROUP: GroupId = GroupId::Coordinator;
@@ -40,7 +40,7 @@ impl Machine for Register {
         _: &mut Time,
         it: &[u8],
     ) -> Result<(), Fault> {
-        state.put("last".into(), Bytes::copy_from_slice(it));
+        state.write(b"last", Write::Put(Bytes::copy_from_slice(it)));
         Ok(())
     }
 }

@@ -17,7 +17,7 @@ use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::volume::{GetVolumes, OpenVolumes};
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{ClusterMap, DirId, GroupId, RegionId, ShardId, Time};
-use tidewater_store::{Fault, MemoryState, State};
+use tidewater_store::{Fault, MemoryState, State, Write};
 use tidewater_tree::coordinator::{self, Begin, Driver};
 use tidewater_tree::registry::{self, Census};
 use tidewater_tree::shard::{self, Query, Reading};
@@ -216,8 +216,8 @@ impl Groups {
         for state in replicas.map(|replica| &mut replica.state).chain([&mut self.registry]) {
             let rows: Vec<_> = state.scan(&[], &[u8::MAX]).flatten().collect();
             match rows.get(number / 2 % rows.len().max(1)).cloned() {
-                Some((key, value)) if number % 2 == 0 => state.put(key, edit.apply(&value)),
-                Some((key, value)) => state.put(edit.apply(&key), value),
+                Some((key, value)) if number % 2 == 0 => state.write(&key, Write::Put(edit.apply(&value))),
+                Some((key, value)) => state.write(&edit.apply(&key), Write::Put(value)),
                 None => {}
             }
         }

@@ -88,7 +88,7 @@ pub struct Group<M> {
 }
 
 impl<M> Group<M> {
-    pub fn read<R>(&self, read: impl FnOnce(&M, &dyn State, Time) -> R) -> Result<R, Failure> {
+    pub fn read<R>(&self, read: impl FnOnce(&M, &Overlay, Time) -> R) -> Result<R, Failure> {
         let contents = self.contents.read();
         let Contents { machine, state, applied } = contents.as_ref().ok_or(Failure::NotHere)?;
         Ok(read(machine, state, Time(self.sealed_ns.load(Ordering::Acquire)).max(applied.time)))

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewater_net::{Env, Peers, Router};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{Failure, GroupId, NodeId, Role, Time};
-use tidewater_store::{Fault, State};
+use tidewater_store::{Fault, Overlay, State};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -152,7 +152,7 @@ impl<M: Machine> Host<M> {
     pub fn read<R>(
         &self,
         group: GroupId,
-        read: impl FnOnce(&M, &dyn State, Time) -> R,
+        read: impl FnOnce(&M, &Overlay, Time) -> R,
     ) -> Result<R, Failure> {
         self.0.shared.group(group)?.read(read)
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_protocol::{GroupId, Time};
-use tidewater_store::{Batch, Fault, MemoryState, Scan, Source, State, Store};
+use tidewater_store::{Batch, Fault, MemoryState, Scan, Source, State, Store, Write};
 
 use crate::{Disks, Entry, HighWater, Log, LogWrite, Mark, Recovered};
 
@@ -33,6 +33,7 @@ struct Machine {
     mark: Option<Mark>,
     time: Option<Time>,
     full: bool,
+    slow: bool,
     /// Rises when a process loses the disks, so that work it left behind cannot touch them.
     tenancy: u64,
 }
@@ -81,6 +82,11 @@ impl MemoryDisks {
         self.0.lock().full = full;
     }
 
+    /// Makes the store say that its reads are slow, so that readers leave them to blocking work.
+    pub fn set_slow(&self, slow: bool) {
+        self.0.lock().slow = slow;
+    }
+
     /// How many keys the store holds.
     pub fn stored_keys(&self) -> usize {
         self.0.lock().image.store.scan(&[], &[0xff]).count()
@@ -94,10 +100,7 @@ impl MemoryDisks {
 }
 
 fn set(store: &mut MemoryState, key: Bytes, value: Option<Bytes>) {
-    match value {
-        Some(value) => store.put(key, value),
-        None => store.delete(key),
-    }
+    store.write(&key, value.map_or(Write::Delete, Write::Put));
 }
 
 struct Tenant {
@@ -177,6 +180,10 @@ impl Source for Tenant {
             let next = self.lock().image.store.scan(&from, &to).next()?;
             Some(next.inspect(|(key, _)| from = [key, &[0][..]].concat()))
         }))
+    }
+
+    fn is_slow(&self) -> bool {
+        self.lock().slow
     }
 }
 

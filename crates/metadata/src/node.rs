@@ -11,9 +11,9 @@ use tidewater_protocol::node::Past;
 use tidewater_protocol::{
     ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardCount, Time, User, codec,
 };
-use tidewater_store::{Fault, State};
+use tidewater_store::{Fault, Miss, State};
 use tidewater_tree::registry::Census;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::machine::{Group, Machine};
@@ -27,6 +27,12 @@ use crate::{Config, StartError, map};
 
 /// How far ahead of this node's clock a client's time may be, and still be waited for.
 const MAX_CLOCK_WAIT: Duration = Duration::from_millis(250);
+
+/// How many reads wait for the disk at once. Each takes a thread, and the log needs some too.
+const MAX_FETCHES: usize = 48;
+
+/// Enough for a path of ordinary depth. After that a read waits for the disk where it is.
+const MAX_FETCHES_PER_READ: usize = 12;
 
 pub struct Node {
     pub env: Env,
@@ -48,6 +54,7 @@ pub struct Node {
     /// What this node has heard from the storage nodes.
     pub census: RwLock<Census>,
     peers: Peers,
+    fetch_turns: Arc<Semaphore>,
     /// A fault that a read ran into. The host reports its own.
     fault: watch::Sender<Option<Fault>>,
 }
@@ -80,6 +87,7 @@ impl Node {
             news: watch::Sender::default(),
             census: RwLock::default(),
             peers,
+            fetch_turns: Arc::new(Semaphore::new(MAX_FETCHES)),
             fault: watch::Sender::new(None),
         })
     }
@@ -116,10 +124,36 @@ impl Node {
     ) -> Result<R, Failure> {
         let result =
             self.host.read(group.id(), |it, state, now| read(G::machine(it), state, now))?;
-        result.map_err(|fault| {
-            self.fault.send_replace(Some(fault));
-            Failure::Behind
-        })
+        result.map_err(|fault| self.stop(fault))
+    }
+
+    /// The same, but what it needs from a slow disk is fetched on another thread.
+    pub async fn read_or_fetch<G: Group, R>(
+        &self,
+        group: G,
+        mut read: impl FnMut(&G::Machine, &dyn State, Time) -> Result<R, Fault>,
+    ) -> Result<R, Failure> {
+        for _ in 0..MAX_FETCHES_PER_READ {
+            let found = self.host.read(group.id(), |it, state, now| {
+                state.if_resident(|state| read(G::machine(it), state, now))
+            });
+            match found? {
+                Ok(result) => return result.map_err(|fault| self.stop(fault)),
+                Err(miss) => Box::pin(self.fetch(miss)).await?,
+            }
+        }
+        self.read(group, read)
+    }
+
+    async fn fetch(&self, miss: Miss) -> Result<(), Failure> {
+        let turn = self.fetch_turns.clone().acquire_owned().await;
+        let fetch = move || miss.fetch().map(|()| drop(turn));
+        self.env.blocking(fetch).await.map_err(|fault| self.stop(fault))
+    }
+
+    fn stop(&self, fault: Fault) -> Failure {
+        self.fault.send_replace(Some(fault));
+        Failure::Behind
     }
 
     /// Reads each time the replica has applied more, until `read` has an answer.

@@ -63,7 +63,7 @@ impl Node {
         }
         let mut reading = Reading::new(when);
         let mut poll = |it: &_, state: &dyn State, now| reading.poll(&query, it, state, now);
-        let answer = match self.read(shard, &mut poll)? {
+        let answer = match self.read_or_fetch(shard, &mut poll).await? {
             Some(answer) => answer,
             // Few reads wait here, and the others should not have to carry a timer around.
             None => Box::pin(self.read_until(shard, self.patience(shard), poll)).await?,

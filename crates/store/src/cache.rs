@@ -11,6 +11,7 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
+use smallvec::SmallVec;
 
 use crate::run::{Head, Packer, Run};
 
@@ -18,7 +19,7 @@ use crate::run::{Head, Packer, Run};
 const MAX_RUN_BYTES: usize = 192 << 10;
 
 /// What an item costs beyond its own bytes.
-const ITEM_OVERHEAD_BYTES: usize = 160;
+const ITEM_OVERHEAD_BYTES: usize = 128;
 
 /// Guesses, by which the cache sizes its memory of what it has evicted.
 const TYPICAL_RUN_BYTES: u64 = 4096;
@@ -26,6 +27,9 @@ const TYPICAL_ROW_BYTES: u64 = 256;
 
 /// Each part has its own lock.
 const PARTS: usize = 64;
+
+/// Most keys fit inside, and then comparing them follows no pointer.
+pub type Key = SmallVec<[u8; 32]>;
 
 /// Whose keys these are. A state that a snapshot replaces gets a new one.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -42,7 +46,7 @@ pub enum Known {
 pub struct Cache {
     pub(crate) runs: Items<(Owner, Head), Known>,
     /// It also remembers which keys are absent.
-    pub(crate) rows: Items<(Owner, Bytes), Option<Bytes>>,
+    pub(crate) rows: Items<(Owner, Key), Option<Bytes>>,
     owners: AtomicU64,
 }
 
@@ -89,17 +93,17 @@ where
 #[derive(Hash)]
 pub struct RowKey<'a>(pub Owner, pub &'a [u8]);
 
-impl Equivalent<(Owner, Bytes)> for RowKey<'_> {
-    fn equivalent(&self, (owner, key): &(Owner, Bytes)) -> bool {
-        self.0 == *owner && self.1 == key
+impl Equivalent<(Owner, Key)> for RowKey<'_> {
+    fn equivalent(&self, (owner, key): &(Owner, Key)) -> bool {
+        self.0 == *owner && self.1 == &key[..]
     }
 }
 
 #[derive(Clone)]
 pub struct BySize;
 
-impl Weighter<(Owner, Bytes), Option<Bytes>> for BySize {
-    fn weight(&self, (_, key): &(Owner, Bytes), value: &Option<Bytes>) -> u64 {
+impl Weighter<(Owner, Key), Option<Bytes>> for BySize {
+    fn weight(&self, (_, key): &(Owner, Key), value: &Option<Bytes>) -> u64 {
         (ITEM_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)) as u64
     }
 }

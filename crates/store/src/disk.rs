@@ -10,6 +10,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::pace::Pace;
 use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward};
 
 /// Small enough that replaying the journal at start takes about a second.
@@ -23,6 +24,7 @@ const SERIAL_PREFIX: u8 = 0xff;
 pub struct DiskStore {
     tree: Tree,
     database: Database,
+    pace: Pace,
     /// The number of the last write.
     ///
     /// fjall silently cuts a damaged journal short even when newer journals follow it, and has no
@@ -41,7 +43,12 @@ impl DiskStore {
     /// Opens the ward's directory, empty if it was damaged. Its cache of blocks grows to `cache_bytes`.
     pub fn open(ward: Ward, cache_bytes: u64) -> Result<DiskStore, Fault> {
         let (database, keys, serial) = ward.open(|directory| recover(directory, cache_bytes))?;
-        Ok(DiskStore { tree: Tree { keys, ward }, database, serial: serial.into() })
+        Ok(DiskStore {
+            tree: Tree { keys, ward },
+            database,
+            pace: Pace::default(),
+            serial: serial.into(),
+        })
     }
 
     fn commit(&self, changes: &Batch) -> fjall::Result<()> {
@@ -147,11 +154,15 @@ impl Tree {
 
 impl Source for DiskStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        self.tree.value(self.tree.keys.get(key))
+        self.tree.value(self.pace.time(|| self.tree.keys.get(key)))
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
         self.tree.pairs(self.tree.keys.range(from..to.max(from)))
+    }
+
+    fn is_slow(&self) -> bool {
+        self.pace.is_slow()
     }
 }
 

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::stored::Stored;
-use crate::{Batch, Cache, Fault, Scan, Source, State};
+use crate::cache::Key;
+use crate::stored::{Stored, Wanted};
+use crate::{Batch, Cache, Fault, Scan, Source, State, Write};
 
 /// What a changed key costs in memory, beyond its own bytes.
-const CHANGE_OVERHEAD_BYTES: usize = 96;
+const CHANGE_OVERHEAD_BYTES: usize = 112;
 
-pub type Layer = BTreeMap<Bytes, Change>;
+pub type Layer = BTreeMap<Key, Change>;
 
 #[derive(Clone)]
 pub struct Change {
@@ -25,7 +26,7 @@ pub struct Change {
 
 /// A write-back [`State`]. Writing to it never touches the disk.
 pub struct Overlay {
-    below: Arc<Stored>,
+    pub(crate) below: Arc<Stored>,
     dirty: Layer,
     dirty_bytes: usize,
     /// On its way to the store. Until it is there, it answers for its keys.
@@ -41,7 +42,7 @@ pub struct Changes {
 impl Changes {
     /// Adds them to `batch`, under their prefix.
     pub fn add_to(&self, batch: &mut Batch) {
-        let whole = |key: &Bytes| self.below.whole_key(key).into();
+        let whole = |key: &Key| self.below.whole_key(key).into();
         batch.extend(self.layer.iter().map(|(key, change)| (whole(key), change.value.clone())));
     }
 
@@ -101,57 +102,55 @@ impl Overlay {
         scan
     }
 
-    fn change(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
-        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len);
-        match self.dirty.entry(key) {
-            Entry::Occupied(old) if value.is_none() && old.get().is_new => drop(old.remove()),
-            Entry::Occupied(mut old) => {
-                self.dirty_bytes += size(&value).saturating_sub(size(&old.get().value));
-                old.get_mut().value = value;
-            }
-            Entry::Vacant(place) => {
-                self.dirty_bytes += CHANGE_OVERHEAD_BYTES + place.key().len() + size(&value);
-                place.insert(Change { value, is_new });
-            }
+    /// The value at `key`, or what must be fetched to know it.
+    pub(crate) fn in_memory(&self, key: &[u8]) -> Result<Option<Bytes>, Wanted> {
+        match self.dirty.get(key).or_else(|| self.flushing.get(key)) {
+            Some(change) => Ok(change.value.clone()),
+            None => self.below.cached(key),
         }
     }
 }
 
 impl State for Overlay {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        match self.dirty.get(key).or_else(|| self.flushing.get(key)) {
-            Some(change) => Ok(change.value.clone()),
-            None => self.below.get(key),
-        }
+        self.in_memory(key).or_else(|wanted| self.below.load_value(key, &wanted))
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
         self.range(from, Some(to))
     }
 
-    fn put(&mut self, key: Bytes, value: Bytes) {
-        self.change(key, Some(value), false);
-    }
-
-    fn insert(&mut self, key: Bytes, value: Bytes) {
-        self.change(key, Some(value), true);
-    }
-
-    fn delete(&mut self, key: Bytes) {
-        self.change(key, None, false);
+    fn write(&mut self, key: &[u8], write: Write) {
+        let (value, is_new) = match write {
+            Write::Put(value) => (Some(value), false),
+            Write::Insert(value) => (Some(value), true),
+            Write::Delete => (None, false),
+        };
+        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len);
+        match self.dirty.entry(Key::from_slice(key)) {
+            Entry::Occupied(old) if value.is_none() && old.get().is_new => drop(old.remove()),
+            Entry::Occupied(mut old) => {
+                self.dirty_bytes += size(&value).saturating_sub(size(&old.get().value));
+                old.get_mut().value = value;
+            }
+            Entry::Vacant(place) => {
+                self.dirty_bytes += CHANGE_OVERHEAD_BYTES + key.len() + size(&value);
+                place.insert(Change { value, is_new });
+            }
+        }
     }
 }
 
 /// Merges two ordered streams. Where both have a key, the change wins.
 fn cover<'a>(
     below: Scan<'a>,
-    changes: impl Iterator<Item = (&'a Bytes, &'a Change)> + 'a,
+    changes: impl Iterator<Item = (&'a Key, &'a Change)> + 'a,
 ) -> Scan<'a> {
     let (mut below, mut changes) = (below.peekable(), changes.peekable());
     Box::new(std::iter::from_fn(move || {
         loop {
             let order = match (below.peek(), changes.peek()) {
-                (Some(Ok((old, _))), Some((changed, _))) => old.cmp(changed),
+                (Some(Ok((old, _))), Some((changed, _))) => old[..].cmp(changed),
                 (None, Some(_)) => Ordering::Greater,
                 (Some(Err(_)), _) | (_, None) => Ordering::Less,
             };
@@ -161,7 +160,7 @@ fn cover<'a>(
                 Ordering::Greater => {}
             }
             if let (key, Change { value: Some(value), .. }) = changes.next()? {
-                return Some(Ok((key.clone(), value.clone())));
+                return Some(Ok((Bytes::copy_from_slice(key), value.clone())));
             }
         }
     }))

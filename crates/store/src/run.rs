@@ -17,6 +17,9 @@ pub type Head = [u8; 9];
 /// What a row takes beyond its key and its value.
 const ROW_OVERHEAD_BYTES: usize = size_of::<u16>() + size_of::<Place>();
 
+/// How many prints a search passes over at a time.
+const STRIDE: usize = 64;
+
 /// The head of the run that `key` is in, if it is in one.
 pub fn head_of(key: &[u8]) -> Option<Head> {
     key.first_chunk().copied().filter(|head: &Head| head[0] & IN_RUN != 0)
@@ -55,9 +58,16 @@ impl Run {
 
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
         let wanted = print_of(key);
-        let alike = self.prints.iter().zip(&self.places).filter(|(print, _)| **print == wanted);
-        let place = alike.map(|(_, place)| *place).find(|place| self.bytes[place.key()] == *key)?;
-        Some(self.bytes.slice(place.value()))
+        for (prints, places) in self.prints.chunks(STRIDE).zip(self.places.chunks(STRIDE)) {
+            // Without a branch, this compares many at once.
+            if prints.iter().fold(false, |is_there, print| is_there | (*print == wanted)) {
+                let mut alike = prints.iter().zip(places).filter(|(print, _)| **print == wanted);
+                if let Some((_, place)) = alike.find(|(_, place)| self.bytes[place.key()] == *key) {
+                    return Some(self.bytes.slice(place.value()));
+                }
+            }
+        }
+        None
     }
 
     /// The number of the first row whose key is not below `key`.
@@ -75,7 +85,10 @@ impl Run {
         &self,
         changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> Packer {
-        let (mut packer, mut next) = (Packer::default(), 0);
+        let (rows, bytes) = (self.places.len() * 5 / 4, self.bytes.len() * 5 / 4);
+        let (prints, places) = (Vec::with_capacity(rows), Vec::with_capacity(rows));
+        let (mut packer, mut next) =
+            (Packer { prints, places, bytes: Vec::with_capacity(bytes) }, 0);
         for (key, value) in changes {
             let at = self.seek(key);
             packer.copy(self, next..at);

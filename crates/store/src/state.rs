@@ -22,14 +22,19 @@ pub trait State {
     /// Every key from `from` up to, but not including, `to`. Empty unless `from < to`.
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_>;
 
-    /// Sets the value at `key`.
-    fn put(&mut self, key: Bytes, value: Bytes);
+    /// Changes what is at `key`.
+    fn write(&mut self, key: &[u8], write: Write);
+}
 
-    /// Sets the value at a `key` that has none. If it is deleted soon, the disk hears of neither.
-    fn insert(&mut self, key: Bytes, value: Bytes);
-
-    /// Removes `key`, if it is there.
-    fn delete(&mut self, key: Bytes);
+/// A change to one key.
+#[derive(Debug, Clone)]
+pub enum Write {
+    /// Sets its value.
+    Put(Bytes),
+    /// Sets the value of a key that has none. If it is deleted soon, the disk hears of neither.
+    Insert(Bytes),
+    /// Removes it, if it is there.
+    Delete,
 }
 
 /// A state that is kept nowhere but in memory.
@@ -46,15 +51,14 @@ impl State for MemoryState {
         Box::new(range.map(|(key, value)| Ok((key.clone(), value.clone()))))
     }
 
-    fn put(&mut self, key: Bytes, value: Bytes) {
-        self.0.insert(key, value);
-    }
-
-    fn insert(&mut self, key: Bytes, value: Bytes) {
-        assert!(self.0.insert(key, value).is_none(), "only a new key is inserted");
-    }
-
-    fn delete(&mut self, key: Bytes) {
-        self.0.remove(&key);
+    fn write(&mut self, key: &[u8], write: Write) {
+        let is_new = matches!(write, Write::Insert(_));
+        let old = match write {
+            Write::Put(value) | Write::Insert(value) => {
+                self.0.insert(Bytes::copy_from_slice(key), value)
+            }
+            Write::Delete => self.0.remove(key),
+        };
+        assert!(!is_new || old.is_none(), "only a new key is inserted");
     }
 }

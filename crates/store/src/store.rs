@@ -16,6 +16,11 @@ pub trait Source: Send + Sync {
 
     /// Every key from `from` up to, but not including, `to`. Empty unless `from < to`.
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_>;
+
+    /// Whether reads have lately taken longer than handing them to another thread would.
+    fn is_slow(&self) -> bool {
+        false
+    }
 }
 
 /// Keys and values that outlive the process. Keys that start with 0xff are the store's own.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::RwLock;
 
-use crate::cache::{Cache, Known, Owner, RowKey};
+use crate::cache::{Cache, Key, Known, Owner, RowKey};
 use crate::overlay::Layer;
 use crate::run::{Head, Packer, head_of};
 use crate::{Fault, Scan, Source};
@@ -20,6 +20,12 @@ pub struct Stored {
     owner: Owner,
     /// How many flushes the cache has been told of. It is locked while it is being told.
     flushes: RwLock<u64>,
+}
+
+/// What has to be read from the store.
+pub enum Wanted {
+    Row(Key),
+    Run(Head),
 }
 
 impl Stored {
@@ -37,38 +43,56 @@ impl Stored {
         [&self.prefix, key].concat()
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+    pub fn is_slow(&self) -> bool {
+        self.source.is_slow()
+    }
+
+    /// The value at `key`, or what to read for it.
+    pub fn cached(&self, key: &[u8]) -> Result<Option<Bytes>, Wanted> {
         let run = head_of(key).map(|head| (head, self.cache.runs.peek(&(self.owner, head))));
         if let Some((_, Some(Known::Whole(run)))) = run {
             return Ok(run.get(key));
         }
-        if let Some(value) = self.cache.rows.get(&RowKey(self.owner, key)) {
-            return Ok(value);
-        }
-        if let Some((head, None)) = run
-            && self.cache.has_spare_room()
-            && let Known::Whole(run) = self.load_run(head)?
+        self.cache.rows.get(&RowKey(self.owner, key)).ok_or_else(|| match run {
+            Some((head, None)) if self.cache.has_spare_room() => Wanted::Run(head),
+            _ => Wanted::Row(Key::from_slice(key)),
+        })
+    }
+
+    /// The value at `key`, for which [`Stored::cached`] has named what is `wanted`.
+    pub fn load_value(&self, key: &[u8], wanted: &Wanted) -> Result<Option<Bytes>, Fault> {
+        if let Wanted::Run(head) = wanted
+            && let Known::Whole(run) = self.load_run(*head)?
         {
             return Ok(run.get(key));
         }
         self.load_row(key)
     }
 
+    pub fn fetch(&self, wanted: &Wanted) -> Result<(), Fault> {
+        match wanted {
+            Wanted::Row(key) => self.load_row(key).map(drop),
+            Wanted::Run(head) => self.load_run(*head).map(drop),
+        }
+    }
+
+    /// What a scan would bring into the cache.
+    pub fn wanted_to_scan(&self, from: &[u8], to: &[u8]) -> Option<Wanted> {
+        let head = run_around(from, to)?;
+        (!self.cache.runs.contains_key(&(self.owner, head))).then_some(Wanted::Run(head))
+    }
+
     /// The keys from `from` up to `to`, or to the last.
     pub fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Result<Scan<'_>, Fault> {
-        let (Some(head), Some(to)) = (head_of(from), to) else {
-            return Ok(self.scan_source(from, to));
-        };
-        if *to > *successor(&head) {
-            return Ok(self.scan_source(from, Some(to)));
+        if let Some(to) = to
+            && let Some(head) = run_around(from, to)
+            && let known = self.cache.runs.get(&(self.owner, head))
+            && let Known::Whole(run) = known.map_or_else(|| self.load_run(head), Ok)?
+        {
+            let rows = run.seek(from)..run.seek(to);
+            return Ok(Box::new(rows.map(move |number| Ok(run.row(number)))));
         }
-        let known = self.cache.runs.get(&(self.owner, head));
-        Ok(match known.map_or_else(|| self.load_run(head), Ok)? {
-            Known::TooWide => self.scan_source(from, Some(to)),
-            Known::Whole(run) => {
-                Box::new((run.seek(from)..run.seek(to)).map(move |number| Ok(run.row(number))))
-            }
-        })
+        Ok(self.scan_source(from, to))
     }
 
     /// Brings the cache up to date with changes that the store has taken.
@@ -95,7 +119,7 @@ impl Stored {
     fn load_row(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
         self.load(
             || self.source.get(&self.whole_key(key)),
-            |value| self.cache.rows.insert((self.owner, Bytes::copy_from_slice(key)), value),
+            |value| self.cache.rows.insert((self.owner, Key::from_slice(key)), value),
         )
     }
 
@@ -135,6 +159,11 @@ impl Stored {
         let strip = |(key, value): (Bytes, Bytes)| (key.slice(self.prefix.len()..), value);
         Box::new(self.source.scan(&self.whole_key(from), &end).map(move |row| row.map(strip)))
     }
+}
+
+/// The run that has all the keys from `from` up to `to`, if one does.
+fn run_around(from: &[u8], to: &[u8]) -> Option<Head> {
+    head_of(from).filter(|head| *to <= *successor(head))
 }
 
 /// The lowest key above all that begin with `prefix`, which must have a byte below 0xff.

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tempfile::TempDir;
 use tidewater_store::{
-    Batch, Cache, DiskStore, IN_RUN, MemoryState, Overlay, Scan, State, Store, Ward,
+    Batch, Cache, Changes, DiskStore, Fault, IN_RUN, MemoryState, Overlay, Scan, Source, State,
+    Store, Ward, Write,
 };
 
 /// It ends in 0xff, and has neighbours on both sides that must never show.
@@ -59,15 +61,14 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
     for step in steps.into_iter().chain(vec![Step::Flush; 7]) {
         match step {
             Step::Put(key, value) => {
-                match model.get(&key).unwrap() {
-                    None if value.len() % 2 == 0 => state.insert(key.clone(), value.clone()),
-                    _ => state.put(key.clone(), value.clone()),
-                }
-                model.put(key, value);
+                let is_insert = model.get(&key).unwrap().is_none() && value.len() % 2 == 0;
+                let write = if is_insert { Write::Insert(value) } else { Write::Put(value) };
+                state.write(&key, write.clone());
+                model.write(&key, write);
             }
             Step::Delete(key) => {
-                state.delete(key.clone());
-                model.delete(key);
+                state.write(&key, Write::Delete);
+                model.write(&key, Write::Delete);
             }
             Step::Read(from, to) => {
                 assert_eq!(state.get(&from).unwrap(), model.get(&from).unwrap());
@@ -106,5 +107,56 @@ proptest! {
         steps in vec(step(), 0..400),
     ) {
         check(cache_bytes, steps);
+    }
+}
+
+/// A store that says that it is slow, and that a flush can overtake in the middle of a read.
+struct Slow {
+    store: Arc<DiskStore>,
+    overtaking: Mutex<Option<Changes>>,
+}
+
+impl Slow {
+    fn after_reading<T>(&self, found: T) -> T {
+        if let Some(changes) = self.overtaking.lock().take() {
+            let mut batch = Batch::new();
+            changes.add_to(&mut batch);
+            self.store.write(batch, false).unwrap();
+            changes.written();
+        }
+        found
+    }
+}
+
+impl Source for Slow {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.after_reading(self.store.get(key))
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        Box::new(self.after_reading(all(self.store.scan(from, to))).into_iter().map(Ok))
+    }
+
+    fn is_slow(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_fetch_fills_the_cache_unless_a_flush_overtakes_it() {
+    for key in [&b"a row"[..], b"\x80 a row of a run"] {
+        let directory = TempDir::new().unwrap();
+        let slow = Arc::new(Slow { store: open(&directory), overtaking: Mutex::default() });
+        let mut state = Overlay::new(slow.clone(), Arc::new(Cache::new(1 << 20)), PREFIX.into());
+        let read = |state: &Overlay| state.if_resident(|it| it.get(key).unwrap_or_default());
+
+        let miss = read(&state).unwrap_err();
+        state.write(key, Write::Put("new".into()));
+        *slow.overtaking.lock() = Some(state.begin_flush());
+        miss.fetch().unwrap();
+        state.end_flush();
+
+        read(&state).unwrap_err().fetch().unwrap();
+        assert_eq!(read(&state).ok(), Some(Some("new".into())));
     }
 }

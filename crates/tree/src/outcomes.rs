@@ -16,10 +16,10 @@ use tidewater_protocol::{ClientId, Failure, Time, codec};
 use tidewater_store::{Fault, State};
 
 use crate::key::Key;
-use crate::table::{Cell, Table, decode, due_keys};
+use crate::table::{Cell, Raw, Table, decode, due_keys};
 
 /// A page is stored under its *bound*, and holds the requests up to that from the bound before.
-const PAGES: Table<RequestId, Bytes> = Table::new(b'o');
+const PAGES: Table<RequestId, Raw> = Table::new(b'o');
 const LAST_BOUND: RequestId =
     RequestId { first_sent: Time::MAX, client: ClientId(u64::MAX), sequence: u64::MAX };
 
@@ -116,21 +116,21 @@ impl Outcomes {
     }
 
     /// The page that `id` belongs to, and its bound.
-    fn page_of(&self, state: &dyn State, id: &RequestId) -> Result<(RequestId, Bytes), Fault> {
+    fn page_of(&self, state: &dyn State, id: &RequestId) -> Result<(RequestId, Raw), Fault> {
         if self.bounds.first() < Some(id) {
             let bound = *self.bounds.range(id..).next().expect("nothing is above the last bound");
             return Ok((bound, PAGES.get(state, &bound)?.unwrap_or_default()));
         }
-        Ok(PAGES.scan(state, &(), id).next().transpose()?.unwrap_or((LAST_BOUND, Bytes::new())))
+        Ok(PAGES.scan(state, &(), id).next().transpose()?.unwrap_or((LAST_BOUND, Raw::default())))
     }
 }
 
-fn slots(page: &[u8]) -> &[Slot] {
-    page.as_chunks().0
+fn slots(page: &Raw) -> &[Slot] {
+    page.0.as_chunks().0
 }
 
-fn page_from(slots: Vec<Slot>) -> Bytes {
-    slots.into_flattened().into()
+fn page_from(slots: Vec<Slot>) -> Raw {
+    Raw(slots.into_flattened().into())
 }
 
 fn slot_of(id: &RequestId, outcome: &Outcome) -> Slot {

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_protocol::codec;
 use tidewater_protocol::inspect::Row;
-use tidewater_store::{Fault, IN_RUN, State, successor};
+use tidewater_store::{Fault, IN_RUN, State, Write, successor};
 
 use crate::Inspection;
 use crate::key::{Key, TYPICAL_KEY_BYTES};
@@ -23,7 +23,38 @@ pub struct Table<K, V> {
 /// A table of one row.
 pub type Cell<V> = Table<(), V>;
 
-impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
+/// What a row can hold.
+pub trait Value: Sized {
+    fn to_stored(&self) -> Bytes;
+    fn from_stored(bytes: Bytes) -> Result<Self, Fault>;
+}
+
+impl<V: Serialize + DeserializeOwned> Value for V {
+    /// Leaves the encoder's spare room behind, since the cache may keep these bytes for long.
+    fn to_stored(&self) -> Bytes {
+        Bytes::copy_from_slice(&codec::encode(self))
+    }
+
+    fn from_stored(bytes: Bytes) -> Result<V, Fault> {
+        decode(&bytes)
+    }
+}
+
+/// Bytes that are stored as they are, and so are never copied.
+#[derive(Default)]
+pub struct Raw(pub Bytes);
+
+impl Value for Raw {
+    fn to_stored(&self) -> Bytes {
+        self.0.clone()
+    }
+
+    fn from_stored(bytes: Bytes) -> Result<Raw, Fault> {
+        Ok(Raw(bytes))
+    }
+}
+
+impl<K: Key, V: Value> Table<K, V> {
     /// The table stored under `tag`, which no other table of the same state machine may have.
     pub const fn new(tag: u8) -> Self {
         Table { tag, row: PhantomData }
@@ -35,20 +66,20 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     }
 
     pub fn get(&self, state: &dyn State, key: &K) -> Result<Option<V>, Fault> {
-        state.get(&self.encode(key))?.map(|value| decode(&value)).transpose()
+        state.get(&self.encode(key))?.map(V::from_stored).transpose()
     }
 
     pub fn put(&self, state: &mut dyn State, key: &K, value: &V) {
-        state.put(exact(self.encode(key)), exact(codec::encode(value)));
+        state.write(&self.encode(key), Write::Put(value.to_stored()));
     }
 
     /// Puts a row whose key has none. If it is deleted soon, the disk hears of neither.
     pub fn insert(&self, state: &mut dyn State, key: &K, value: &V) {
-        state.insert(exact(self.encode(key)), exact(codec::encode(value)));
+        state.write(&self.encode(key), Write::Insert(value.to_stored()));
     }
 
     pub fn delete(&self, state: &mut dyn State, key: &K) {
-        state.delete(exact(self.encode(key)));
+        state.write(&self.encode(key), Write::Delete);
     }
 
     /// Every row, in order.
@@ -94,7 +125,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     fn decode_row((mut key, value): (Bytes, Bytes)) -> Result<(K, V), Fault> {
         key.advance(1);
         let key = K::read(&mut key).ok_or_else(|| Fault("a key cannot be decoded".into()))?;
-        Ok((key, decode(&value)?))
+        Ok((key, V::from_stored(value)?))
     }
 
     fn encode(&self, key: &impl Key) -> Vec<u8> {
@@ -105,7 +136,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     }
 }
 
-impl<V: Serialize + DeserializeOwned + Default> Cell<V> {
+impl<V: Value + Default> Cell<V> {
     pub fn load(&self, state: &dyn State) -> Result<V, Fault> {
         Ok(self.get(state, &())?.unwrap_or_default())
     }
@@ -113,11 +144,6 @@ impl<V: Serialize + DeserializeOwned + Default> Cell<V> {
 
 pub fn decode<V: DeserializeOwned>(bytes: &[u8]) -> Result<V, Fault> {
     codec::decode(bytes).map_err(|error| Fault(error.to_string()))
-}
-
-/// Leaves the spare room behind, since the cache may keep these bytes for long.
-fn exact(bytes: Vec<u8>) -> Bytes {
-    Bytes::copy_from_slice(&bytes)
 }
 
 /// The most rows that one command prunes from one table, so that no log entry takes long.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_protocol::{GroupId, Time};
-use tidewater_store::{Fault, State};
+use tidewater_store::{Fault, State, Write};
 
 use crate::Machine;
 use crate::group::Loader;
@@ -82,7 +82,7 @@ impl Machine for Ledger {
             applied.push(line.clone());
         }
         assert_eq!(applied[self.count], line, "{} forked at line {}", self.group, self.count);
-        state.put(Bytes::copy_from_slice(&self.count.to_be_bytes()), line.0);
+        state.write(&self.count.to_be_bytes(), Write::Put(line.0));
         self.count += 1;
         Ok(self.count)
     }

@@ -270,6 +270,7 @@ impl Cluster {
             return Arc::new(StorageServer { id, map: map.clone(), disks, disk_bytes });
         }
         let disks = self.meta_disks.lock().entry(id).or_default().clone();
+        disks.set_slow(self.shape.slow_reads);
         let (listen, limits) = (map.nodes[&id].address.clone(), self.shape.limits);
         let config = tidewater_metadata::Config { node: id, listen, map: map.clone(), limits };
         Arc::new(MetaServer { config, disks })

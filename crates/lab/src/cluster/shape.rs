@@ -30,6 +30,8 @@ pub struct Shape {
     pub disk_bytes: u64,
     /// How long a server's healthy disk takes for a sync, or for any other work.
     pub disk_latency_ms: RangeInclusive<u64>,
+    /// Whether a read that misses the cache takes that long too.
+    pub slow_reads: bool,
     /// How many shards.
     pub shards: u16,
     /// How long removed files are kept.
@@ -52,6 +54,7 @@ impl Default for Shape {
             disks: 1,
             disk_bytes: 1 << 30,
             disk_latency_ms: Machine::DISK_LATENCY_MS,
+            slow_reads: false,
             shards: 4,
             retention: ClusterMap::DEFAULT_RETENTION,
             care: Care::DEV,
@@ -88,6 +91,7 @@ impl Shape {
                 cache_bytes: 1024 * min_log_entries.pow(2),
                 inline_entries: min_log_entries as usize / 4,
             },
+            slow_reads: world.pick(&[false, false, true]),
             ..Shape::default()
         }
     }
