@@ -85,9 +85,10 @@ impl Node {
     ) -> Result<Timed<Vec<DirId>>, Failure> {
         authorize(&context, &call.user)?;
         let latest = self.latest_for_paths(call.when)?;
-        self.read(TheCoordinator, |_, state, now| {
+        self.read_or_fetch(TheCoordinator, |_, state, now| {
             coordinator::resolve(state, &call.user, &call.names, latest.min(now))
         })
+        .await
     }
 
     /// No path that is resolved for a read at `when` may be dated later than this.

@@ -18,7 +18,7 @@ use tidewater_store::{DiskStore, Fault, Trouble, Ward};
 use crate::Disks;
 
 /// The version of all that a data directory holds.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]

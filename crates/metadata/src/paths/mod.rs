@@ -36,7 +36,7 @@ struct Traced {
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::by_path::<Lookup>).on(node, Node::by_path::<List>);
-    router.on(node, |node, _, Trace(names)| async move { node.trace_here(&names) });
+    router.on(node, |node, _, Trace(names)| async move { node.trace_here(&names).await });
 }
 
 impl Node {
@@ -82,7 +82,7 @@ impl Node {
 
     /// The links along `names` as far as the coordinator has them, and its time.
     async fn trace(&self, names: &[Name]) -> Result<Timed<Vec<Link>>, Failure> {
-        let Timed { time, value: Traced { links, siblings } } = match self.trace_here(names) {
+        let Timed { time, value: Traced { links, siblings } } = match self.trace_here(names).await {
             Ok(traced) => traced,
             Err(_) => {
                 let map = self.map();
@@ -101,8 +101,8 @@ impl Node {
         Ok(Timed { time, value: links })
     }
 
-    fn trace_here(&self, names: &[Name]) -> Result<Timed<Traced>, Failure> {
-        self.read(TheCoordinator, |_, state, time| {
+    async fn trace_here(&self, names: &[Name]) -> Result<Timed<Traced>, Failure> {
+        self.read_or_fetch(TheCoordinator, |_, state, time| {
             let links = coordinator::trace(state, names)?;
             let siblings = match &links[..] {
                 [.., parent, _] if links.len() == names.len() => {
@@ -112,6 +112,7 @@ impl Node {
             };
             Ok(Timed { time, value: Traced { links, siblings } })
         })
+        .await
     }
 
     /// Whether the map gives `shard` to this node.

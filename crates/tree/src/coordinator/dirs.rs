@@ -13,7 +13,7 @@ use crate::table::Table;
 
 /// A removed directory leaves `None`, so that its id is not used again.
 const DIRS: Table<DirId, Option<Dir>> = Table::new(b'd');
-const CHILDREN: Table<(DirId, Name), DirId> = Table::new(b'e');
+const CHILDREN: Table<(DirId, Name), DirId> = Table::in_runs(b'e');
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Dir {

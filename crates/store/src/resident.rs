@@ -1,0 +1,69 @@
+//! Reading without waiting for a slow disk.
+//!
+//! A reader that waits holds up its thread, and by its lock the writer and all readers after that.
+//! So it gives up at the first miss, has that fetched elsewhere, and begins again.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::stored::{Stored, Wanted};
+use crate::{Fault, Overlay, Scan, State};
+
+/// What a read needed and the cache did not have.
+pub struct Miss {
+    stored: Arc<Stored>,
+    wanted: Wanted,
+}
+
+impl Miss {
+    /// Brings it into the cache. This blocks, and needs no lock on the overlay.
+    pub fn fetch(self) -> Result<(), Fault> {
+        self.stored.fetch(&self.wanted)
+    }
+}
+
+impl Overlay {
+    /// Runs `read`, unless the store is slow and it needs a row or a run from there. Scans that no
+    /// cache could answer still go to the store.
+    pub fn if_resident<R>(&self, read: impl FnOnce(&dyn State) -> R) -> Result<R, Miss> {
+        if !self.below.is_slow() {
+            return Ok(read(self));
+        }
+        let resident = Resident { overlay: self, wanted: Cell::new(None) };
+        let result = read(&resident);
+        let miss = |wanted| Err(Miss { stored: self.below.clone(), wanted });
+        resident.wanted.take().map_or(Ok(result), miss)
+    }
+}
+
+struct Resident<'a> {
+    overlay: &'a Overlay,
+    wanted: Cell<Option<Wanted>>,
+}
+
+impl Resident<'_> {
+    /// The fault only ends the read. Nobody sees it.
+    fn give_up(&self, wanted: Wanted) -> Fault {
+        self.wanted.set(Some(wanted));
+        Fault(String::new())
+    }
+}
+
+impl State for Resident<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.overlay.in_memory(key).map_err(|wanted| self.give_up(wanted))
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        match self.overlay.below.wanted_to_scan(from, to) {
+            Some(wanted) => Box::new(std::iter::once(Err(self.give_up(wanted)))),
+            None => self.overlay.scan(from, to),
+        }
+    }
+
+    fn write(&mut self, _: &[u8], _: crate::Write) {
+        unreachable!("a reader is only lent the state");
+    }
+}
