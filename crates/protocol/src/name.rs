@@ -2,8 +2,9 @@
 
 use std::fmt;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::{DirId, No, Time};
 
@@ -13,16 +14,25 @@ pub const MAX_NAME_BYTES: usize = 255;
 /// The most directories on one path. Deeper ones are reached relative to a directory.
 pub const MAX_DEPTH: usize = 2048;
 
+/// A name up to this long takes no allocation, which counts in a listing.
+const SHORT_NAME_BYTES: usize = 32;
+
 /// One component of a path: 1 to 255 bytes without NUL or `/`, and neither `.` nor `..`.
 /// Decoding checks that too.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "Bytes")]
-pub struct Name(Bytes);
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name(SmallVec<[u8; SHORT_NAME_BYTES]>);
 
 impl Name {
     /// Checks and copies `bytes`.
     pub fn new(bytes: impl AsRef<[u8]>) -> Result<Name, No> {
-        Bytes::copy_from_slice(bytes.as_ref()).try_into()
+        // Looking at every byte is quicker than stopping at the first bad one, as it takes many at once.
+        let has_bad_byte = |name: &[u8]| name.iter().fold(false, |bad, &b| bad | (b == 0) | (b == b'/'));
+        match bytes.as_ref() {
+            name if name.len() > MAX_NAME_BYTES => Err(No::NameTooLong),
+            b"" | b"." | b".." => Err(No::BadName),
+            name if has_bad_byte(name) => Err(No::BadName),
+            name => Ok(Name(SmallVec::from_slice(name))),
+        }
     }
 
     /// The name as it was given.
@@ -31,15 +41,22 @@ impl Name {
     }
 }
 
-impl TryFrom<Bytes> for Name {
-    type Error = No;
-    fn try_from(bytes: Bytes) -> Result<Name, No> {
-        match &bytes[..] {
-            name if name.len() > MAX_NAME_BYTES => Err(No::NameTooLong),
-            b"" | b"." | b".." => Err(No::BadName),
-            name if name.iter().any(|&byte| byte == 0 || byte == b'/') => Err(No::BadName),
-            _ => Ok(Name(bytes)),
-        }
+/// A derived one would copy byte by byte.
+impl Clone for Name {
+    fn clone(&self) -> Name {
+        Name(SmallVec::from_slice(&self.0))
+    }
+}
+
+impl Serialize for Name {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Name {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Name, D::Error> {
+        Name::new(<&[u8]>::deserialize(deserializer)?).map_err(D::Error::custom)
     }
 }
 

@@ -70,7 +70,7 @@ impl Key for Name {
         bytes.extend_from_slice(self.as_bytes());
     }
     fn read(bytes: &mut Bytes) -> Option<Self> {
-        std::mem::take(bytes).try_into().ok()
+        Name::new(std::mem::take(bytes)).ok()
     }
 }
 
