@@ -31,7 +31,10 @@ impl Clock {
     }
 
     pub fn saw(&self, time: Time) {
-        self.seen.fetch_max(time.0, Ordering::AcqRel);
+        // Most answers bring nothing new, and then threads need not take turns at writing.
+        if time > self.seen() {
+            self.seen.fetch_max(time.0, Ordering::AcqRel);
+        }
     }
 
     pub fn set(&self, reading: Reading) {

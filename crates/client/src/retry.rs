@@ -100,7 +100,7 @@ impl<'a> Retry<'a> {
 
     /// Sends `call` once. Giving up on the node is [`Failure::Lost`].
     pub async fn attempt<C: Call>(&self, peer: &Peer, call: &C) -> Result<C::Reply, Failure> {
-        let silence_limit = peer.silence() + SILENCE_LIMIT;
+        let silence_limit = peer.silence_at(self.attempt_began) + SILENCE_LIMIT;
         let mut answer = pin!(peer.call(call));
         let first_look = self.deadline.min(self.attempt_began + SILENCE_LIMIT);
         if let Ok(answer) = timeout_at(first_look, &mut answer).await {
@@ -203,7 +203,7 @@ impl Client {
         let routing = &self.shared.routing;
         let mut retry = self.retry(purpose, deadline);
         loop {
-            let mut route = routing.choose(self.peers(), purpose, group);
+            let mut route = routing.choose(self.peers(), purpose, group, retry.attempt_began);
             if let Some((node, peer)) = route.to_probe.take() {
                 self.greet_aside(peer, Some(node));
             }

@@ -4,6 +4,7 @@
 //! and many clients spread even one hot directory over all of its replicas. Only writes in the
 //! primary go to a particular node, the group's leader.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +48,8 @@ struct State {
     leaders: Vec<Option<NodeId>>,
     /// When each last failed a request or was probed.
     shunned: HashMap<NodeId, Instant>,
+    /// The nodes of this map that have been used, which saves looking up their addresses.
+    known: HashMap<NodeId, Peer>,
     refreshes: usize,
     last_refresh: Option<Instant>,
 }
@@ -82,6 +85,7 @@ impl Routing {
             map: Arc::new(map),
             leaders: vec![None; shards.groups().count()],
             shunned: HashMap::default(),
+            known: HashMap::default(),
             refreshes: 0,
             last_refresh: None,
         });
@@ -104,6 +108,7 @@ impl Routing {
         };
         if is_better(&map) {
             state.shunned.retain(|node, _| map.nodes.contains_key(node));
+            state.known.clear();
             state.map = Arc::new(map);
         }
     }
@@ -116,49 +121,43 @@ impl Routing {
         }
     }
 
-    pub fn choose(&self, peers: &Peers, purpose: Purpose, group: GroupId) -> Route {
+    pub fn choose(&self, peers: &Peers, purpose: Purpose, group: GroupId, now: Instant) -> Route {
         let mut state = self.state.lock();
-        let route = self.best_route(&state, peers, purpose, group);
-        let State { shunned, map, .. } = &mut *state;
-        let is_due = |(node, last): &(&NodeId, &mut Instant)| {
-            **node != route.node && last.elapsed() >= PROBE_INTERVAL
+        let State { map, leaders, shunned, known, last_refresh, .. } = &mut *state;
+        let mut peer_of = |node: NodeId| match known.entry(node) {
+            Entry::Occupied(entry) => Some(entry.get().clone()),
+            Entry::Vacant(entry) => {
+                Some(entry.insert(peers.at(&map.nodes.get(&node)?.address)).clone())
+            }
         };
-        let to_probe = shunned.iter_mut().find(is_due).and_then(|(node, last)| {
-            *last = Instant::now();
-            Some((*node, peers.at(&map.nodes.get(node)?.address)))
-        });
-        let is_map_old = state.last_refresh.unwrap_or(self.connected).elapsed() >= MAP_AGES;
-        Route { to_probe, is_map_old, ..route }
-    }
-
-    fn best_route(&self, state: &State, peers: &Peers, purpose: Purpose, group: GroupId) -> Route {
-        let replicas = state.map.replicas(group, self.region);
+        let is_silent = |peer: &Peer| peer.silence_at(now) >= SILENCE_LIMIT;
         let needs_leader = purpose == Purpose::Write && self.region == RegionId::PRIMARY;
-        let leading = needs_leader.then_some(group);
-        let route = |node: NodeId| {
-            let peer = peers.at(&state.map.nodes.get(&node)?.address);
-            let is_shunned = state.shunned.contains_key(&node);
-            Some(Route {
-                peer,
-                replicas: replicas.len(),
-                to_probe: None,
-                is_map_old: false,
-                node,
-                is_shunned,
-                leading,
-            })
-        };
-        let is_silent = |route: &Route| route.peer.silence() >= SILENCE_LIMIT;
+        let (leading, replicas) = (needs_leader.then_some(group), map.replicas(group, self.region));
 
-        let leader = leading.and_then(|group| state.leader(group)).and_then(route);
-        if let Some(leader) = leader.filter(|leader| !is_silent(leader)) {
-            return leader;
+        let leader = leading.and_then(|group| *leaders.get(group.number() as usize)?);
+        let leader = leader.and_then(|node| Some((node, peer_of(node)?)));
+        let (node, peer) = leader.filter(|(_, peer)| !is_silent(peer)).unwrap_or_else(|| {
+            let (before, after) = replicas.split_at(self.affinity % replicas.len());
+            let in_turn = after.iter().chain(before).filter_map(|&it| Some((it, peer_of(it)?)));
+            best_of(in_turn, |(node, peer)| (is_silent(peer), shunned.get(node).copied()))
+        });
+
+        let is_due = |(other, last): &(&NodeId, &mut Instant)| {
+            **other != node && now - **last >= PROBE_INTERVAL
+        };
+        let to_probe = shunned.iter_mut().find(is_due).and_then(|(&other, last)| {
+            *last = now;
+            Some((other, peer_of(other)?))
+        });
+        Route {
+            peer,
+            replicas: replicas.len(),
+            to_probe,
+            is_map_old: now - last_refresh.unwrap_or(self.connected) >= MAP_AGES,
+            node,
+            is_shunned: shunned.contains_key(&node),
+            leading,
         }
-        let (before, after) = replicas.split_at(self.affinity % replicas.len());
-        let in_turn = || after.iter().chain(before).copied().filter_map(route);
-        let rank = |route: &Route| (is_silent(route), state.shunned.get(&route.node).copied());
-        let best = in_turn().find(|route| rank(route) == (false, None));
-        best.or_else(|| in_turn().min_by_key(rank)).expect("a valid map has no empty replica set")
     }
 
     pub fn answered(&self, route: &Route) {
@@ -222,6 +221,19 @@ impl Routing {
         let addresses: Vec<_> = known.chain(&self.seeds).collect();
         addresses[(self.affinity + state.refreshes) % addresses.len()].clone()
     }
+}
+
+/// The first of those with the lowest rank. It looks no further than one that is beyond reproach.
+fn best_of<T, R: Ord + Default>(in_turn: impl Iterator<Item = T>, rank: impl Fn(&T) -> R) -> T {
+    let mut ranked = Vec::new();
+    for candidate in in_turn {
+        match rank(&candidate) {
+            rank if rank == R::default() => return candidate,
+            rank => ranked.push((rank, candidate)),
+        }
+    }
+    let best = ranked.into_iter().min_by(|(one, _), (other, _)| one.cmp(other));
+    best.expect("a valid map has no empty replica set").1
 }
 
 impl State {

@@ -125,8 +125,8 @@ impl Link {
         self.outbox.withdraw(id);
     }
 
-    pub fn silence(&self) -> Duration {
-        self.state.lock().silent_since.map_or(Duration::ZERO, |since| since.elapsed())
+    pub fn silent_since(&self) -> Option<Instant> {
+        self.state.lock().silent_since
     }
 
     fn is_backed_up(&self) -> bool {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Call, Failure, HashMap, NodeId, codec};
+use tokio::time::Instant;
 
 use crate::link::{Audience, Link, PING_INTERVAL, SILENT_INTERVALS, STARVED_INTERVALS};
 use crate::{Env, Frame, FrameKind, Task};
@@ -171,7 +172,12 @@ impl Peer {
     /// For a live server that is at most a round trip, however slow its handlers are. If only
     /// notices are sent, it can be 200 ms more.
     pub fn silence(&self) -> Duration {
-        self.link.silence()
+        self.link.silent_since().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Like [`Peer::silence`], for a caller who has just read the clock.
+    pub fn silence_at(&self, now: Instant) -> Duration {
+        self.link.silent_since().map_or(Duration::ZERO, |since| now - since)
     }
 
     /// Waits until [`Peer::silence`] reaches `limit`. Racing a call against this gives up on a
@@ -184,7 +190,7 @@ impl Peer {
 }
 
 fn frame<C: Call>(kind: FrameKind, call: &C, payload: Bytes) -> Result<Frame, Failure> {
-    let message = Bytes::from(codec::encode(call));
+    let message = codec::encode_shared(call);
     Frame::check_size(message.len(), payload.len())?;
     Ok(Frame { kind, method: C::METHOD as u8, id: 0, message, payload })
 }

@@ -85,7 +85,7 @@ impl Router {
         let state = state.clone();
         self.calls.insert(move |context, call: C| -> Handling {
             let handling = handler(state.clone(), context, call);
-            Box::pin(handling.map_ok(|(reply, payload)| (codec::encode(&reply).into(), payload)))
+            Box::pin(handling.map_ok(|(reply, payload)| (codec::encode_shared(&reply), payload)))
         });
         self
     }

@@ -166,7 +166,7 @@ impl Session<'_> {
             Ok(Frame { message, payload, ..Frame::empty(FrameKind::Reply, id) })
         });
         self.outbox.push(reply.unwrap_or_else(|failure| Frame {
-            message: codec::encode(&failure).into(),
+            message: codec::encode_shared(&failure),
             ..Frame::empty(FrameKind::Failure, id)
         }));
     }

@@ -1,7 +1,11 @@
 //! The one way to encode a value, for the wire and for the disk.
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+/// Most calls and replies are shorter than this.
+const SHORT_BYTES: usize = 256;
 
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +20,16 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(128);
     encode_into(value, &mut bytes);
     bytes
+}
+
+/// Like [`encode`], with one allocation for a short value where a `Vec` made into `Bytes` takes two.
+pub fn encode_shared<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    if let Ok(short) = postcard::to_slice(value, &mut [0; SHORT_BYTES]) {
+        return Bytes::copy_from_slice(short);
+    }
+    let mut bytes = Vec::with_capacity(8 * SHORT_BYTES);
+    encode_into(value, &mut bytes);
+    bytes.into()
 }
 
 /// Appends the encoding of `value` to `bytes`.
