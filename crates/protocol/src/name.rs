@@ -26,7 +26,8 @@ impl Name {
     /// Checks and copies `bytes`.
     pub fn new(bytes: impl AsRef<[u8]>) -> Result<Name, No> {
         // Looking at every byte is quicker than stopping at the first bad one, as it takes many at once.
-        let has_bad_byte = |name: &[u8]| name.iter().fold(false, |bad, &b| bad | (b == 0) | (b == b'/'));
+        let has_bad_byte =
+            |name: &[u8]| name.iter().fold(false, |bad, &b| bad | (b == 0) | (b == b'/'));
         match bytes.as_ref() {
             name if name.len() > MAX_NAME_BYTES => Err(No::NameTooLong),
             b"" | b"." | b".." => Err(No::BadName),
