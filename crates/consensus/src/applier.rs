@@ -94,8 +94,8 @@ fn apply<M: Machine>(shared: &Shared<M>, items: &mut [Item<M>]) -> Result<Progre
     let (position, time) = (applied.position, applied.time);
     let dirty_bytes = state.dirty_bytes().saturating_sub(dirty_before);
     shared.clock.observe(time);
+    shown.standing.lock().follow(applied);
     drop(guard);
-    shown.standing.lock().applied = position.index;
     shown.raise_time(time);
     Ok(Progress { group, position, time, dirty_bytes, notices })
 }

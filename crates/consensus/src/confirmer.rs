@@ -1,25 +1,28 @@
 //! The one task that feeds [`Reads`] its events, and makes its calls.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::task::{Context, Poll};
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use tidewater_protocol::{GroupId, NodeId};
+use futures::FutureExt;
+use futures::future::{BoxFuture, poll_fn};
+use tidewater_protocol::{Failure, GroupId, NodeId};
 use tokio::sync::mpsc::Receiver;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::driver::Addresses;
-use crate::reads::{Ask, RETRY_PERIOD, Reader, Reads, Stance, Ticket};
+use crate::reads::{RETRY_PERIOD, Reader, Reads, Stance, Ticket};
 
 /// Asks have a connection to themselves, so that they never queue behind entries or snapshots.
 const LANE: u8 = u8::MAX - 1;
 
-/// An ask that takes this long may have been lost, and makes room for another.
-pub const ASK_PATIENCE: Duration = Duration::from_millis(400);
-
 const TURN_READERS: usize = 4096;
+
+type Answer = Result<Vec<Stance>, Failure>;
+
+/// The open ask at each peer.
+type Asks = BTreeMap<NodeId, (Ticket, BoxFuture<'static, Answer>)>;
 
 /// Runs until nobody is left to read.
 pub async fn confirm_reads<M>(
@@ -28,7 +31,7 @@ pub async fn confirm_reads<M>(
     mut applied: watch::Receiver<()>,
     addresses: Arc<Addresses>,
 ) {
-    let (mut asks, mut arrived) = (FuturesUnordered::new(), Vec::new());
+    let (mut asks, mut arrived) = (Asks::new(), Vec::new());
     let (mut retry, mut may_need_retry) = (Box::pin(sleep(RETRY_PERIOD)), false);
     loop {
         tokio::select! {
@@ -37,7 +40,10 @@ pub async fn confirm_reads<M>(
                 may_need_retry = reads.handle_retry();
                 retry.as_mut().reset(Instant::now() + RETRY_PERIOD);
             }
-            Some((from, ticket, stances)) = asks.next() => reads.handle_answer(from, ticket, stances),
+            (from, ticket, answer) = poll_fn(|context| poll_answer(&mut asks, context)) => match answer {
+                Ok(stances) => reads.handle_answer(from, ticket, stances),
+                Err(_) => reads.handle_failure(from),
+            },
             Ok(()) = applied.changed(), if reads.awaits_applying() => reads.handle_applied(),
             count = readers.recv_many(&mut arrived, TURN_READERS) => if count == 0 { return },
         }
@@ -45,18 +51,22 @@ pub async fn confirm_reads<M>(
         readers.recv_many(&mut arrived, TURN_READERS).now_or_never();
         may_need_retry |= !arrived.is_empty();
         arrived.drain(..).for_each(|(group, reader)| reads.handle_reader(group, reader));
-        while let Some((to, ticket, question)) = reads.poll_ask() {
-            asks.push(ask(&addresses, to, ticket, question));
+        while let Some((to, ticket, ask)) = reads.poll_ask() {
+            match addresses.of(to) {
+                Some(peer) => drop(asks.insert(to, (ticket, peer.lane(LANE).call(&ask).boxed()))),
+                None => reads.handle_failure(to),
+            }
         }
     }
 }
 
-fn ask(
-    addresses: &Addresses,
-    to: NodeId,
-    ticket: Ticket,
-    question: Ask,
-) -> impl Future<Output = (NodeId, Ticket, Option<Vec<Stance>>)> + use<> {
-    let call = addresses.of(to).map(|peer| timeout(ASK_PATIENCE, peer.lane(LANE).call(&question)));
-    async move { (to, ticket, async { call?.await.ok()?.ok() }.await) }
+/// A `FuturesUnordered` would wake this task once more for each ask, and with it another thread.
+fn poll_answer(asks: &mut Asks, context: &mut Context) -> Poll<(NodeId, Ticket, Answer)> {
+    for (&from, (ticket, call)) in asks.iter_mut() {
+        if let (ticket, Poll::Ready(answer)) = (*ticket, call.poll_unpin(context)) {
+            asks.remove(&from);
+            return Poll::Ready((from, ticket, answer));
+        }
+    }
+    Poll::Pending
 }

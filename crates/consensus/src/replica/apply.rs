@@ -33,7 +33,7 @@ impl<M: Machine> Replica<M> {
         self.shown.sealed_ns.store(0, Ordering::Release);
         *shown = contents;
         drop(shown);
-        self.shown.standing.lock().applied = self.applied_index();
+        self.shown.standing.lock().follow(&self.state.applied);
         self.shown.time.send_replace((!self.is_blank()).then_some(self.state.applied.time));
         cx.members_changed = true;
         self.show_time(cx);

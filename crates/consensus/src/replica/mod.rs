@@ -173,12 +173,10 @@ impl<M: Machine> Replica<M> {
             commit: self.committed_index(),
         });
         let mut standing = self.shown.standing.lock();
-        standing.stance = Stance { term: self.proof.map(|_| term), claim };
+        let last_index = (!self.is_unsure()).then(|| self.tail().last().index);
+        standing.stance = Stance { term: self.proof.map(|_| term), last_index, claim };
         standing.other_leader = self.other_leader();
         standing.is_behind = self.download.is_some() || (self.proof.is_none() && self.is_voter());
-        if standing.members.index != members.index {
-            standing.members = members.clone();
-        }
     }
 
     fn me(&self) -> NodeId {

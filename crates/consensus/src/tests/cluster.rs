@@ -13,7 +13,6 @@ use tokio::runtime::{Builder, Runtime};
 
 use super::ledger::{Ledger, Witness};
 use crate::applier::{Batch, Progress};
-use crate::confirmer::ASK_PATIENCE;
 use crate::group::Shared;
 use crate::job::Job;
 use crate::links::PULSE;
@@ -105,8 +104,6 @@ pub struct Process {
     pub shared: Arc<Shared<Ledger>>,
     pub reads: Reads<Ledger>,
     boot: u64,
-    /// When each ask is given up, if it has had no answer.
-    asks: Vec<(u64, NodeId, Ticket)>,
     disks: Disks,
     inbox: Vec<Parcel>,
     jobs: Vec<(u64, Job)>,
@@ -168,7 +165,7 @@ impl Cluster {
         let (boot, load) = (self.rng.random(), self.witness.loader());
         let node = Node::recover(&config, &disks, boot, shared.clone(), load).unwrap();
         let (inbox, jobs, next_pulse_ms) = (Vec::new(), Vec::new(), self.now_ms);
-        let (reads, asks) = (Reads::new(NodeId(id), shared.clone()), Vec::new());
+        let reads = Reads::new(NodeId(id), shared.clone());
         let (batches, applied) = Default::default();
         let server = self.server(id);
         server.process = Some(Process {
@@ -176,7 +173,6 @@ impl Cluster {
             shared,
             reads,
             boot,
-            asks,
             disks,
             inbox,
             jobs,
@@ -300,20 +296,16 @@ impl Process {
                     sent.push(Parcel { from: id, to: from, content });
                 }
                 Content::Answer(boot, ticket, stances) if boot == self.boot => {
-                    self.reads.handle_answer(NodeId(from), ticket, Some(stances));
+                    self.reads.handle_answer(NodeId(from), ticket, stances);
                 }
                 _ => {}
             }
-        }
-        for (_, to, ticket) in self.asks.extract_if(.., |(due_ms, ..)| *due_ms <= now_ms) {
-            self.reads.handle_answer(to, ticket, None);
         }
         self.reads.handle_applied();
         if now_ms.is_multiple_of(RETRY_PERIOD.as_millis() as u64) {
             self.reads.handle_retry();
         }
         while let Some((to, ticket, ask)) = self.reads.poll_ask() {
-            self.asks.push((now_ms + ASK_PATIENCE.as_millis() as u64, to, ticket));
             sent.push(Parcel { from: id, to: to.0, content: Content::Ask(self.boot, ticket, ask) });
         }
     }

@@ -3,8 +3,9 @@
 use tidewater_protocol::{Failure, NodeId};
 
 use super::cluster::{Cluster, placement};
-use super::script::FIRST;
+use super::script::{FIRST, poll};
 use crate::Limits;
+use crate::message::Message;
 
 #[test]
 fn every_member_reads_the_last_write() {
@@ -86,4 +87,44 @@ fn an_old_disk_does_not_uphold_a_deposed_leader() {
     cluster.server(leader).is_paused = false;
     assert!(cluster.read(leader).is_err());
     assert_eq!(cluster.status(forgetful).seat.leader, Some(NodeId(leader)), "it was asked");
+}
+
+#[test]
+fn an_idle_group_is_read_without_its_leader() {
+    let mut cluster = Cluster::of(3);
+    let [leader, reader, other] = cluster.cast();
+    cluster.write("line");
+    cluster.run(10);
+    cluster.server(leader).is_paused = true;
+    let start_ms = cluster.now_ms;
+    [reader, other].into_iter().for_each(|id| assert_eq!(cluster.read(id).unwrap(), ["line"]));
+    assert!(cluster.now_ms - start_ms < 50, "an election takes ten times that");
+}
+
+#[test]
+fn a_read_does_not_wait_for_a_write_in_flight() {
+    let mut cluster = Cluster::of(5);
+    let [leader] = cluster.cast();
+    (1..=5).for_each(|id| cluster.server(id).disk_delay_ms = 200);
+    let mut written = cluster.propose(leader, FIRST, "slow");
+    cluster.run(5);
+    (1..=5).for_each(|id| assert!(cluster.read(id).unwrap().is_empty()));
+    assert!(poll(&mut written).is_none());
+}
+
+#[test]
+fn a_voter_that_has_forgotten_an_entry_does_not_speak_for_its_log() {
+    let mut cluster = Cluster::of(3);
+    let [leader, forgetful, reader] = cluster.cast();
+    let old = cluster.server(forgetful).disks.image();
+    cluster.kill(reader);
+    cluster.write("line");
+
+    // A survey proves it, but it gets no entries, and then the leader is lost.
+    cluster.filter = Some(|message| matches!(message, Message::Inquire | Message::Report(_)));
+    cluster.server(forgetful).disks.restore(old);
+    [forgetful, reader].into_iter().for_each(|id| cluster.start(id));
+    cluster.wait(|cluster| cluster.status(forgetful).proven);
+    cluster.kill(leader);
+    assert!(cluster.read(reader).is_err() && cluster.read(forgetful).is_err());
 }

@@ -1,12 +1,9 @@
 //! Confirming that a replica is up to date, with no clock and in one round trip.
 //!
-//! A reader needs two things, both sampled after it arrived: the commit index of a leader that has
-//! committed in its term, and a majority of that leader's voters, all proven, that are not beyond
-//! its term. Then no later leader had been elected when the reader arrived, so that index covers
-//! every write that had been answered. The reader waits until it is applied here.
-//!
 //! One [`Ask`] to a peer speaks for all groups, and the next one takes all that has gathered
 //! meanwhile. Both ends go by each replica's [`Standing`], so no read waits for a driver's turn.
+
+mod standing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -17,13 +14,16 @@ use tidewater_protocol::{Failure, GroupId, HashMap, NodeId, call};
 use tokio::sync::oneshot;
 
 use crate::group::Shared;
-use crate::members::Members;
+pub use standing::{Claim, Stance, Standing};
 
 /// How often peers are asked again for readers that still wait.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(10);
 
 /// Readers give up after this many retries, which leaves time for an election.
 const MAX_RETRIES: u64 = 80;
+
+/// An ask that outlasts this many may have been lost, and makes room for another.
+const ASK_RETRIES: u64 = 40;
 
 const MAX_READERS_OF_GROUP: usize = 16_384;
 
@@ -34,36 +34,6 @@ pub type Reader = oneshot::Sender<Result<(), Failure>>;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Ask(pub Vec<GroupId>);
 call!(Ask => Vec<Stance>);
-
-/// What a replica tells readers elsewhere.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stance {
-    /// Its term, if it is proven.
-    pub term: Option<u64>,
-    pub claim: Option<Claim>,
-}
-
-/// The word of a leader that has committed in its term.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
-    pub term: u64,
-    /// Names the voters that it goes by.
-    pub members_index: u64,
-    pub commit: u64,
-}
-
-/// All that confirming needs to know of a replica. The driver shows a term or a commit index here
-/// before it lets anything that follows from them be seen.
-#[derive(Debug, Default)]
-pub struct Standing {
-    pub stance: Stance,
-    pub members: Members,
-    /// Zero while the replica is blank.
-    pub applied: u64,
-    pub other_leader: Option<NodeId>,
-    /// Whether it is an unproven voter, or is pulling a snapshot.
-    pub is_behind: bool,
-}
 
 impl Ask {
     pub fn answer<M>(&self, shared: &Shared<M>) -> Vec<Stance> {
@@ -77,12 +47,11 @@ pub type Ticket = u64;
 
 /// The readers of one node, as a state machine with no socket or timer of its own.
 pub struct Reads<M> {
-    me: NodeId,
     shared: Arc<Shared<M>>,
     next_ticket: Ticket,
     retries: u64,
     groups: HashMap<GroupId, Queue>,
-    peers: BTreeMap<NodeId, Peer>,
+    peers: Peers,
     /// Confirmed, and waiting for an index to be applied.
     unapplied: Vec<(GroupId, u64, Waiting)>,
 }
@@ -101,19 +70,32 @@ struct Waiting {
     last_retry: u64,
 }
 
+struct Peers {
+    me: NodeId,
+    all: BTreeMap<NodeId, Peer>,
+}
+
 #[derive(Default)]
 struct Peer {
     /// What the next ask will be about. It can have repeats.
     wanted: Vec<GroupId>,
-    asked: Option<(Ticket, Vec<GroupId>)>,
-    /// Set by an ask that failed, until the next retry.
-    is_resting: bool,
+    asked: Option<Asked>,
+    /// The retry before which it last kept readers waiting. It is passed over for those who have not
+    /// done so since.
+    disappointed_at: u64,
+}
+
+struct Asked {
+    ticket: Ticket,
+    groups: Vec<GroupId>,
+    at_retry: u64,
+    last_retry: u64,
 }
 
 impl<M> Reads<M> {
     pub fn new(me: NodeId, shared: Arc<Shared<M>>) -> Reads<M> {
-        let (groups, peers, unapplied) = Default::default();
-        Reads { me, shared, next_ticket: 1, retries: 0, groups, peers, unapplied }
+        let (groups, all, unapplied) = Default::default();
+        Reads { shared, next_ticket: 1, retries: 0, groups, peers: Peers { me, all }, unapplied }
     }
 
     pub fn handle_reader(&mut self, group: GroupId, reader: Reader) {
@@ -125,41 +107,46 @@ impl<M> Reads<M> {
             return drop(reader.send(Err(refusal)));
         }
         let ticket = self.next_ticket;
-        let is_first = queue.readers.back().is_none_or(|last| last.ticket < ticket);
+        let has_company = queue.readers.back().is_some_and(|last| last.ticket == ticket);
         queue.readers.push_back(Waiting { reader, ticket, last_retry: self.retries + MAX_RETRIES });
-        if is_first {
-            want(&mut self.peers, self.me, group, &standing);
-        }
-        let has_no_peers = standing.members.placement.voters.iter().eq([&self.me]);
-        drop(standing);
-        if has_no_peers {
+        if !has_company && self.peers.want_majority(group, &standing) == 0 {
+            drop(standing);
             self.release(group);
         }
     }
 
+    /// An ask takes the place of any that is still open at that peer.
     pub fn poll_ask(&mut self) -> Option<(NodeId, Ticket, Ask)> {
-        let is_due =
-            |peer: &Peer| peer.asked.is_none() && !peer.is_resting && !peer.wanted.is_empty();
-        let (&node, peer) = self.peers.iter_mut().find(|(_, peer)| is_due(peer))?;
+        let is_due = |peer: &Peer| peer.asked.is_none() && !peer.wanted.is_empty();
+        let (&node, peer) = self.peers.all.iter_mut().find(|(_, peer)| is_due(peer))?;
         peer.tidy();
         let (ticket, groups) = (self.next_ticket, std::mem::take(&mut peer.wanted));
         self.next_ticket += 1;
-        peer.asked = Some((ticket, groups.clone()));
+        let (at_retry, last_retry) = (self.retries, self.retries + ASK_RETRIES);
+        peer.asked = Some(Asked { ticket, groups: groups.clone(), at_retry, last_retry });
         Some((node, ticket, Ask(groups)))
     }
 
-    /// Every ask must end here, with an answer or without.
-    pub fn handle_answer(&mut self, from: NodeId, ticket: Ticket, stances: Option<Vec<Stance>>) {
-        let Some(peer) = self.peers.get_mut(&from) else { return };
-        let Some((_, groups)) = peer.asked.take_if(|(asked, _)| *asked == ticket) else { return };
-        peer.is_resting = stances.is_none();
-        for (group, stance) in groups.into_iter().zip(stances.into_iter().flatten()) {
+    pub fn handle_answer(&mut self, from: NodeId, ticket: Ticket, stances: Vec<Stance>) {
+        let Some(peer) = self.peers.all.get_mut(&from) else { return };
+        let Some(asked) = peer.asked.take_if(|asked| asked.ticket == ticket) else { return };
+        if stances.iter().any(|stance| stance.last_index.is_none()) {
+            peer.disappointed_at = self.retries + 1;
+        }
+        for (group, stance) in asked.groups.into_iter().zip(stances) {
             let queue = self.groups.entry(group).or_default();
             if queue.readers.front().is_some_and(|first| first.ticket <= ticket) {
                 queue.heard.retain(|(node, ..)| *node != from);
                 queue.heard.push((from, ticket, stance));
                 self.release(group);
             }
+        }
+    }
+
+    /// The ask got no answer. Its peer is not asked again before the next retry.
+    pub fn handle_failure(&mut self, at: NodeId) {
+        if let Some(Peer { asked: Some(asked), disappointed_at, .. }) = self.peers.all.get_mut(&at) {
+            (asked.last_retry, *disappointed_at) = (self.retries + 1, self.retries + 1);
         }
     }
 
@@ -178,9 +165,11 @@ impl<M> Reads<M> {
         }
     }
 
-    /// Asks again for those who still wait, or gives up on them. Returns whether any is left.
+    /// Asks all voters for those who have waited long, or gives up on them. Returns whether any
+    /// reader is left.
     pub fn handle_retry(&mut self) -> bool {
         self.retries += 1;
+        self.peers.all.values_mut().for_each(|peer| peer.handle_retry(self.retries));
         let is_late = |waiting: &Waiting| waiting.last_retry <= self.retries;
         for (.., late) in self.unapplied.extract_if(.., |(.., waiting)| is_late(waiting)) {
             drop(late.reader.send(Err(Failure::Behind)));
@@ -191,11 +180,12 @@ impl<M> Reads<M> {
             while let Some(late) = queue.readers.pop_front_if(|waiting| is_late(waiting)) {
                 drop(late.reader.send(Err(Failure::NotLeader { hint: standing.other_leader })));
             }
-            want(&mut self.peers, self.me, group, &standing);
+            let is_new = |first: &Waiting| first.last_retry + 1 == self.retries + MAX_RETRIES;
+            if !queue.readers.front().is_none_or(is_new) {
+                standing.members.placement.voters.iter().for_each(|&it| self.peers.want(it, group));
+            }
             unconfirmed.push(group);
         }
-        self.peers.values_mut().for_each(|peer| peer.is_resting = false);
-        self.peers.values_mut().for_each(Peer::tidy);
         unconfirmed.iter().for_each(|&group| self.release(group));
         !unconfirmed.is_empty() || self.awaits_applying()
     }
@@ -206,24 +196,60 @@ impl<M> Reads<M> {
         else {
             return;
         };
+        let standing = shown.standing.lock();
         while let Some(ticket) = queue.readers.front().map(|first| first.ticket) {
-            let standing = shown.standing.lock();
-            let Some(claim) = upheld_claim(self.me, &standing, &queue.heard, ticket) else {
+            let fresh = queue.heard.iter().filter(|(_, asked, _)| *asked >= ticket);
+            let stances = fresh.map(|(node, _, stance)| (*node, stance));
+            let stances = stances.chain([(self.peers.me, &standing.stance)]);
+            let Some(index) = standing.needed_index(stances.clone()) else {
+                if let Some(leader) = standing.leader_to_ask(stances) {
+                    self.peers.want(leader, group);
+                }
                 return;
             };
-            let is_applied = standing.applied >= claim.commit;
-            drop(standing);
+            let is_applied = standing.applied >= index;
             while let Some(waiting) = queue.readers.pop_front_if(|next| next.ticket == ticket) {
                 match is_applied {
                     true => drop(waiting.reader.send(Ok(()))),
-                    false => self.unapplied.push((group, claim.commit, waiting)),
+                    false => self.unapplied.push((group, index, waiting)),
                 }
             }
         }
     }
 }
 
+impl Peers {
+    fn want(&mut self, node: NodeId, group: GroupId) {
+        if node != self.me {
+            self.all.entry(node).or_default().wanted.push(group);
+        }
+    }
+
+    /// Picks the same peers for all groups if it can, since each costs a packet. Returns how many.
+    fn want_majority(&mut self, group: GroupId, standing: &Standing) -> usize {
+        let (me, voters) = (self.me, &standing.members.placement.voters);
+        let needed = voters.len() / 2 + 1 - usize::from(voters.contains(&me));
+        let leader = standing.other_leader.filter(|_| !standing.has_applied_all_of(&standing.stance));
+        let rank = |node: NodeId| {
+            let disappointed_at = self.all.get(&node).map_or(0, |peer| peer.disappointed_at);
+            (Some(node) != leader, disappointed_at, node < me, node)
+        };
+        let mut ranks: Vec<_> = voters.iter().filter(|&&it| it != me).map(|&it| rank(it)).collect();
+        ranks.sort_unstable();
+        ranks.into_iter().take(needed).for_each(|(.., node)| self.want(node, group));
+        needed
+    }
+}
+
 impl Peer {
+    fn handle_retry(&mut self, retries: u64) {
+        self.tidy();
+        if self.asked.as_ref().is_some_and(|asked| asked.at_retry + 1 < retries) {
+            self.disappointed_at = retries;
+        }
+        self.asked.take_if(|asked| asked.last_retry <= retries);
+    }
+
     fn tidy(&mut self) {
         self.wanted.sort_unstable();
         self.wanted.dedup();
@@ -238,30 +264,4 @@ fn refusal(standing: &Standing, queue: &Queue) -> Option<Failure> {
     } else {
         (queue.readers.len() >= MAX_READERS_OF_GROUP).then_some(Failure::Busy)
     }
-}
-
-/// All voters are asked, so that a reader waits for the leader and the quickest of the others.
-fn want(peers: &mut BTreeMap<NodeId, Peer>, me: NodeId, group: GroupId, standing: &Standing) {
-    for &voter in standing.members.placement.voters.iter().filter(|&&voter| voter != me) {
-        peers.entry(voter).or_default().wanted.push(group);
-    }
-}
-
-/// The newest claim, if a majority upholds it. Only what was said since `ticket` counts.
-fn upheld_claim(
-    me: NodeId,
-    standing: &Standing,
-    heard: &[(NodeId, Ticket, Stance)],
-    ticket: Ticket,
-) -> Option<Claim> {
-    let fresh = heard.iter().filter(|(_, asked, _)| *asked >= ticket);
-    let stances = fresh.map(|&(node, _, stance)| (node, stance)).chain([(me, standing.stance)]);
-    let claims = stances.clone().filter_map(|(_, stance)| stance.claim);
-    let claim = claims.max_by_key(|claim| claim.term)?;
-    let upholds = |voter| {
-        let mut own = stances.clone().filter(|(node, _)| *node == voter);
-        own.any(|(_, stance)| stance.term.is_some_and(|term| term <= claim.term))
-    };
-    let Members { index, placement } = &standing.members;
-    (claim.members_index == *index && placement.has_majority(upholds)).then_some(claim)
 }

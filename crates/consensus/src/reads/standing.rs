@@ -1,0 +1,91 @@
+//! What replicas say of themselves, and what a reader may conclude from it.
+//!
+//! A reader asks just enough voters to make a majority. Either of two findings will do, if all of
+//! it was sampled after the reader arrived:
+//!
+//! * None of their logs goes beyond what is applied here. A committed entry is in one of those logs,
+//!   so this replica has them all. That is the usual case, and it needs no leader.
+//! * A leader that has committed in its term gives its commit index, and they are not beyond its
+//!   term. Then no later leader had been elected, so that index covers every write that had been
+//!   answered. The reader waits until it is applied here, and so never waits for a write in flight.
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::NodeId;
+
+use crate::layout::Applied;
+use crate::members::Members;
+
+/// What a replica tells readers elsewhere.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stance {
+    /// Its term, if it is proven.
+    pub term: Option<u64>,
+    /// Where its log ends, if it also holds all that it has ever acknowledged.
+    pub last_index: Option<u64>,
+    pub claim: Option<Claim>,
+}
+
+/// The word of a leader that has committed in its term.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub term: u64,
+    /// Names the voters that it goes by.
+    pub members_index: u64,
+    pub commit: u64,
+}
+
+/// All that confirming needs to know of a replica. The driver shows a stance here before it
+/// lets anything that follows from it be seen.
+#[derive(Debug, Default)]
+pub struct Standing {
+    pub stance: Stance,
+    pub members: Members,
+    /// Zero while the replica is blank.
+    pub applied: u64,
+    pub other_leader: Option<NodeId>,
+    /// Whether it is an unproven voter, or is pulling a snapshot.
+    pub is_behind: bool,
+}
+
+/// What each of some nodes, this one among them, has said since a reader arrived.
+pub trait Stances<'a>: Iterator<Item = (NodeId, &'a Stance)> + Clone {}
+impl<'a, T: Iterator<Item = (NodeId, &'a Stance)> + Clone> Stances<'a> for T {}
+
+impl Standing {
+    /// The members must change in the same step as the index, or a reader could count former voters.
+    pub fn follow(&mut self, applied: &Applied) {
+        self.applied = applied.position.index;
+        if self.members.index != applied.members.index {
+            self.members = applied.members.clone();
+        }
+    }
+
+    /// The index that the reader has to wait for, if the stances settle that.
+    pub fn needed_index<'a>(&self, stances: impl Stances<'a>) -> Option<u64> {
+        if self.most_of(stances.clone(), |stance| self.has_applied_all_of(stance)) {
+            return Some(self.applied);
+        }
+        let claims = stances.clone().filter_map(|(_, stance)| stance.claim);
+        let claim = claims.max_by_key(|claim| claim.term)?;
+        let upholds = |stance: &Stance| stance.term.is_some_and(|term| term <= claim.term);
+        (claim.members_index == self.members.index && self.most_of(stances, upholds))
+            .then_some(claim.commit)
+    }
+
+    /// The leader, if a majority has spoken in vain and it was not among them.
+    pub fn leader_to_ask<'a>(&self, stances: impl Stances<'a>) -> Option<NodeId> {
+        let leader = self.other_leader.filter(|&it| stances.clone().all(|(node, _)| node != it))?;
+        self.most_of(stances, |_| true).then_some(leader)
+    }
+
+    pub fn has_applied_all_of(&self, stance: &Stance) -> bool {
+        stance.last_index.is_some_and(|last| last <= self.applied)
+    }
+
+    /// These may not be the voters of today. But then most of them hold the entry that changed that.
+    fn most_of<'a>(&self, stances: impl Stances<'a>, test: impl Fn(&Stance) -> bool) -> bool {
+        let voters = &self.members.placement.voters;
+        stances.filter(|(node, stance)| test(stance) && voters.contains(node)).count()
+            > voters.len() / 2
+    }
+}
