@@ -145,7 +145,8 @@ impl<M> Reads<M> {
 
     /// The ask got no answer. Its peer is not asked again before the next retry.
     pub fn handle_failure(&mut self, at: NodeId) {
-        if let Some(Peer { asked: Some(asked), disappointed_at, .. }) = self.peers.all.get_mut(&at) {
+        if let Some(Peer { asked: Some(asked), disappointed_at, .. }) = self.peers.all.get_mut(&at)
+        {
             (asked.last_retry, *disappointed_at) = (self.retries + 1, self.retries + 1);
         }
     }
@@ -229,7 +230,8 @@ impl Peers {
     fn want_majority(&mut self, group: GroupId, standing: &Standing) -> usize {
         let (me, voters) = (self.me, &standing.members.placement.voters);
         let needed = voters.len() / 2 + 1 - usize::from(voters.contains(&me));
-        let leader = standing.other_leader.filter(|_| !standing.has_applied_all_of(&standing.stance));
+        let leader =
+            standing.other_leader.filter(|_| !standing.has_applied_all_of(&standing.stance));
         let rank = |node: NodeId| {
             let disappointed_at = self.all.get(&node).map_or(0, |peer| peer.disappointed_at);
             (Some(node) != leader, disappointed_at, node < me, node)
