@@ -15,6 +15,9 @@ use crate::node::Node;
 
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 
+/// How many nodes of the primary each round of reports goes to. They take turns.
+const REPORTS_PER_ROUND: usize = 5;
+
 /// After this long without a word from any node of the primary, writes are refused unsent.
 const MAX_SILENCE: Duration = Duration::from_millis(1500);
 
@@ -71,7 +74,7 @@ impl Node {
 
     /// Every node of the primary needs the mark, since its shards prune history only below it.
     pub async fn report_to_primary(self: Arc<Self>) {
-        let mut reports = FuturesUnordered::new();
+        let (mut reports, mut next) = (FuturesUnordered::new(), self.id.0 as usize);
         let mut rounds = interval(REPORT_PERIOD);
         rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -79,8 +82,11 @@ impl Node {
                 biased;
                 Some(()) = reports.next() => {}
                 _ = rounds.tick() => {
-                    let peers = self.peers_in(RegionId::PRIMARY).into_iter();
-                    reports.extend(peers.map(|(_, peer)| self.report_to(peer)));
+                    let peers = self.peers_in(RegionId::PRIMARY);
+                    for _ in 0..REPORTS_PER_ROUND.min(peers.len()) {
+                        next += 1;
+                        reports.push(self.report_to(peers[next % peers.len()].1.clone()));
+                    }
                 }
             }
         }

@@ -16,11 +16,13 @@ const REGION_NAMES: [&str; 3] = ["east", "west", "north"];
 pub struct Shape {
     /// How many regions, up to three.
     pub regions: usize,
-    /// How many replica sets the primary has. Other regions have one.
+    /// How many replica sets the primary has.
     pub sets: usize,
     /// How many nodes each of the primary's sets has.
     pub voters: usize,
-    /// How many metadata nodes each other region has.
+    /// How many replica sets each other region has.
+    pub learner_sets: usize,
+    /// How many nodes each of those has.
     pub learners: usize,
     /// How many storage nodes each region has. Without any, files must fit in their entries.
     pub storage_nodes: usize,
@@ -49,6 +51,7 @@ impl Default for Shape {
             regions: 1,
             sets: 1,
             voters: 3,
+            learner_sets: 1,
             learners: 3,
             storage_nodes: 0,
             disks: 1,
@@ -110,8 +113,11 @@ impl Shape {
         };
         for region in map.region_ids() {
             let is_primary = region == RegionId::PRIMARY;
-            let (sets, size) =
-                if is_primary { (self.sets, self.voters) } else { (1, self.learners) };
+            let (sets, size) = if is_primary {
+                (self.sets, self.voters)
+            } else {
+                (self.learner_sets, self.learners)
+            };
             for _ in 0..sets {
                 let set = (0..size).map(|_| add_node(&mut map, region, NodeKind::Meta)).collect();
                 map.regions[usize::from(region.0)].sets.push(set);

@@ -7,6 +7,7 @@ mod contents;
 mod disks;
 mod failover;
 mod hostile;
+mod many_sets;
 mod old_regions;
 mod one_client;
 mod paths;

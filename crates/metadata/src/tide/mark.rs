@@ -47,6 +47,16 @@ impl Mark {
         self.visible
     }
 
+    /// Takes in what another node has worked out, which stays true.
+    pub fn handle_visible(&mut self, visible: Time) {
+        self.visible = self.visible.max(visible);
+    }
+
+    /// Whether `node` last said that it has no mark.
+    pub fn is_missed_by(&self, node: NodeId) -> bool {
+        self.reports.get(&node).is_some_and(|report| report.mark == Time::ZERO)
+    }
+
     pub fn handle_report(
         &mut self,
         from: NodeId,

@@ -7,6 +7,7 @@
 //! a time. The `mark` makes reads never wait for the primary, and the `lease` makes them see every write
 //! that has been answered in their region. After a reboot, `doubt` and the `floor` keep the mark from falling.
 
+mod audience;
 mod doubt;
 mod floor;
 mod lease;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::{Disks, HighWater};
 use tidewater_net::Router;
-use tidewater_protocol::{Call, Failure, Method, NodeId, Role, Time};
+use tidewater_protocol::{Call, Failure, Method, NodeId, NodeKind, Role, Time};
 use tidewater_store::Fault;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -26,17 +27,18 @@ use crate::node::{Node, within};
 use lease::{Leases, Ticket};
 use mark::{Mark, Report};
 
-/// The shortest and the longest time between two reports of one node.
-const BUSY_PERIOD: Duration = Duration::from_millis(3);
+/// The longest time between two reports of one node.
 const IDLE_PERIOD: Duration = Duration::from_millis(80);
 
 /// How long the answer to a write is held. The client then asks again.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// What each metadata node tells the others in its region.
+/// What each metadata node tells its `audience`.
 #[derive(Serialize, Deserialize)]
 struct Gossip {
     report: Report,
+    /// The time that no read in the region is behind, which few nodes hear enough to work out.
+    visible: Time,
     /// When it was sent.
     ticket: Ticket,
     /// Within a replica set, the last ticket that came the other way. That grants a lease.
@@ -77,10 +79,11 @@ impl Tide {
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     let node = node.clone();
-    router.on_notice(move |context, Gossip { report, ticket, echo }| {
+    router.on_notice(move |context, Gossip { report, visible, ticket, echo }| {
         if let Role::Node(from) = *context.role {
             node.update_tide(|tide, sets, now| {
                 tide.mark.handle_report(from, report, sets, now);
+                tide.mark.handle_visible(visible);
                 tide.leases.handle_gossip(from, report.mark, ticket, echo, now);
             });
         }
@@ -97,10 +100,11 @@ impl Node {
 
     pub async fn follow_tide(self: Arc<Self>, high_water: Arc<dyn HighWater>) {
         let (mut applied, mut tide) = (self.host.applied(), self.tide.subscribe());
-        let (mut sent, mut due) =
-            (Report { floor: tide.borrow().floor, ..Report::default() }, Instant::now());
-        loop {
-            let mut report = Report { safe: self.safe_time(), ..sent };
+        let mut report = Report { floor: tide.borrow().floor, ..Report::default() };
+        let (mut sent, mut due) = (None, Instant::now());
+        for round in self.id.0 as usize.. {
+            applied.mark_unchanged();
+            report.safe = self.safe_time();
             self.update_tide(|tide, sets, now| {
                 tide.mark.handle_report(self.id, report, sets, now);
                 // Whatever this node reports, its next process must know, on any disk.
@@ -110,12 +114,13 @@ impl Node {
                 report.covered = tide.leases.covered(report.mark, now);
                 tide.mark.handle_report(self.id, report, sets, now);
             });
-            tide.mark_unchanged();
-            if report != sent || Instant::now() >= due {
-                self.gossip(report);
-                (sent, due) = (report, Instant::now() + IDLE_PERIOD);
-                sleep(BUSY_PERIOD).await;
+            let news = (report, tide.borrow_and_update().mark.visible());
+            if sent != Some(news) || Instant::now() >= due {
+                self.gossip(news, round);
+                (sent, due) = (Some(news), Instant::now() + IDLE_PERIOD);
             }
+            // With no rest here, every entry that is applied would cost a look at all the shards.
+            sleep(audience::busy_period(self.map().sets(self.region))).await;
             tokio::select! {
                 biased;
                 _ = applied.changed() => {}
@@ -125,13 +130,24 @@ impl Node {
         }
     }
 
-    fn gossip(&self, report: Report) {
-        let tide = self.tide.borrow();
-        let ticket = tide.leases.ticket(Instant::now());
-        for (node, peer) in self.peers_in(self.region).into_iter().filter(|it| it.0 != self.id) {
+    /// A node that has no mark must hear from all to find it again. And one more node hears each
+    /// round, so that the mark gets past any broken link in the end.
+    fn gossip(&self, (report, visible): (Report, Time), round: usize) {
+        let (map, tide) = (self.map(), self.tide.borrow());
+        let (sets, ticket) = (map.sets(self.region), tide.leases.ticket(Instant::now()));
+        let nodes: Vec<_> = map.nodes_in(self.region, NodeKind::Meta).map(|(id, _)| id).collect();
+        let hears = |&node: &NodeId| {
+            report.mark == Time::ZERO
+                || tide.mark.is_missed_by(node)
+                || audience::are_close(sets, [self.id, node])
+                || node == nodes[round % nodes.len()]
+        };
+        for node in nodes.iter().copied().filter(|&node| node != self.id).filter(hears) {
             // A lease says that its holder has been told of all that this node ever covered.
             let echo = tide.leases.echo_to(node).filter(|_| report.mark > Time::ZERO);
-            peer.notify(&Gossip { report, ticket, echo });
+            if let Ok(peer) = self.peer(node) {
+                peer.notify(&Gossip { report, visible, ticket, echo });
+            }
         }
     }
 

@@ -1,0 +1,72 @@
+//! Regions with several replica sets, whose nodes do not all gossip with each other.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use tidewater_lab::cluster::Shape;
+use tidewater_lab::faults::{Fault, Nemesis};
+use tidewater_lab::seed::Load;
+use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_lab::workload::Mix;
+use tidewater_protocol::NodeKind;
+use tokio::time::{Instant, sleep};
+
+use crate::{WEST, check};
+
+fn shape() -> Shape {
+    Shape { regions: 2, sets: 2, learner_sets: 4, shards: 8, ..Shape::default() }
+}
+
+#[test]
+fn every_promise_holds_under_faults() {
+    check(0..60, shape(), async |cluster| {
+        let mut kinds = Fault::value_variants().to_vec();
+        kinds.retain(|kind| !Fault::OF_BLOCKS.contains(kind) && *kind != Fault::AllClocksWrong);
+        let kinds: Vec<_> = (0..4).map(|_| cluster.world.pick(&kinds)).collect();
+        let timeout = Duration::from_secs(3);
+        let load = Load { mix: Mix::default(), clients: 4, think_ms: 100, timeout };
+        load.during(cluster, Nemesis::new(cluster).rage(&kinds, 12, Duration::from_secs(8))).await
+    });
+}
+
+#[test]
+fn writes_stay_quick_while_one_node_of_every_set_is_dead() {
+    check(0..12, shape(), async |cluster| {
+        let caller = cluster.caller(WEST).await?;
+        let slowest_of = async |names: std::ops::Range<u32>| {
+            let mut slowest = Duration::ZERO;
+            for name in names {
+                let began = Instant::now();
+                caller.must(format!("put /{name} 1")).await?;
+                slowest = slowest.max(began.elapsed());
+            }
+            Ok(slowest)
+        };
+        let usual = slowest_of(0..20).await?;
+        let map = cluster.map();
+        let dead: Vec<_> =
+            map.sets(WEST).iter().map(|set| cluster.node(cluster.world.pick(set))).collect();
+        dead.iter().for_each(|node| node.machine.stop(Death::Kill));
+        sleep(Duration::from_secs(1)).await;
+        let slowest = slowest_of(20..40).await?;
+        assert!(slowest < usual + Duration::from_millis(20), "{slowest:?} against {usual:?}");
+        dead.iter().for_each(|node| node.start());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_region_that_is_cut_off_reads_again_after_a_power_cut() {
+    check(0..8, shape(), async |cluster| {
+        cluster.caller(WEST).await?.script(&["mkdir /dir", "put /dir/file 1"]).await?;
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        let nodes = cluster.nodes(WEST, NodeKind::Meta);
+        nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        nodes.iter().for_each(|node| node.start());
+        for _ in 0..6 {
+            cluster.caller(WEST).await?.must("get /dir/file").await?;
+        }
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
