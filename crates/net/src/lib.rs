@@ -10,6 +10,7 @@
 
 mod budget;
 mod cluster_file;
+mod crowd;
 mod env;
 mod exchange;
 mod link;

@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_protocol::Role;
-use tokio::sync::watch;
 
 use crate::budget::Budget;
+use crate::crowd::Crowd;
 use crate::link::MAX_OPEN_CALLS;
 use crate::session::converse;
 use crate::{Env, Listener, Router, Task};
@@ -47,24 +47,20 @@ pub fn serve(env: &Env, address: &str, router: Router) -> io::Result<Server> {
 /// The nodes or the clients of one server.
 struct Callers {
     budget: Arc<Budget>,
-    /// Each connection holds a receiver, which counts it and tells it when the server has stopped.
-    connections: watch::Sender<()>,
+    crowd: Crowd,
 }
 
 async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<Router>) {
-    let [nodes, clients] = [(); 2].map(|()| Callers {
+    let [mut nodes, mut clients] = [usize::MAX, MAX_CLIENT_CONNECTIONS].map(|limit| Callers {
         budget: Budget::new(SERVER_CALLS, SERVER_BYTES, None),
-        connections: watch::Sender::new(()),
+        crowd: Crowd::new(limit),
     });
     loop {
         let connection = listener.accept().await;
-        let callers = match connection.role {
-            Role::Node(_) => &nodes,
-            _ if clients.connections.receiver_count() < MAX_CLIENT_CONNECTIONS => &clients,
-            _ => continue,
-        };
+        let callers =
+            if matches!(connection.role, Role::Node(_)) { &mut nodes } else { &mut clients };
+        let Some(seat) = callers.crowd.admit() else { continue };
         let budget = Budget::new(MAX_OPEN_CALLS, CONNECTION_BYTES, Some(callers.budget.clone()));
-        let stopped = callers.connections.subscribe();
-        env.spawn(converse(env.clone(), router.clone(), budget, connection, stopped));
+        env.spawn(converse(env.clone(), router.clone(), budget, connection, seat));
     }
 }

@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use tidewater_protocol::{Failure, Role, codec};
 use tokio::sync::watch;
 
 use crate::budget::{Budget, Charge};
+use crate::crowd::Seat;
 use crate::exchange::{End, Outbox, exchange};
 use crate::pulse::Pulse;
 use crate::repeats::Repeats;
@@ -29,21 +31,23 @@ const INLINE_BYTES: usize = 64 << 10;
 /// After this many answers they are sent, and other tasks get a turn.
 const ANSWERS_IN_A_TURN: usize = 128;
 
-/// Answers calls until the connection fails or the server is `stopped`, and lets those end that had begun.
+/// Answers calls until the connection fails or loses its `seat`, and lets those end that had begun.
 pub async fn converse(
     env: Env,
     router: Arc<Router>,
     budget: Arc<Budget>,
     connection: Connection,
-    mut stopped: watch::Receiver<()>,
+    seat: Seat,
 ) {
     let (outbox, role) = (Outbox::default(), Arc::new(connection.role.clone()));
     let news = router.news.clone().filter(|_| !matches!(*role, Role::Node(_)));
+    let is_used = AtomicBool::new(true);
     let mut session = Session {
         env,
         router,
         role,
         outbox: &outbox,
+        is_used: &is_used,
         repeats: Repeats::default(),
         pulse: Pulse::new(),
         waiting: Waiting::default(),
@@ -52,13 +56,13 @@ pub async fn converse(
     };
     tokio::select! {
         biased;
-        _ = stopped.changed() => {}
+        () = seat.until_dismissed(&is_used) => {}
         () = pass_on(news, &outbox) => {}
         error = exchange(connection, &outbox, &mut session) => {
             tracing::debug!(role = ?session.role, %error, "connection closed");
         }
     }
-    drop((stopped, outbox.withdraw_all()));
+    outbox.withdraw_all();
     while session.waiting.calls() > 0 {
         drop(poll_fn(|context| session.waiting.poll_next(context)).await);
         session.settle();
@@ -88,6 +92,7 @@ struct Session<'a> {
     router: Arc<Router>,
     role: Arc<Role>,
     outbox: &'a Outbox,
+    is_used: &'a AtomicBool,
     repeats: Repeats,
     pulse: Pulse,
     waiting: Waiting,
@@ -102,6 +107,7 @@ impl End for Session<'_> {
     }
 
     fn deliver(&mut self, frames: Vec<Frame>) {
+        self.is_used.store(true, Ordering::Relaxed);
         if self.pulse.is_due(&frames) {
             self.outbox.push(Frame::empty(FrameKind::Pong, 0));
         }
