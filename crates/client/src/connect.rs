@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use tidewater_net::{ClusterFile, Env, Peer, Peers};
 use tidewater_protocol::node::{Hello, Welcome};
@@ -94,10 +95,22 @@ impl Client {
         Ok(client)
     }
 
+    /// Opens the connections that reads will take, and learns who leads each group, so that no call
+    /// has to wait for either.
+    pub async fn connect_ahead(&self) -> Result<()> {
+        let map = self.map();
+        let one_of_each_set = map.shards.all().take(map.sets(self.region()).len());
+        try_join_all(one_of_each_set.map(|shard| self.greet(shard.into()))).await.map(drop)
+    }
+
     /// Asks a node for the newest map that it has, and for the time.
     pub async fn refresh_map(&self) -> Result<()> {
+        self.greet(GroupId::Coordinator).await
+    }
+
+    async fn greet(&self, group: GroupId) -> Result<()> {
         let asked = Instant::now();
-        let welcome = self.call_replica(GroupId::Coordinator, &self.hello()).await?;
+        let welcome = self.call_replica(group, &self.hello()).await?;
         self.learn(welcome, asked);
         Ok(())
     }

@@ -26,9 +26,12 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// The least time between two refreshes of the map that failures set off.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
-/// A client that makes calls asks for the map this often. Nodes announce a new one only to those
-/// who are connected at that moment.
-const MAP_AGES: Duration = Duration::from_secs(1);
+/// Nodes announce a new map only to those who are connected at that moment. So a client asks for it
+/// after a rest of this length, in which its connections may have closed unnoticed.
+const REST: Duration = Duration::from_secs(1);
+
+/// One that never rests asks this often.
+const MAP_AGES: Duration = Duration::from_secs(15);
 
 pub(crate) struct Routing {
     pub cluster: ClusterId,
@@ -52,6 +55,7 @@ struct State {
     known: HashMap<NodeId, Peer>,
     refreshes: usize,
     last_refresh: Option<Instant>,
+    last_used: Instant,
 }
 
 /// Where one attempt goes.
@@ -88,6 +92,7 @@ impl Routing {
             known: HashMap::default(),
             refreshes: 0,
             last_refresh: None,
+            last_used: Instant::now(),
         });
         let routing =
             Routing { cluster, region, shards, affinity, seeds, connected: Instant::now(), state };
@@ -123,7 +128,7 @@ impl Routing {
 
     pub fn choose(&self, peers: &Peers, purpose: Purpose, group: GroupId, now: Instant) -> Route {
         let mut state = self.state.lock();
-        let State { map, leaders, shunned, known, last_refresh, .. } = &mut *state;
+        let State { map, leaders, shunned, known, last_refresh, last_used, .. } = &mut *state;
         let mut peer_of = |node: NodeId| match known.entry(node) {
             Entry::Occupied(entry) => Some(entry.get().clone()),
             Entry::Vacant(entry) => {
@@ -153,7 +158,8 @@ impl Routing {
             peer,
             replicas: replicas.len(),
             to_probe,
-            is_map_old: now - last_refresh.unwrap_or(self.connected) >= MAP_AGES,
+            is_map_old: now - std::mem::replace(last_used, now) >= REST
+                || now - last_refresh.unwrap_or(self.connected) >= MAP_AGES,
             node,
             is_shunned: shunned.contains_key(&node),
             leading,
