@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, stream};
-use tidewater_client::{Client, Id, Listed, Stat, Time};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_client::{Client, Id, Listed, Name, Stat, Time};
 
 use crate::fault::{Checked, Fault};
 use crate::job::World;
@@ -44,19 +44,27 @@ pub(crate) async fn audit(world: &World, client: &Client) -> Vec<Fault> {
 async fn list_all(world: &World, client: &Client) -> Checked<(Client, Present)> {
     client.sync().await.map_err(Fault::Failed)?;
     let snapshot = client.snapshot().await.map_err(Fault::Failed)?;
-    let listings: Vec<_> = world.directories.iter().map(|path| snapshot.list(path)).collect();
-    let mut listings =
-        stream::iter(listings).buffered(PARALLEL_CALLS).zip(stream::iter(&world.directories));
-    let mut present = Present::new();
-    while let Some((listing, path)) = listings.next().await {
-        for (name, listed) in listing.map_err(|error| Fault::of(error, path))?.entries {
-            if name.as_bytes().starts_with(world.tag.as_bytes()) {
-                present.insert(format!("{path}/{name}"), listed);
+    let listings: Vec<_> =
+        world.directories.iter().map(|path| list_own(&snapshot, path, &world.tag)).collect();
+    let listings = stream::iter(listings).buffer_unordered(PARALLEL_CALLS);
+    let present = listings.try_concat().await?;
+    Ok((snapshot, present))
+}
+
+/// What has `tag` before its name. That is a small stretch of a directory that many parts share.
+async fn list_own(snapshot: &Client, path: &str, tag: &str) -> Checked<Present> {
+    let (mut present, mut after) = (Present::new(), Name::new(tag).ok());
+    while let Some(last) = after.take() {
+        let page = snapshot.list_page(path, Some(last)).await.map_err(|e| Fault::of(e, path))?;
+        for (name, listed) in page.entries {
+            if !name.as_bytes().starts_with(tag.as_bytes()) {
+                return Ok(present);
             }
+            present.insert(format!("{path}/{name}"), listed);
+            after = page.more.then_some(name);
         }
     }
-    drop(listings);
-    Ok((snapshot, present))
+    Ok(present)
 }
 
 /// Takes out of `present` all that one ledger accounts for.

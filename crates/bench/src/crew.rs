@@ -44,7 +44,8 @@ impl Crew {
         };
         let settings = names.iter().map(|name| Settings::new(cluster, Some(name), plan.timeout));
         let clients = plan.part.of(plan.clients as u64).count();
-        let threads = std::thread::available_parallelism()?.get().min(clients);
+        let threads =
+            plan.threads.map_or_else(std::thread::available_parallelism, Ok)?.get().min(clients);
         Ok(Crew {
             settings: settings.collect::<Result<_, _>>()?,
             threads: (0..threads).map(|_| Thread::start(cluster)).collect::<Result<_, _>>()?,

@@ -1,10 +1,11 @@
 //! The jobs of one process, and which call each makes next.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -24,6 +25,9 @@ use crate::workload::{Mix, Op};
 
 /// What a job has in each pool at the start, so that it can move and remove from its first call.
 const MIN_STOCK: usize = 4;
+
+/// The most that is being put in stock at once, among all parts.
+const STOCK_IN_FLIGHT: usize = 16_384;
 
 /// If directories are moved, one stat in so many is of a file in one of them.
 const STATS_PER_ROAMING: u32 = 100;
@@ -75,21 +79,27 @@ pub(crate) async fn prepare(
         Arc::new(Job { world, client, index, key, calls, serials, published })
     });
     let jobs: Vec<_> = jobs.collect();
-    // The fewer the jobs, the more each makes at once.
+    // The fewer the jobs, the more each makes at once. All parts together must not swamp the coordinator.
     let in_flight = FILES_IN_FLIGHT.div_ceil(jobs.len());
-    let stocked = hands.iter().zip(&jobs).map(|(hand, job)| {
-        let job = job.clone();
-        let make = move |_, pool| job.clone().stock(pool);
-        share_out(std::slice::from_ref(hand), in_flight, stock_of(plan).into_iter(), make)
-    });
-    try_join_all(stocked).await?;
+    let jobs_at_once = (STOCK_IN_FLIGHT * jobs.len() / plan.clients).div_ceil(in_flight).max(1);
+    let stock = |(hand, job): (&Hand, &Arc<Job>)| {
+        let (hand, job, stock) = (hand.clone(), job.clone(), stock_of(plan));
+        async move {
+            let client = hand.client.clone();
+            hand.spawn(async move { client.connect_ahead().await }).await?;
+            let make = move |_, pool| job.clone().stock(pool);
+            share_out(&[hand], in_flight, stock.into_iter(), make).await
+        }
+    };
+    let stocked: Vec<_> = hands.iter().zip(&jobs).map(stock).collect();
+    stream::iter(stocked).buffer_unordered(jobs_at_once).try_collect::<()>().await?;
     Ok(jobs)
 }
 
 /// Lets every client see all that has been made, in whichever region it is.
 async fn sync(hands: &[Hand]) -> client::Result<()> {
-    let sync = |client: Client| async move { client.sync().await };
-    try_join_all(hands.iter().map(|hand| hand.spawn(sync(hand.client.clone())))).await.map(drop)
+    let one_in_each: BTreeMap<_, _> = hands.iter().map(|hand| (&hand.region, hand)).collect();
+    try_join_all(one_in_each.values().map(|hand| hand.client.sync())).await.map(drop)
 }
 
 /// A pool for each thing that a job is to begin with.

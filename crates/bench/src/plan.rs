@@ -1,5 +1,6 @@
 //! How a workload is run: for how long, by how many, and which part of that is this process's.
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
@@ -42,6 +43,8 @@ pub struct Plan {
     pub region: Option<String>,
     /// How long each call goes on trying.
     pub timeout: Duration,
+    /// How many threads make this process's calls. The default is one for each core.
+    pub threads: Option<NonZeroUsize>,
     /// This process's part.
     pub part: Part,
     /// What to do, if not everything.
@@ -105,6 +108,7 @@ impl Plan {
             rate: None,
             region: None,
             timeout: Duration::from_secs(30),
+            threads: None,
             part: Part::WHOLE,
             only: None,
             start_at: None,

@@ -56,8 +56,7 @@ impl Job {
 
     pub(crate) async fn list(&self, dice: &mut SmallRng) -> Checked {
         let (tree, directory) = (&self.world.tree, self.world.tree.pick_directory(dice));
-        let (path, files) =
-            (tree.directory_path(directory), tree.files_in(directory..directory + 1));
+        let (path, files) = (tree.directory_path(directory), tree.files_in(directory));
         let page =
             self.client.list_page(&path, None).await.map_err(|error| Fault::of(error, &path))?;
         let (listed, held) = (page.entries.len() as u64, files.end - files.start);

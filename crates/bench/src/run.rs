@@ -62,7 +62,9 @@ async fn load(
     jobs: &[Arc<Job>],
     progress: &Progress,
 ) -> Result<Vec<Report>, Error> {
-    let begin = Instant::now() + until_start(plan)?;
+    let to_spare = until_start(plan)?;
+    tracing::info!(?to_spare, "the jobs are ready");
+    let begin = Instant::now() + to_spare;
     let window = begin + plan.warm_up()..begin + plan.warm_up() + plan.duration;
     let (mut meters, mut loops) = (BTreeMap::new(), Vec::new());
     for ((hand, job), number) in hands.iter().zip(jobs).zip(plan.part.of(plan.clients as u64)) {

@@ -1,9 +1,11 @@
 //! Making the tree, or this part's share of it.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
+use parking_lot::Mutex;
 use tidewater_client::{self as client, Client, DirId};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -16,7 +18,8 @@ use crate::{Error, Phase, Plan, Progress};
 pub(crate) const DIRECTORY_MODE: u16 = 0o755;
 
 const CLIENTS: usize = 8;
-pub(crate) const DIRECTORIES_IN_FLIGHT: usize = 256;
+const BATCH_DIRECTORIES: usize = 2048;
+const DIRECTORIES_IN_FLIGHT: usize = 256;
 pub(crate) const FILES_IN_FLIGHT: usize = 2048;
 
 /// Bounds the bytes being written. A file takes a unit for each 512 KiB, up to a writer's worth.
@@ -32,46 +35,52 @@ struct SetUp {
     tree: Arc<Tree>,
     pattern: Arc<Pattern>,
     progress: Progress,
-    first_directory: u64,
-    /// The id of each of this part's directories.
-    directories: Vec<OnceLock<DirId>>,
+    hands: Vec<Hand>,
+    files_in_flight: usize,
     units: Semaphore,
 }
 
+/// Directories that have been made, each with its number.
+type Made = Vec<(u64, DirId)>;
+
 /// Makes the tree from the first of the run's regions.
+///
+/// A part takes whole families of siblings, so that no two parts make the same parent. Only the
+/// coordinator can make directories, so it goes on with the next batch while the shards fill the last.
 pub(crate) async fn set_up(
     crew: &Crew,
     plan: &Plan,
     (tree, pattern): (&Arc<Tree>, &Arc<Pattern>),
     progress: &Progress,
 ) -> Result<(), Error> {
-    let hands = crew.hire(std::iter::repeat_n(0, CLIENTS)).await?;
-    let directories = plan.part.of(tree.directories());
     let set_up = Arc::new(SetUp {
         tree: tree.clone(),
         pattern: pattern.clone(),
         progress: progress.clone(),
-        first_directory: directories.start,
-        directories: directories.clone().map(|_| OnceLock::new()).collect(),
+        hands: crew.hire(std::iter::repeat_n(0, CLIENTS)).await?,
+        files_in_flight: plan.in_flight.unwrap_or(0).max(FILES_IN_FLIGHT),
         units: Semaphore::new(UNITS_IN_FLIGHT),
     });
+    let families = plan.part.of(tree.families());
 
-    progress.begin(Phase::MakingDirectories, directories.end - directories.start);
+    progress.begin(Phase::MakingDirectories, 0);
     for level in 0..tree.levels() {
-        let paths = directories.clone().map(|directory| tree.ancestor(directory, level));
-        make_directories(&hands, paths.collect()).await?;
+        let paths = families.clone().map(|family| tree.ancestor(family, level));
+        make_directories(&set_up.hands, paths.collect()).await?;
     }
-    let (maker, files) = (set_up.clone(), tree.files_in(directories.clone()));
-    let make = move |client, directory| maker.clone().make_directory(client, directory);
-    share_out(&hands, DIRECTORIES_IN_FLIGHT, directories, make).await?;
-
-    progress.begin(Phase::MakingFiles, files.end - files.start);
-    let make = move |client, file| set_up.clone().make_file(client, file);
-    share_out(&hands, FILES_IN_FLIGHT, files, make).await?;
+    let directories: Vec<_> = families.flat_map(|family| tree.members(family)).collect();
+    let files = directories.iter().map(|&directory| tree.files_in(directory).count() as u64);
+    progress.begin(Phase::MakingFiles, files.sum());
+    let mut made = Made::new();
+    for batch in directories.chunks(BATCH_DIRECTORIES) {
+        (made, ()) = try_join(set_up.make_batch(batch.to_vec()), set_up.fill(made)).await?;
+    }
+    set_up.fill(made).await?;
 
     progress.begin(Phase::Copying, 0);
-    if hands[0].client.map().regions.len() > 1 {
-        wait_for_copies(&hands[0].client).await?;
+    let client = &set_up.hands[0].client;
+    if client.map().regions.len() > 1 {
+        wait_for_copies(client).await?;
     }
     Ok(())
 }
@@ -88,19 +97,35 @@ pub(crate) async fn make_directories(
 }
 
 impl SetUp {
-    fn id_of(&self, directory: u64) -> &OnceLock<DirId> {
-        &self.directories[(directory - self.first_directory) as usize]
+    async fn make_batch(&self, directories: Vec<u64>) -> client::Result<Made> {
+        let made = Arc::new(Mutex::new(Made::new()));
+        let (tree, list) = (self.tree.clone(), made.clone());
+        let make = move |client: Client, directory| {
+            let (path, list) = (tree.directory_path(directory), list.clone());
+            async move {
+                let id = client.make_dir(path, DIRECTORY_MODE).await?.value;
+                list.lock().push((directory, id));
+                Ok::<_, client::Error>(())
+            }
+        };
+        share_out(&self.hands, DIRECTORIES_IN_FLIGHT, directories.into_iter(), make).await?;
+        Ok(std::mem::take(&mut made.lock()))
     }
 
-    async fn make_directory(self: Arc<Self>, client: Client, directory: u64) -> client::Result<()> {
-        let made = client.make_dir(self.tree.directory_path(directory), DIRECTORY_MODE).await?;
-        self.id_of(directory).get_or_init(|| made.value);
-        self.progress.step();
-        Ok(())
+    async fn fill(self: &Arc<Self>, directories: Made) -> client::Result<()> {
+        let files_of = |(directory, id)| self.tree.files_in(directory).map(move |file| (id, file));
+        let (files, set_up): (Vec<_>, _) =
+            (directories.into_iter().flat_map(files_of).collect(), self.clone());
+        let make = move |client, (id, file)| set_up.clone().make_file(client, id, file);
+        share_out(&self.hands, self.files_in_flight, files.into_iter(), make).await
     }
 
-    async fn make_file(self: Arc<Self>, client: Client, file: u64) -> client::Result<()> {
-        let directory = *self.id_of(self.tree.directory_of(file)).get().expect("it has been made");
+    async fn make_file(
+        self: Arc<Self>,
+        client: Client,
+        directory: DirId,
+        file: u64,
+    ) -> client::Result<()> {
         let (name, mark) = (Tree::name(file), self.tree.mark(file));
         let units = mark.size.div_ceil(UNIT_BYTES).min(MAX_UNITS_PER_FILE);
         let _units = match units {

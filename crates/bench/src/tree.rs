@@ -89,8 +89,17 @@ impl Tree {
         self.spec.files / self.spec.files_with_contents.max(1)
     }
 
-    pub fn files_in(&self, directories: Range<u64>) -> Range<u64> {
-        self.firsts[directories.start as usize]..self.firsts[directories.end as usize]
+    /// How many parents the directories that hold files have. Each goes by its first child's number.
+    pub fn families(&self) -> u64 {
+        self.fan_out.saturating_pow(self.levels() - 1).min(self.directories())
+    }
+
+    pub fn members(&self, family: u64) -> impl Iterator<Item = u64> + use<> {
+        (family..self.directories()).step_by(self.families() as usize)
+    }
+
+    pub fn files_in(&self, directory: u64) -> Range<u64> {
+        self.firsts[directory as usize]..self.firsts[directory as usize + 1]
     }
 
     pub fn directory_of(&self, file: u64) -> u64 {
@@ -199,6 +208,19 @@ mod tests {
         assert!((370..430).contains(&widths[widths.len() * 99 / 100]));
         let directories = (0..tree.directories()).map(|directory| tree.directory_path(directory));
         assert_eq!(directories.collect::<BTreeSet<_>>().len(), widths.len());
+    }
+
+    #[test]
+    fn each_directory_is_in_the_family_of_its_parent_and_no_other() {
+        let tree = tree(MAIN, 0.1);
+        let parent = |directory| tree.ancestor(directory, tree.levels() - 1);
+        let mut members = Vec::new();
+        for family in 0..tree.families() {
+            assert!(tree.members(family).all(|member| parent(member) == parent(family)));
+            members.extend(tree.members(family));
+        }
+        members.sort_unstable();
+        assert!(members.into_iter().eq(0..tree.directories()));
     }
 
     #[test]

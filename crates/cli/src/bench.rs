@@ -1,5 +1,6 @@
 //! The benchmarks.
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -96,6 +97,9 @@ struct Spread {
     /// Do the Ith of N shares of the tree, the clients and the rate
     #[arg(long, value_name = "I/N", requires = "only")]
     part: Option<Part>,
+    /// Threads of this process, if several share a machine [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
     /// When to begin the load, in RFC 3339
     #[arg(long, value_name = "TIME")]
     start_at: Option<Timestamp>,
@@ -152,6 +156,7 @@ impl Load {
             rate,
             region: options.region.clone().filter(|name| !name.is_empty()),
             timeout: options.timeout,
+            threads: spread.threads,
             part: spread.part.unwrap_or(Part::WHOLE),
             only: spread.only.map(|only| match only {
                 Only::SetUp => Stage::SetUp,
