@@ -69,7 +69,8 @@ pub trait Log: Send + Sync {
     fn recover(&self) -> Result<Recovered, Fault>;
 
     /// Entries from the start of `indexes`, until they have reached `max_bytes`. It stops early,
-    /// perhaps with none, at one that is gone or damaged.
+    /// perhaps with none, at one that is gone or damaged. Damage can also bring back an entry that
+    /// was replaced, so the caller must check terms.
     fn read(
         &self,
         group: GroupId,
@@ -81,8 +82,8 @@ pub trait Log: Send + Sync {
     /// runs at a time.
     fn write(&self, write: LogWrite) -> Result<(), Fault>;
 
-    /// Reclaims space, and names the groups whose oldest entries are in the way of that.
-    fn tidy(&self) -> Result<Vec<GroupId>, Fault>;
+    /// Reclaims space, and names the last entry of each group that is in the way of that.
+    fn tidy(&self) -> Result<Vec<(GroupId, u64)>, Fault>;
 }
 
 /// Names one write to a node's log, among all that it ever makes.

@@ -39,8 +39,8 @@ pub enum Job {
 /// The result of the [`Job`] at the same place.
 pub enum Done {
     LogWritten,
-    /// These groups should cut their logs.
-    LogTidied(Vec<GroupId>),
+    /// These groups should cut their logs that far.
+    LogTidied(Vec<(GroupId, u64)>),
     Fetched(Vec<(Fetch, Vec<Entry>)>),
     Flushed(Vec<Changes>),
     Discarded,

@@ -164,7 +164,7 @@ impl Log for Tenant {
         Ok(())
     }
 
-    fn tidy(&self) -> Result<Vec<GroupId>, Fault> {
+    fn tidy(&self) -> Result<Vec<(GroupId, u64)>, Fault> {
         Ok(Vec::new())
     }
 }

@@ -176,9 +176,9 @@ impl<M: Machine> Node<M> {
             Done::Discarded => {}
             Done::LogTidied(crowding) => {
                 self.schedule.is_tidying = false;
-                for group in crowding {
+                for (group, index) in crowding {
                     if let Some((replica, _)) = self.wake(group) {
-                        replica.halve_log();
+                        replica.cut_log(index);
                     }
                 }
             }

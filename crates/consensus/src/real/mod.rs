@@ -16,6 +16,7 @@ use tidewater_protocol::{ClusterId, NodeId};
 use tidewater_store::{DiskStore, Fault, Trouble, Ward};
 
 use crate::Disks;
+pub use log::{FileLog, Ring};
 
 /// The version of all that a data directory holds.
 const FORMAT: u32 = 4;
@@ -50,7 +51,7 @@ pub fn open(
     let [log, store] = wards(directory);
     let disks = Disks {
         store: Arc::new(DiskStore::open(store, cache_bytes)?),
-        log: Arc::new(log::FileLog::open(log, lock)?),
+        log: Arc::new(FileLog::open(log, lock, Ring::default())?),
         high_water: Arc::new(high_water::SharedMemory::open(cluster, node)?),
     };
     File::open(directory).and_then(|entries| entries.sync_all()).map_err(at(directory))?;

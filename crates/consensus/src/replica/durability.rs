@@ -184,13 +184,8 @@ impl<M: Machine> Replica<M> {
         Ok(())
     }
 
-    /// The log as a whole has grown too large.
-    pub fn halve_log(&mut self) {
-        self.cut_log(self.tail().cut().index.midpoint(self.durability.flushed_index));
-    }
-
     /// Cuts the log, but only behind a synced state, and not past a snapshot that is being sent.
-    pub(super) fn cut_log(&mut self, index: u64) {
+    pub fn cut_log(&mut self, index: u64) {
         let sent = self.uploads.values().map(|upload| upload.index());
         let done = self.durability.flushed_index.min(self.done_index());
         let index = sent.fold(index.min(done), Ord::min);

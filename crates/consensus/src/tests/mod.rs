@@ -10,6 +10,7 @@ mod random;
 mod reads;
 mod real_disks;
 mod real_hosts;
+mod real_log;
 mod script;
 mod seals;
 mod slow_disks;

@@ -65,7 +65,7 @@ impl Drop for Site {
     }
 }
 
-fn files_under(path: &Path) -> Vec<PathBuf> {
+pub fn files_under(path: &Path) -> Vec<PathBuf> {
     let Ok(entries) = fs::read_dir(path) else { return vec![path.to_owned()] };
     let mut files: Vec<_> = entries.flat_map(|entry| files_under(&entry.unwrap().path())).collect();
     files.sort();
@@ -169,18 +169,6 @@ fn a_flipped_bit_in_the_log_makes_it_old_or_short_and_never_wrong() {
         assert_eq!(recovered.header, recovered.records.first().map(|(_, record)| record.clone()));
         assert!(recovered.header.is_none_or(|header| written.iter().any(|e| e.data == header)));
     }
-}
-
-#[test]
-fn a_log_in_which_one_group_has_gone_back_is_set_aside() {
-    let site = Site::new(NodeId(1));
-    write(&site.open().unwrap(), true, &[entry(2, 1), entry(3, 1)], 2);
-    let dir = site.path().join("log").to_str().unwrap().into();
-    let engine = raft_engine::Engine::open(raft_engine::Config { dir, ..Default::default() });
-    let mut batch = raft_engine::LogBatch::default();
-    batch.put(FIRST.number().into(), b"r".to_vec(), text(2).into()).unwrap();
-    engine.unwrap().write(&mut batch, true).unwrap();
-    assert_eq!(site.open().unwrap().log.recover().unwrap().header, None);
 }
 
 #[test]

@@ -1,0 +1,233 @@
+//! The real log: a ring of files, called *segments*, that are written over again and again.
+//!
+//! A write is one frame and one `fdatasync`. On blocks that have been written before, that sync has
+//! no metadata to wait for, so segments are filled with zeros in advance and are seldom removed.
+//!
+//! The first frame of a segment speaks of every group. So the newest segment alone says what the log
+//! is, and the others only hold entries. Nothing is ever moved: a segment is free once its entries
+//! have been cut. Damage in the newest segment looks like a torn write, and makes the log an old one,
+//! which the high-water mark or the other voters will show.
+
+mod frame;
+mod index;
+mod segment;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_protocol::GroupId;
+use tidewater_store::{Fault, Trouble, Ward};
+
+use crate::{Entry, Log, LogWrite, Recovered};
+use frame::{Frame, Sequence};
+use index::Index;
+use segment::{Segment, Writer};
+
+/// The sizes of a log.
+#[derive(Debug, Clone, Copy)]
+pub struct Ring {
+    /// A segment is left once it is this long.
+    pub segment_bytes: u64,
+    /// While more than this many are in use, groups are told to cut their oldest entries.
+    pub segments: usize,
+}
+
+impl Default for Ring {
+    fn default() -> Ring {
+        Ring { segment_bytes: 8 << 20, segments: 32 }
+    }
+}
+
+/// The most segments that are filled with zeros at once.
+const MAX_SPARES: u64 = 8;
+
+pub struct FileLog {
+    directory: PathBuf,
+    ring: Ring,
+    ward: Ward,
+    /// Held through a write. There is none before the first, so nothing ever follows a torn frame.
+    writer: Mutex<Option<Writer>>,
+    /// Held only briefly.
+    state: Mutex<State>,
+    /// The data directory's lock, which must outlast the files.
+    _lock: File,
+}
+
+#[derive(Default)]
+struct State {
+    /// Of all that has been synced.
+    index: Index,
+    used: BTreeMap<Sequence, Arc<Segment>>,
+    free: Vec<Arc<Segment>>,
+    /// The highest name of a file.
+    last_name: u64,
+    /// Since the last tidying.
+    written_bytes: u64,
+}
+
+impl FileLog {
+    pub fn open(ward: Ward, lock: File, ring: Ring) -> Result<FileLog, Fault> {
+        let (directory, state) = ward.open(|it| Ok((it.to_owned(), State::recover(it)?)))?;
+        Ok(FileLog { directory, ring, ward, writer: None.into(), state: state.into(), _lock: lock })
+    }
+
+    fn fault(&self, error: io::Error) -> Fault {
+        self.ward.report(error.into())
+    }
+
+    fn append(&self, write: LogWrite) -> io::Result<()> {
+        let mut kept = self.writer.lock();
+        let (mut writer, is_first) = match kept.take() {
+            Some(writer) if writer.offset < self.ring.segment_bytes => (writer, false),
+            _ => (self.next_writer()?, true),
+        };
+        let outline = self.state.lock().index.outline(&write, is_first);
+        let (segment, sequence, offset) = (writer.segment.clone(), writer.sequence, writer.offset);
+        let frame = writer.append(outline, write.groups.iter().flat_map(|it| &it.entries))?;
+
+        let mut state = self.state.lock();
+        state.written_bytes += frame.bytes.len() as u64;
+        state.index.add(frame, offset).ok_or(io::ErrorKind::InvalidInput)?;
+        state.used.entry(sequence).or_insert(segment);
+        *kept = Some(writer);
+        Ok(())
+    }
+
+    fn next_writer(&self) -> io::Result<Writer> {
+        let mut state = self.state.lock();
+        state.release();
+        let (sequence, free) = (state.newest() + 1, state.free.pop());
+        drop(state);
+        Ok(Writer::new(free.map_or_else(|| self.create(0), Ok)?, sequence))
+    }
+
+    fn create(&self, zero_bytes: u64) -> io::Result<Arc<Segment>> {
+        let mut state = self.state.lock();
+        state.last_name += 1;
+        let path = self.directory.join(state.last_name.to_string());
+        drop(state);
+        Segment::create(path, zero_bytes).map(Arc::new)
+    }
+
+    /// Has enough free segments for writing at twice the recent pace, and no more than fit the ring.
+    fn stock_up(&self) -> io::Result<()> {
+        let mut state = self.state.lock();
+        state.release();
+        let recent_bytes = std::mem::take(&mut state.written_bytes);
+        let wanted = MAX_SPARES.min((2 * recent_bytes).div_ceil(self.ring.segment_bytes)) as usize;
+        let room = wanted.max(self.ring.segments.saturating_sub(state.used.len()));
+        let free = state.free.len();
+        let surplus = state.free.split_off(free.min(room + MAX_SPARES as usize));
+        drop(state);
+        surplus.iter().try_for_each(|segment| fs::remove_file(&segment.path))?;
+        for _ in free..wanted {
+            let spare = self.create(self.ring.segment_bytes)?;
+            self.state.lock().free.push(spare);
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    fn recover(directory: &Path) -> Result<State, Trouble> {
+        fs::create_dir_all(directory)?;
+        let (mut state, mut found) = (State::default(), Vec::new());
+        for file in fs::read_dir(directory)? {
+            let path = file?.path();
+            let name = path.file_name().and_then(|name| name.to_str()?.parse::<u32>().ok());
+            let Some(name) = name else { continue };
+            state.last_name = state.last_name.max(name.into());
+            let segment = Segment::open(path)?;
+            found.push((segment.claimed_sequence()?, Arc::new(segment)));
+        }
+        found.sort_by_key(|(sequence, _)| *sequence);
+        for (sequence, segment) in found {
+            if state.replay(&fs::read(&segment.path)?)? {
+                state.used.insert(sequence, segment);
+            } else {
+                state.free.push(segment);
+            }
+        }
+        if !state.index.is_whole() {
+            return Err(Trouble::damage("some entries are missing"));
+        }
+        // What a killed process wrote last is about to be relied on.
+        state.used.values().next_back().map(|newest| newest.file.sync_data()).transpose()?;
+        Ok(state)
+    }
+
+    /// Adds the frames of one segment, and returns whether it has any.
+    fn replay(&mut self, bytes: &[u8]) -> Result<bool, Trouble> {
+        let (mut offset, mut checksum) = (0, 0);
+        while let Some(frame) = Frame::decode(&bytes[offset..], checksum) {
+            let start = offset as u64;
+            (offset, checksum) = (offset + frame.bytes.len(), frame.checksum);
+            self.index
+                .add(frame, start)
+                .ok_or_else(|| Trouble::damage("a frame makes no sense"))?;
+        }
+        Ok(offset > 0)
+    }
+
+    fn newest(&self) -> Sequence {
+        self.used.last_key_value().map_or(0, |(&sequence, _)| sequence)
+    }
+
+    /// Frees the segments that hold no entry any more, except for the newest.
+    fn release(&mut self) {
+        let spans: BTreeSet<_> = self.index.spans().collect();
+        let is_needed = |it| spans.iter().any(|&(first, last)| (first..=last).contains(&it));
+        let needless = self.used.extract_if(..self.newest(), |&sequence, _| !is_needed(sequence));
+        self.free.extend(needless.map(|(_, segment)| segment));
+    }
+}
+
+impl Log for FileLog {
+    fn recover(&self) -> Result<Recovered, Fault> {
+        Ok(self.state.lock().index.recovered())
+    }
+
+    fn read(&self, group: GroupId, indexes: Range<u64>, max: usize) -> Result<Vec<Entry>, Fault> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in indexes {
+            let state = self.state.lock();
+            let Some(place) = state.index.place(group, index) else { break };
+            let Some(segment) = state.used.get(&place.sequence).cloned() else { break };
+            drop(state);
+            let mut stored = vec![0; place.size_bytes.get() as usize];
+            let read = segment.file.read_exact_at(&mut stored, place.offset.into());
+            read.map_err(|error| self.fault(error))?;
+            let Some(entry) = place.entry(index, stored.into()) else {
+                tracing::error!(%group, index, "an entry is damaged, or has just been cut");
+                break;
+            };
+            bytes += entry.data.len();
+            entries.push(entry);
+            if bytes >= max {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    fn write(&self, write: LogWrite) -> Result<(), Fault> {
+        self.append(write).map_err(|error| self.fault(error))
+    }
+
+    fn tidy(&self) -> Result<Vec<(GroupId, u64)>, Fault> {
+        self.stock_up().map_err(|error| self.fault(error))?;
+        let state = self.state.lock();
+        // A quarter goes at once, since every cut costs a write.
+        let (used, kept) = (state.used.len(), self.ring.segments - self.ring.segments / 4);
+        let last_to_go = state.used.keys().rev().nth(kept).filter(|_| used > self.ring.segments);
+        Ok(last_to_go
+            .map(|&sequence| state.index.last_entries_through(sequence))
+            .unwrap_or_default())
+    }
+}

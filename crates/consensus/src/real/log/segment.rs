@@ -1,0 +1,71 @@
+//! One file of the log.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use super::frame::{self, Frame, Outline, Sequence};
+use crate::Entry;
+
+/// Zeros are written in pieces, since the kernel would keep a larger write in larger pages.
+const ZEROS: &[u8] = &[0; 64 << 10];
+
+pub struct Segment {
+    pub path: PathBuf,
+    pub file: File,
+}
+
+impl Segment {
+    pub fn open(path: PathBuf) -> io::Result<Segment> {
+        Ok(Segment { file: OpenOptions::new().read(true).write(true).open(&path)?, path })
+    }
+
+    /// A new file that will survive a power cut, with at least so many zeros.
+    pub fn create(path: PathBuf, zero_bytes: u64) -> io::Result<Segment> {
+        let mut file = File::create_new(&path)?;
+        (0..zero_bytes).step_by(ZEROS.len()).try_for_each(|_| file.write_all(ZEROS))?;
+        file.sync_all()?;
+        File::open(path.parent().unwrap_or(&path))?.sync_all()?;
+        Ok(Segment { path, file })
+    }
+
+    /// Where its first frame, which may be damaged, says that it comes among the segments.
+    pub fn claimed_sequence(&self) -> io::Result<Sequence> {
+        let mut head = [0; frame::HEAD_BYTES];
+        match self.file.read_exact_at(&mut head, 0) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(0),
+            read => read.map(|()| frame::sequence_in(&head)),
+        }
+    }
+}
+
+/// Fills a segment from its start.
+pub struct Writer {
+    pub segment: Arc<Segment>,
+    pub sequence: Sequence,
+    pub offset: u64,
+    /// Of the last frame.
+    checksum: u64,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    pub fn new(segment: Arc<Segment>, sequence: Sequence) -> Writer {
+        Writer { segment, sequence, offset: 0, checksum: 0, buffer: Vec::new() }
+    }
+
+    /// Writes and syncs a frame.
+    pub fn append<'a>(
+        &mut self,
+        outline: Outline,
+        entries: impl Iterator<Item = &'a Entry>,
+    ) -> io::Result<Frame<'_>> {
+        let frame = Frame::encode(&mut self.buffer, self.checksum, self.sequence, outline, entries);
+        self.segment.file.write_all_at(frame.bytes, self.offset)?;
+        self.segment.file.sync_data()?;
+        (self.offset, self.checksum) = (self.offset + frame.bytes.len() as u64, frame.checksum);
+        Ok(frame)
+    }
+}
