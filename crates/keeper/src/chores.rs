@@ -22,7 +22,7 @@ use crate::keeper::{Keeper, Setback};
 
 /// How many new chores, and how many repeated ones, may be under way. At 150 ms a round trip that
 /// allows some thousands of small files a second on each node.
-const MAX_UNDER_WAY: usize = 1024;
+const MAX_UNDER_WAY: usize = 2048;
 
 /// How many spans of one file may be under way. They are spread over the region's couriers.
 const SPANS_AT_ONCE: usize = 32;
@@ -30,14 +30,17 @@ const SPANS_AT_ONCE: usize = 32;
 /// The most chores read from one shard in one call.
 const PAGE: u32 = 256;
 
-/// The least time between two calls for chores, so that a busy shard's come in batches.
-const READ_PAUSE: Duration = Duration::from_millis(10);
+/// The time between two calls for chores, unless more are waiting. They are far cheaper in batches, and
+/// a reader who cannot wait has its span brought at once.
+const READ_PAUSE: Duration = Duration::from_millis(250);
 
 /// How often it is worked out which shards are this node's.
 const CLAIM_PERIOD: Duration = Duration::from_millis(500);
 
-/// How often finished chores are logged. Each time costs a log entry on each shard that has any.
-const REPORT_PERIOD: Duration = Duration::from_millis(250);
+/// How often finished chores are logged. That costs a log entry on each shard that has any, so the more
+/// of this node's shards have, the nearer the pause comes to the second of these.
+const MIN_REPORT_PAUSE: Duration = Duration::from_millis(250);
+const MAX_REPORT_PAUSE: Duration = Duration::from_secs(3);
 
 /// The most chores in one such entry.
 const MAX_REPORTED: usize = 4096;
@@ -169,6 +172,7 @@ impl Follower {
                 sleep(CLAIM_PERIOD).await;
                 continue;
             };
+            let has_more = pages.iter().any(|(.., chores)| chores.len() == PAGE as usize);
             for (shard, from, chores) in pages {
                 // The shard may have been lost and claimed again meanwhile, and must then start over.
                 if let (Some(queue), Some(last)) =
@@ -179,7 +183,9 @@ impl Follower {
                 }
                 self.start(shard, chores, &self.allowances[0]).await;
             }
-            sleep(READ_PAUSE).await;
+            if !has_more {
+                sleep(READ_PAUSE).await;
+            }
         }
     }
 
@@ -274,13 +280,15 @@ impl Follower {
     async fn report(&self) {
         let Keeper { client, region, .. } = &*self.keeper;
         loop {
-            sleep(REPORT_PERIOD).await;
             let done: Vec<(ShardId, Vec<u64>)> = (self.queues.lock().iter())
                 .filter(|(_, queue)| !queue.unreported.is_empty())
                 .map(|(&shard, queue)| {
                     (shard, queue.unreported.iter().copied().take(MAX_REPORTED).collect())
                 })
                 .collect();
+            let share = done.len() as f64 / self.queues.lock().len().max(1) as f64;
+            let is_behind = done.iter().any(|(_, numbers)| numbers.len() == MAX_REPORTED);
+            let pause = if is_behind { Duration::ZERO } else { MAX_REPORT_PAUSE.mul_f64(share) };
             let log = |(shard, numbers): (ShardId, Vec<u64>)| async move {
                 let call = Upkeep { shard, task: Task::Done(*region, numbers.clone()) };
                 if client.call_leader(shard.into(), &call).await.is_ok()
@@ -290,6 +298,7 @@ impl Follower {
                 }
             };
             join_all(done.into_iter().map(log)).await;
+            sleep(pause.max(MIN_REPORT_PAUSE)).await;
         }
     }
 }

@@ -14,11 +14,11 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{ConfirmBlock, FetchBlock, Refusal, SpanId};
-use tidewater_protocol::fetch::{CopySpan, couriers};
+use tidewater_protocol::fetch::{CopySpan, couriers, is_short};
 use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{Failure, HashMap, RegionId};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::gather::Lane;
 use crate::keeper::{Keeper, Setback};
@@ -49,7 +49,12 @@ const HOLDING_AGES: Duration = Duration::from_millis(100);
 /// How often a span is offered to the disks while they say that its volume has changed.
 const STORE_ATTEMPTS: usize = 4;
 
+/// Trips for short spans that no reader waits for make their calls on this beat. Then the calls to one
+/// node share a packet and a wake-up, and the writes to one disk share its syncs.
+const STEP: Duration = Duration::from_millis(25);
+
 pub struct Courier {
+    first_step: Instant,
     trips: Mutex<HashMap<SpanId, Trip>>,
     kept: Mutex<VecDeque<(Instant, Arc<CodedSpan>)>>,
     backlog_bytes: Semaphore,
@@ -95,6 +100,7 @@ impl Holding {
 impl Courier {
     pub fn new() -> Courier {
         Courier {
+            first_step: Instant::now(),
             trips: Mutex::default(),
             kept: Mutex::default(),
             backlog_bytes: Semaphore::new(BACKLOG_BYTES),
@@ -128,6 +134,14 @@ impl Courier {
         Some(span)
     }
 
+    async fn keep_step(&self, id: SpanId, trip: &Trip) {
+        if is_short(id) && !trip.borrow().urgent {
+            let now = Instant::now();
+            let into_step = (now - self.first_step).as_nanos() % STEP.as_nanos();
+            sleep_until(now + STEP - Duration::from_nanos_u128(into_step)).await;
+        }
+    }
+
     /// Waits for room in memory. A trip that a reader joins leaves the backlog's queue for theirs.
     async fn turn(&self, id: SpanId, trip: &Trip) -> Option<SemaphorePermit<'_>> {
         let urgently = async {
@@ -147,7 +161,7 @@ impl Keeper {
     pub async fn send_for(&self, span: SpanId, origin: RegionId) -> Result<(), Setback> {
         // A courier is tried even if the registry thinks it silent. Keepers hear that at different
         // times, and would choose different couriers.
-        for node in couriers(&self.client.map(), self.region, span.file, span.number) {
+        for node in couriers(&self.client.map(), self.region, span) {
             loop {
                 match self.ask_anyway(node, CopySpan { span, origin }).await {
                     Err(Setback::Disk(Refusal::Pending)) => {}
@@ -216,6 +230,7 @@ impl Keeper {
     async fn travel(self: Arc<Self>, id: SpanId, origin: RegionId, trip: Trip) {
         self.mirror.caught_up().await;
         let whole = self.bring(id, origin, &trip).await;
+        self.courier.keep_step(id, &trip).await;
         if let Progress { urgent: true, span: Some(Ok(span)), .. } = &*trip.borrow() {
             self.courier.keep(span.clone());
         }
@@ -232,6 +247,7 @@ impl Keeper {
         }
         // What is bound to fail must find that out before it takes a turn from what is not.
         let sources = self.sources(id, origin, &holding).await;
+        self.courier.keep_step(id, trip).await;
         let queued = Instant::now();
         let _turn = if sources.is_empty() { None } else { self.courier.turn(id, trip).await };
         if queued.elapsed() > HOLDING_AGES {
@@ -242,6 +258,7 @@ impl Keeper {
         }
         let span = self.read_for(trip, id, sources).await.map(Arc::new);
         trip.send_modify(|progress| progress.span = Some(span.clone()));
+        self.courier.keep_step(id, trip).await;
         match span {
             Ok(span) => self.store(&span, holding).await,
             Err(setback) => {

@@ -2,13 +2,14 @@
 //!
 //! In each region one storage node is in charge of bringing a given span there, whoever wants it.
 //! That is why a span crosses a link once, and why one large file uses every node's link.
+//! Short spans go by their home shard instead: the node that hears of many at once brings them together.
 
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Refusal, SpanId};
-use crate::{ClusterMap, FileId, NodeId, NodeKind, RegionId, call};
+use crate::{ClusterMap, NodeId, NodeKind, RegionId, call};
 
 /// Has a span stored on every disk of its volume in the answering node's region, from wherever it
 /// can be read. Like a [`FetchBlock`](crate::block::FetchBlock), it goes to the first of the span's
@@ -22,10 +23,19 @@ pub struct CopySpan {
 }
 call!(CopySpan => Result<(), Refusal>);
 
+/// Whether asking for a span costs more than moving its bytes.
+pub fn is_short(span: SpanId) -> bool {
+    span.len <= 256 << 10
+}
+
 /// The storage nodes of `region`, in the order in which they are in charge of one span.
-pub fn couriers(map: &ClusterMap, region: RegionId, file: FileId, span: u32) -> Vec<NodeId> {
+pub fn couriers(map: &ClusterMap, region: RegionId, span: SpanId) -> Vec<NodeId> {
+    let key = match is_short(span) {
+        true => span.file.home().0.into(),
+        false => span.file.random() ^ u64::from(span.number),
+    };
     let mut nodes: Vec<_> = map.nodes_in(region, NodeKind::Storage).map(|(id, _)| id).collect();
-    nodes.sort_by_key(|&node| Reverse(claim(node, file.random() ^ u64::from(span))));
+    nodes.sort_by_key(|&node| Reverse(claim(node, key)));
     nodes
 }
 

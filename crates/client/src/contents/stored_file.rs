@@ -101,7 +101,7 @@ impl StoredFile {
 
     /// Asks the first courier that answers. Every reader in the region finds the same one.
     async fn fetch(&self, span: SpanId, range: Range<usize>) -> Result<Vec<Bytes>, Miss> {
-        for courier in couriers(&self.client.map(), self.client.region(), self.id, span.number) {
+        for courier in couriers(&self.client.map(), self.client.region(), span) {
             let fetching =
                 pieces(span, range.clone()).map(|piece| self.fetch_piece(courier, span, piece));
             match try_join_all(fetching).await {
