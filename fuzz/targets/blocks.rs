@@ -6,15 +6,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use tidewater_blocks::{Block, Disk, FileSystem, Pages};
+use tidewater_blocks::{Block, Disk, FileSystem, Pages, Wait};
 use tidewater_fuzz::{Dice, Edit};
 use tidewater_lab::sim::Files;
 use tidewater_protocol::block::{BlockId, PAGE_BYTES};
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{ClusterId, DiskId, VolumeId};
 
-/// Longer blocks only take longer.
-const MAX_WRITTEN_BYTES: usize = 4 * PAGE_BYTES;
+/// Just too long to be packed. Longer blocks only take longer.
+const MAX_WRITTEN_BYTES: usize = 68 * PAGE_BYTES;
+
+/// No file here has a length of more bits than this.
+const LEN_BITS: usize = 22;
 
 #[derive(Deserialize)]
 enum Event {
@@ -58,9 +61,12 @@ fn run(dice: &mut Dice, files: Files) -> Option<()> {
             Event::DamageBytes => {
                 let (dir, name) = any_file(dice, &files)?;
                 let (path, edit) = (dir + &name, Edit::draw(dice));
-                let file = files.open(&path).ok()?;
-                let bytes: Vec<_> = (0..).map_while(|at| file.read(at..at + 1).ok()).collect();
-                files.create(&path).ok()?.append(&edit.apply(&bytes.concat())).ok()?;
+                let file = files.open(&path, Wait::AsNeeded).ok()?;
+                let len = (0..LEN_BITS).rev().fold(0, |len, bit| {
+                    file.read(0..len | 1 << bit).map_or(len, |bytes| bytes.len())
+                });
+                let damaged = edit.apply(&file.read(0..len).ok()?);
+                files.create(&path).ok()?.write_at(0, &[&damaged]).ok()?;
             }
             Event::Restart => disk = open()?,
         }
@@ -82,7 +88,7 @@ fn read(disk: &Disk, id: BlockId, pages: Range<u32>) {
 
 /// A name, and the directory that it is in.
 fn any_file(dice: &mut Dice, files: &Files) -> Option<(String, String)> {
-    let dir = ["", "epochs/", "blocks/0/"][dice.place() % 3];
+    let dir = ["", "epochs/", "packs/", "blocks/0/"][dice.place() % 4];
     let mut names = files.list(dir.strip_suffix('/').unwrap_or(".")).ok()?;
     names.sort();
     Some((dir.into(), names.get(dice.place() % names.len().max(1))?.clone()))

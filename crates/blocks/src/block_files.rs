@@ -1,4 +1,4 @@
-//! A file for each block, in a directory for each volume.
+//! A file for each long block, in a directory for each volume.
 //!
 //! A file holds the block's bytes and then their checksums. It needs no header, since its name says
 //! everything. It is written and synced under another name first, so a crash cannot leave half of one.
@@ -14,16 +14,13 @@ use tidewater_protocol::{HashSet, VolumeId};
 
 use crate::file_system::forgive;
 use crate::pages::Extent;
-use crate::{Block, BlockStore, FileSystem, name};
+use crate::{Block, FileSystem, Wait, name};
 
 /// The directory that holds it all.
 pub(crate) const DIR: &str = "blocks";
 
 /// Ends the name of a file that is still being written.
 const UNFINISHED: &str = ".part";
-
-/// What file systems round a file's size up to.
-const ALLOCATION_BYTES: usize = 4096;
 
 pub(crate) struct BlockFiles {
     files: Arc<dyn FileSystem>,
@@ -71,14 +68,11 @@ impl BlockFiles {
 
     fn write_file(&self, path: &str, block: &Block) -> io::Result<()> {
         let mut file = self.files.create(path)?;
-        file.append(block.data())?;
-        file.append(block.sums())?;
+        file.write_at(0, &[block.data(), block.sums()])?;
         file.sync()
     }
-}
 
-impl BlockStore for BlockFiles {
-    fn put(&self, block: &Block) -> io::Result<()> {
+    pub fn put(&self, block: &Block) -> io::Result<()> {
         let (volume, path) = (block.id().span.volume, path_of(block.id()));
         let unfinished = format!("{path}{UNFINISHED}");
         self.make_dir_once(volume)?;
@@ -91,39 +85,29 @@ impl BlockStore for BlockFiles {
         })
     }
 
-    fn remove(&self, block: BlockId) -> io::Result<bool> {
+    pub fn remove(&self, block: BlockId) -> io::Result<bool> {
         forgive(ErrorKind::NotFound, self.files.remove(&path_of(block)).map(|()| true))
     }
 
-    fn sync(&self, volume: VolumeId) -> io::Result<()> {
+    pub fn sync(&self, volume: VolumeId) -> io::Result<()> {
         self.files.sync_dir(&dir_of(volume))
     }
 
-    fn contains(&self, block: BlockId) -> io::Result<bool> {
-        forgive(ErrorKind::NotFound, self.files.open(&path_of(block)).map(|_| true))
+    pub fn contains(&self, block: BlockId) -> io::Result<bool> {
+        forgive(ErrorKind::NotFound, self.files.open(&path_of(block), Wait::AsNeeded).map(|_| true))
     }
 
-    fn read(&self, block: BlockId, pages: Range<u32>) -> io::Result<(Bytes, Bytes)> {
-        let Extent { data, sums } = Extent::of(block, &pages).map_err(io::Error::other)?;
-        let (file, len) = (self.files.open(&path_of(block))?, block.span.block_bytes());
-        if data.len() == len {
-            let mut all = file.read(0..len + sums.end)?;
-            return Ok((all.split_off(len), all));
-        }
-        Ok((file.read(len + sums.start..len + sums.end)?, file.read(data)?))
+    pub fn read(&self, block: BlockId, pages: &Range<u32>, wait: Wait) -> io::Result<(Bytes, Bytes)> {
+        Extent::read(block, pages, &*self.files.open(&path_of(block), wait)?, 0)
     }
 
-    fn list(&self, volume: VolumeId) -> io::Result<Vec<BlockId>> {
+    pub fn list(&self, volume: VolumeId) -> io::Result<Vec<BlockId>> {
         let names = forgive(ErrorKind::NotFound, self.files.list(&dir_of(volume)))?;
         Ok(names.iter().filter_map(|name| name::parse(volume, name)).collect())
     }
 
-    fn volumes(&self) -> io::Result<Vec<VolumeId>> {
+    pub fn volumes(&self) -> io::Result<Vec<VolumeId>> {
         let names = self.files.list(DIR)?;
         Ok(names.iter().filter_map(|name| name.parse().ok().map(VolumeId)).collect())
-    }
-
-    fn cost_bytes(&self, block: BlockId) -> u64 {
-        Extent::stored_bytes(block).next_multiple_of(ALLOCATION_BYTES) as u64
     }
 }

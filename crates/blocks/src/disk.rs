@@ -13,25 +13,28 @@ use tidewater_protocol::block::{BlockId, Listing, PAGE_BYTES, Refusal};
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{ClusterId, DiskId, VolumeId};
 
-use crate::block_files::BlockFiles;
 use crate::epochs::Epochs;
 use crate::file_system::forgive;
 use crate::pages::Extent;
 use crate::space::Space;
-use crate::{Block, BlockStore, FileSystem, OpenError, Usage, identity};
+use crate::store::{MAX_PACKED_BLOCKS, Store, cost_bytes};
+use crate::{Block, FileSystem, OpenError, Usage, Wait, identity};
 
 /// Changes to one block take turns. Blocks share this many locks, so that few others wait with them.
 const LOCKS: usize = 4096;
 
+/// Writers wait for an erasure, so a long one is done this many blocks at a time.
+const ERASED_AT_ONCE: usize = 64;
+
 /// The file that tries whether a disk can be written again.
 const PROBE: &str = "probe";
 
-/// One directory of blocks. Every method but [`Disk::id`] may block.
+/// One directory of blocks. Its methods may block, unless they say otherwise.
 pub struct Disk {
     cluster: ClusterId,
     id: DiskId,
     files: Arc<dyn FileSystem>,
-    store: Box<dyn BlockStore>,
+    store: Store,
     epochs: Epochs,
     space: Space,
     locks: Vec<Mutex<()>>,
@@ -49,17 +52,13 @@ impl Disk {
     ) -> Result<Disk, OpenError> {
         let id = identity::establish(&*files, cluster, fresh)?;
         let epochs = Epochs::open(files.clone())?;
-        let store = Box::new(BlockFiles::open(files.clone())?);
-        let mut used_bytes = 0;
-        for volume in store.volumes()? {
-            used_bytes += store.list(volume)?.iter().map(|&id| store.cost_bytes(id)).sum::<u64>();
-        }
+        let (store, used_bytes) = Store::open(files.clone(), MAX_PACKED_BLOCKS)?;
         let space = Space::new(cap_bytes, used_bytes);
         let locks = (0..LOCKS).map(|_| Mutex::default()).collect();
         Ok(Disk { cluster, id, files, store, epochs, space, locks, suspect: false.into() })
     }
 
-    /// Its id.
+    /// Its id. This does not block.
     pub fn id(&self) -> DiskId {
         self.id
     }
@@ -67,84 +66,118 @@ impl Disk {
     /// How full it is. This fails if it has been emptied or unmounted, or cannot be written.
     pub fn usage(&self) -> Result<Usage, Refusal> {
         self.attempt(|| {
-            self.files.open(&identity::file_name(self.cluster, self.id))?;
+            self.files.open(&identity::file_name(self.cluster, self.id), Wait::AsNeeded)?;
             if self.suspect.swap(false, Relaxed) {
                 forgive(ErrorKind::StorageFull, self.probe())?;
             }
-            Ok(self.space.usage(self.files.available_bytes()?))
+            self.measure()
         })
+    }
+
+    fn measure(&self) -> io::Result<Usage> {
+        self.space.note_device(self.files.available_bytes()?);
+        Ok(self.space.usage())
     }
 
     fn probe(&self) -> io::Result<()> {
         let mut file = self.files.create(PROBE)?;
-        file.append(&[0; PAGE_BYTES])?;
+        file.write_at(0, &[&[0; PAGE_BYTES]])?;
         file.sync()?;
         forgive(ErrorKind::NotFound, self.files.remove(PROBE))
     }
 
     /// Durably stores a new block. One that is there already must be the same.
     pub fn write(&self, block: &Block, epoch: Epoch) -> Result<(), Refusal> {
-        self.change(block.id(), epoch, |is_there| {
-            if !is_there {
-                return self.add(block, |usage| usage.room_bytes);
-            }
-            match self.read_block(block.id()) {
-                Ok(stored) if stored == *block => Ok(()),
+        self.write_all(&[(block, epoch)])[0]
+    }
+
+    /// Like [`Disk::write`] of each block, except that the [short](crate::is_short) ones share syncs.
+    pub fn write_all<'a>(&self, writes: &[(&'a Block, Epoch)]) -> Vec<Result<(), Refusal>> {
+        let _turns = self.lock(writes.iter().map(|(block, _)| block.id()));
+        let (measured, mut new) = (self.attempt(|| self.measure()), Vec::<&Block>::new());
+        let mut admit = |&(block, epoch): &(&'a Block, Epoch)| {
+            let id = block.id();
+            measured.and_then(|_| self.epochs.admit(id.span.volume, epoch))?;
+            let other = match new.iter().find(|other| other.id() == id) {
+                Some(&other) => Ok(other.clone()),
+                None if self.attempt(|| self.store.contains(id))? => self.read_block(id),
+                None => {
+                    let taken = self.space.take(cost_bytes(id), |usage| usage.room_bytes);
+                    return taken.map(|()| new.push(block));
+                }
+            };
+            match other {
+                Ok(other) if other == *block => Ok(()),
                 Ok(_) | Err(Refusal::Damaged) => Err(Refusal::Conflict),
-                Err(other) => Err(other),
+                Err(refusal) => Err(refusal),
             }
-        })
+        };
+        let admitted: Vec<_> = writes.iter().map(&mut admit).collect();
+        let added = self.add(&new);
+        let finish = |(admitted, &(block, epoch)): (Result<(), Refusal>, &(&Block, _))| {
+            admitted.and(added).and_then(|()| self.acknowledge(block.id(), epoch))
+        };
+        admitted.into_iter().zip(writes).map(finish).collect()
     }
 
     /// Durably stores a block in place of whatever is there, in the slack if need be.
     pub fn replace(&self, block: &Block, epoch: Epoch) -> Result<(), Refusal> {
-        self.change(block.id(), epoch, |is_there| match is_there {
-            true => self.attempt(|| self.store.put(block)),
-            false => self.add(block, |usage| usage.capacity_bytes.saturating_sub(usage.used_bytes)),
-        })
+        let (id, _turn) = (block.id(), self.lock([block.id()]));
+        self.epochs.admit(id.span.volume, epoch)?;
+        if self.attempt(|| self.store.contains(id))? {
+            self.attempt(|| self.store.put(&[block]))?;
+        } else {
+            self.attempt(|| self.measure())?;
+            let slack = |usage: Usage| usage.capacity_bytes.saturating_sub(usage.used_bytes);
+            self.space.take(cost_bytes(id), slack)?;
+            self.add(&[block])?;
+        }
+        self.acknowledge(id, epoch)
     }
 
     /// Acknowledges a block that is there already, without reading it.
     pub fn confirm(&self, block: BlockId, epoch: Epoch) -> Result<(), Refusal> {
         Extent::of(block, &(0..1))?;
-        self.change(block, epoch, |is_there| {
-            if is_there {
-                return Ok(());
-            }
-            let usage = self.space.usage(self.attempt(|| self.files.available_bytes())?);
-            let fits = self.store.cost_bytes(block) <= usage.room_bytes;
-            Err(if fits { Refusal::Missing } else { Refusal::Full })
+        self.epochs.admit(block.span.volume, epoch)?;
+        let (usage, _turn) = (self.attempt(|| self.measure())?, self.lock([block]));
+        match self.attempt(|| self.store.contains(block))? {
+            true => self.acknowledge(block, epoch),
+            false if cost_bytes(block) <= usage.room_bytes => Err(Refusal::Missing),
+            false => Err(Refusal::Full),
+        }
+    }
+
+    /// Whether it is known that [`Disk::confirm`] would say that the block is missing, unless the
+    /// device has just failed or filled. This does not block.
+    pub fn has_room_for_missing(&self, block: BlockId, epoch: Epoch) -> bool {
+        block.is_valid()
+            && !self.suspect.load(Relaxed)
+            && self.epochs.admit(block.span.volume, epoch).is_ok()
+            && self.store.surely_lacks(block)
+            && cost_bytes(block) <= self.space.usage().room_bytes
+    }
+
+    /// Stores blocks whose room has been taken.
+    fn add(&self, blocks: &[&Block]) -> Result<(), Refusal> {
+        self.attempt(|| self.store.put(blocks)).inspect_err(|_| {
+            let is_unstored = |id: &BlockId| !self.store.contains(*id).unwrap_or(false);
+            let unstored = blocks.iter().map(|block| block.id()).filter(is_unstored);
+            self.space.give_back(unstored.map(cost_bytes).sum());
         })
     }
 
-    /// Runs `put`, which is told whether the block is there, and makes what it did durable.
-    fn change(
-        &self,
-        block: BlockId,
-        epoch: Epoch,
-        put: impl FnOnce(bool) -> Result<(), Refusal>,
-    ) -> Result<(), Refusal> {
-        let volume = block.span.volume;
-        self.epochs.admit(volume, epoch)?;
-        let turn = self.lock(block);
-        put(self.attempt(|| self.store.contains(block))?)?;
-        drop(turn);
-        self.attempt(|| self.store.sync(volume))?;
+    /// Makes a block that is there durable, and checks its writer's epoch again.
+    fn acknowledge(&self, block: BlockId, epoch: Epoch) -> Result<(), Refusal> {
+        self.attempt(|| self.store.sync_block(block))?;
         // This is the check that counts. If it passes, the block showed before the epoch rose, so
         // any listing under the new epoch has it. If not, the block is left to be reaped.
-        self.epochs.admit(volume, epoch)
-    }
-
-    fn add(&self, block: &Block, allowance: fn(Usage) -> u64) -> Result<(), Refusal> {
-        let cost = self.store.cost_bytes(block.id());
-        self.space.take(cost, self.attempt(|| self.files.available_bytes())?, allowance)?;
-        self.attempt(|| self.store.put(block)).inspect_err(|_| self.space.give_back(cost))
+        self.epochs.admit(block.span.volume, epoch)
     }
 
     /// Reads the checksums and the bytes of some pages, without comparing them.
     pub fn read(&self, block: BlockId, pages: Range<u32>) -> Result<(Bytes, Bytes), Refusal> {
         Extent::of(block, &pages)?;
-        self.store.read(block, pages).map_err(|error| match error.kind() {
+        self.store.read(block, &pages, Wait::AsNeeded).map_err(|error| match error.kind() {
             ErrorKind::NotFound => Refusal::Missing,
             ErrorKind::UnexpectedEof => Refusal::Damaged,
             // One bad sector is no reason to give up a disk, and writing the block again mends it.
@@ -155,6 +188,11 @@ impl Disk {
         })
     }
 
+    /// Like [`Disk::read`], if that needs no more than memory. This does not block.
+    pub fn read_cached(&self, block: BlockId, pages: &Range<u32>) -> Option<(Bytes, Bytes)> {
+        self.store.read(block, pages, Wait::Never).ok()
+    }
+
     /// Reads a whole block, and checks it.
     pub fn read_block(&self, block: BlockId) -> Result<Block, Refusal> {
         let (sums, data) = self.read(block, block.span.pages())?;
@@ -163,18 +201,17 @@ impl Disk {
 
     /// Durably erases those of `blocks` that are there.
     pub fn erase(&self, blocks: &[BlockId]) -> Result<(), Refusal> {
-        for &block in blocks.iter().filter(|block| block.is_valid()) {
-            let _turn = self.lock(block);
-            if self.attempt(|| self.store.remove(block))? {
-                self.space.give_back(self.store.cost_bytes(block));
-            }
-        }
+        let blocks: BTreeSet<_> = blocks.iter().copied().filter(|it| it.is_valid()).collect();
         let volumes: BTreeSet<_> = blocks.iter().map(|block| block.span.volume).collect();
-        volumes.into_iter().try_for_each(|volume| self.sync_if_present(volume))
-    }
-
-    fn sync_if_present(&self, volume: VolumeId) -> Result<(), Refusal> {
-        self.attempt(|| forgive(ErrorKind::NotFound, self.store.sync(volume)))
+        // Blocks that are of an age mostly share a segment.
+        let mut blocks = Vec::from_iter(blocks);
+        blocks.sort_by_key(|block| block.span.file);
+        for some in blocks.chunks(ERASED_AT_ONCE) {
+            let _turns = self.lock(some.iter().copied());
+            let gone = |block| self.space.give_back(cost_bytes(block));
+            self.attempt(|| self.store.remove(some, gone))?;
+        }
+        volumes.into_iter().try_for_each(|volume| self.attempt(|| self.store.sync_volume(volume)))
     }
 
     /// Durably refuses writes to `volume` under any epoch before this one. Returns the epoch that is
@@ -188,7 +225,7 @@ impl Disk {
         let epoch = self.epochs.get(volume);
         let mut blocks = self.attempt(|| self.store.list(volume))?;
         // Repair will count on what is listed, so a power cut must not take any of it back.
-        self.sync_if_present(volume)?;
+        self.attempt(|| self.store.sync_volume(volume))?;
         // A directory that has been unmounted looks empty, and that is not the same thing.
         self.usage()?;
         blocks.retain(|&block| Some(block) > after);
@@ -200,14 +237,14 @@ impl Disk {
 
     /// Every volume that it holds blocks of, and perhaps some that it did, in order.
     pub fn volumes(&self) -> Result<Vec<VolumeId>, Refusal> {
-        let mut volumes = self.attempt(|| self.store.volumes())?;
-        volumes.sort_unstable();
-        Ok(volumes)
+        self.attempt(|| self.store.volumes())
     }
 
-    fn lock(&self, block: BlockId) -> MutexGuard<'_, ()> {
-        let spread = block.span.file.random().wrapping_add(block.span.number.into());
-        self.locks[spread as usize % LOCKS].lock()
+    /// Locks are taken in the order of their numbers, so those who take several cannot deadlock.
+    fn lock(&self, blocks: impl IntoIterator<Item = BlockId>) -> Vec<MutexGuard<'_, ()>> {
+        let spread = |block: BlockId| block.span.file.random().wrapping_add(block.span.number.into());
+        let numbers: BTreeSet<_> = blocks.into_iter().map(|it| spread(it) as usize % LOCKS).collect();
+        numbers.into_iter().map(|number| self.locks[number].lock()).collect()
     }
 
     fn attempt<T>(&self, work: impl FnOnce() -> io::Result<T>) -> Result<T, Refusal> {

@@ -1,26 +1,43 @@
 //! The few file operations that a disk needs, and the real ones.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use rustix::fs::{CWD, FallocateFlags, Mode, OFlags, ResolveFlags};
+use rustix::io::ReadWriteFlags;
 use tidewater_buffers::Spares;
 
 /// The most that a real directory keeps of the buffers that it has read into.
 const MAX_SPARE_BYTES: usize = 32 << 20;
 
+/// How `statfs` names a file system that has no device, and so never waits.
+const TMPFS: u64 = 0x0102_1994;
+
+/// Whether reading may wait for the device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Wait {
+    /// It may.
+    AsNeeded,
+    /// It fails instead, and that says nothing of the file or the device.
+    Never,
+}
+
 /// One directory and all below it. Paths are relative to it, and `.` is the directory itself.
 ///
-/// Every call may block. As in POSIX, a file's bytes are durable only after [`NewFile::sync`], and
+/// Every call may block. As in POSIX, a file's bytes are durable only after [`WrittenFile::sync`], and
 /// a name comes or goes durably only after [`FileSystem::sync_dir`] of the directory that it is in.
 pub trait FileSystem: Send + Sync + 'static {
     /// Makes an empty file, in place of any that is there.
-    fn create(&self, path: &str) -> io::Result<Box<dyn NewFile>>;
+    fn create(&self, path: &str) -> io::Result<Box<dyn WrittenFile>>;
+
+    /// Opens a file for writing.
+    fn edit(&self, path: &str) -> io::Result<Box<dyn WrittenFile>>;
 
     /// Opens a file for reading.
-    fn open(&self, path: &str) -> io::Result<Box<dyn OpenFile>>;
+    fn open(&self, path: &str, wait: Wait) -> io::Result<Box<dyn OpenFile>>;
 
     /// Atomically renames a file within its directory, in place of any that has the new name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
@@ -45,9 +62,12 @@ pub trait FileSystem: Send + Sync + 'static {
 }
 
 /// A file that is being written.
-pub trait NewFile {
-    /// Adds bytes at its end.
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
+pub trait WrittenFile {
+    /// Writes stretches of bytes end to end. A power cut may keep any of the sectors that changed.
+    fn write_at(&mut self, offset: usize, stretches: &[&[u8]]) -> io::Result<()>;
+
+    /// Gives the room of some bytes back to the device. They then read as zeros.
+    fn punch(&mut self, range: Range<usize>) -> io::Result<()>;
 
     /// Makes its bytes durable.
     fn sync(&mut self) -> io::Result<()>;
@@ -68,10 +88,11 @@ pub(crate) fn forgive<T: Default>(error: io::ErrorKind, result: io::Result<T>) -
 pub struct LocalDirectory {
     root: PathBuf,
     locked: File,
+    is_in_memory: bool,
     spares: Spares,
 }
 
-struct Reading(File, Spares);
+struct Reading(File, ReadWriteFlags, Spares);
 
 impl LocalDirectory {
     /// Takes the directory at `root`, making it if need be. If another process has it, this fails
@@ -85,17 +106,29 @@ impl LocalDirectory {
         }
         let locked = File::open(&root)?;
         locked.try_lock()?;
-        Ok(LocalDirectory { root, locked, spares: Spares::new(MAX_SPARE_BYTES) })
+        let is_in_memory = rustix::fs::fstatfs(&locked)?.f_type as u64 == TMPFS;
+        Ok(LocalDirectory { root, locked, is_in_memory, spares: Spares::new(MAX_SPARE_BYTES) })
     }
 }
 
 impl FileSystem for LocalDirectory {
-    fn create(&self, path: &str) -> io::Result<Box<dyn NewFile>> {
+    fn create(&self, path: &str) -> io::Result<Box<dyn WrittenFile>> {
         Ok(Box::new(File::create(self.root.join(path))?))
     }
 
-    fn open(&self, path: &str) -> io::Result<Box<dyn OpenFile>> {
-        Ok(Box::new(Reading(File::open(self.root.join(path))?, self.spares.clone())))
+    fn edit(&self, path: &str) -> io::Result<Box<dyn WrittenFile>> {
+        Ok(Box::new(File::options().write(true).open(self.root.join(path))?))
+    }
+
+    fn open(&self, path: &str, wait: Wait) -> io::Result<Box<dyn OpenFile>> {
+        let (path, spares) = (self.root.join(path), self.spares.clone());
+        if wait == Wait::AsNeeded || self.is_in_memory {
+            return Ok(Box::new(Reading(File::open(path)?, ReadWriteFlags::empty(), spares)));
+        }
+        // Keeping the time of access up to date could wait for the journal.
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME;
+        let file = rustix::fs::openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED)?;
+        Ok(Box::new(Reading(file.into(), ReadWriteFlags::NOWAIT, spares)))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -129,9 +162,24 @@ impl FileSystem for LocalDirectory {
     }
 }
 
-impl NewFile for File {
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.write_all(bytes)
+impl WrittenFile for File {
+    fn write_at(&mut self, mut offset: usize, stretches: &[&[u8]]) -> io::Result<()> {
+        let mut slices: Vec<_> = stretches.iter().map(|stretch| IoSlice::new(stretch)).collect();
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            let written = rustix::io::pwritev(&*self, rest, offset as u64)?;
+            if written == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            IoSlice::advance_slices(&mut rest, written);
+            offset += written;
+        }
+        Ok(())
+    }
+
+    fn punch(&mut self, range: Range<usize>) -> io::Result<()> {
+        let how = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(rustix::fs::fallocate(&*self, how, range.start as u64, range.len() as u64)?)
     }
 
     fn sync(&mut self) -> io::Result<()> {
@@ -141,17 +189,15 @@ impl NewFile for File {
 
 impl OpenFile for Reading {
     fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
-        let Reading(file, spares) = self;
-        // Reading into spare capacity saves filling the buffer with zeros first.
-        let mut bytes = spares.take(range.len());
-        while bytes.len() < range.len() {
-            let offset = (range.start + bytes.len()) as u64;
-            if rustix::io::pread(file, rustix::buffer::spare_capacity(&mut bytes), offset)? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+        let Reading(file, flags, spares) = self;
+        let (mut bytes, mut done) = (spares.take_filled(range.len()), 0);
+        while done < range.len() {
+            let (rest, offset) = (IoSliceMut::new(&mut bytes[done..]), range.start + done);
+            match rustix::io::preadv2(file, &mut [rest], offset as u64, *flags)? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                read => done += read,
             }
         }
-        // The buffer may have had room for a little more than was asked for.
-        bytes.truncate(range.len());
         Ok(spares.lend(bytes))
     }
 }

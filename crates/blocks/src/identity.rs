@@ -7,10 +7,10 @@ use std::io;
 
 use tidewater_protocol::{ClusterId, DiskId};
 
-use crate::{FileSystem, block_files, epochs};
+use crate::{FileSystem, block_files, epochs, packs};
 
 /// The version of everything on a disk: its names, its checksums and its erasure code.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 const PREFIX: &str = "tidewater-";
 
@@ -44,7 +44,7 @@ pub(crate) fn establish(
     let names = files.list(".")?;
     let mut marks = names.iter().filter(|name| name.starts_with(PREFIX));
     let is_stray =
-        |name: &&String| ![block_files::DIR, epochs::DIR, "lost+found"].contains(&&***name);
+        |name: &&String| ![block_files::DIR, packs::DIR, epochs::DIR, "lost+found"].contains(&&***name);
     let disk = match (marks.next(), marks.next(), names.iter().find(is_stray)) {
         (Some(mark), None, _) => parse(mark, cluster)?,
         (_, Some(stray), _) | (_, _, Some(stray)) => return Err(OpenError::Stray(stray.clone())),

@@ -2,8 +2,8 @@
 //!
 //! * A [`CodedSpan`] is a span cut into [`Block`]s, and [`rebuild`] gets lost ones back.
 //! * [`Pages`] are bytes of a block that are known to match their checksums.
-//! * A [`Disk`] keeps blocks within its cap, and enforces epochs. It leaves their arrangement to a
-//!   [`BlockStore`], and touches nothing except through a [`FileSystem`].
+//! * A [`Disk`] keeps blocks within its cap, and enforces epochs. It packs the short ones into
+//!   [segments](segment), and touches nothing except through a [`FileSystem`].
 
 mod block_files;
 mod code;
@@ -11,17 +11,19 @@ mod disk;
 mod epochs;
 mod file_system;
 mod identity;
-mod name;
+pub mod name;
+mod packs;
 mod pages;
+pub mod segment;
 mod space;
 mod span;
 mod store;
 
 pub use code::rebuild;
 pub use disk::Disk;
-pub use file_system::{FileSystem, LocalDirectory, NewFile, OpenFile};
+pub use file_system::{FileSystem, LocalDirectory, OpenFile, Wait, WrittenFile};
 pub use identity::OpenError;
 pub use pages::{Block, Pages, crc32c, crc32c_extend};
 pub use space::Usage;
 pub use span::{CodedSpan, Piece, pieces};
-pub use store::BlockStore;
+pub use store::is_short;

@@ -6,7 +6,7 @@ use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, VolumeId};
 
 /// `VOLUME/FILE.SPAN.GEOMETRY.LENGTH.CRC.INDEX`
-pub(crate) fn of(block: BlockId) -> String {
+pub fn of(block: BlockId) -> String {
     let SpanId { volume, file, number, geometry, len, crc } = block.span;
     format!("{volume}/{file}.{number}.{geometry}.{len}.{crc:08x}.{}", block.index)
 }

@@ -3,6 +3,7 @@
 //! A page's checksum is its CRC32C, xored with a number that comes from the block's id and the
 //! page's place. So a good page from the wrong file, span, block or offset is as bad as a garbled one.
 
+use std::io;
 use std::ops::{Deref, Range};
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use crc_fast::CrcAlgorithm;
 use tidewater_protocol::Span;
 use tidewater_protocol::block::{BlockId, PAGE_BYTES, Refusal};
 
-use crate::name;
+use crate::{OpenFile, name};
 
 /// The length of one page's checksum.
 const SUM_BYTES: usize = 4;
@@ -52,6 +53,24 @@ impl Extent {
             data: start * PAGE_BYTES..block.span.block_bytes().min(end * PAGE_BYTES),
             sums: start * SUM_BYTES..end * SUM_BYTES,
         })
+    }
+
+    /// Reads the checksums and the bytes of some pages of a block that is stored from `start` on: its
+    /// bytes, and then their checksums.
+    pub fn read(
+        block: BlockId,
+        pages: &Range<u32>,
+        file: &dyn OpenFile,
+        start: usize,
+    ) -> io::Result<(Bytes, Bytes)> {
+        let Extent { data, sums } = Extent::of(block, pages).map_err(io::Error::other)?;
+        let read = |from, part: Range<usize>| file.read(from + part.start..from + part.end);
+        let len = block.span.block_bytes();
+        if data.len() == len {
+            let mut all = read(start, 0..len + sums.end)?;
+            return Ok((all.split_off(len), all));
+        }
+        Ok((read(start + len, sums)?, read(start, data)?))
     }
 
     /// The length of a whole block with its checksums.

@@ -26,19 +26,25 @@ pub struct Usage {
 pub(crate) struct Space {
     cap_bytes: u64,
     used_bytes: AtomicU64,
+    /// What the device had available when it was last asked.
+    device_bytes: AtomicU64,
 }
 
 impl Space {
     pub fn new(cap_bytes: u64, used_bytes: u64) -> Space {
-        Space { cap_bytes, used_bytes: used_bytes.into() }
+        Space { cap_bytes, used_bytes: used_bytes.into(), device_bytes: 0.into() }
     }
 
-    /// The usage, given what the device has available.
-    pub fn usage(&self, device_bytes: u64) -> Usage {
-        self.usage_at(self.used_bytes.load(Relaxed), device_bytes)
+    pub fn note_device(&self, available_bytes: u64) {
+        self.device_bytes.store(available_bytes, Relaxed);
     }
 
-    fn usage_at(&self, used_bytes: u64, device_bytes: u64) -> Usage {
+    pub fn usage(&self) -> Usage {
+        self.usage_at(self.used_bytes.load(Relaxed))
+    }
+
+    fn usage_at(&self, used_bytes: u64) -> Usage {
+        let device_bytes = self.device_bytes.load(Relaxed);
         let slack = self.cap_bytes / SLACK_DIVISOR;
         let under_cap = (self.cap_bytes - slack).saturating_sub(used_bytes);
         let on_device = device_bytes.saturating_sub(slack.min(MAX_DEVICE_SLACK_BYTES));
@@ -50,11 +56,10 @@ impl Space {
     pub fn take(
         &self,
         bytes: u64,
-        device_bytes: u64,
         allowance: fn(Usage) -> u64,
     ) -> Result<(), Refusal> {
         let add =
-            |used| (bytes <= allowance(self.usage_at(used, device_bytes))).then(|| used + bytes);
+            |used| (bytes <= allowance(self.usage_at(used))).then(|| used + bytes);
         self.used_bytes.fetch_update(Relaxed, Relaxed, add).map(drop).map_err(|_| Refusal::Full)
     }
 

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tempfile::tempdir;
+use tidewater_blocks::segment::{SLOTS, TABLE_BYTES};
 use tidewater_blocks::{Block, CodedSpan, Disk, LocalDirectory, OpenError, crc32c};
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::volume::{Epoch, Geometry};
@@ -33,7 +34,8 @@ fn block(number: u32) -> Block {
 }
 
 fn block_files(dir: &Path) -> Vec<PathBuf> {
-    fs::read_dir(dir.join("blocks/5")).unwrap().map(|entry| entry.unwrap().path()).collect()
+    let entries = ["packs", "blocks/5"].into_iter().flat_map(|sub| fs::read_dir(dir.join(sub)));
+    entries.flatten().map(|entry| entry.unwrap().path()).collect()
 }
 
 #[test]
@@ -61,7 +63,7 @@ fn a_directory_that_is_not_ours_to_use_is_refused() {
     assert!(matches!(refusal(2), OpenError::OtherCluster(_)));
 
     let [mark, later, stray] =
-        ["tidewater-1-0000000000000001-0000000000000001", "tidewater-2-x", "thesis.tex"]
+        ["tidewater-2-0000000000000001-0000000000000001", "tidewater-3-x", "thesis.tex"]
             .map(|name| dir.path().join(name));
     fs::rename(mark, &later).unwrap();
     assert!(matches!(refusal(1), OpenError::OtherFormat(_)));
@@ -78,7 +80,8 @@ fn only_repair_overwrites_a_block() {
 
     let dir = tempdir().unwrap();
     let disk = open(dir.path());
-    assert_eq!(disk.write(&real, FIRST), Ok(()));
+    let together = disk.write_all(&[(&real, FIRST), (&forged, FIRST), (&real, FIRST)]);
+    assert_eq!(together, [Ok(()), Err(Refusal::Conflict), Ok(())]);
     assert_eq!(disk.write(&real, FIRST), Ok(()));
     assert_eq!(disk.write(&forged, FIRST), Err(Refusal::Conflict));
     assert_eq!(disk.read_block(real.id()), Ok(real.clone()));
@@ -99,7 +102,9 @@ fn pages_are_read_with_their_checksums() {
     disk.write(&block, FIRST).unwrap();
     for range in [0..1, 1..2, 1..3, 0..3] {
         let pages = block.slice(range.clone()).unwrap();
-        assert_eq!(disk.read(block.id(), range), Ok((pages.sums().clone(), pages.data().clone())));
+        let expected = (pages.sums().clone(), pages.data().clone());
+        assert!(disk.read_cached(block.id(), &range).is_none_or(|read| read == expected));
+        assert_eq!(disk.read(block.id(), range), Ok(expected));
     }
     assert_eq!(disk.read(block.id(), 2..4), Err(Refusal::Invalid));
 }
@@ -159,10 +164,33 @@ fn a_file_of_two_megabytes_costs_little_more_than_its_parity() {
             for block in span(geometry, 0, vec![1; len]).blocks() {
                 disk.write(block, FIRST).unwrap();
             }
-            let allocated = |path: &PathBuf| path.metadata().unwrap().size().next_multiple_of(4096);
+            // A segment's table is shared by a thousand blocks.
+            let allocated = |path: &PathBuf| {
+                let table = if path.ends_with("packs/1") { TABLE_BYTES as u64 } else { 0 };
+                path.metadata().unwrap().size().next_multiple_of(4096) - table
+            };
             let used: u64 = block_files(dir.path()).iter().map(allocated).sum();
             assert_eq!(used, disk.usage().unwrap().used_bytes);
             assert!(used as f64 <= limit * len as f64, "{geometry}: {used} for {len}");
         }
     }
+}
+
+#[test]
+fn erasing_most_short_blocks_gives_back_their_room_and_their_segments() {
+    let dir = tempdir().unwrap();
+    let disk = open_as(dir.path(), 1, 1, u64::MAX).unwrap();
+    let blocks: Vec<_> = (0..3 * SLOTS as u32).map(block).collect();
+    let writes: Vec<_> = blocks.iter().map(|block| (block, FIRST)).collect();
+    assert!(disk.write_all(&writes).iter().all(Result::is_ok));
+    let (kept, erased): (Vec<_>, Vec<_>) =
+        blocks.iter().map(|block| block.id()).partition(|id| id.span.number % 100 == 0);
+    disk.erase(&erased).unwrap();
+
+    let files = block_files(dir.path());
+    let allocated: u64 = files.iter().map(|path| path.metadata().unwrap().blocks() * 512).sum();
+    assert!(files.len() == 1 && allocated < 2 * disk.usage().unwrap().used_bytes, "{allocated}");
+    assert!(kept.iter().all(|&id| disk.read_block(id) == Ok(block(id.span.number))));
+    disk.erase(&kept).unwrap();
+    assert_eq!(block_files(dir.path()).len(), 0);
 }

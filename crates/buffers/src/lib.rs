@@ -36,6 +36,19 @@ impl Spares {
 
     /// An empty buffer with room for `bytes` at least.
     pub fn take(&self, bytes: usize) -> Vec<u8> {
+        let mut buffer = self.take_as_left(bytes);
+        buffer.clear();
+        buffer
+    }
+
+    /// A buffer of that length, which holds whatever its last user left, and is to be overwritten.
+    pub fn take_filled(&self, bytes: usize) -> Vec<u8> {
+        let mut buffer = self.take_as_left(bytes);
+        buffer.resize(bytes, 0);
+        buffer
+    }
+
+    fn take_as_left(&self, bytes: usize) -> Vec<u8> {
         if bytes < MIN_BYTES {
             return Vec::with_capacity(bytes);
         }
@@ -71,7 +84,6 @@ impl AsRef<[u8]> for Lent {
 impl Drop for Lent {
     fn drop(&mut self) {
         let Lent(buffer, Spares(shelf)) = self;
-        buffer.clear();
         let mut shelf = shelf.lock();
         shelf.bytes += buffer.capacity();
         shelf.oldest_first.push_back(std::mem::take(buffer));

@@ -1,15 +1,45 @@
 //! One storage disk, interrupted before each of its file operations in turn.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_blocks::{Block, CodedSpan, Disk, FileSystem};
-use tidewater_lab::sim::Files;
+use tidewater_blocks::{Block, CodedSpan, Disk, FileSystem, segment};
+use tidewater_lab::sim::{Files, Harm};
 use tidewater_protocol::block::{BlockId, Listing, Refusal};
 use tidewater_protocol::volume::{Epoch, Geometry};
 use tidewater_protocol::{ClusterId, DiskId, FileId, VolumeId};
 
 const VOLUME: VolumeId = VolumeId(1);
+
+/// The length of a block that is packed, and of one that has a file.
+const SHORT: usize = 9;
+const LONG: usize = 270_000;
+
+/// Runs each of these tests on blocks of both kinds.
+macro_rules! for_both_lengths {
+    ($($test:ident,)*) => {$(
+        mod $test {
+            #[test]
+            fn packed() {
+                super::$test(super::SHORT);
+            }
+
+            #[test]
+            fn in_files() {
+                super::$test(super::LONG);
+            }
+        }
+    )*};
+}
+
+for_both_lengths! {
+    a_power_cut_at_any_moment_keeps_every_promise,
+    so_does_a_kill_followed_by_a_power_cut,
+    a_write_that_races_a_new_epoch_is_listed_or_refused,
+    a_device_that_fills_is_a_full_disk_and_not_a_broken_one,
+    a_failing_device_is_never_taken_for_an_empty_one,
+}
 
 /// How many ways each power cut is tried.
 const SEEDS: u64 = 40;
@@ -18,8 +48,8 @@ fn open(files: &Files, fresh: u64) -> Option<Disk> {
     Disk::open(Arc::new(files.clone()), ClusterId(1), DiskId(fresh), 1 << 30).ok()
 }
 
-fn block(number: u32) -> Block {
-    let bytes = vec![number as u8 + 1; 9].into();
+fn block(number: u32, len: usize) -> Block {
+    let bytes = vec![number as u8 + 1; len].into();
     CodedSpan::new(VOLUME, Geometry::Copies, FileId([1; 16]), number, &[bytes]).unwrap().blocks()[0]
         .clone()
 }
@@ -40,6 +70,7 @@ fn stop_after(files: &Files, operations: usize, work: impl FnOnce()) -> bool {
 /// What a disk has acknowledged.
 #[derive(Default)]
 struct Promised {
+    len: usize,
     id: Option<DiskId>,
     kept: Vec<BlockId>,
     erased: bool,
@@ -49,44 +80,43 @@ struct Promised {
 impl Promised {
     /// Does one of everything, until something fails. Doing it again is harmless.
     fn work(&mut self, files: &Files, fresh: u64) -> Option<()> {
-        let disk = open(files, fresh)?;
+        let (disk, len) = (open(files, fresh)?, self.len);
         assert_eq!(*self.id.get_or_insert(disk.id()), disk.id());
         self.kept.extend(
-            disk.list(VOLUME, None).ok()?.blocks.into_iter().filter(|&id| id == block(2).id()),
+            disk.list(VOLUME, None).ok()?.blocks.into_iter().filter(|&id| id == block(2, len).id()),
         );
-        disk.write(&block(0), Epoch(9)).ok()?;
-        self.kept.push(block(0).id());
+        disk.write(&block(0, len), Epoch(9)).ok()?;
+        self.kept.push(block(0, len).id());
         self.epoch = disk.enforce(VOLUME, Epoch(2)).ok()?;
         self.erased = false;
-        disk.write(&block(1), Epoch(9)).ok()?;
-        disk.erase(&[block(1).id()]).ok()?;
+        disk.write(&block(1, len), Epoch(9)).ok()?;
+        disk.erase(&[block(1, len).id()]).ok()?;
         self.erased = true;
         self.epoch = disk.enforce(VOLUME, Epoch(3)).ok()?;
-        disk.replace(&block(0), Epoch(9)).ok()?;
-        disk.write(&block(2), Epoch(9)).ok()?;
-        self.kept.push(block(2).id());
+        disk.replace(&block(0, len), Epoch(9)).ok()?;
+        disk.write(&block(2, len), Epoch(9)).ok()?;
+        self.kept.push(block(2, len).id());
         Some(())
     }
 
     fn check(&self, files: &Files) {
-        let disk = open(files, 99).expect("a crash leaves a disk that opens");
+        let (disk, len) = (open(files, 99).expect("a crash leaves a disk that opens"), self.len);
         let Listing { epoch, blocks, .. } = disk.list(VOLUME, None).unwrap();
         assert!(self.id.is_none_or(|id| id == disk.id()) && epoch >= self.epoch);
         assert!(self.kept.iter().all(|id| blocks.contains(id)));
-        assert!(!(self.erased && blocks.contains(&block(1).id())));
+        assert!(!(self.erased && blocks.contains(&block(1, len).id())));
         for &id in &blocks {
-            assert_eq!(disk.read_block(id), Ok(block(id.span.number)));
+            assert_eq!(disk.read_block(id), Ok(block(id.span.number, len)));
         }
         assert_eq!(files.blocks().len(), blocks.len(), "something unfinished was left");
-        assert_eq!(disk.usage().unwrap().used_bytes, 4096 * blocks.len() as u64);
+        assert_eq!(disk.usage().unwrap().used_bytes, (len.next_multiple_of(4096) * blocks.len()) as u64);
     }
 }
 
-#[test]
-fn a_power_cut_at_any_moment_keeps_every_promise() {
+fn a_power_cut_at_any_moment_keeps_every_promise(len: usize) {
     for seed in 0..SEEDS {
         for operations in 0.. {
-            let (files, mut promised) = (Files::new(seed), Promised::default());
+            let (files, mut promised) = (Files::new(seed), Promised { len, ..Promised::default() });
             let was_stopped = stop_after(&files, operations, || _ = promised.work(&files, 1));
             files.cut_power();
             promised.check(&files);
@@ -98,10 +128,9 @@ fn a_power_cut_at_any_moment_keeps_every_promise() {
 }
 
 /// The second process finds what the first had not synced, and must not take it for durable.
-#[test]
-fn so_does_a_kill_followed_by_a_power_cut() {
+fn so_does_a_kill_followed_by_a_power_cut(len: usize) {
     let once = |seed, until_kill, until_cut| {
-        let (files, mut promised) = (Files::new(seed), Promised::default());
+        let (files, mut promised) = (Files::new(seed), Promised { len, ..Promised::default() });
         let was_killed = stop_after(&files, until_kill, || _ = promised.work(&files, 1));
         let was_cut = stop_after(&files, until_cut, || _ = promised.work(&files, 2));
         files.cut_power();
@@ -115,8 +144,7 @@ fn so_does_a_kill_followed_by_a_power_cut() {
     }
 }
 
-#[test]
-fn a_write_that_races_a_new_epoch_is_listed_or_refused() {
+fn a_write_that_races_a_new_epoch_is_listed_or_refused(len: usize) {
     for operations in 0.. {
         let files = Files::new(0);
         let (disk, listing) =
@@ -126,23 +154,22 @@ fn a_write_that_races_a_new_epoch_is_listed_or_refused() {
             repairing.enforce(VOLUME, Epoch(2)).unwrap();
             *seen.lock() = listed(&repairing);
         });
-        let written = disk.write(&block(0), Epoch(1));
+        let written = disk.write(&block(0, len), Epoch(1));
         if files.spare() {
             assert_eq!((written, operations > 5), (Ok(()), true));
             break;
         }
-        assert!(written == Err(Refusal::StaleEpoch) || *listing.lock() == [block(0).id()]);
+        assert!(written == Err(Refusal::StaleEpoch) || *listing.lock() == [block(0, len).id()]);
     }
 }
 
-#[test]
-fn a_device_that_fills_is_a_full_disk_and_not_a_broken_one() {
+fn a_device_that_fills_is_a_full_disk_and_not_a_broken_one(len: usize) {
     for operations in 0.. {
         let files = Files::new(0);
         let (disk, device) = (open(&files, 1).unwrap(), files.clone());
         files.interrupt(operations, move || device.set_device_bytes(5));
         if disk
-            .write(&block(0), Epoch(1))
+            .write(&block(0, len), Epoch(1))
             .inspect_err(|&why| assert_eq!(why, Refusal::Full))
             .is_ok()
         {
@@ -153,28 +180,27 @@ fn a_device_that_fills_is_a_full_disk_and_not_a_broken_one() {
         assert_eq!((usage.used_bytes, usage.room_bytes, files.blocks().len()), (0, 0, 0));
         assert_eq!(disk.enforce(VOLUME, Epoch(1)), Ok(Epoch(1)));
         files.set_device_bytes(u64::MAX);
-        assert_eq!(disk.write(&block(0), Epoch(1)), Ok(()));
+        assert_eq!(disk.write(&block(0, len), Epoch(1)), Ok(()));
     }
 }
 
-#[test]
-fn a_failing_device_is_never_taken_for_an_empty_one() {
+fn a_failing_device_is_never_taken_for_an_empty_one(len: usize) {
     let files = Files::new(0);
     let disk = open(&files, 1).unwrap();
-    disk.write(&block(0), Epoch(1)).unwrap();
+    disk.write(&block(0, len), Epoch(1)).unwrap();
     files.set_failing(true);
-    assert_eq!(disk.read_block(block(0).id()), Err(Refusal::Broken));
+    assert_eq!(disk.read_block(block(0, len).id()), Err(Refusal::Broken));
     assert_eq!(disk.list(VOLUME, None), Err(Refusal::Broken));
     assert_eq!(disk.usage(), Err(Refusal::Broken));
     files.set_failing(false);
-    assert_eq!(listed(&disk), [block(0).id()]);
+    assert_eq!(listed(&disk), [block(0, len).id()]);
 }
 
 #[test]
 fn a_long_listing_comes_in_pages() {
     let files = Files::new(0);
     let disk = open(&files, 1).unwrap();
-    disk.write(&block(0), Epoch(1)).unwrap();
+    disk.write(&block(0, LONG), Epoch(1)).unwrap();
     // Writing so many would sync the directory each time. A name is all that a listing looks at.
     let (first, count) = (files.blocks().remove(0), Listing::MAX_BLOCKS as u32 + 2);
     for number in 1..count {
@@ -184,4 +210,85 @@ fn a_long_listing_comes_in_pages() {
     let rest = disk.list(VOLUME, page.blocks.last().copied()).unwrap();
     assert_eq!((page.more, rest.more), (true, false));
     assert!(page.blocks.iter().chain(&rest.blocks).map(|id| id.span.number).eq(0..count));
+}
+
+/// Writes short blocks in one batch, and returns their ids.
+fn pack(disk: &Disk, numbers: Range<u32>) -> Option<Vec<BlockId>> {
+    let blocks: Vec<_> = numbers.map(|number| block(number, SHORT)).collect();
+    let outcomes = disk.write_all(&blocks.iter().map(|it| (it, Epoch(1))).collect::<Vec<_>>());
+    outcomes.iter().all(Result::is_ok).then(|| blocks.iter().map(|block| block.id()).collect())
+}
+
+#[test]
+fn a_power_cut_while_a_batch_is_written_or_a_segment_is_emptied_loses_nothing() {
+    let image = Files::new(0);
+    let old = pack(&open(&image, 1).unwrap(), 0..20).unwrap();
+    for seed in 0..SEEDS / 4 {
+        for operations in 0.. {
+            let files = Files::new(seed);
+            files.restore(&image);
+            let (disk, mut new, mut is_erased) = (open(&files, 1).unwrap(), None, false);
+            let was_stopped = stop_after(&files, operations, || {
+                new = pack(&disk, 20..32);
+                is_erased = disk.erase(&old[10..]).is_ok();
+            });
+            files.cut_power();
+            let disk = open(&files, 1).unwrap();
+            let blocks = listed(&disk);
+            assert!(old[..10].iter().chain(new.iter().flatten()).all(|id| blocks.contains(id)));
+            assert!(!is_erased || old[10..].iter().all(|id| !blocks.contains(id)));
+            assert!(blocks.iter().all(|&id| disk.read_block(id) == Ok(block(id.span.number, SHORT))));
+            assert_eq!(files.blocks().len(), blocks.len(), "a block that moved is there twice");
+            if !was_stopped {
+                assert_eq!(files.segments(), ["packs/2"]);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn an_erasure_that_failed_is_completed_by_its_repeat_even_on_a_full_device() {
+    for operations in 0.. {
+        let files = Files::new(0);
+        let blocks = pack(&open(&files, 1).unwrap(), 0..3).unwrap();
+        let disk = open(&files, 1).unwrap();
+        files.set_device_bytes(0);
+        let was_stopped = stop_after(&files, operations, || _ = disk.erase(&blocks[1..]));
+        assert_eq!(disk.erase(&blocks[1..]), Ok(()));
+        assert_eq!(disk.usage().unwrap().used_bytes, 4096);
+        files.cut_power();
+        assert_eq!(listed(&open(&files, 1).unwrap()), blocks[..1]);
+        if !was_stopped {
+            break;
+        }
+    }
+}
+
+#[test]
+fn damage_anywhere_in_a_segment_costs_one_block_at_most_and_shows() {
+    let image = Files::new(0);
+    let blocks = pack(&open(&image, 1).unwrap(), 0..3).unwrap();
+    let data = (0..3).flat_map(|number| (0..SHORT + 4).map(move |at| number * 4096 + at));
+    for offset in (0..3 * segment::SLOT_BYTES).chain(data.map(|at| segment::TABLE_BYTES + at)) {
+        let files = image.copy();
+        files.edit("packs/1").unwrap().write_at(offset, &[&[0xa5]]).unwrap();
+        let disk = open(&files, 1).unwrap();
+        let is_lost = |&&id: &&BlockId| disk.read_block(id) != Ok(block(id.span.number, SHORT));
+        let [&lost] = blocks.iter().filter(is_lost).collect::<Vec<_>>()[..] else { panic!("{offset}") };
+        assert!(matches!(disk.read_block(lost), Err(Refusal::Missing | Refusal::Damaged)));
+        disk.replace(&block(lost.span.number, SHORT), Epoch(1)).unwrap();
+        assert!(open(&files, 1).unwrap().read_block(lost).is_ok());
+    }
+}
+
+#[test]
+fn a_segment_that_vanishes_is_damage_and_the_disk_goes_on() {
+    let files = Files::new(0);
+    let disk = open(&files, 1).unwrap();
+    let id = pack(&disk, 0..1).unwrap()[0];
+    files.harm("packs/1", Harm::Lost);
+    assert_eq!(disk.read_block(id), Err(Refusal::Damaged));
+    assert_eq!(disk.replace(&block(0, SHORT), Epoch(1)), Ok(()));
+    assert!(open(&files, 1).unwrap().read_block(id).is_ok());
 }

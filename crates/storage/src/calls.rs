@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_blocks::{Block, Disk};
+use tidewater_blocks::{Block, Disk, is_short};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::block::{
     ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, ReadBlock, Refusal, ReplaceBlock,
@@ -12,8 +12,21 @@ use tidewater_protocol::block::{
 use tidewater_protocol::node::{AskPast, Past};
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{Failure, Role};
+use tokio::time::timeout;
 
+use crate::node::DISK_PATIENCE;
 use crate::{Storage, Urgency};
+
+/// A read of no more pages than this is done where it arrives, if they are in memory. Copying them takes
+/// less time than encrypting them will, and often less than waking another thread.
+const MAX_PROMPT_PAGES: usize = 256;
+
+/// What becomes of a block that is there already.
+#[derive(PartialEq, Eq)]
+enum Existing {
+    Stays,
+    IsReplaced,
+}
 
 type Answer<T> = Result<Result<T, Refusal>, Failure>;
 
@@ -27,9 +40,9 @@ impl Storage {
     pub fn router(self: &Arc<Self>) -> Router {
         let (mut router, storage, same) = (Router::new(), self.clone(), self.clone());
         router
-            .on(self, |storage, context, call| storage.store(context, call, Disk::write))
+            .on(self, |storage, context, call| storage.store(context, call, Existing::Stays))
             .on(self, |storage, context, ReplaceBlock(call)| {
-                storage.store(context, call, Disk::replace)
+                storage.store(context, call, Existing::IsReplaced)
             })
             .on_with(self, Storage::read)
             .on(self, Storage::confirm)
@@ -56,14 +69,20 @@ impl Storage {
         self: Arc<Self>,
         context: Context,
         WriteBlock { disk, epoch, block, sums, key }: WriteBlock,
-        how: fn(&Disk, &Block, Epoch) -> Result<(), Refusal>,
+        existing: Existing,
     ) -> Answer<()> {
         if !matches!(*context.role, Role::Node(_)) && key.id_part() != block.span.file.random() {
             return Err(Failure::Forbidden);
         }
         let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
-        let work = move |disk: &Disk| how(disk, &Block::check(block, sums, data)?, epoch);
-        let stored = self.on_disk(disk, urgency, work).await;
+        let check = move || Block::check(block, sums, data);
+        let stored = if existing == Existing::Stays && is_short(block) {
+            let write = async { self.drive(disk, urgency)?.batches.write(urgency, check()?, epoch).await };
+            timeout(DISK_PATIENCE, write).await.unwrap_or(Err(Refusal::Broken))
+        } else {
+            let how = if existing == Existing::Stays { Disk::write } else { Disk::replace };
+            self.on_disk(disk, urgency, move |disk| how(disk, &check()?, epoch)).await
+        };
         self.leftovers.lock().handle_stored(disk, block);
         Ok(stored)
     }
@@ -82,13 +101,22 @@ impl Storage {
         ReadBlock { disk, block, pages }: ReadBlock,
     ) -> Result<(Result<Bytes, Refusal>, Bytes), Failure> {
         let urgency = urgency(&context, Urgency::Read);
-        Ok(match self.on_disk(disk, urgency, move |disk| disk.read(block, pages)).await {
+        let drive = self.drive(disk, urgency).ok().filter(|_| pages.len() <= MAX_PROMPT_PAGES);
+        let read = match drive.and_then(|drive| drive.disk.read_cached(block, &pages)) {
+            Some(cached) => Ok(cached),
+            None => self.on_disk(disk, urgency, move |disk| disk.read(block, pages)).await,
+        };
+        Ok(match read {
             Ok((sums, data)) => (Ok(sums), data),
             Err(refusal) => (Err(refusal), Bytes::new()),
         })
     }
 
     async fn confirm(self: Arc<Self>, _: Context, call: ConfirmBlock) -> Answer<()> {
+        let drive = self.drive(call.disk, Urgency::Background);
+        if drive.is_ok_and(|drive| drive.disk.has_room_for_missing(call.block, call.epoch)) {
+            return Ok(Err(Refusal::Missing));
+        }
         let work = move |disk: &Disk| disk.confirm(call.block, call.epoch);
         Ok(self.on_disk(call.disk, Urgency::Background, work).await)
     }

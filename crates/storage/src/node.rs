@@ -17,11 +17,12 @@ use tidewater_protocol::{ClusterId, DiskId};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::batches::Batches;
 use crate::damage::Suspects;
 use crate::leftovers::Leftovers;
 
 /// How long work may wait for its turn and run. A disk that takes longer is as good as broken.
-const DISK_PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A disk that takes longer than this to say how full it is counts as failed, for now.
 const USAGE_PATIENCE: Duration = Duration::from_secs(1);
@@ -88,8 +89,9 @@ pub struct Storage {
     user_calls: AtomicU64,
 }
 
-struct Drive {
-    disk: Arc<Disk>,
+pub(crate) struct Drive {
+    pub disk: Arc<Disk>,
+    pub batches: Batches,
     turns: [Arc<Semaphore>; 4],
 }
 
@@ -109,7 +111,9 @@ impl Storage {
             match opened {
                 Ok(disk) => {
                     let turns = Urgency::TURNS.map(|turns| Arc::new(Semaphore::new(turns)));
-                    if drives.insert(disk.id(), Drive { disk: Arc::new(disk), turns }).is_some() {
+                    let disk = Arc::new(disk);
+                    let batches = Batches::start(env, disk.clone());
+                    if drives.insert(disk.id(), Drive { disk, batches, turns }).is_some() {
                         return Err(StartError::Duplicate(name));
                     }
                 }
@@ -133,10 +137,7 @@ impl Storage {
         urgency: Urgency,
         work: impl FnOnce(&Disk) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let Drive { disk, turns } = self.drives.get(&disk).ok_or(Refusal::NoSuchDisk)?;
-        if matches!(urgency, Urgency::Read | Urgency::Write) {
-            self.user_calls.fetch_add(1, Relaxed);
-        }
+        let Drive { disk, turns, .. } = self.drive(disk, urgency)?;
         let run = async {
             let turn = turns[urgency as usize].clone().acquire_owned().await;
             let disk = disk.clone();
@@ -144,6 +145,14 @@ impl Storage {
             self.env.blocking(move || (work(&disk), drop(turn)).0).await
         };
         timeout(DISK_PATIENCE, run).await.unwrap_or(Err(Refusal::Broken))
+    }
+
+    /// Finds a disk for a piece of work, and counts that if it is a user's.
+    pub(crate) fn drive(&self, disk: DiskId, urgency: Urgency) -> Result<&Drive, Refusal> {
+        if matches!(urgency, Urgency::Read | Urgency::Write) {
+            self.user_calls.fetch_add(1, Relaxed);
+        }
+        self.drives.get(&disk).ok_or(Refusal::NoSuchDisk)
     }
 
     pub(crate) fn disks(&self) -> Vec<DiskId> {

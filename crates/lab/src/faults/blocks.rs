@@ -11,11 +11,15 @@ use crate::sim::{Files, Harm};
 const UNLUCKY_NODES: usize = 2;
 
 impl Nemesis<'_> {
-    /// Flips, tears, loses and misplaces some blocks of a disk, without a sign.
+    /// Flips, tears, loses and misplaces some blocks of a disk, and some whole segments, without a sign.
     pub(super) fn rot_blocks(&self) {
         let Some((claim, disk)) = self.unlucky_disk() else { return };
         let share = self.world.pick(&[0.1, 0.5, 1.0]);
-        for path in disk.blocks().into_iter().filter(|_| self.world.chance(share)) {
+        let (mut blocks, mut segments) = (disk.blocks(), disk.segments());
+        blocks.retain(|_| self.world.chance(share));
+        blocks.dedup();
+        segments.retain(|_| self.world.chance(share / 4.0));
+        for path in blocks.into_iter().chain(segments) {
             let harm = self.world.pick(&Harm::ALL);
             self.world.note(format_args!("{}: {harm:?} {path}", claim.node.machine));
             disk.harm(&path, harm);

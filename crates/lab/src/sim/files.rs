@@ -1,7 +1,8 @@
 //! The directory of a storage node's disk, in memory, and what can befall it.
 //!
 //! It promises no more than POSIX does. After a power cut, each name that was not synced is either
-//! as it was or as it is, whatever became of the others, and a file that was not synced is torn.
+//! as it was or as it is, whatever became of the others, each sector that was overwritten is either
+//! old or new, and the end of a file that was not synced is torn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -13,13 +14,16 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use tidewater_blocks::{FileSystem, NewFile, OpenFile};
+use tidewater_blocks::{FileSystem, OpenFile, Wait, WrittenFile, name, segment};
+
+/// What a device writes whole or not at all.
+const SECTOR_BYTES: usize = 512;
 
 /// A simulated [`FileSystem`]. Clones are the same one.
 #[derive(Clone)]
 pub struct Files(Arc<Mutex<State>>);
 
-/// What a device can do to a file that was safely written.
+/// What a device can do to a block, or a file, that was safely written.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Harm {
     /// One bit changes.
@@ -28,7 +32,7 @@ pub enum Harm {
     Torn,
     /// It is gone, as if the write had never happened.
     Lost,
-    /// Another file's bytes are returned in its place, one of the same length if there is any.
+    /// Another's bytes are returned in its place, one of the same length if there is any.
     Misplaced,
 }
 
@@ -52,12 +56,47 @@ type Node = Option<Arc<Mutex<Contents>>>;
 
 #[derive(Clone, Default)]
 struct Contents {
-    bytes: Bytes,
+    bytes: Vec<u8>,
     synced_len: usize,
+    /// The synced bytes of each sector that has been overwritten since, by where it begins.
+    overwritten: BTreeMap<usize, Vec<u8>>,
+}
+
+impl Contents {
+    fn durable(bytes: Vec<u8>) -> Contents {
+        Contents { synced_len: bytes.len(), bytes, overwritten: BTreeMap::new() }
+    }
+
+    fn write_at(&mut self, offset: usize, bytes: &[u8]) {
+        let end = offset + bytes.len();
+        for start in (offset - offset % SECTOR_BYTES..end.min(self.synced_len)).step_by(SECTOR_BYTES) {
+            let sector = &self.bytes[start..self.synced_len.min(start + SECTOR_BYTES)];
+            self.overwritten.entry(start).or_insert_with(|| sector.to_vec());
+        }
+        self.bytes.resize(self.bytes.len().max(end), 0);
+        self.bytes[offset..end].copy_from_slice(bytes);
+    }
+
+    fn sync(&mut self) {
+        *self = Contents::durable(std::mem::take(&mut self.bytes));
+    }
+}
+
+/// A block, or a file that is not a segment and has any bytes.
+struct Stored {
+    name: String,
+    path: String,
+    bytes: Range<usize>,
+    /// Only a block in a segment has one.
+    slot: Option<Range<usize>>,
 }
 
 fn parent(path: &str) -> &str {
     path.rsplit_once('/').map_or(".", |(parent, _)| parent)
+}
+
+fn is_segment(path: &str) -> bool {
+    parent(path) == "packs"
 }
 
 fn children<'a>(
@@ -87,13 +126,58 @@ impl State {
         self.device_bytes.saturating_sub(used.sum())
     }
 
+    fn stored(&self) -> Vec<Stored> {
+        let mut stored = Vec::new();
+        for (path, file) in self.names.iter().filter_map(|(path, it)| Some((path, it.as_ref()?))) {
+            let bytes = &file.lock().bytes;
+            if is_segment(path) {
+                stored.extend(segment::contents(bytes).map(|(block, spot)| {
+                    let (name, slot) = (format!("blocks/{}", name::of(block)), Some(spot.slot()));
+                    Stored { name, path: path.clone(), bytes: spot.bytes(block), slot }
+                }));
+            } else if !bytes.is_empty() {
+                let (name, path) = (path.clone(), path.clone());
+                stored.push(Stored { name, path, bytes: 0..bytes.len(), slot: None });
+            }
+        }
+        stored.sort_by(|a, b| a.name.cmp(&b.name));
+        stored
+    }
+
+    /// As much of it as its file still has.
+    fn bytes_of(&self, path: &str, range: &Range<usize>) -> Vec<u8> {
+        let file = self.file(path).expect("there is such a file");
+        let bytes = &file.lock().bytes;
+        bytes[range.start.min(bytes.len())..range.end.min(bytes.len())].to_vec()
+    }
+
+    /// What becomes of `old`, which is not empty.
+    fn harmed(&mut self, old: &[u8], harm: Harm) -> Vec<u8> {
+        match harm {
+            Harm::Flipped => {
+                let mut bytes = old.to_vec();
+                bytes[self.chance.random_range(0..old.len())] ^= 1 << self.chance.random_range(0..8);
+                bytes
+            }
+            Harm::Torn => self.tear(old, 0),
+            Harm::Lost => Vec::new(),
+            Harm::Misplaced => {
+                let mut others = self.stored();
+                others.retain(|it| it.bytes.len() != old.len() || self.bytes_of(&it.path, &it.bytes) != old);
+                let alike = others.iter().filter(|other| other.bytes.len() == old.len());
+                let other = alike.choose(&mut self.chance).or_else(|| others.iter().choose(&mut self.chance));
+                other.map(|it| self.bytes_of(&it.path, &it.bytes)).unwrap_or_default()
+            }
+        }
+    }
+
     /// Keeps the first `intact` bytes, and some of the others.
-    fn tear(&mut self, bytes: &Bytes, intact: usize) -> Bytes {
+    fn tear(&mut self, bytes: &[u8], intact: usize) -> Vec<u8> {
         let mut torn = bytes[..self.chance.random_range(intact..bytes.len())].to_vec();
         if self.chance.random() {
             torn.resize(bytes.len(), 0);
         }
-        torn.into()
+        torn
     }
 }
 
@@ -115,8 +199,7 @@ impl Files {
         let mut state = self.0.lock();
         let copy = Files::new(state.chance.random());
         let copy_of = |file: &Arc<Mutex<Contents>>| {
-            let bytes = file.lock().bytes.clone();
-            Arc::new(Mutex::new(Contents { synced_len: bytes.len(), bytes }))
+            Arc::new(Mutex::new(Contents::durable(file.lock().bytes.clone())))
         };
         let names =
             state.names.iter().map(|(path, node)| (path.clone(), node.as_ref().map(copy_of)));
@@ -144,10 +227,15 @@ impl Files {
                 continue;
             };
             if let Some(mut file) = node.as_ref().map(|file| file.lock()) {
+                for (start, sector) in std::mem::take(&mut file.overwritten) {
+                    if state.chance.random() {
+                        file.bytes[start..][..sector.len()].copy_from_slice(&sector);
+                    }
+                }
                 if file.synced_len < file.bytes.len() {
                     file.bytes = state.tear(&file.bytes, file.synced_len);
                 }
-                file.synced_len = file.bytes.len();
+                file.sync();
             }
             state.names.insert(path.clone(), node.clone());
         }
@@ -174,46 +262,38 @@ impl Files {
         self.0.lock().interruption.take().is_some()
     }
 
-    /// The paths of the files that are not empty. Those are blocks, and their paths hold their ids.
+    /// The blocks, in order, each by the path that it has or would have as a file, which holds its id.
+    /// Any other file with bytes in it is among them too.
     pub fn blocks(&self) -> Vec<String> {
-        let has_bytes =
-            |node: &Node| node.as_ref().is_some_and(|file| !file.lock().bytes.is_empty());
-        let state = self.0.lock();
-        state
-            .names
-            .iter()
-            .filter(|(_, node)| has_bytes(node))
-            .map(|(path, _)| path.clone())
-            .collect()
+        self.0.lock().stored().into_iter().map(|stored| stored.name).collect()
     }
 
-    /// Harms one of the [`blocks`](Files::blocks).
-    pub fn harm(&self, path: &str, harm: Harm) {
+    /// The paths of the segments.
+    pub fn segments(&self) -> Vec<String> {
+        self.0.lock().names.keys().filter(|path| is_segment(path)).cloned().collect()
+    }
+
+    /// Harms one of the [`blocks`](Files::blocks), or a whole one of the [`segments`](Files::segments).
+    pub fn harm(&self, name: &str, harm: Harm) {
         let state = &mut *self.0.lock();
-        let file = state.file(path).expect("there is a file to harm");
-        let old = file.lock().bytes.clone();
-        let bytes = match harm {
-            Harm::Flipped => {
-                let mut bytes = old.to_vec();
-                bytes[state.chance.random_range(0..old.len())] ^=
-                    1 << state.chance.random_range(0..8);
-                bytes.into()
-            }
-            Harm::Torn => state.tear(&old, 0),
-            Harm::Lost => {
-                return drop((state.names.remove(path), state.durable_names.remove(path)));
-            }
-            Harm::Misplaced => {
-                let all = state.names.values().flatten().map(|file| file.lock().bytes.clone());
-                let others = all.filter(|other| *other != old);
-                let alike = others.clone().filter(|other| other.len() == old.len());
-                alike
-                    .choose(&mut state.chance)
-                    .or_else(|| others.choose(&mut state.chance))
-                    .unwrap_or_default()
-            }
+        let (path, range, slot) = match state.stored().into_iter().find(|it| it.name == name) {
+            Some(Stored { path, bytes, slot, .. }) => (path, bytes, slot),
+            None => (name.to_owned(), 0..usize::MAX, None),
         };
-        *file.lock() = Contents { synced_len: bytes.len(), bytes };
+        let (file, old) = (state.file(&path).expect("there is something to harm"), state.bytes_of(&path, &range));
+        if harm == Harm::Lost && slot.is_none() {
+            return drop((state.names.remove(&path), state.durable_names.remove(&path)));
+        }
+        if old.is_empty() {
+            return;
+        }
+        let (mut bytes, mut file) = (state.harmed(&old, harm), file.lock());
+        let Some(slot) = slot else { return *file = Contents::durable(bytes) };
+        bytes.resize(old.len(), 0);
+        file.bytes[range.start..][..old.len()].copy_from_slice(&bytes);
+        if harm == Harm::Lost {
+            file.bytes[slot].fill(0);
+        }
     }
 
     /// Begins an operation.
@@ -231,14 +311,22 @@ impl Files {
 }
 
 impl FileSystem for Files {
-    fn create(&self, path: &str) -> io::Result<Box<dyn NewFile>> {
+    fn create(&self, path: &str) -> io::Result<Box<dyn WrittenFile>> {
         let (mut state, file) = (self.operate()?, Arc::<Mutex<Contents>>::default());
         state.require_dir(parent(path))?;
         state.names.insert(path.to_owned(), Some(file.clone()));
         Ok(Box::new(Handle(self.clone(), file)))
     }
 
-    fn open(&self, path: &str) -> io::Result<Box<dyn OpenFile>> {
+    fn edit(&self, path: &str) -> io::Result<Box<dyn WrittenFile>> {
+        Ok(Box::new(Handle(self.clone(), self.operate()?.file(path)?)))
+    }
+
+    /// Nothing is ever cached, so every read meets whatever ails the device.
+    fn open(&self, path: &str, wait: Wait) -> io::Result<Box<dyn OpenFile>> {
+        if wait == Wait::Never {
+            return Err(ErrorKind::WouldBlock.into());
+        }
         Ok(Box::new(Handle(self.clone(), self.operate()?.file(path)?)))
     }
 
@@ -296,18 +384,31 @@ impl FileSystem for Files {
 
 struct Handle(Files, Arc<Mutex<Contents>>);
 
-impl NewFile for Handle {
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let fitting = self.0.operate()?.available_bytes().min(bytes.len() as u64) as usize;
+impl WrittenFile for Handle {
+    fn write_at(&mut self, offset: usize, stretches: &[&[u8]]) -> io::Result<()> {
+        let (available, bytes) = (self.0.operate()?.available_bytes(), stretches.concat());
         let mut file = self.1.lock();
-        file.bytes = [&file.bytes, &bytes[..fitting]].concat().into();
+        let limit = file.bytes.len().saturating_add(available as usize);
+        let fitting = bytes.len().min(limit.saturating_sub(offset));
+        if fitting > 0 {
+            file.write_at(offset, &bytes[..fitting]);
+        }
         if fitting < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn punch(&mut self, range: Range<usize>) -> io::Result<()> {
+        drop(self.0.operate()?);
+        let mut file = self.1.lock();
+        let len = range.end.min(file.bytes.len()).saturating_sub(range.start);
+        if len > 0 {
+            file.write_at(range.start, &vec![0; len]);
+        }
+        Ok(())
     }
 
     fn sync(&mut self) -> io::Result<()> {
         drop(self.0.operate()?);
-        let mut file = self.1.lock();
-        file.synced_len = file.bytes.len();
+        self.1.lock().sync();
         Ok(())
     }
 }
@@ -315,11 +416,7 @@ impl NewFile for Handle {
 impl OpenFile for Handle {
     fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
         drop(self.0.operate()?);
-        let bytes = &self.1.lock().bytes;
-        if range.end <= bytes.len() {
-            Ok(bytes.slice(range))
-        } else {
-            Err(ErrorKind::UnexpectedEof.into())
-        }
+        let bytes = self.1.lock().bytes.get(range).map(Bytes::copy_from_slice);
+        bytes.ok_or(ErrorKind::UnexpectedEof.into())
     }
 }

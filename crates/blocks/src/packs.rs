@@ -1,0 +1,288 @@
+//! Short blocks, packed into [segments](crate::segment), so that many share a file and its syncs.
+//!
+//! Blocks are added at the end of the newest segment. Their bytes are synced, then their slots are
+//! written and synced, and only then do they enter the index. So a slot never names bytes that a power
+//! cut could tear, all that the index holds is durable, and a boot reads nothing but the tables.
+//!
+//! A block is erased by clearing its slot and punching out its pages, which takes no room. The last few
+//! blocks of a segment move to the newest one, so that tables do not come to outnumber blocks.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tidewater_protocol::block::{BlockId, SpanId};
+use tidewater_protocol::volume::Geometry;
+use tidewater_protocol::{FileId, VolumeId};
+
+use crate::file_system::forgive;
+use crate::pages::Extent;
+use crate::segment::{self, SLOT_BYTES, SLOTS, Spot, TABLE_BYTES};
+use crate::{Block, FileSystem, Wait, WrittenFile};
+
+/// The directory that holds the segments, each named by its number.
+pub(crate) const DIR: &str = "packs";
+
+/// A segment that erasures leave with no more blocks than this is emptied.
+const SPARSE_BLOCKS: usize = SLOTS / 8;
+
+pub(crate) struct Packs {
+    files: Arc<dyn FileSystem>,
+    /// Never held while the device is at work. It changes only under the lock on `segments`.
+    index: RwLock<BTreeMap<BlockId, Place>>,
+    segments: Mutex<Segments>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Place {
+    segment: u32,
+    spot: Spot,
+}
+
+#[derive(Default)]
+struct Segments {
+    /// How many of the index's blocks each segment has.
+    live: BTreeMap<u32, usize>,
+    /// What has left the index, or never entered it, and may still be in its segment.
+    dead: BTreeMap<u32, Vec<(BlockId, Spot)>>,
+    /// Where the next block goes. No segment is added to after a failure or a boot.
+    next: Option<Place>,
+    /// The highest number that a segment has had.
+    newest: u32,
+}
+
+/// A block as it is stored: its id, and its bytes and checksums in any two stretches.
+type Record<'a> = (BlockId, [&'a [u8]; 2]);
+
+fn path_of(segment: u32) -> String {
+    format!("{DIR}/{segment}")
+}
+
+/// An id that sorts before all blocks of a volume, and after those of the volumes before.
+fn start_of(volume: VolumeId) -> BlockId {
+    let (file, geometry) = (FileId([0; 16]), Geometry::ALL[0]);
+    SpanId { volume, file, number: 0, geometry, len: 0, crc: 0 }.block(0)
+}
+
+impl Packs {
+    /// Reads the tables, and clears away what a crash left.
+    pub fn open(files: Arc<dyn FileSystem>) -> io::Result<Packs> {
+        forgive(ErrorKind::AlreadyExists, files.make_dir(DIR))?;
+        let parse = |name: &String| name.parse().ok().filter(|it: &u32| it.to_string() == *name);
+        let mut numbers: Vec<_> = files.list(DIR)?.iter().filter_map(parse).collect();
+        numbers.sort_unstable();
+        let packs = Packs { files, index: RwLock::default(), segments: Mutex::default() };
+        let mut segments = packs.segments.lock();
+        for segment in numbers {
+            segments.newest = segment;
+            // One bad sector is no reason to give up a disk. Its peers restore what it lacks.
+            if let Err(error) = packs.load(&mut segments, segment) {
+                tracing::warn!(segment, %error, "left out a segment");
+            }
+        }
+        _ = packs.bury(&mut segments);
+        drop(segments);
+        packs.files.sync_dir(DIR)?;
+        packs.files.sync_dir(".")?;
+        Ok(packs)
+    }
+
+    fn load(&self, segments: &mut Segments, segment: u32) -> io::Result<()> {
+        // The last process may have died between changing a slot and syncing it.
+        self.files.edit(&path_of(segment))?.sync()?;
+        let table = self.table(segment)?;
+        if segment::contents(&table).next().is_none() {
+            segments.dead.entry(segment).or_default();
+        }
+        self.enter(segments, segment, segment::contents(&table));
+        Ok(())
+    }
+
+    /// A file that is shorter than a table has no room for a block, so it counts as empty.
+    fn table(&self, segment: u32) -> io::Result<Bytes> {
+        let file = self.files.open(&path_of(segment), Wait::AsNeeded)?;
+        forgive(ErrorKind::UnexpectedEof, file.read(0..TABLE_BYTES))
+    }
+
+    pub fn len(&self) -> usize {
+        self.index.read().len()
+    }
+
+    pub fn contains(&self, block: BlockId) -> bool {
+        self.index.read().contains_key(&block)
+    }
+
+    pub fn list(&self, volume: VolumeId) -> Vec<BlockId> {
+        let index = self.index.read();
+        let blocks = index.range(start_of(volume)..).map(|(&block, _)| block);
+        blocks.take_while(|block| block.span.volume == volume).collect()
+    }
+
+    pub fn volumes(&self) -> Vec<VolumeId> {
+        let index = self.index.read();
+        let last_in = |end| index.range((Bound::Unbounded, end)).next_back();
+        let earlier = |&(block, _): &(&BlockId, _)| {
+            last_in(Bound::Excluded(start_of(block.span.volume)))
+        };
+        let lasts = std::iter::successors(last_in(Bound::Unbounded), earlier);
+        lasts.map(|(block, _)| block.span.volume).collect()
+    }
+
+    /// Reads some pages, or returns `None` if the block is not here.
+    pub fn read(
+        &self,
+        block: BlockId,
+        pages: &Range<u32>,
+        wait: Wait,
+    ) -> Option<io::Result<(Bytes, Bytes)>> {
+        let find = || self.index.read().get(&block).copied();
+        loop {
+            let place = find()?;
+            let file = self.files.open(&path_of(place.segment), wait);
+            let start = place.spot.bytes(block).start;
+            let read = file.and_then(|file| Extent::read(block, pages, &*file, start));
+            // A block that moved or went meanwhile may have been punched out under the read.
+            if find() == Some(place) {
+                return Some(read.map_err(|error| match error.kind() {
+                    ErrorKind::NotFound => ErrorKind::UnexpectedEof.into(),
+                    _ => error,
+                }));
+            }
+        }
+    }
+
+    /// Durably stores blocks, in place of any with their ids.
+    pub fn put(&self, blocks: &[&Block]) -> io::Result<()> {
+        let segments = &mut *self.segments.lock();
+        let records = blocks.iter().map(|block| (block.id(), [&block.data()[..], block.sums()]));
+        let records: Vec<Record> = records.collect();
+        let stored = records.chunks(SLOTS).try_for_each(|batch| self.append(segments, batch));
+        // What cannot be buried now is buried with the next change.
+        _ = self.bury(segments);
+        stored
+    }
+
+    /// Durably erases those of `blocks` that are here. They leave the index even if that fails.
+    pub fn remove(&self, blocks: &[BlockId]) -> io::Result<()> {
+        let segments = &mut *self.segments.lock();
+        for &block in blocks {
+            if let Some(place) = self.index.write().remove(&block) {
+                segments.leave(block, place);
+            }
+        }
+        let is_sparse = |segment: &u32| {
+            segments.live.get(segment).is_some_and(|live| (1..=SPARSE_BLOCKS).contains(live))
+                && segments.next.is_none_or(|next| next.segment != *segment)
+        };
+        let sparse: Vec<_> = segments.dead.keys().copied().filter(is_sparse).collect();
+        self.bury(segments)?;
+        // This only saves tables, so it can be left undone for want of room, or for a damaged block.
+        sparse.into_iter().for_each(|segment| _ = self.evacuate(segments, segment));
+        self.bury(segments)
+    }
+
+    fn append(&self, segments: &mut Segments, records: &[Record]) -> io::Result<()> {
+        let next = segments.next.take().filter(|next| next.spot.slots_left() >= records.len());
+        let reopened = next.and_then(|next| Some((next, self.files.edit(&path_of(next.segment)).ok()?)));
+        let (Place { segment, spot: first }, mut file) = reopened.map_or_else(|| self.begin(segments), Ok)?;
+        let (mut end, mut placed) = (first, Vec::new());
+        for &(block, _) in records {
+            placed.push((block, end));
+            end = end.after(block);
+        }
+        let mut write = || {
+            for ((block, spot), (_, stretches)) in placed.iter().zip(records) {
+                file.write_at(spot.bytes(*block).start, stretches)?;
+            }
+            file.sync()?;
+            let slots: Vec<_> = placed.iter().map(|&(block, spot)| spot.encode(block)).collect();
+            file.write_at(first.slot().start, &[slots.as_flattened()])?;
+            file.sync()
+        };
+        if let Err(error) = write() {
+            segments.dead.entry(segment).or_default().extend(placed);
+            return Err(error);
+        }
+        self.enter(segments, segment, placed);
+        segments.next = Some(Place { segment, spot: end });
+        Ok(())
+    }
+
+    /// Makes a new segment. One that a failure leaves empty is removed by the next boot.
+    fn begin(&self, segments: &mut Segments) -> io::Result<(Place, Box<dyn WrittenFile>)> {
+        let segment = segments.newest.checked_add(1).ok_or(ErrorKind::StorageFull)?;
+        let file = self.files.create(&path_of(segment))?;
+        self.files.sync_dir(DIR)?;
+        segments.newest = segment;
+        Ok((Place { segment, spot: Spot::FIRST }, file))
+    }
+
+    fn enter(
+        &self,
+        segments: &mut Segments,
+        segment: u32,
+        blocks: impl IntoIterator<Item = (BlockId, Spot)>,
+    ) {
+        let mut index = self.index.write();
+        for (block, spot) in blocks {
+            *segments.live.entry(segment).or_default() += 1;
+            if let Some(older) = index.insert(block, Place { segment, spot }) {
+                segments.leave(block, older);
+            }
+        }
+    }
+
+    /// Durably takes the dead out of their segments, and removes the segments that have no living.
+    fn bury(&self, segments: &mut Segments) -> io::Result<()> {
+        let (Segments { live, dead, next, .. }, mut outcome) = (segments, Ok(()));
+        dead.retain(|&segment, blocks| {
+            let buried = if live.contains_key(&segment) {
+                forgive(ErrorKind::NotFound, self.clear(segment, blocks))
+            } else {
+                next.take_if(|next| next.segment == segment);
+                let removed = forgive(ErrorKind::NotFound, self.files.remove(&path_of(segment)));
+                removed.and_then(|()| self.files.sync_dir(DIR))
+            };
+            buried.map_err(|error| outcome = Err(error)).is_err()
+        });
+        outcome
+    }
+
+    fn clear(&self, segment: u32, blocks: &[(BlockId, Spot)]) -> io::Result<()> {
+        let mut file = self.files.edit(&path_of(segment))?;
+        for (_, spot) in blocks {
+            file.write_at(spot.slot().start, &[&[0; SLOT_BYTES]])?;
+        }
+        file.sync()?;
+        // Where holes cannot be punched, the space comes back when the segment is emptied.
+        let mut punch = |&(block, spot): &(BlockId, Spot)| file.punch(spot.pages(block));
+        forgive(ErrorKind::Unsupported, blocks.iter().try_for_each(&mut punch))
+    }
+
+    /// Stores a segment's blocks again, as they are. One that was damaged still shows it.
+    fn evacuate(&self, segments: &mut Segments, segment: u32) -> io::Result<()> {
+        let file = self.files.open(&path_of(segment), Wait::AsNeeded)?;
+        let mut blocks = Vec::new();
+        for (block, spot) in segment::contents(&self.table(segment)?) {
+            if self.index.read().get(&block) == Some(&Place { segment, spot }) {
+                blocks.push((block, file.read(spot.bytes(block))?));
+            }
+        }
+        let records = blocks.iter().map(|(block, bytes)| (*block, [&bytes[..], &[]]));
+        self.append(segments, &records.collect::<Vec<_>>())
+    }
+}
+
+impl Segments {
+    fn leave(&mut self, block: BlockId, Place { segment, spot }: Place) {
+        let live = self.live.get_mut(&segment).expect("every block of the index is counted");
+        *live -= 1;
+        if *live == 0 {
+            self.live.remove(&segment);
+        }
+        self.dead.entry(segment).or_default().push((block, spot));
+    }
+}
