@@ -30,17 +30,15 @@ const SPANS_AT_ONCE: usize = 32;
 /// The most chores read from one shard in one call.
 const PAGE: u32 = 256;
 
-/// The time between two calls for chores, unless more are waiting. They are far cheaper in batches, and
-/// a reader who cannot wait has its span brought at once.
-const READ_PAUSE: Duration = Duration::from_millis(250);
+/// The pause between two calls for chores, unless more are waiting. Chores are far cheaper in batches,
+/// and a reader who cannot wait has its span brought at once.
+const READ_PAUSE: Pause = Pause { least_ms: 10, for_each_ms: 25, most_ms: 250 };
 
 /// How often it is worked out which shards are this node's.
 const CLAIM_PERIOD: Duration = Duration::from_millis(500);
 
-/// How often finished chores are logged. That costs a log entry on each shard that has any, so the more
-/// of this node's shards have, the nearer the pause comes to the second of these.
-const MIN_REPORT_PAUSE: Duration = Duration::from_millis(250);
-const MAX_REPORT_PAUSE: Duration = Duration::from_secs(3);
+/// The pause before more finished chores are logged. Each time costs a log entry on each shard that has any.
+const REPORT_PAUSE: Pause = Pause { least_ms: 250, for_each_ms: 50, most_ms: 3000 };
 
 /// The most chores in one such entry.
 const MAX_REPORTED: usize = 4096;
@@ -54,6 +52,19 @@ const MAX_RETRY_PAUSE: Duration = Duration::from_secs(10);
 
 /// How often whole queues are read again.
 const RECHECK_PERIOD: Duration = Duration::from_secs(10);
+
+/// A pause that grows with the batch before it. So a trickle is dealt with promptly, and a flood cheaply.
+struct Pause {
+    least_ms: usize,
+    for_each_ms: usize,
+    most_ms: usize,
+}
+
+impl Pause {
+    fn after(&self, chores: usize) -> Duration {
+        Duration::from_millis((chores * self.for_each_ms).clamp(self.least_ms, self.most_ms) as u64)
+    }
+}
 
 /// What this node has done of one shard's chores.
 #[derive(Default)]
@@ -172,6 +183,7 @@ impl Follower {
                 sleep(CLAIM_PERIOD).await;
                 continue;
             };
+            let pause = READ_PAUSE.after(pages.iter().map(|(.., chores)| chores.len()).sum());
             let has_more = pages.iter().any(|(.., chores)| chores.len() == PAGE as usize);
             for (shard, from, chores) in pages {
                 // The shard may have been lost and claimed again meanwhile, and must then start over.
@@ -184,7 +196,7 @@ impl Follower {
                 self.start(shard, chores, &self.allowances[0]).await;
             }
             if !has_more {
-                sleep(READ_PAUSE).await;
+                sleep(pause).await;
             }
         }
     }
@@ -286,9 +298,8 @@ impl Follower {
                     (shard, queue.unreported.iter().copied().take(MAX_REPORTED).collect())
                 })
                 .collect();
-            let share = done.len() as f64 / self.queues.lock().len().max(1) as f64;
             let is_behind = done.iter().any(|(_, numbers)| numbers.len() == MAX_REPORTED);
-            let pause = if is_behind { Duration::ZERO } else { MAX_REPORT_PAUSE.mul_f64(share) };
+            let count = done.iter().map(|(_, numbers)| numbers.len()).sum();
             let log = |(shard, numbers): (ShardId, Vec<u64>)| async move {
                 let call = Upkeep { shard, task: Task::Done(*region, numbers.clone()) };
                 if client.call_leader(shard.into(), &call).await.is_ok()
@@ -298,7 +309,7 @@ impl Follower {
                 }
             };
             join_all(done.into_iter().map(log)).await;
-            sleep(pause.max(MIN_REPORT_PAUSE)).await;
+            sleep(REPORT_PAUSE.after(if is_behind { 0 } else { count })).await;
         }
     }
 }

@@ -52,6 +52,7 @@ const STORE_ATTEMPTS: usize = 4;
 /// Trips for short spans that no reader waits for make their calls on this beat. Then the calls to one
 /// node share a packet and a wake-up, and the writes to one disk share its syncs.
 const STEP: Duration = Duration::from_millis(25);
+const MIN_TRIPS_IN_STEP: usize = 8;
 
 pub struct Courier {
     first_step: Instant,
@@ -135,7 +136,7 @@ impl Courier {
     }
 
     async fn keep_step(&self, id: SpanId, trip: &Trip) {
-        if is_short(id) && !trip.borrow().urgent {
+        if is_short(id) && !trip.borrow().urgent && self.trips.lock().len() >= MIN_TRIPS_IN_STEP {
             let now = Instant::now();
             let into_step = (now - self.first_step).as_nanos() % STEP.as_nanos();
             sleep_until(now + STEP - Duration::from_nanos_u128(into_step)).await;

@@ -23,7 +23,7 @@ const MAX_BATCHES: usize = 64;
 
 /// How long a call for chores waits for one, and how often it looks.
 const CHORE_PATIENCE: Duration = Duration::from_secs(1);
-const CHORE_PERIOD: Duration = Duration::from_millis(125);
+const CHORE_PERIOD: Duration = Duration::from_millis(50);
 
 /// The most spans in one reply, give or take a file's. It keeps the reply within a frame.
 const MAX_SPANS_PER_REPLY: usize = 16_384;
