@@ -8,7 +8,9 @@ use std::time::Duration;
 use tidewater_fuzz::{Dice, Edit, on_cluster};
 use tidewater_lab::cluster::Cluster;
 use tidewater_net::Peers;
-use tidewater_protocol::block::{FetchBlock, ReadBlock, ReportDamage, WriteBlock};
+use tidewater_protocol::block::{
+    BorrowBlock, FetchBlock, ReadBlock, ReportDamage, ReportLeftover, TryReadBlock, WriteBlock,
+};
 use tidewater_protocol::node::{CatchUp, Hello, Instant, Status};
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::read::{GetLayout, List, ListRemoved, Lookup, Resolve, StatDir};
@@ -65,6 +67,9 @@ impl Attacker<'_> {
             Method::Health => self.call::<Health>(Meta).await,
             Method::WriteBlock => self.call::<WriteBlock>(Storage).await,
             Method::ReadBlock => self.call::<ReadBlock>(Storage).await,
+            Method::TryReadBlock => self.call::<TryReadBlock>(Storage).await,
+            Method::BorrowBlock => self.call::<BorrowBlock>(Storage).await,
+            Method::ReportLeftover => self.call::<ReportLeftover>(Storage).await,
             Method::FetchBlock => self.call::<FetchBlock>(Storage).await,
             Method::ReportDamage => self.call::<ReportDamage>(Storage).await,
             other => panic!("clients may call {other:?}, so it belongs here"),

@@ -97,7 +97,12 @@ impl BlockFiles {
         forgive(ErrorKind::NotFound, self.files.open(&path_of(block), Wait::AsNeeded).map(|_| true))
     }
 
-    pub fn read(&self, block: BlockId, pages: &Range<u32>, wait: Wait) -> io::Result<(Bytes, Bytes)> {
+    pub fn read(
+        &self,
+        block: BlockId,
+        pages: &Range<u32>,
+        wait: Wait,
+    ) -> io::Result<(Bytes, Bytes)> {
         Extent::read(block, pages, &*self.files.open(&path_of(block), wait)?, 0)
     }
 

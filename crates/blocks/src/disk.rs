@@ -242,8 +242,10 @@ impl Disk {
 
     /// Locks are taken in the order of their numbers, so those who take several cannot deadlock.
     fn lock(&self, blocks: impl IntoIterator<Item = BlockId>) -> Vec<MutexGuard<'_, ()>> {
-        let spread = |block: BlockId| block.span.file.random().wrapping_add(block.span.number.into());
-        let numbers: BTreeSet<_> = blocks.into_iter().map(|it| spread(it) as usize % LOCKS).collect();
+        let spread =
+            |block: BlockId| block.span.file.random().wrapping_add(block.span.number.into());
+        let numbers: BTreeSet<_> =
+            blocks.into_iter().map(|it| spread(it) as usize % LOCKS).collect();
         numbers.into_iter().map(|number| self.locks[number].lock()).collect()
     }
 

@@ -43,8 +43,9 @@ pub(crate) fn establish(
 ) -> Result<DiskId, OpenError> {
     let names = files.list(".")?;
     let mut marks = names.iter().filter(|name| name.starts_with(PREFIX));
-    let is_stray =
-        |name: &&String| ![block_files::DIR, packs::DIR, epochs::DIR, "lost+found"].contains(&&***name);
+    let is_stray = |name: &&String| {
+        ![block_files::DIR, packs::DIR, epochs::DIR, "lost+found"].contains(&&***name)
+    };
     let disk = match (marks.next(), marks.next(), names.iter().find(is_stray)) {
         (Some(mark), None, _) => parse(mark, cluster)?,
         (_, Some(stray), _) | (_, _, Some(stray)) => return Err(OpenError::Stray(stray.clone())),

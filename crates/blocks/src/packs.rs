@@ -26,8 +26,10 @@ use crate::{Block, FileSystem, Wait, WrittenFile};
 /// The directory that holds the segments, each named by its number.
 pub(crate) const DIR: &str = "packs";
 
-/// A segment that erasures leave with no more blocks than this is emptied.
+/// A segment that erasures leave with no more blocks than this is emptied, if they are not too long.
+/// Writers wait meanwhile.
 const SPARSE_BLOCKS: usize = SLOTS / 8;
+const SPARSE_BYTES: usize = 8 << 20;
 
 pub(crate) struct Packs {
     files: Arc<dyn FileSystem>,
@@ -124,9 +126,8 @@ impl Packs {
     pub fn volumes(&self) -> Vec<VolumeId> {
         let index = self.index.read();
         let last_in = |end| index.range((Bound::Unbounded, end)).next_back();
-        let earlier = |&(block, _): &(&BlockId, _)| {
-            last_in(Bound::Excluded(start_of(block.span.volume)))
-        };
+        let earlier =
+            |&(block, _): &(&BlockId, _)| last_in(Bound::Excluded(start_of(block.span.volume)));
         let lasts = std::iter::successors(last_in(Bound::Unbounded), earlier);
         lasts.map(|(block, _)| block.span.volume).collect()
     }
@@ -186,8 +187,10 @@ impl Packs {
 
     fn append(&self, segments: &mut Segments, records: &[Record]) -> io::Result<()> {
         let next = segments.next.take().filter(|next| next.spot.slots_left() >= records.len());
-        let reopened = next.and_then(|next| Some((next, self.files.edit(&path_of(next.segment)).ok()?)));
-        let (Place { segment, spot: first }, mut file) = reopened.map_or_else(|| self.begin(segments), Ok)?;
+        let reopened =
+            next.and_then(|next| Some((next, self.files.edit(&path_of(next.segment)).ok()?)));
+        let (Place { segment, spot: first }, mut file) =
+            reopened.map_or_else(|| self.begin(segments), Ok)?;
         let (mut end, mut placed) = (first, Vec::new());
         for &(block, _) in records {
             placed.push((block, end));
@@ -264,13 +267,16 @@ impl Packs {
 
     /// Stores a segment's blocks again, as they are. One that was damaged still shows it.
     fn evacuate(&self, segments: &mut Segments, segment: u32) -> io::Result<()> {
-        let file = self.files.open(&path_of(segment), Wait::AsNeeded)?;
-        let mut blocks = Vec::new();
-        for (block, spot) in segment::contents(&self.table(segment)?) {
-            if self.index.read().get(&block) == Some(&Place { segment, spot }) {
-                blocks.push((block, file.read(spot.bytes(block))?));
-            }
+        let mut live: Vec<_> = segment::contents(&self.table(segment)?).collect();
+        live.retain(|&(block, spot)| {
+            self.index.read().get(&block) == Some(&Place { segment, spot })
+        });
+        if live.iter().map(|&(block, _)| block.span.block_bytes()).sum::<usize>() > SPARSE_BYTES {
+            return Ok(());
         }
+        let file = self.files.open(&path_of(segment), Wait::AsNeeded)?;
+        let read = |(block, spot): (BlockId, Spot)| Ok((block, file.read(spot.bytes(block))?));
+        let blocks: Vec<_> = live.into_iter().map(read).collect::<io::Result<_>>()?;
         let records = blocks.iter().map(|(block, bytes)| (*block, [&bytes[..], &[]]));
         self.append(segments, &records.collect::<Vec<_>>())
     }

@@ -53,13 +53,8 @@ impl Space {
     }
 
     /// Counts `bytes` as used, if what `allowance` makes of the usage has room for them.
-    pub fn take(
-        &self,
-        bytes: u64,
-        allowance: fn(Usage) -> u64,
-    ) -> Result<(), Refusal> {
-        let add =
-            |used| (bytes <= allowance(self.usage_at(used))).then(|| used + bytes);
+    pub fn take(&self, bytes: u64, allowance: fn(Usage) -> u64) -> Result<(), Refusal> {
+        let add = |used| (bytes <= allowance(self.usage_at(used))).then(|| used + bytes);
         self.used_bytes.fetch_update(Relaxed, Relaxed, add).map(drop).map_err(|_| Refusal::Full)
     }
 

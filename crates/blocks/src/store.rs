@@ -128,7 +128,12 @@ impl Store {
 
     /// Reads the checksums and the bytes of some pages, unchecked. The error is
     /// [`ErrorKind::NotFound`] without the block, and [`ErrorKind::UnexpectedEof`] if it is cut short.
-    pub fn read(&self, block: BlockId, pages: &Range<u32>, wait: Wait) -> io::Result<(Bytes, Bytes)> {
+    pub fn read(
+        &self,
+        block: BlockId,
+        pages: &Range<u32>,
+        wait: Wait,
+    ) -> io::Result<(Bytes, Bytes)> {
         self.packs.read(block, pages, wait).unwrap_or_else(|| self.files.read(block, pages, wait))
     }
 

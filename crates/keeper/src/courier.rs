@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::gather::Lane;
 use crate::keeper::{Keeper, Setback};
+use crate::lending::reply;
 use crate::mirror::POLL_PERIOD;
 
 /// How many bytes of the backlog may be under way. A link of 150 ms and 400 MB/s holds 60 MB, and as
@@ -167,7 +168,7 @@ impl Keeper {
                 match self.ask_anyway(node, CopySpan { span, origin }).await {
                     Err(Setback::Disk(Refusal::Pending)) => {}
                     Err(Setback::Node(Failure::Unreachable | Failure::Lost)) => break,
-                    reply => return reply,
+                    answer => return answer,
                 }
             }
         }
@@ -199,10 +200,7 @@ impl Keeper {
             Some(span) => Ok(span),
             None => read_from(self.join(block.span, origin, true)?).await,
         };
-        Ok(match span.and_then(|span| span.blocks()[usize::from(block.index)].slice(pages)) {
-            Ok(pages) => (Ok(pages.sums().clone()), pages.data().clone()),
-            Err(refusal) => (Err(refusal), Bytes::new()),
-        })
+        Ok(reply(span.and_then(|span| span.blocks()[usize::from(block.index)].slice(pages))))
     }
 
     fn join(

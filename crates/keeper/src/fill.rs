@@ -127,7 +127,7 @@ impl Keeper {
         let (geometry, site) = self.mirror.site(place.volume, self.region)?;
         match self.margin(geometry, &site) {
             ..=0 => self.pace.at_once(span, work).await,
-            _ => self.pace.behind_users(span, work).await,
+            _ => self.pace.behind_users(place.disk, span, work).await,
         }
     }
 

@@ -19,6 +19,7 @@ use tidewater_storage::{Storage, Urgency};
 use tokio::time::{sleep, timeout};
 
 use crate::courier::Courier;
+use crate::lending::Lending;
 use crate::mirror::Mirror;
 use crate::pace::Pace;
 
@@ -70,6 +71,7 @@ pub struct Keeper {
     pub background: BlockIo,
     pub mirror: Mirror,
     pub courier: Courier,
+    pub lending: Lending,
     pub pace: Pace,
     /// The disks that worked at the last heartbeat.
     working: Mutex<Vec<DiskId>>,
@@ -88,7 +90,8 @@ impl Keeper {
             region: client.region(),
             mirror: Mirror::new(node),
             courier: Courier::new(),
-            pace: Pace::new(),
+            lending: Lending::default(),
+            pace: Pace::new(&storage.disks()),
             working: Mutex::default(),
             checked: Mutex::default(),
             volume_locks: (0..VOLUME_LOCKS).map(|_| Default::default()).collect(),
@@ -131,6 +134,7 @@ impl Keeper {
                 replica.notify(&heartbeat);
             }
             self.courier.expire();
+            self.lending.expire();
             self.pace.observe(self.storage.user_calls());
             sleep(Heartbeat::PERIOD).await;
         }

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | follow a shard's `chores` | the live node with the best claim to the shard | a chore stays queued until it is done |
 //! | bring a span from another region (`courier`) | the live node with the best claim to the span | the disks are asked first |
+//! | serve a crowded block from memory (`lending`) | the nodes with the best claims to the block | nothing need be |
 //! | `fill` a successor, or a disk that has booted | that disk's node | the disks are listed first |
 //! | `scrub` and sweep (`reap`) a disk | that disk's node | the time says where it had got to |
 //!
@@ -16,6 +17,7 @@ mod fill;
 mod gather;
 mod inventory;
 mod keeper;
+mod lending;
 mod mirror;
 mod node;
 mod pace;

@@ -43,6 +43,9 @@ impl StorageNode {
         router.on_with(&started, |started, _, call| async move {
             started.get().ok_or(Failure::Unreachable)?.fetch_block(call).await
         });
+        router.on_with(&started, |started, _, call| async move {
+            started.get().ok_or(Failure::Unreachable)?.lend_block(call).await
+        });
         router.on(&started, |started, _, call| async move {
             started.get().ok_or(Failure::Unreachable)?.copy_span(call).await
         });

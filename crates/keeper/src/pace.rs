@@ -3,22 +3,29 @@
 //! A node that no user is using mends as fast as its memory allows. Otherwise it mends a little at a
 //! time and rests in between, so that the queues in front of disks and links stay short. Users' load
 //! is spread evenly, so what one node sees of it tells of its peers too.
+//!
+//! The allowances are for each disk, since a node of a hundred disks has a hundred times as much to mend.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_protocol::DiskId;
 use tidewater_protocol::block::SpanId;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-/// How many bytes of spans may be mended at once. A longer span goes alone. More would only lengthen
+/// How many bytes of spans may be mended at once for each disk. A longer span goes alone. More would only lengthen
 /// the queues that the next user finds.
 const MEMORY_BYTES: u32 = 32 << 20;
+
+/// Further disks add no memory.
+const MAX_MEMORIES: usize = 32;
 
 /// Users come in bursts, so they are expected back for this long.
 const USERS_LINGER: Duration = Duration::from_secs(5);
 
-/// How many may be while there are users.
+/// How many bytes may be mended at once on a disk while there are users.
 const YIELDING_BYTES: u32 = 2 << 20;
 
 /// A short span counts as this long. It costs a seek all the same.
@@ -32,16 +39,17 @@ const MAX_REST: Duration = Duration::from_secs(1);
 
 pub struct Pace {
     memory: Semaphore,
-    yielding: Semaphore,
+    yielding: BTreeMap<DiskId, Semaphore>,
     /// How many calls users have made, and when that count last rose.
     users: Mutex<(u64, Option<Instant>)>,
 }
 
 impl Pace {
-    pub fn new() -> Pace {
+    pub fn new(disks: &[DiskId]) -> Pace {
+        let allowance = |&disk: &DiskId| (disk, Semaphore::new(YIELDING_BYTES as usize));
         Pace {
-            memory: Semaphore::new(MEMORY_BYTES as usize),
-            yielding: Semaphore::new(YIELDING_BYTES as usize),
+            memory: Semaphore::new(MEMORY_BYTES as usize * disks.len().clamp(1, MAX_MEMORIES)),
+            yielding: disks.iter().map(allowance).collect(),
             users: Mutex::default(),
         }
     }
@@ -64,9 +72,15 @@ impl Pace {
         work.await
     }
 
-    /// Runs `work` on a span when it will not be in the users' way.
-    pub async fn behind_users<T>(&self, span: SpanId, work: impl Future<Output = T>) -> T {
-        let turn = self.yielding.acquire_many(span.len.clamp(MIN_COST_BYTES, YIELDING_BYTES)).await;
+    /// Runs `work` on a span, for one of this node's disks, when it will not be in the users' way.
+    pub async fn behind_users<T>(
+        &self,
+        disk: DiskId,
+        span: SpanId,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let Some(allowance) = self.yielding.get(&disk) else { return work.await };
+        let turn = allowance.acquire_many(span.len.clamp(MIN_COST_BYTES, YIELDING_BYTES)).await;
         if !self.has_users() {
             drop(turn);
             return self.at_once(span, work).await;

@@ -21,8 +21,9 @@ use crate::inventory::Inventory;
 use crate::keeper::{Keeper, Place, Setback};
 use crate::mirror::POLL_PERIOD;
 
-/// How many volumes a node works on at once. Moves that can wait leave half of that free.
-const MAX_JOBS: usize = 8;
+/// How many volumes a node works on at once, or one for each disk if that is more. Moves that can wait
+/// leave half of that free.
+const JOBS: usize = 8;
 
 /// The pause after a job has failed doubles from the first of these to the second.
 const MIN_PAUSE: Duration = Duration::from_millis(500);
@@ -66,8 +67,9 @@ impl Keeper {
             let mut due: Vec<_> =
                 wanted.into_iter().filter(|(job, _)| ledger.is_due(job)).collect();
             due.sort_by_key(|&(_, need)| need);
+            let most = JOBS.max(self.disks().len());
             for (job, need) in due {
-                if ledger.running.len() < if need == Need::Move { MAX_JOBS / 2 } else { MAX_JOBS } {
+                if ledger.running.len() < if need == Need::Move { most / 2 } else { most } {
                     let (work, handle) = abortable(self.clone().work(job));
                     ledger.running.insert(job, handle);
                     jobs.push(self.client.env().spawn_owned(work));

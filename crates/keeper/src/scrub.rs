@@ -27,17 +27,25 @@ impl Keeper {
         loop {
             sleep(TICK).await;
             let (now, period) = (self.client.now(), self.client.map().care.scrub_period.max(TICK));
-            for (place, _) in self.mirror.places() {
+            let is_due = |place: &Place| {
                 let moment = claim(self.node, place.disk.0 ^ u64::from(place.volume.0));
                 let round =
                     |time: Time| (u128::from(time.0) + u128::from(moment)) / period.as_nanos();
-                if round(now) > round(last)
-                    && let Err(setback) = self.scrub_place(place).await
-                {
-                    tracing::debug!(?place, %setback, "a scrub was not completed");
-                }
-            }
+                round(now) > round(last)
+            };
+            let places = self.mirror.places().into_iter().map(|(place, _)| place);
+            let mut due: Vec<_> = places.filter(is_due).collect();
+            due.sort_by_key(|place| place.disk);
+            join_all(due.chunk_by(|a, b| a.disk == b.disk).map(|it| self.scrub_in_turn(it))).await;
             last = now;
+        }
+    }
+
+    async fn scrub_in_turn(&self, places: &[Place]) {
+        for &place in places {
+            if let Err(setback) = self.scrub_place(place).await {
+                tracing::debug!(?place, %setback, "a scrub was not completed");
+            }
         }
     }
 
@@ -63,7 +71,7 @@ impl Keeper {
     async fn scrub_block(&self, place: Place, block: BlockId) -> Result<(), Setback> {
         let span = block.span;
         let read = self.on_disk(place.disk, move |disk| disk.read_block(block).map(drop));
-        match self.pace.behind_users(span, read).await {
+        match self.pace.behind_users(place.disk, span, read).await {
             Err(Setback::Disk(Refusal::Damaged)) => self.mend_block(place.disk, block).await?,
             Err(Setback::Disk(Refusal::Missing)) => return Ok(()),
             other => other?,
@@ -71,7 +79,7 @@ impl Keeper {
         let auditor =
             span.file.random().wrapping_add(span.number.into()) as usize % span.geometry.width();
         if auditor == place.index {
-            self.pace.behind_users(span, self.audit(span)).await
+            self.pace.behind_users(place.disk, span, self.audit(span)).await
         } else {
             Ok(())
         }

@@ -109,7 +109,10 @@ impl Promised {
             assert_eq!(disk.read_block(id), Ok(block(id.span.number, len)));
         }
         assert_eq!(files.blocks().len(), blocks.len(), "something unfinished was left");
-        assert_eq!(disk.usage().unwrap().used_bytes, (len.next_multiple_of(4096) * blocks.len()) as u64);
+        assert_eq!(
+            disk.usage().unwrap().used_bytes,
+            (len.next_multiple_of(4096) * blocks.len()) as u64
+        );
     }
 }
 
@@ -237,7 +240,9 @@ fn a_power_cut_while_a_batch_is_written_or_a_segment_is_emptied_loses_nothing() 
             let blocks = listed(&disk);
             assert!(old[..10].iter().chain(new.iter().flatten()).all(|id| blocks.contains(id)));
             assert!(!is_erased || old[10..].iter().all(|id| !blocks.contains(id)));
-            assert!(blocks.iter().all(|&id| disk.read_block(id) == Ok(block(id.span.number, SHORT))));
+            assert!(
+                blocks.iter().all(|&id| disk.read_block(id) == Ok(block(id.span.number, SHORT)))
+            );
             assert_eq!(files.blocks().len(), blocks.len(), "a block that moved is there twice");
             if !was_stopped {
                 assert_eq!(files.segments(), ["packs/2"]);
@@ -275,7 +280,9 @@ fn damage_anywhere_in_a_segment_costs_one_block_at_most_and_shows() {
         files.edit("packs/1").unwrap().write_at(offset, &[&[0xa5]]).unwrap();
         let disk = open(&files, 1).unwrap();
         let is_lost = |&&id: &&BlockId| disk.read_block(id) != Ok(block(id.span.number, SHORT));
-        let [&lost] = blocks.iter().filter(is_lost).collect::<Vec<_>>()[..] else { panic!("{offset}") };
+        let [&lost] = blocks.iter().filter(is_lost).collect::<Vec<_>>()[..] else {
+            panic!("{offset}")
+        };
         assert!(matches!(disk.read_block(lost), Err(Refusal::Missing | Refusal::Damaged)));
         disk.replace(&block(lost.span.number, SHORT), Epoch(1)).unwrap();
         assert!(open(&files, 1).unwrap().read_block(lost).is_ok());

@@ -111,6 +111,8 @@ pub enum Refusal {
     Invalid,
     #[error("the span is still on its way from another region")]
     Pending,
+    #[error("so many want the block that {0} nodes should share its readers")]
+    Crowded(u8),
 }
 
 /// The secret of a file's writer. The random part of the file's id is its hash.
@@ -177,6 +179,22 @@ pub struct ReadBlock {
     pub pages: Range<u32>,
 }
 call!(ReadBlock => Result<Bytes, Refusal>);
+
+/// Like [`ReadBlock`], for a reader that can go elsewhere if it is told [`Refusal::Crowded`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TryReadBlock(pub ReadBlock);
+call!(TryReadBlock => Result<Bytes, Refusal>);
+
+/// Reads pages of a crowded block from the memory of one of its [`lenders`](crate::fetch::lenders),
+/// which replies as to a [`ReadBlock`]. Its refusal says nothing of the block's disk.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BorrowBlock {
+    /// The block.
+    pub block: BlockId,
+    /// Which pages.
+    pub pages: Range<u32>,
+}
+call!(BorrowBlock => Result<Bytes, Refusal>);
 
 /// Reads pages of a block whose span cannot be read in this region. The node brings the span from
 /// another one, once however many ask, and replies as to a [`ReadBlock`]. It answers within a second

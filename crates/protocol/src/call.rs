@@ -129,6 +129,8 @@ methods! {
     87 EraseBlocks: Node,
     88 ReportLeftover: Writer,
     90 ConfirmBlock: Node,
+    91 TryReadBlock: Reader,
+    92 BorrowBlock: Reader,
 }
 
 impl Method {

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::block::{Refusal, SpanId};
+use crate::block::{BlockId, Refusal, SpanId};
 use crate::{ClusterMap, NodeId, NodeKind, RegionId, call};
 
 /// Has a span stored on every disk of its volume in the answering node's region, from wherever it
@@ -34,6 +34,16 @@ pub fn couriers(map: &ClusterMap, region: RegionId, span: SpanId) -> Vec<NodeId>
         true => span.file.home().0.into(),
         false => span.file.random() ^ u64::from(span.number),
     };
+    by_claim(map, region, key)
+}
+
+/// The storage nodes of `region`, in the order in which they take a share of a crowded block's readers.
+pub fn lenders(map: &ClusterMap, region: RegionId, block: BlockId) -> Vec<NodeId> {
+    let place = u64::from(block.span.number) << u8::BITS | u64::from(block.index);
+    by_claim(map, region, block.span.file.random() ^ place)
+}
+
+fn by_claim(map: &ClusterMap, region: RegionId, key: u64) -> Vec<NodeId> {
     let mut nodes: Vec<_> = map.nodes_in(region, NodeKind::Storage).map(|(id, _)| id).collect();
     nodes.sort_by_key(|&node| Reverse(claim(node, key)));
     nodes

@@ -30,7 +30,8 @@ impl Batches {
             let (sender, mut queue) = mpsc::channel::<Write>(BATCH_BLOCKS);
             (sender, stream::poll_fn(move |context| queue.poll_recv(context)))
         });
-        let (mut batches, same) = (stream::select(users, nodes).ready_chunks(BATCH_BLOCKS), env.clone());
+        let (mut batches, same) =
+            (stream::select(users, nodes).ready_chunks(BATCH_BLOCKS), env.clone());
         let writing = env.spawn_owned(async move {
             while let Some(batch) = batches.next().await {
                 let disk = disk.clone();

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use tidewater_blocks::{Block, Disk, is_short};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::block::{
-    ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, ReadBlock, Refusal, ReplaceBlock,
-    ReportDamage, ReportLeftover, WriteBlock,
+    ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, PAGE_BYTES, ReadBlock, Refusal,
+    ReplaceBlock, ReportDamage, ReportLeftover, TryReadBlock, WriteBlock,
 };
 use tidewater_protocol::node::{AskPast, Past};
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{Failure, Role};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::node::DISK_PATIENCE;
 use crate::{Storage, Urgency};
@@ -45,6 +45,7 @@ impl Storage {
                 storage.store(context, call, Existing::IsReplaced)
             })
             .on_with(self, Storage::read)
+            .on_with(self, Storage::try_read)
             .on(self, Storage::confirm)
             .on(self, Storage::enforce)
             .on(self, Storage::list)
@@ -77,7 +78,8 @@ impl Storage {
         let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
         let check = move || Block::check(block, sums, data);
         let stored = if existing == Existing::Stays && is_short(block) {
-            let write = async { self.drive(disk, urgency)?.batches.write(urgency, check()?, epoch).await };
+            let write =
+                async { self.drive(disk, urgency)?.batches.write(urgency, check()?, epoch).await };
             timeout(DISK_PATIENCE, write).await.unwrap_or(Err(Refusal::Broken))
         } else {
             let how = if existing == Existing::Stays { Disk::write } else { Disk::replace };
@@ -93,6 +95,18 @@ impl Storage {
             leftovers.handle_done(block);
             leftovers.handle_stored(disk, block);
         }
+    }
+
+    async fn try_read(
+        self: Arc<Self>,
+        context: Context,
+        TryReadBlock(call): TryReadBlock,
+    ) -> Result<(Result<Bytes, Refusal>, Bytes), Failure> {
+        let bytes = call.block.span.block_bytes().min(call.pages.len() * PAGE_BYTES);
+        if let Some(lenders) = self.crowds.lock().count(call.block, bytes, Instant::now()) {
+            return Ok((Err(Refusal::Crowded(lenders)), Bytes::new()));
+        }
+        self.read(context, call).await
     }
 
     async fn read(

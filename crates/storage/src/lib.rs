@@ -5,6 +5,7 @@
 
 mod batches;
 mod calls;
+mod crowds;
 mod damage;
 mod leftovers;
 mod node;

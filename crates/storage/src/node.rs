@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::batches::Batches;
+use crate::crowds::Crowds;
 use crate::damage::Suspects;
 use crate::leftovers::Leftovers;
 
@@ -86,6 +87,7 @@ pub struct Storage {
     drives: BTreeMap<DiskId, Drive>,
     pub(crate) suspects: Suspects,
     pub(crate) leftovers: Mutex<Leftovers>,
+    pub(crate) crowds: Mutex<Crowds>,
     user_calls: AtomicU64,
 }
 
@@ -126,6 +128,7 @@ impl Storage {
             drives,
             suspects: Suspects::default(),
             leftovers: Mutex::default(),
+            crowds: Mutex::default(),
             user_calls: 0.into(),
         }))
     }
@@ -155,7 +158,8 @@ impl Storage {
         self.drives.get(&disk).ok_or(Refusal::NoSuchDisk)
     }
 
-    pub(crate) fn disks(&self) -> Vec<DiskId> {
+    /// Every disk that was opened, working or not.
+    pub fn disks(&self) -> Vec<DiskId> {
         self.drives.keys().copied().collect()
     }
 

@@ -10,8 +10,10 @@ use bytes::Bytes;
 use tidewater_blocks::{Block, Pages};
 use tidewater_net::{Env, Peer, Peers};
 use tidewater_protocol::block::{
-    BlockId, FetchBlock, PAGE_BYTES, ReadBlock, Refusal, ReplaceBlock, WriteBlock, WriteKey,
+    BlockId, BorrowBlock, FetchBlock, PAGE_BYTES, ReadBlock, Refusal, ReplaceBlock, TryReadBlock,
+    WriteBlock, WriteKey,
 };
+use tidewater_protocol::fetch::lenders;
 use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{Call, ClusterMap, Failure, NodeId, RegionId};
 use tokio::time::timeout;
@@ -164,13 +166,43 @@ impl BlockIo {
         }
     }
 
+    /// Reads pages from their disk on `node`, or if they are crowded there, from another node's memory.
     pub(super) async fn read_pages(
         &self,
-        peer: &Peer,
+        map: &ClusterMap,
+        (node, peer): (NodeId, &Peer),
         call: ReadBlock,
     ) -> Result<Pages, BlockError> {
-        let (sums, data) = self.call(peer, &call, Bytes::new()).await?;
+        let (sums, data) = match self.call(peer, &TryReadBlock(call.clone()), Bytes::new()).await {
+            Err(BlockError::Refused(Refusal::Crowded(count))) => {
+                if let Some(pages) = self.borrow_pages(map, node, count, &call).await {
+                    return Ok(pages);
+                }
+                self.call(peer, &call, Bytes::new()).await?
+            }
+            answer => answer?,
+        };
         Ok(Pages::check(call.block, call.pages, sums, data)?)
+    }
+
+    /// Asks any one of the first `count` lenders of a block that is crowded on `holder`.
+    async fn borrow_pages(
+        &self,
+        map: &ClusterMap,
+        holder: NodeId,
+        count: u8,
+        &ReadBlock { block, ref pages, .. }: &ReadBlock,
+    ) -> Option<Pages> {
+        let lenders = lenders(map, map.nodes.get(&holder)?.region, block);
+        let turn = (self.env.random() as usize).checked_rem(lenders.len().min(count.into()))?;
+        let peer = self.peer(map, lenders[turn], pages.len() * PAGE_BYTES).ok()?;
+        let call = BorrowBlock { block, pages: pages.clone() };
+        let (sums, data) = tokio::select! {
+            biased;
+            answer = self.call(&peer, &call, Bytes::new()) => answer.ok()?,
+            () = peer.until_silent(self.patience.read_silence) => return None,
+        };
+        Pages::check(block, call.pages, sums, data).ok()
     }
 
     /// Has `courier` get pages from another region.

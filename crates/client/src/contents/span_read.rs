@@ -96,7 +96,7 @@ impl BlockIo {
                 let call =
                     ReadBlock { disk, block: span.block(ask.index), pages: ask.pages.clone() };
                 answers.push(async move {
-                    (number, async { self.read_pages(&peer?, call).await }.await)
+                    (number, async { self.read_pages(map, (node, &peer?), call).await }.await)
                 });
                 continue;
             }

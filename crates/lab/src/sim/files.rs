@@ -69,7 +69,9 @@ impl Contents {
 
     fn write_at(&mut self, offset: usize, bytes: &[u8]) {
         let end = offset + bytes.len();
-        for start in (offset - offset % SECTOR_BYTES..end.min(self.synced_len)).step_by(SECTOR_BYTES) {
+        for start in
+            (offset - offset % SECTOR_BYTES..end.min(self.synced_len)).step_by(SECTOR_BYTES)
+        {
             let sector = &self.bytes[start..self.synced_len.min(start + SECTOR_BYTES)];
             self.overwritten.entry(start).or_insert_with(|| sector.to_vec());
         }
@@ -156,16 +158,21 @@ impl State {
         match harm {
             Harm::Flipped => {
                 let mut bytes = old.to_vec();
-                bytes[self.chance.random_range(0..old.len())] ^= 1 << self.chance.random_range(0..8);
+                bytes[self.chance.random_range(0..old.len())] ^=
+                    1 << self.chance.random_range(0..8);
                 bytes
             }
             Harm::Torn => self.tear(old, 0),
             Harm::Lost => Vec::new(),
             Harm::Misplaced => {
                 let mut others = self.stored();
-                others.retain(|it| it.bytes.len() != old.len() || self.bytes_of(&it.path, &it.bytes) != old);
+                others.retain(|it| {
+                    it.bytes.len() != old.len() || self.bytes_of(&it.path, &it.bytes) != old
+                });
                 let alike = others.iter().filter(|other| other.bytes.len() == old.len());
-                let other = alike.choose(&mut self.chance).or_else(|| others.iter().choose(&mut self.chance));
+                let other = alike
+                    .choose(&mut self.chance)
+                    .or_else(|| others.iter().choose(&mut self.chance));
                 other.map(|it| self.bytes_of(&it.path, &it.bytes)).unwrap_or_default()
             }
         }
@@ -280,7 +287,8 @@ impl Files {
             Some(Stored { path, bytes, slot, .. }) => (path, bytes, slot),
             None => (name.to_owned(), 0..usize::MAX, None),
         };
-        let (file, old) = (state.file(&path).expect("there is something to harm"), state.bytes_of(&path, &range));
+        let (file, old) =
+            (state.file(&path).expect("there is something to harm"), state.bytes_of(&path, &range));
         if harm == Harm::Lost && slot.is_none() {
             return drop((state.names.remove(&path), state.durable_names.remove(&path)));
         }

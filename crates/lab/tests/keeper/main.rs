@@ -5,6 +5,7 @@
 
 mod copying;
 mod healing;
+mod lending;
 mod reaping;
 mod shelf;
 
