@@ -18,7 +18,7 @@ use tidewater_protocol::volume::{GetVolumes, OpenVolumes};
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{ClusterMap, DirId, GroupId, RegionId, ShardId, Time};
 use tidewater_store::{Fault, MemoryState, State, Write};
-use tidewater_tree::coordinator::{self, Begin, Driver};
+use tidewater_tree::coordinator::{self, Driver, Txn};
 use tidewater_tree::registry::{self, Census};
 use tidewater_tree::shard::{self, Query, Reading};
 use tidewater_tree::{Coordinator, Inspection, Registry, Shard, validate};
@@ -88,9 +88,10 @@ impl Groups {
     fn new() -> Groups {
         let shape = Shape { regions: 2, voters: 1, learners: 1, ..Shape::default() };
         let map = Shape { shards: SHARDS as u16, storage_nodes: 6, ..shape }.map();
-        let coordinator = Coordinator::load(map.shards, &MemoryState::default()).unwrap();
-        let coordinator = (coordinator, Replica::default());
-        let (shards, registry, census, driver, delivered, entries) = Default::default();
+        let (mut coordinator, mut entries) = (Replica::default(), 0);
+        let (machine, driver) = take_over(&map, &mut coordinator, &mut entries).unwrap();
+        let coordinator = (machine, coordinator);
+        let (shards, registry, census, delivered) = Default::default();
         Groups { map, shards, coordinator, registry, census, driver, delivered, entries }
     }
 
@@ -106,8 +107,8 @@ impl Groups {
             }
             Event::Advance => _ = self.advance()?,
             Event::Restart => {
-                self.coordinator.0 = Coordinator::load(self.map.shards, &self.coordinator.1.state)?;
-                self.driver = Driver::default();
+                (self.coordinator.0, self.driver) =
+                    take_over(&self.map, &mut self.coordinator.1, &mut self.entries)?;
             }
             Event::Prune(until) => {
                 self.on_coordinator(coordinator::Command::Prune)?;
@@ -144,16 +145,17 @@ impl Groups {
                 self.on_shard(id.0.into(), shard::Command::Mutate(request.into())).map(drop)
             }
             _ => {
-                let begin = Begin { request, new_dir: DirId(1) };
-                self.on_coordinator(coordinator::Command::Begin(begin.into()))
+                let (coordinator, Replica { state, now }) = &self.coordinator;
+                let txn = Txn { request, new_dir: DirId(1) };
+                self.driver.handle_request(coordinator, state, *now, txn)
             }
         }
     }
 
     /// Takes one batch to its shard, if there is one.
     fn deliver(&mut self) -> Result<bool, Fault> {
-        self.driver.handle_changes(&self.coordinator.0);
-        let Some(steps) = self.driver.poll_steps() else { return Ok(false) };
+        let Some(&shard) = self.driver.ready().first() else { return Ok(false) };
+        let steps = self.driver.take_steps(shard, &mut 0);
         let output = self.on_shard(steps.shard.0.into(), shard::Command::Steps(steps.clone()))?;
         let shard::Output::Votes(votes) = output else { panic!("{output:?}") };
         self.delivered.push(steps.clone());
@@ -169,7 +171,7 @@ impl Groups {
     /// A livelock shows as a timeout.
     fn finish(&mut self) -> Result<(), Fault> {
         while self.advance()? | self.deliver_to_each()? {}
-        assert_eq!(self.coordinator.0.open(), 0, "a transaction is stuck");
+        assert_eq!(self.coordinator.0.unsettled(), 0, "a transaction is stuck");
         (0..SHARDS).try_for_each(|id| self.shard(id).map(|shard| assert_eq!(shard.intents(), 0)))
     }
 
@@ -241,6 +243,22 @@ impl Groups {
     fn on_coordinator(&mut self, command: coordinator::Command) -> Result<(), Fault> {
         let (coordinator, Replica { state, now }) = &mut self.coordinator;
         (self.entries, *now) = (self.entries + 1, now.next());
-        coordinator.apply(state, self.entries, now, command).map(drop)
+        match coordinator.apply(state, self.entries, now, command)? {
+            coordinator::Output::Advanced(verdicts) => self.driver.handle_verdicts(state, verdicts),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn take_over(
+    map: &ClusterMap,
+    Replica { state, now }: &mut Replica,
+    entries: &mut u64,
+) -> Result<(Coordinator, Driver), Fault> {
+    let mut coordinator = Coordinator::load(map.shards, state)?;
+    (*entries, *now) = (*entries + 1, now.next());
+    match coordinator.apply(state, *entries, now, coordinator::Command::TakeOver)? {
+        coordinator::Output::TookOver(driver) => Ok((coordinator, *driver)),
+        output => panic!("{output:?}"),
     }
 }

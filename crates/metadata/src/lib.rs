@@ -16,6 +16,7 @@ mod registry;
 mod routing;
 mod seals;
 mod status;
+mod steps;
 mod tide;
 mod transactions;
 mod upkeep;
@@ -79,6 +80,7 @@ impl MetadataServer {
             reads::routes,
             paths::routes,
             writes::routes,
+            steps::routes,
             upkeep::routes,
             registry::routes,
             status::routes,

@@ -22,7 +22,7 @@ use crate::primary::Regions;
 use crate::routing::Leaders;
 use crate::seals::Seals;
 use crate::tide::Tide;
-use crate::transactions::Waiters;
+use crate::transactions::Requests;
 use crate::{Config, StartError, map};
 
 /// How far ahead of this node's clock a client's time may be, and still be waited for.
@@ -45,7 +45,7 @@ pub struct Node {
     pub regions: Regions,
     pub seals: Seals,
     pub tide: watch::Sender<Tide>,
-    pub waiters: Waiters,
+    pub requests: Requests,
     /// What it has found out about the cluster's past, for as long as it holds none itself.
     pub past: RwLock<Past>,
     pub map: RwLock<Arc<ClusterMap>>,
@@ -81,7 +81,7 @@ impl Node {
             regions: Regions::new(map.regions.len()),
             seals: Seals::default(),
             tide: watch::Sender::new(tide),
-            waiters: Waiters::default(),
+            requests: Requests::default(),
             past: RwLock::new(Past::UnusedHere),
             map: RwLock::new(map),
             news: watch::Sender::default(),

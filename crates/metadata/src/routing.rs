@@ -28,8 +28,7 @@ impl Node {
         group: GroupId,
         call: &C,
     ) -> Result<C::Reply, Failure> {
-        let known = self.host.leader(group).or_else(|| self.leaders.0.lock().get(&group).copied());
-        let mut target = known.unwrap_or_else(|| self.voter_after(group, self.id));
+        let mut target = self.likely_leader(group);
         for _ in 0..MAX_TRIES {
             let failure = match self.call_node(target, call).await {
                 Ok(reply) => return Ok(reply),
@@ -49,6 +48,12 @@ impl Node {
             }
         }
         Err(Failure::NotLeader { hint: None })
+    }
+
+    /// The node that is most likely to lead `group`.
+    pub fn likely_leader(&self, group: GroupId) -> NodeId {
+        let known = self.host.leader(group).or_else(|| self.leaders.0.lock().get(&group).copied());
+        known.unwrap_or_else(|| self.voter_after(group, self.id))
     }
 
     /// Sends `call`, which changes nothing, to one of `nodes` after another until one answers.

@@ -52,7 +52,9 @@ impl Node {
                     let uncopied = shard.files().uncopied(state, self.region).ok()?;
                     Some((shard.intents(), shard.files().backlog_bytes().to_vec(), uncopied))
                 }
-                Machine::Coordinator(coordinator) => Some((coordinator.open(), Vec::new(), 0..0)),
+                Machine::Coordinator(coordinator) => {
+                    Some((coordinator.unsettled(), Vec::new(), 0..0))
+                }
                 Machine::Registry(_) => Some((0, Vec::new(), 0..0)),
             });
             let (pending, backlog_bytes, uncopied) = work.ok()??;

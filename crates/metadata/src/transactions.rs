@@ -1,26 +1,26 @@
-//! The coordinator's leader: it begins transactions, runs the driver, and answers at the decision.
+//! The coordinator's leader: it takes requests, runs the driver, and answers at the decision.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tidewater_consensus::Seats;
-use tidewater_net::Context;
-use tidewater_protocol::txn::{Steps, Vote};
-use tidewater_protocol::write::{Mutate, Outcome, RequestId};
-use tidewater_protocol::{Failure, GroupId, HashMap, call};
-use tidewater_tree::coordinator::{Begin, Command, Driver};
-use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tidewater_consensus::{MAX_COMMAND_BYTES, Seat, Seats};
+use tidewater_protocol::write::{Mutate, RequestId};
+use tidewater_protocol::{Failure, GroupId, HashMap, codec};
+use tidewater_tree::coordinator::{Command, Driver, Output, Reply, Txn};
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::machine::TheCoordinator;
 use crate::node::{Node, within};
+use crate::steps::{Deliveries, RETRY_PAUSE};
 
-/// Beyond this many open transactions, new ones are told to try again later.
-const MAX_OPEN: usize = 16_384;
+/// How many requests can wait for the driver to look at them.
+const MAX_QUEUED: usize = 4096;
+
+/// A request shares its log entry with its votes, and with other requests.
+const MAX_REQUEST_BYTES: usize = MAX_COMMAND_BYTES / 2;
 
 /// How long a request waits for its decision. The client then asks again.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -28,143 +28,140 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// Decisions that wait for room join one entry, so a low limit makes larger batches.
 const MAX_COMMANDS_UNDER_WAY: usize = 2;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// The end of a transaction is logged with the next decision, or on its own after about this long.
+const TIDY_PERIOD: Duration = Duration::from_millis(100);
 
-/// Asks a voter of a shard to take steps to its leader.
-#[derive(Serialize, Deserialize)]
-pub struct PassSteps(Steps);
-call!(PassSteps => Vec<Vote>);
+type Request = (Txn, oneshot::Sender<Reply>);
 
-/// The requests that wait for their decision. A repeat takes the place of the first.
-#[derive(Default)]
-pub struct Waiters(Mutex<HashMap<RequestId, oneshot::Sender<Outcome>>>);
+/// The requests on their way from their handlers to the driver.
+pub struct Requests {
+    sender: mpsc::Sender<Request>,
+    receiver: Mutex<mpsc::Receiver<Request>>,
+}
+
+impl Default for Requests {
+    fn default() -> Requests {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED);
+        Requests { sender, receiver: Mutex::new(receiver) }
+    }
+}
 
 impl Node {
-    pub async fn transact(&self, request: Mutate) -> Result<Outcome, Failure> {
+    pub async fn transact(&self, request: Mutate) -> Reply {
         self.require_leader(GroupId::Coordinator)?;
-        if self.read(TheCoordinator, |it, _, _| Ok(it.open()))? >= MAX_OPEN {
-            return Err(Failure::Busy);
+        if codec::size(&request) > MAX_REQUEST_BYTES {
+            return Err(Failure::Malformed("the request is too long".into()));
         }
-        // The decision can be applied before this task runs again, so it lines up first.
-        let id = request.id;
-        let (waiter, decision) = oneshot::channel();
-        self.waiters.0.lock().insert(id, waiter);
-        let reply = self.begin(request, decision).await;
-
-        let mut waiters = self.waiters.0.lock();
-        if waiters.get(&id).is_some_and(oneshot::Sender::is_closed) {
-            waiters.remove(&id);
-        }
-        reply
+        let txn = Txn { new_dir: self.new_dir_id(&request.op), request };
+        let (waiter, reply) = oneshot::channel();
+        self.requests.sender.try_send((txn, waiter)).map_err(|_| Failure::Busy)?;
+        within(PATIENCE, Failure::Lost, reply.map(|it| it.unwrap_or(Err(Failure::Lost)))).await
     }
 
-    async fn begin(
-        &self,
-        request: Mutate,
-        decision: oneshot::Receiver<Outcome>,
-    ) -> Result<Outcome, Failure> {
-        let begin =
-            Command::Begin(Box::new(Begin { new_dir: self.new_dir_id(&request.op), request }));
-        if let Some(reply) = self.propose(TheCoordinator, &begin).await? {
-            return reply;
-        }
-        let mut seats = self.host.seats();
-        let deposed = |seats: &Seats| {
-            seats.get(&GroupId::Coordinator).is_none_or(|it| it.leader != Some(self.id))
-        };
-        within(PATIENCE, Failure::Lost, async {
-            tokio::select! {
-                biased;
-                outcome = decision => outcome.map_err(|_| Failure::Lost),
-                _ = seats.wait_for(deposed) => Err(Failure::Lost),
-            }
-        })
-        .await
-    }
-
-    /// Runs a new driver for each term in which this node leads the coordinator.
+    /// Runs a new driver whenever this node has come to lead the coordinator.
     pub async fn coordinate(self: Arc<Self>) {
-        let led_term = |seats: &Seats| {
-            seats.get(&GroupId::Coordinator).filter(|seat| seat.leading).map(|seat| seat.term)
-        };
-        let mut seats = self.host.seats();
-        while let Ok(term) =
-            seats.wait_for(|seats| led_term(seats).is_some()).await.map(|it| led_term(&it))
-        {
+        let seat_in = |seats: &Seats| seats.get(&GroupId::Coordinator).copied();
+        let (mut seats, mut requests) = (self.host.seats(), self.requests.receiver.lock().await);
+        loop {
+            let seat = seat_in(&seats.borrow());
             let failure = tokio::select! {
                 biased;
-                _ = seats.wait_for(|seats| led_term(seats) != term) => continue,
-                failure = self.drive() => failure,
+                Ok(_) = seats.wait_for(|seats| seat_in(seats) != seat) => continue,
+                Err(failure) = self.serve(seat, &mut requests) => failure,
             };
-            tracing::warn!(%failure, "cannot drive the coordinator's transactions");
+            tracing::debug!(%failure, "the coordinator's reign has ended");
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    async fn drive(&self) -> Failure {
-        let mut driver = Driver::default();
-        let mut batches = FuturesUnordered::new();
-        let mut commands = FuturesUnordered::new();
-        loop {
-            let now = match self.read(TheCoordinator, |coordinator, _, now| {
-                driver.handle_changes(coordinator);
-                Ok(now)
-            }) {
-                Ok(now) => now,
-                Err(failure) => return failure,
+    async fn serve(
+        &self,
+        seat: Option<Seat>,
+        requests: &mut mpsc::Receiver<Request>,
+    ) -> Result<(), Failure> {
+        let hint = seat.and_then(|seat| seat.leader);
+        if seat.is_some_and(|seat| seat.leading) {
+            let Output::TookOver(driver) = self.log(Command::TakeOver).await? else {
+                unreachable!("taking over cannot fail")
             };
-            while let Some((request, outcome)) = driver.poll_decided() {
-                if let Some(waiter) = self.waiters.0.lock().remove(&request) {
-                    drop(waiter.send(outcome));
-                }
-            }
-            batches.extend(
-                std::iter::from_fn(|| driver.poll_steps()).map(|steps| self.deliver(steps)),
-            );
-            if commands.len() < MAX_COMMANDS_UNDER_WAY {
-                commands.extend(driver.poll_command().map(|command| self.log(command)));
-            }
+            return Reigning::new(self, *driver).run(requests).await;
+        }
+        // One that has just been elected keeps them for its driver.
+        while hint != Some(self.id)
+            && let Some((_, waiter)) = requests.recv().await
+        {
+            drop(waiter.send(Err(Failure::NotLeader { hint })));
+        }
+        std::future::pending().await
+    }
 
+    /// Tries again only while the command has certainly not been logged.
+    async fn log(&self, command: Command) -> Result<Output, Failure> {
+        loop {
+            match self.propose(TheCoordinator, &command).await {
+                Err(Failure::Busy | Failure::NotLeader { .. }) => sleep(RETRY_PAUSE).await,
+                result => return result,
+            }
+        }
+    }
+}
+
+/// A driver, and all that it has under way.
+struct Reigning<'a> {
+    node: &'a Node,
+    driver: Driver,
+    deliveries: Deliveries<'a>,
+    /// A repeat takes the place of the first.
+    waiters: HashMap<RequestId, oneshot::Sender<Reply>>,
+}
+
+impl<'a> Reigning<'a> {
+    fn new(node: &'a Node, driver: Driver) -> Reigning<'a> {
+        Reigning { node, driver, deliveries: Deliveries::new(node), waiters: HashMap::default() }
+    }
+
+    async fn run(mut self, requests: &mut mpsc::Receiver<Request>) -> Result<(), Failure> {
+        let (mut commands, mut arrived) = (FuturesUnordered::new(), Vec::new());
+        let (mut tidy, mut is_time_to_tidy) = (interval(TIDY_PERIOD), false);
+        tidy.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            if commands.len() < MAX_COMMANDS_UNDER_WAY
+                && (std::mem::take(&mut is_time_to_tidy) || self.driver.has_decisions())
+            {
+                commands.extend(self.driver.poll_command().map(|command| self.node.log(command)));
+            }
+            self.deliveries.send(&mut self.driver);
             tokio::select! {
                 biased;
-                Some(()) = commands.next() => {}
-                Some((steps, votes)) = batches.next() => driver.handle_votes(steps, votes),
-                _ = self.host.wait_past(GroupId::Coordinator, now) => {}
+                Some(output) = commands.next() => self.handle_output(output?)?,
+                () = self.deliveries.receive(&mut self.driver) => {}
+                _ = requests.recv_many(&mut arrived, MAX_QUEUED) => {}
+                _ = tidy.tick() => is_time_to_tidy = true,
             }
-            while let Some(Some((steps, votes))) = batches.next().now_or_never() {
-                driver.handle_votes(steps, votes);
+            // Those that have come meanwhile share the batches that go out next.
+            arrived.extend(std::iter::from_fn(|| requests.try_recv().ok()).take(MAX_QUEUED));
+            self.handle_requests(&mut arrived)?;
+            while let Some((request, reply)) = self.driver.poll_answer() {
+                self.waiters.remove(&request).map(|waiter| waiter.send(reply));
             }
         }
     }
 
-    /// A transaction can neither time out nor be abandoned, so this tries for as long as the node leads.
-    async fn deliver(&self, steps: Steps) -> (Steps, Vec<Vote>) {
-        let group = steps.shard.into();
-        loop {
-            if let Ok(votes) = self.call_leader(group, &steps).await {
-                return (steps, votes);
-            }
-            // Two nodes that have lost only each other both go on leading. A third reaches both.
-            if let Some(voter) = self.any_voter_in_touch(group)
-                && let Ok(votes) = self.call_node(voter, &PassSteps(steps.clone())).await
-            {
-                return (steps, votes);
-            }
-            sleep(RETRY_PAUSE).await;
+    fn handle_requests(&mut self, arrived: &mut Vec<Request>) -> Result<(), Failure> {
+        arrived.retain(|(_, waiter)| !waiter.is_closed());
+        if arrived.is_empty() {
+            return Ok(());
         }
+        self.node.read(TheCoordinator, |coordinator, state, now| {
+            arrived.drain(..).try_for_each(|(txn, waiter)| {
+                self.waiters.insert(txn.request.id, waiter);
+                self.driver.handle_request(coordinator, state, now, txn)
+            })
+        })
     }
 
-    pub async fn pass_steps(
-        self: Arc<Self>,
-        _: Context,
-        call: PassSteps,
-    ) -> Result<Vec<Vote>, Failure> {
-        self.call_leader(call.0.shard.into(), &call.0).await
-    }
-
-    async fn log(&self, command: Command) {
-        while self.propose(TheCoordinator, &command).await.is_err() {
-            sleep(RETRY_PAUSE).await;
-        }
+    fn handle_output(&mut self, output: Output) -> Result<(), Failure> {
+        let Output::Advanced(verdicts) = output else { return Err(Failure::Lost) };
+        self.node.read(TheCoordinator, |_, state, _| self.driver.handle_verdicts(state, verdicts))
     }
 }

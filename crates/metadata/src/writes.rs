@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::write::{HORIZON, Mutate, Outcome};
 use tidewater_protocol::{Failure, GroupId, Role, ShardId, Timed};
 use tidewater_tree::shard::{Command, Output};
@@ -18,7 +17,7 @@ const INTENT_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_BLOCKED: usize = 8;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, Node::mutate).on(node, Node::steps).on(node, Node::pass_steps);
+    router.on(node, Node::mutate);
 }
 
 impl Node {
@@ -69,12 +68,5 @@ impl Node {
             }
         }
         Err(Failure::Busy)
-    }
-
-    async fn steps(self: Arc<Self>, _: Context, steps: Steps) -> Result<Vec<Vote>, Failure> {
-        match self.propose(steps.shard, &Command::Steps(steps)).await? {
-            Output::Votes(votes) => Ok(votes),
-            other => unreachable!("steps are answered with votes, not {other:?}"),
-        }
     }
 }

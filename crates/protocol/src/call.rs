@@ -93,6 +93,7 @@ methods! {
     23 Tide: Node,
     24 RegionMark: Node,
     25 PassSteps: Node,
+    29 Wave: Node,
 
     // Consensus: 30 to 39.
     30 Envelope: Node,

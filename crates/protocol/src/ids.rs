@@ -49,8 +49,8 @@ id! {
     DirId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
 }
 id! {
-    /// A transaction: the index of the entry that began it in the coordinator's log.
-    TxnId(u64), "{}"
+    /// One leader's time at the head of the coordinator: the index of the entry with which it took over.
+    Reign(u64), "{}"
 }
 id! {
     /// One life of one client. Drawn at random.
@@ -63,6 +63,15 @@ id! {
 id! {
     /// One life of one disk. Drawn at random when it is found empty.
     DiskId(u64), "{:016x}"
+}
+
+/// A transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxnId {
+    /// The reign that began it.
+    pub reign: Reign,
+    /// A number that is used once in that reign.
+    pub number: u64,
 }
 
 impl std::str::FromStr for ClusterId {

@@ -33,8 +33,8 @@ pub use entry::{
 };
 pub use error::{Failure, No};
 pub use ids::{
-    ClientId, ClusterId, DirId, DiskId, FileId, GroupId, NodeId, RegionId, ShardCount, ShardId,
-    TxnId, VolumeId,
+    ClientId, ClusterId, DirId, DiskId, FileId, GroupId, NodeId, RegionId, Reign, ShardCount,
+    ShardId, TxnId, VolumeId,
 };
 pub use map::{ClusterMap, Node, NodeKind, Region};
 pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};

@@ -18,6 +18,8 @@ pub enum Bug {
     ReadPastIntent,
     /// A prepare that arrives after its settle is accepted.
     AcceptLatePrepare,
+    /// A new leader of the coordinator drops the intents of transactions that were decided.
+    ForgetDecisions,
     /// A cached path is trusted after a directory on it has moved.
     TrustStalePath,
     /// A directory's move is not told to the shards of the directories below it.

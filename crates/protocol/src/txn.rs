@@ -6,18 +6,22 @@
 use serde::{Deserialize, Serialize};
 
 use crate::write::{Change, Removed};
-use crate::{Access, DirId, Entry, File, FileId, Layout, Name, ShardId, Time, TxnId, call};
+use crate::{Access, DirId, Entry, File, FileId, Layout, Name, Reign, ShardId, Time, TxnId, call};
 
 /// Everything that the coordinator has for one shard at the moment. It becomes one log entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Steps {
     /// The shard.
     pub shard: ShardId,
-    /// Every transaction below this is settled everywhere, so a prepare for one is a stray.
-    pub floor: TxnId,
+    /// The reign that it comes from.
+    pub reign: Reign,
+    /// It rises within a reign. A shard takes no prepares from a batch once it has had a later one.
+    pub number: u64,
     /// Applied first, since they free what the prepares may need.
     pub settles: Vec<Settle>,
-    /// Applied second.
+    /// Whether the intents that are left from earlier reigns are all undecided, and are to be dropped.
+    pub sweep: bool,
+    /// Applied last.
     pub prepares: Vec<Prepare>,
 }
 call!(Steps => Vec<Vote>);

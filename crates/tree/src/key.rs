@@ -2,7 +2,9 @@
 
 use bytes::{Buf, Bytes};
 use tidewater_protocol::write::RequestId;
-use tidewater_protocol::{ClientId, DirId, DiskId, FileId, Name, RegionId, Time, TxnId, VolumeId};
+use tidewater_protocol::{
+    ClientId, DirId, DiskId, FileId, Name, RegionId, Reign, Time, TxnId, VolumeId,
+};
 
 /// Room for most keys, so that writing one allocates only once.
 pub const TYPICAL_KEY_BYTES: usize = 64;
@@ -44,7 +46,7 @@ number_keys! {
     DiskId: u64, DiskId, 0;
     RegionId: u8, RegionId, 0;
     Time: u64, Time, 0;
-    TxnId: u64, TxnId, 0;
+    Reign: u64, Reign, 0;
     VolumeId: u32, VolumeId, 0;
 }
 
@@ -104,6 +106,15 @@ impl<A: Key, B: Key, C: Key> Key for (A, B, C) {
     }
     fn read(bytes: &mut Bytes) -> Option<Self> {
         Some((A::read(bytes)?, B::read(bytes)?, C::read(bytes)?))
+    }
+}
+
+impl Key for TxnId {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        (self.reign, self.number).write(bytes);
+    }
+    fn read(bytes: &mut Bytes) -> Option<Self> {
+        Key::read(bytes).map(|(reign, number)| TxnId { reign, number })
     }
 }
 

@@ -9,7 +9,7 @@ use tidewater_protocol::block::{EraseBlocks, ReplaceBlock, SpanId, WriteBlock};
 use tidewater_protocol::txn::{Effect, Prepare, Settle, Steps};
 use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes};
 use tidewater_protocol::{
-    Access, Call, Contents, Entry, File, GroupId, NodeId, Role, ShardId, TxnId,
+    Access, Call, Contents, Entry, File, GroupId, NodeId, Reign, Role, ShardId, TxnId,
 };
 
 use crate::harness::{Cluster, PATIENCE, noise};
@@ -29,14 +29,14 @@ fn kinds(cluster: &Cluster, arguments: &str) -> String {
 struct Rogue<'a> {
     cluster: &'a Cluster,
     client: Client,
-    txn: u64,
+    txn: TxnId,
 }
 
 impl Rogue<'_> {
     fn of(cluster: &Cluster) -> Rogue<'_> {
         let file = cluster.dev.deployment().issue(&Role::Node(NodeId(99)), None).unwrap();
         let client = cluster.block_on(Client::from_file(&file, None, PATIENCE)).unwrap();
-        Rogue { cluster, client, txn: 1 << 60 }
+        Rogue { cluster, client, txn: TxnId { reign: Reign(u64::MAX), number: 0 } }
     }
 
     fn entry(&self, path: &str) -> Entry {
@@ -54,19 +54,26 @@ impl Rogue<'_> {
     }
 
     fn step(&self, prepares: Vec<Prepare>, settles: Vec<Settle>) -> Option<Time> {
-        let steps = Steps { shard: ShardId(0), floor: TxnId(0), settles, prepares };
+        let steps = Steps {
+            shard: ShardId(0),
+            reign: self.txn.reign,
+            number: 0,
+            settles,
+            sweep: false,
+            prepares,
+        };
         let votes = self.cluster.block_on(self.client.call_leader(steps.shard.into(), &steps));
         votes.unwrap().first().map(|vote| vote.time)
     }
 
     fn prepare(&mut self) -> Time {
-        self.txn += 1;
-        self.step(vec![Prepare { txn: TxnId(self.txn), locks: Vec::new() }], Vec::new()).unwrap()
+        self.txn.number += 1;
+        self.step(vec![Prepare { txn: self.txn, locks: Vec::new() }], Vec::new()).unwrap()
     }
 
     fn apply(&mut self, effects: Vec<Effect>) {
         let time = self.prepare().next();
-        self.step(Vec::new(), vec![Settle { txn: TxnId(self.txn), time, effects }]);
+        self.step(Vec::new(), vec![Settle { txn: self.txn, time, effects }]);
     }
 
     /// The first span of a file, and its disks.

@@ -1,190 +1,228 @@
 //! What the coordinator's leader does to move transactions on.
 //!
-//! Nothing here is durable, or needs to be. A new leader starts with an empty driver, finds every open
-//! transaction in the state machine, and repeats its current step. An old leader that has not noticed
-//! may do the same at the same time.
+//! Nothing here is durable, or needs to be. The next driver settles what was decided, has the shards
+//! drop the rest, and leaves it to the clients to ask again. An old leader that has not noticed may go on
+//! at the same time, but nothing that it prepares is decided.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use tidewater_protocol::txn::{Effect, Lock, Prepare, Settle, Steps, Vote};
-use tidewater_protocol::write::{Outcome, RequestId};
-use tidewater_protocol::{ShardCount, ShardId, Time, TxnId};
+use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::txn::{Lock, Prepare, Settle, Steps, Vote};
+use tidewater_protocol::write::RequestId;
+use tidewater_protocol::{
+    Failure, HashMap, HashSet, Reign, ShardCount, ShardId, Time, TxnId, codec,
+};
+use tidewater_store::{Fault, State};
 
-use super::reach::{Reach, shard_of_effect, shard_of_lock};
-use super::{Command, Coordinator, Phase, Tally};
+use super::outbox::Outboxes;
+use super::queue::{Claim, Queue};
+use super::reach::{self, Reach, shard_of_effect, shard_of_lock};
+use super::{Command, Coordinator, Decision, Prepared, Reply, Txn, Verdict};
 
-/// The most prepares, settles or decisions in one log entry. Each is at most a few kilobytes.
-const MAX_BATCH: usize = 256;
+/// Beyond this many transactions that are not settled, new ones are told to try again later.
+const MAX_OPEN: usize = 16_384;
 
-/// How many of a layout's spans count as one more step in a batch.
-const SPANS_PER_STEP: usize = 256;
+/// A log entry takes no more decisions once it is this large.
+const FULL_COMMAND_BYTES: usize = 256 << 10;
 
-/// Turns open transactions into batches for the shards, and their replies into the next commands.
-///
-/// Each shard has one batch under way at a time. Whatever comes up meanwhile joins the next.
-#[derive(Debug, Default)]
-pub struct Driver {
-    last_change: u64,
-    floor: Option<TxnId>,
-    awaited: BTreeMap<TxnId, Awaited>,
-    outboxes: BTreeMap<ShardId, Outbox>,
-    /// The shards that have something to send and nothing under way.
-    ready: BTreeSet<ShardId>,
-    to_decide: VecDeque<Tally>,
-    to_finish: Vec<TxnId>,
-    decided: VecDeque<(RequestId, Outcome)>,
-}
-
-/// The shards that have yet to reply.
+/// Turns requests into batches for the shards, their votes into commands, and decisions into answers.
 #[derive(Debug)]
-enum Awaited {
-    /// With the votes so far, in one.
-    Votes(Reach, Tally),
-    Settles(usize),
+pub struct Driver {
+    shards: ShardCount,
+    next_id: TxnId,
+    /// The requests that are in the queue, or have started and are not decided.
+    requests: HashSet<RequestId>,
+    queue: Queue,
+    started: HashMap<TxnId, Started>,
+    /// Those that are being prepared, with the shards that have yet to vote.
+    voting: HashMap<TxnId, (Prepared, usize)>,
+    to_decide: VecDeque<Prepared>,
+    /// Those that are decided, with the shards that have yet to settle.
+    settling: HashMap<TxnId, usize>,
+    to_finish: Vec<TxnId>,
+    outboxes: Outboxes,
+    answers: VecDeque<(RequestId, Reply)>,
 }
 
-#[derive(Debug, Default)]
-struct Outbox {
-    settles: VecDeque<Settle>,
-    prepares: VecDeque<Prepare>,
-    under_way: bool,
+#[derive(Debug)]
+struct Started {
+    request: RequestId,
+    locks: Vec<Lock>,
 }
 
 impl Driver {
-    /// Takes on whatever has changed in `coordinator` since the last call.
-    pub fn handle_changes(&mut self, coordinator: &Coordinator) {
-        let shards = coordinator.shards;
-        self.floor = coordinator.txns.keys().next().copied().or(self.floor);
-        for (_, &txn) in coordinator.changes.range(self.last_change + 1..) {
-            match &coordinator.txns[&txn].0 {
-                Phase::Waiting(_) => {}
-                Phase::Preparing(_, locks, reach) => self.prepare(shards, txn, locks, reach),
-                Phase::Settling { request, outcome, reach, effects } => {
-                    self.decided.push_back((*request, outcome.clone()));
-                    self.settle(shards, txn, outcome.time, reach, effects);
+    pub(super) fn new(
+        shards: ShardCount,
+        reign: Reign,
+        unsettled: Vec<(TxnId, Decision)>,
+    ) -> Driver {
+        let mut driver = Driver {
+            shards,
+            next_id: TxnId { reign, number: 0 },
+            requests: HashSet::default(),
+            queue: Queue::default(),
+            started: HashMap::default(),
+            voting: HashMap::default(),
+            to_decide: VecDeque::new(),
+            settling: HashMap::default(),
+            to_finish: Vec::new(),
+            outboxes: Outboxes::new(shards, reign),
+            answers: VecDeque::new(),
+        };
+        if !planted::is(Bug::ForgetDecisions) {
+            unsettled.into_iter().for_each(|(id, decision)| driver.settle(id, decision));
+        }
+        driver
+    }
+
+    /// Takes on a request, unless it has been seen before. `now` is the coordinator's log time.
+    pub fn handle_request(
+        &mut self,
+        coordinator: &Coordinator,
+        state: &dyn State,
+        now: Time,
+        txn: Txn,
+    ) -> Result<(), Fault> {
+        let request = txn.request.id;
+        if self.requests.contains(&request) {
+            return Ok(());
+        }
+        let is_full = self.requests.len() + self.settling.len() >= MAX_OPEN;
+        match coordinator.recall(state, &request, now)?.or(is_full.then_some(Err(Failure::Busy))) {
+            Some(reply) => self.answers.push_back((request, reply)),
+            None => {
+                self.requests.insert(request);
+                if let Some(claim) = self.queue.line_up(state, txn)? {
+                    self.start(state, claim)?;
                 }
             }
         }
-        self.last_change = coordinator.last_change;
+        Ok(())
     }
 
-    /// A batch to send to its shard, again and again until [`Driver::handle_votes`] has the reply.
-    pub fn poll_steps(&mut self) -> Option<Steps> {
-        let shard = self.ready.pop_first()?;
-        let outbox = self.outboxes.get_mut(&shard)?;
-        outbox.under_way = true;
-        let mut room = MAX_BATCH;
-        let mut settles = Vec::new();
-        while room > 0
-            && let Some(settle) = outbox.settles.pop_front()
-        {
-            room = room.saturating_sub(weight(&settle));
-            settles.push(settle);
-        }
-        let prepares = outbox.prepares.drain(..room.min(outbox.prepares.len())).collect();
-        Some(Steps { shard, floor: self.floor?, settles, prepares })
+    /// The shards that [`Driver::take_steps`] has something for.
+    pub fn ready(&self) -> Vec<ShardId> {
+        self.outboxes.ready().iter().copied().collect()
+    }
+
+    /// A batch to send to `shard`, again and again until [`Driver::handle_votes`] has the reply. Several
+    /// may be under way. `room` is lowered by about the number of its steps.
+    pub fn take_steps(&mut self, shard: ShardId, room: &mut usize) -> Steps {
+        self.outboxes.take(shard, room)
     }
 
     /// Takes a shard's reply to `steps`.
     pub fn handle_votes(&mut self, steps: Steps, votes: Vec<Vote>) {
-        steps.settles.iter().for_each(|settle| self.count_settle(settle.txn));
+        for settle in &steps.settles {
+            self.outboxes.confirm(steps.shard, settle);
+            self.count_settle(settle.txn);
+        }
         let mut votes = votes.into_iter().peekable();
         for prepare in steps.prepares {
             match votes.next_if(|vote| vote.txn == prepare.txn) {
-                Some(vote) => self.count_vote(steps.shard, vote),
-                None if matches!(self.awaited.get(&prepare.txn), Some(Awaited::Votes(..))) => {
-                    self.outbox(steps.shard).prepares.push_back(prepare);
-                }
-                None => {}
+                Some(vote) => self.count_vote(vote),
+                // Its batch was overtaken, or it overtook the settle that frees its locks.
+                None => self.outboxes.prepare(steps.shard, prepare),
             }
         }
-        let outbox = self.outboxes.entry(steps.shard).or_default();
-        outbox.under_way = false;
-        if !(outbox.settles.is_empty() && outbox.prepares.is_empty()) {
-            self.ready.insert(steps.shard);
-        }
     }
 
-    /// A command to log, again and again until it is applied.
+    /// Whether anyone is waiting for the next command. If not, it only tidies up, and can wait.
+    pub fn has_decisions(&self) -> bool {
+        !self.to_decide.is_empty()
+    }
+
+    /// A command to log once. Its output goes to [`Driver::handle_verdicts`].
     pub fn poll_command(&mut self) -> Option<Command> {
-        let decide: Vec<_> = self.to_decide.drain(..MAX_BATCH.min(self.to_decide.len())).collect();
-        let finish = std::mem::take(&mut self.to_finish);
-        (!(decide.is_empty() && finish.is_empty())).then_some(Command::Advance { decide, finish })
-    }
-
-    /// A request that has been decided, and can be answered.
-    pub fn poll_decided(&mut self) -> Option<(RequestId, Outcome)> {
-        self.decided.pop_front()
-    }
-
-    fn prepare(&mut self, shards: ShardCount, txn: TxnId, locks: &[Lock], reach: &Reach) {
-        let vote = Vote { txn, time: Time::ZERO, facts: Vec::new() };
-        self.awaited
-            .insert(txn, Awaited::Votes(reach.clone(), Tally { shards: reach.len(), vote }));
-        for &shard in reach {
-            let locks = part(locks, shard, |lock| shard_of_lock(shards, lock));
-            self.outbox(shard).prepares.push_back(Prepare { txn, locks });
-        }
-    }
-
-    fn settle(
-        &mut self,
-        shards: ShardCount,
-        txn: TxnId,
-        time: Time,
-        reach: &Reach,
-        effects: &[Effect],
-    ) {
-        let prepared =
-            |effect| shard_of_effect(shards, effect).is_none_or(|it| reach.contains(&it));
-        assert!(effects.iter().all(prepared), "only a shard that holds an intent is changed");
-        self.awaited.insert(txn, Awaited::Settles(reach.len()));
-        for &shard in reach {
-            let effects = part(effects, shard, |effect| shard_of_effect(shards, effect));
-            self.outbox(shard).settles.push_back(Settle { txn, time, effects });
-        }
-    }
-
-    fn count_vote(&mut self, shard: ShardId, vote: Vote) {
-        // An earlier leader's decision may have been applied since the prepare went out.
-        let Some(Awaited::Votes(missing, all)) = self.awaited.get_mut(&vote.txn) else { return };
-        if missing.remove(&shard) {
-            all.vote.time = all.vote.time.max(vote.time);
-            all.vote.facts.extend(vote.facts);
-        }
-        if missing.is_empty()
-            && let Some(Awaited::Votes(_, all)) = self.awaited.remove(&vote.txn)
+        let (mut decide, mut bytes) = (Vec::new(), 0);
+        while bytes < FULL_COMMAND_BYTES
+            && let Some(prepared) = self.to_decide.pop_front()
         {
-            self.to_decide.push_back(all);
+            bytes += codec::size(&prepared);
+            decide.push(prepared);
         }
+        let (reign, finish) = (self.next_id.reign, std::mem::take(&mut self.to_finish));
+        (decide.len() + finish.len() > 0).then_some(Command::Advance { reign, decide, finish })
     }
 
-    fn count_settle(&mut self, txn: TxnId) {
-        let Some(Awaited::Settles(missing)) = self.awaited.get_mut(&txn) else { return };
+    /// Takes what came of a command, which has been applied to `state`.
+    pub fn handle_verdicts(
+        &mut self,
+        state: &dyn State,
+        verdicts: Vec<(TxnId, Verdict)>,
+    ) -> Result<(), Fault> {
+        for (id, verdict) in verdicts {
+            let started = self.started.remove(&id).expect("it is decided once");
+            match verdict {
+                Verdict::Decided(reply, decision) => {
+                    self.requests.remove(&started.request);
+                    self.answers.push_back((started.request, reply));
+                    self.queue.release(&started.locks);
+                    self.settle(id, decision);
+                }
+                // With all shards it cannot fall short a second time.
+                Verdict::NeedsMoreShards(txn) => {
+                    self.prepare(id, (*txn, started.locks), self.shards.all().collect());
+                }
+            }
+        }
+        self.queue.move_up(state)?.into_iter().try_for_each(|claim| self.start(state, claim))
+    }
+
+    /// A request that can be answered.
+    pub fn poll_answer(&mut self) -> Option<(RequestId, Reply)> {
+        self.answers.pop_front()
+    }
+
+    fn start(&mut self, state: &dyn State, claim: Claim) -> Result<(), Fault> {
+        let reach = reach::of(state, self.shards, &claim.1)?;
+        self.next_id.number += 1;
+        self.prepare(self.next_id, claim, reach);
+        Ok(())
+    }
+
+    fn prepare(&mut self, id: TxnId, (txn, locks): Claim, reach: Reach) {
+        for &shard in &reach {
+            let locks = part(&locks, shard, |lock| shard_of_lock(self.shards, lock));
+            self.outboxes.prepare(shard, Prepare { txn: id, locks });
+        }
+        self.started.insert(id, Started { request: txn.request.id, locks });
+        let (missing, vote) = (reach.len(), Vote { txn: id, time: Time::ZERO, facts: Vec::new() });
+        self.voting.insert(id, (Prepared { txn, reach, vote }, missing));
+    }
+
+    fn count_vote(&mut self, vote: Vote) {
+        let (all, missing) = self.voting.get_mut(&vote.txn).expect("each prepare has one vote");
+        all.vote.time = all.vote.time.max(vote.time);
+        all.vote.facts.extend(vote.facts);
         *missing -= 1;
         if *missing == 0 {
-            self.awaited.remove(&txn);
-            self.to_finish.push(txn);
+            self.to_decide.extend(self.voting.remove(&vote.txn).map(|(prepared, _)| prepared));
         }
     }
 
-    /// The outbox of `shard`, to add something to.
-    fn outbox(&mut self, shard: ShardId) -> &mut Outbox {
-        let outbox = self.outboxes.entry(shard).or_default();
-        if !outbox.under_way {
-            self.ready.insert(shard);
+    fn settle(&mut self, id: TxnId, Decision { time, reach, effects }: Decision) {
+        let shard_of = |effect: &_| shard_of_effect(self.shards, effect);
+        let is_prepared = |effect| shard_of(effect).is_none_or(|shard| reach.contains(&shard));
+        assert!(effects.iter().all(is_prepared), "only a shard that holds an intent is changed");
+        self.settling.insert(id, reach.len());
+        for shard in reach {
+            let effects = part(&effects, shard, shard_of);
+            self.outboxes.settle(shard, Settle { txn: id, time, effects });
         }
-        outbox
+    }
+
+    fn count_settle(&mut self, id: TxnId) {
+        let missing = self.settling.get_mut(&id).expect("each settle is confirmed once");
+        *missing -= 1;
+        if *missing == 0 {
+            self.settling.remove(&id);
+            self.to_finish.push(id);
+        }
     }
 }
 
 /// Those of `items` that are for `shard`, or for all shards.
 fn part<T: Clone>(items: &[T], shard: ShardId, shard_of: impl Fn(&T) -> Option<ShardId>) -> Vec<T> {
     items.iter().filter(|item| shard_of(item).is_none_or(|only| only == shard)).cloned().collect()
-}
-
-fn weight(settle: &Settle) -> usize {
-    let spans =
-        |effect: &Effect| if let Effect::Record(_, it) = effect { it.spans.len() } else { 0 };
-    1 + settle.effects.iter().map(spans).sum::<usize>() / SPANS_PER_STEP
 }

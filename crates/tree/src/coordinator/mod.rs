@@ -1,49 +1,50 @@
 //! The coordinator: two-phase commit for everything that touches more than one shard.
 //!
-//! A transaction is *waiting* until no earlier one wants its locks, *preparing* until every shard has
-//! voted, and *settling* until every shard has been told. The step from preparing to settling is the
-//! decision, and the operation's linearization point.
+//! Its log holds only decisions. Until then a transaction lives in the memory of the leader's [`Driver`],
+//! which queues it behind others that want its locks, and gathers the shards' votes. Applying the entry
+//! with those votes is the decision, and the operation's linearization point. From then on the
+//! transaction is in the state, until every shard has been told.
 //!
 //! The decision sees one instant. The shards' facts are held still by their intents, and everything
 //! about directories (their paths, permissions and parents) is here, and changes only by decisions. So
 //! two moves that would make a cycle together need no lock between them: the second is told no.
 //!
-//! Two transactions that are both undecided never want the same lock on a shard, so none can deadlock.
+//! Each driver begins a *reign* with an entry of its own. No transaction of an earlier reign is decided
+//! after that, so the shards can drop every intent of theirs that is not decided by then.
 
 mod dirs;
 mod driver;
+mod outbox;
+mod queue;
 mod reach;
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::permissions::changed_access;
-use tidewater_protocol::txn::{Effect, Lock, Vote};
+use tidewater_protocol::txn::{Effect, Fact, Vote};
 use tidewater_protocol::write::{Mutate, Op, Outcome, RequestId};
-use tidewater_protocol::{
-    Access, DirId, Failure, HashSet, No, Place, ShardCount, Time, Timed, TxnId,
-};
+use tidewater_protocol::{DirId, Entry, Failure, No, Reign, ShardCount, Time, Timed, TxnId};
 use tidewater_store::{Fault, State};
 
-use crate::locks::{self, Locks};
 use crate::outcomes::Outcomes;
-use crate::rules::{Case, alters_search};
-use crate::table::Table;
+use crate::rules::Case;
+use crate::table::{Cell, Table};
 pub use dirs::{first_children, inspect, resolve, trace};
 pub use driver::Driver;
 use reach::Reach;
 
-const TXNS: Table<TxnId, Phase> = Table::new(b't');
+const REIGN: Cell<Reign> = Table::new(b'r');
+const UNSETTLED: Table<TxnId, Decision> = Table::new(b't');
 
-/// An entry in the coordinator's log. Applying one twice does no harm.
+/// An entry in the coordinator's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Starts a transaction, unless the request has been seen before.
-    Begin(Box<Begin>),
-    /// Moves transactions on.
+    /// Begins a reign.
+    TakeOver,
+    /// Moves transactions on. A driver that does not know whether this was logged must give up.
     Advance {
-        /// For each that is fully prepared, all of its shards' votes in one.
-        decide: Vec<Tally>,
+        /// The reign of the driver.
+        reign: Reign,
+        /// Those that all of their shards have voted on.
+        decide: Vec<Prepared>,
         /// Those that are settled on all of their shards.
         finish: Vec<TxnId>,
     },
@@ -51,74 +52,75 @@ pub enum Command {
     Prune,
 }
 
+/// What applying a [`Command`] gives back to whoever proposed it.
+#[derive(Debug)]
+pub enum Output {
+    /// The driver of the new reign.
+    TookOver(Box<Driver>),
+    /// What became of each transaction, for the driver.
+    Advanced(Vec<(TxnId, Verdict)>),
+    /// Another reign has begun, and nothing was done.
+    Deposed,
+    /// There is nothing to say.
+    Done,
+}
+
 /// A request, and what else it takes to run it the same way on every replica.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Begin {
+pub struct Txn {
     /// The request.
     pub request: Mutate,
     /// A random id, in case it makes a directory.
     pub new_dir: DirId,
 }
 
-/// The votes of all the shards that were asked.
+/// A transaction that is ready for its decision.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
-    /// How many those were. More may have been asked since.
-    pub shards: usize,
-    /// Their votes in one.
-    pub vote: Vote,
+pub struct Prepared {
+    txn: Txn,
+    reach: Reach,
+    /// The votes of those shards, in one.
+    vote: Vote,
 }
 
-/// The reply to a [`Command::Begin`], if it has one already. If not, the [`Driver`] will.
-pub type Output = Option<Result<Outcome, Failure>>;
+/// What came of a [`Prepared`] transaction.
+#[derive(Debug)]
+pub enum Verdict {
+    /// The answer for the client, and what the shards must be told.
+    Decided(Reply, Decision),
+    /// It moves a directory, and more shards hold something below that than when it was prepared.
+    NeedsMoreShards(Box<Txn>),
+}
 
+/// What the shards of a transaction must be told.
 #[derive(Debug, Serialize, Deserialize)]
-enum Phase {
-    Waiting(Begin),
-    Preparing(Begin, Vec<Lock>, Reach),
-    Settling { request: RequestId, outcome: Outcome, reach: Reach, effects: Vec<Effect> },
+pub struct Decision {
+    time: Time,
+    reach: Reach,
+    effects: Vec<Effect>,
 }
+
+/// The answer to a request.
+pub type Reply = Result<Outcome, Failure>;
 
 /// The part of the coordinator that is also kept in memory. All of it can be loaded from its keys.
 #[derive(Debug)]
 pub struct Coordinator {
     shards: ShardCount,
-    /// Each open transaction, and the number of its last change.
-    txns: BTreeMap<TxnId, (Phase, u64)>,
-    /// The same by that number, so that the driver finds what is new.
-    changes: BTreeMap<u64, TxnId>,
-    last_change: u64,
-    undecided: HashSet<RequestId>,
-    waiting: BTreeSet<TxnId>,
-    /// The locks of those that are preparing.
-    held: Locks,
-    /// The locks of those that are waiting. A newcomer queues behind these too, so nobody starves.
-    wanted: Locks,
+    reign: Reign,
+    unsettled: usize,
     outcomes: Outcomes,
 }
 
 impl Coordinator {
     /// Loads the coordinator of a cluster of that many shards.
     pub fn load(shards: ShardCount, state: &dyn State) -> Result<Coordinator, Fault> {
-        let mut this = Coordinator {
+        Ok(Coordinator {
             shards,
-            txns: BTreeMap::new(),
-            changes: BTreeMap::new(),
-            last_change: 0,
-            undecided: HashSet::default(),
-            waiting: BTreeSet::new(),
-            held: Locks::default(),
-            wanted: Locks::default(),
+            reign: REIGN.get(state, &())?.unwrap_or(Reign(0)),
+            unsettled: UNSETTLED.all(state).try_fold(0, |count, row| row.map(|_| count + 1))?,
             outcomes: Outcomes::default(),
-        };
-        for row in TXNS.all(state) {
-            let (txn, phase) = row?;
-            if let Phase::Waiting(begin) = &phase {
-                this.wanted.take(&locks_for(state, &mut begin.clone())?, Time::ZERO);
-            }
-            this.insert(txn, phase);
-        }
-        Ok(this)
+        })
     }
 
     /// Applies entry `index` of the log at log time `now`, which a decision raises.
@@ -129,28 +131,30 @@ impl Coordinator {
         now: &mut Time,
         command: Command,
     ) -> Result<Output, Fault> {
-        match command {
-            Command::Begin(begin) if self.undecided.contains(&begin.request.id) => {}
-            Command::Begin(begin) => match self.outcomes.recall(state, &begin.request.id, *now)? {
-                Some(reply) => return Ok(Some(reply)),
-                None => {
-                    let phase = self.line_up(state, *begin)?;
-                    self.save(state, TxnId(index), phase);
-                }
-            },
-            Command::Advance { decide, finish } => {
-                finish.into_iter().for_each(|txn| self.finish(state, txn));
-                decide.iter().try_for_each(|tally| self.decide(state, now, tally))?;
-                self.start_waiting(state)?;
+        Ok(match command {
+            Command::TakeOver => {
+                self.reign = Reign(index);
+                REIGN.put(state, &(), &self.reign);
+                let unsettled = UNSETTLED.all(state).collect::<Result<_, _>>()?;
+                Output::TookOver(Box::new(Driver::new(self.shards, self.reign, unsettled)))
             }
-            Command::Prune => self.outcomes.prune(state, *now)?,
-        }
-        Ok(None)
+            Command::Advance { reign, .. } if reign != self.reign => Output::Deposed,
+            Command::Advance { decide, finish, .. } => {
+                finish.iter().for_each(|id| UNSETTLED.delete(state, id));
+                self.unsettled = self.unsettled.saturating_sub(finish.len());
+                let decide_one = |it: Prepared| Ok((it.vote.txn, self.decide(state, now, it)?));
+                Output::Advanced(decide.into_iter().map(decide_one).collect::<Result<_, _>>()?)
+            }
+            Command::Prune => {
+                self.outcomes.prune(state, *now)?;
+                Output::Done
+            }
+        })
     }
 
-    /// How many transactions are open.
-    pub fn open(&self) -> usize {
-        self.txns.len()
+    /// How many transactions are decided, and not yet known here to be settled.
+    pub fn unsettled(&self) -> usize {
+        self.unsettled
     }
 
     /// Whether [`Command::Prune`] would find anything to drop at log time `now`.
@@ -158,158 +162,52 @@ impl Coordinator {
         self.outcomes.any_expired(state, now)
     }
 
-    /// Whether a transaction can start now, or has to wait.
-    fn line_up(&mut self, state: &dyn State, mut begin: Begin) -> Result<Phase, Fault> {
-        let locks = locks_for(state, &mut begin)?;
-        if self.held.excludes(&locks) || self.wanted.excludes(&locks) {
-            self.wanted.take(&locks, Time::ZERO);
-            return Ok(Phase::Waiting(begin));
-        }
-        let reach = reach::of(state, self.shards, &locks)?;
-        Ok(Phase::Preparing(begin, locks, reach))
-    }
-
-    /// Decisions free locks, and change which locks the waiting need. So they all line up again.
-    fn start_waiting(&mut self, state: &mut dyn State) -> Result<(), Fault> {
-        self.wanted = Locks::default();
-        for txn in self.waiting.clone() {
-            if let Some(Phase::Waiting(begin)) = self.remove(txn) {
-                match self.line_up(state, begin)? {
-                    // Its row stands. Otherwise each decision would write the whole queue again.
-                    waiting @ Phase::Waiting(_) => self.insert(txn, waiting),
-                    started => self.save(state, txn, started),
-                }
-            }
-        }
-        Ok(())
+    fn recall(&self, state: &dyn State, id: &RequestId, now: Time) -> Result<Option<Reply>, Fault> {
+        self.outcomes.recall(state, id, now)
     }
 
     fn decide(
         &mut self,
         state: &mut dyn State,
         now: &mut Time,
-        Tally { shards, vote }: &Tally,
-    ) -> Result<(), Fault> {
-        let (begin, locks, reach) = match self.txns.get(&vote.txn) {
-            Some((Phase::Preparing(begin, locks, reach), _)) if reach.len() == *shards => {
-                (begin, locks, reach)
-            }
-            _ => return Ok(()),
-        };
+        Prepared { txn, reach, vote }: Prepared,
+    ) -> Result<Verdict, Fault> {
         // After every prepare, so that no shard has called that time safe. And after every earlier
         // decision, so that the order of commit times is the order in which these checks were made.
         *now = vote.time.max(*now).next();
-        let (value, effects) = match verdict(state, *now, begin, vote)? {
-            Ok(effects) => {
-                let made = matches!(begin.request.op, Op::MakeDir { .. });
-                (Ok(made.then_some(begin.new_dir)), effects)
+        let (time, request) = (*now, txn.request.id);
+        let (reply, effects) = match self.recall(state, &request, time)? {
+            // It has passed the horizon while it was being prepared.
+            Some(reply) => (reply, Vec::new()),
+            None => {
+                let made = matches!(txn.request.op, Op::MakeDir { .. }).then_some(txn.new_dir);
+                let (value, effects) = match judge(state, time, &txn, &vote)? {
+                    Ok(effects) => (Ok(made), effects),
+                    Err(no) => (Err(no), Vec::new()),
+                };
+                if !reach::covers(state, self.shards, &reach, &effects)? {
+                    return Ok(Verdict::NeedsMoreShards(Box::new(txn)));
+                }
+                dirs::carry_out(state, time, &effects)?;
+                let outcome = Timed { time, value };
+                self.outcomes.remember(state, &request, &outcome, time)?;
+                (Ok(outcome), effects)
             }
-            Err(no) => (Err(no), Vec::new()),
         };
-        if !reach::covers(state, self.shards, reach, &effects)? {
-            // With all shards it cannot fall short a second time.
-            let wider = Phase::Preparing(begin.clone(), locks.clone(), self.shards.all().collect());
-            self.remove(vote.txn);
-            self.save(state, vote.txn, wider);
-            return Ok(());
-        }
-        dirs::carry_out(state, *now, &effects)?;
-        let (request, outcome) = (begin.request.id, Timed { time: *now, value });
-        self.outcomes.remember(state, &request, &outcome, *now)?;
-        let settling = Phase::Settling { request, outcome, reach: reach.clone(), effects };
-        self.remove(vote.txn);
-        self.save(state, vote.txn, settling);
-        Ok(())
-    }
-
-    fn finish(&mut self, state: &mut dyn State, txn: TxnId) {
-        if let Some((Phase::Settling { .. }, _)) = self.txns.get(&txn) {
-            self.remove(txn);
-            TXNS.delete(state, &txn);
-        }
-    }
-
-    fn save(&mut self, state: &mut dyn State, txn: TxnId, phase: Phase) {
-        TXNS.put(state, &txn, &phase);
-        self.insert(txn, phase);
-    }
-
-    fn insert(&mut self, txn: TxnId, phase: Phase) {
-        match &phase {
-            Phase::Waiting(begin) => {
-                self.undecided.insert(begin.request.id);
-                self.waiting.insert(txn);
-            }
-            Phase::Preparing(begin, locks, _) => {
-                self.undecided.insert(begin.request.id);
-                self.held.take(locks, Time::ZERO);
-            }
-            Phase::Settling { .. } => {}
-        }
-        self.last_change += 1;
-        self.changes.insert(self.last_change, txn);
-        self.txns.insert(txn, (phase, self.last_change));
-    }
-
-    /// Undoes [`Coordinator::insert`].
-    fn remove(&mut self, txn: TxnId) -> Option<Phase> {
-        let (phase, change) = self.txns.remove(&txn)?;
-        self.changes.remove(&change);
-        match &phase {
-            Phase::Waiting(begin) => {
-                self.undecided.remove(&begin.request.id);
-                self.waiting.remove(&txn);
-            }
-            Phase::Preparing(begin, locks, _) => {
-                self.undecided.remove(&begin.request.id);
-                self.held.release(locks);
-            }
-            Phase::Settling { .. } => {}
-        }
-        Some(phase)
+        let decision = Decision { time, reach, effects };
+        UNSETTLED.insert(state, &vote.txn, &decision);
+        self.unsettled += 1;
+        Ok(Verdict::Decided(reply, decision))
     }
 }
 
-/// All the locks that a transaction needs if it starts now. They keep that answer true until it is
-/// decided. Makes sure that its id for a new directory is unused.
-fn locks_for(state: &dyn State, begin: &mut Begin) -> Result<Vec<Lock>, Fault> {
-    let Mutate { op, user, .. } = &begin.request;
-    let mut locks = locks::needed_by(op);
-    let dir_at = |place: &Place| dirs::child(state, place.dir.id, &place.name);
-    match op {
-        Op::MakeDir { .. } => {
-            begin.new_dir = dirs::unused_id(state, begin.new_dir)?;
-            locks.push(Lock::Directory(begin.new_dir));
-        }
-        Op::RemoveDir { at } => locks.extend(dir_at(at)?.map(Lock::Directory)),
-        Op::Move { from, to, .. } => {
-            // A move that is bound to be denied must not stop everyone's paths on its way there.
-            let may_move =
-                dirs::access(state, from.dir.id)?.is_some_and(|it| it.allows(user, Access::WRITE));
-            if let Some(moved) = dir_at(from)?.filter(|_| may_move) {
-                locks.push(Lock::PathsThrough(moved));
-                locks.extend(dir_at(to)?.map(Lock::Directory));
-            }
-        }
-        Op::ChangeDir { dir, change } => {
-            if let Some(old) = dirs::access(state, dir.id)?
-                && changed_access(old, user, change, true).is_ok_and(|new| alters_search(old, new))
-            {
-                locks.push(Lock::PathsThrough(dir.id));
-            }
-        }
-        _ => {}
-    }
-    Ok(locks)
-}
-
-fn verdict(
+fn judge(
     state: &dyn State,
     now: Time,
-    begin: &Begin,
+    txn: &Txn,
     vote: &Vote,
 ) -> Result<Result<Vec<Effect>, No>, Fault> {
-    let Mutate { op, user, .. } = &begin.request;
+    let Mutate { op, user, .. } = &txn.request;
     let mut known = Vec::new();
     for dir in op.dirs() {
         match dirs::access(state, dir.id)? {
@@ -318,15 +216,15 @@ fn verdict(
         }
     }
     let mut makes_cycle = false;
-    for place in op.places() {
-        let Some(dir) = dirs::child(state, place.dir.id, &place.name)? else { continue };
-        known.extend(dirs::access(state, dir)?.map(|access| (dir, access)));
+    for fact in &vote.facts {
+        let Fact::Entry(parent, name, Entry::Directory(dir)) = fact else { continue };
+        known.extend(dirs::access(state, *dir)?.map(|access| (*dir, access)));
         if let Op::Move { from, to, .. } = op
-            && place == from
+            && (from.dir.id, &from.name) == (*parent, name)
         {
-            makes_cycle = dirs::is_within(state, to.dir.id, dir)?;
+            makes_cycle = dirs::is_within(state, to.dir.id, *dir)?;
         }
     }
-    let (new_dir, makes_cycle) = (Some(begin.new_dir), Some(makes_cycle));
+    let (new_dir, makes_cycle) = (Some(txn.new_dir), Some(makes_cycle));
     Ok(Case { op, user, now, facts: &vote.facts, dirs: &known, new_dir, makes_cycle }.decide())
 }

@@ -6,27 +6,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::txn::{Lock, Prepare};
-use tidewater_protocol::{Resolved, Time, Timed, TxnId};
+use tidewater_protocol::txn::{Lock, Prepare, Steps};
+use tidewater_protocol::{Reign, Resolved, Time, Timed, TxnId};
 use tidewater_store::{Fault, State};
 
 use crate::locks::Locks;
 use crate::table::{Cell, Table};
 
 const OPEN: Table<TxnId, Timed<Vec<Lock>>> = Table::new(b'i');
-const SETTLED: Table<TxnId, ()> = Table::new(b's');
-const FLOOR: Cell<TxnId> = Table::new(b'S');
+const LATEST: Cell<(Reign, u64)> = Table::new(b's');
 
 #[derive(Debug)]
 pub struct Intents {
     open: BTreeMap<TxnId, Timed<Vec<Lock>>>,
     by_time: BTreeSet<(Time, TxnId)>,
     locks: Locks,
-    /// A prepare can arrive any time after its settle, from a deposed leader or a slow link. Accepted,
-    /// it would never be settled. These two recognise it: all below the floor is over, and above it
-    /// what is in the set.
-    floor: TxnId,
-    settled: BTreeSet<TxnId>,
+    /// The reign and the number of the latest batch of steps.
+    latest: (Reign, u64),
 }
 
 impl Intents {
@@ -35,8 +31,7 @@ impl Intents {
             open: BTreeMap::new(),
             by_time: BTreeSet::new(),
             locks: Locks::default(),
-            floor: FLOOR.get(state, &())?.unwrap_or(TxnId(0)),
-            settled: SETTLED.all(state).map(|row| Ok(row?.0)).collect::<Result<_, Fault>>()?,
+            latest: LATEST.get(state, &())?.unwrap_or((Reign(0), 0)),
         };
         for row in OPEN.all(state) {
             let (txn, intent) = row?;
@@ -45,42 +40,45 @@ impl Intents {
         Ok(intents)
     }
 
-    /// Logs an intent unless it is there, and returns its time. `None` if it is a stray, or must wait.
+    /// Whether the prepares of `steps` may be taken: no later batch has come first.
+    ///
+    /// A prepare can arrive any time after its settle or its sweep, from a deposed leader or a slow link.
+    /// Accepted, it would never be settled. But those were in a later batch.
+    pub fn admit(&mut self, state: &mut dyn State, steps: &Steps) -> bool {
+        let batch = (steps.reign, steps.number);
+        if batch > self.latest {
+            self.latest = batch;
+            LATEST.put(state, &(), &batch);
+        }
+        batch == self.latest || planted::is(Bug::AcceptLatePrepare)
+    }
+
+    /// Logs an intent unless it is there, and returns its time. `None` if it must wait.
     pub fn prepare(&mut self, state: &mut dyn State, prepare: &Prepare, now: Time) -> Option<Time> {
         let Prepare { txn, locks } = prepare;
         if let Some(intent) = self.open.get(txn) {
             return Some(intent.time);
         }
-        let late = *txn < self.floor || self.settled.contains(txn);
-        if (late && !planted::is(Bug::AcceptLatePrepare)) || self.locks.excludes(locks) {
+        if self.locks.excludes(locks) {
             return None;
         }
         let intent = Timed { time: now, value: locks.clone() };
-        OPEN.put(state, txn, &intent);
+        OPEN.insert(state, txn, &intent);
         self.hold(*txn, intent);
         Some(now)
     }
 
     /// Ends an intent. False if it has ended before: every shard votes before any is settled.
     pub fn settle(&mut self, state: &mut dyn State, txn: TxnId, commit_time: Time) -> bool {
-        let Some(intent) = self.open.remove(&txn) else { return false };
-        assert!(intent.time < commit_time, "a transaction commits after all of its prepares");
-        OPEN.delete(state, &txn);
-        self.by_time.remove(&(intent.time, txn));
-        self.locks.release(&intent.value);
-        SETTLED.put(state, &txn, &());
-        self.settled.insert(txn);
+        let Some(since) = self.end(state, txn) else { return false };
+        assert!(since < commit_time, "a transaction commits after all of its prepares");
         true
     }
 
-    pub fn raise_floor(&mut self, state: &mut dyn State, floor: TxnId) {
-        if floor > self.floor {
-            self.floor = floor;
-            FLOOR.put(state, &(), &floor);
-            let above = self.settled.split_off(&floor);
-            for txn in std::mem::replace(&mut self.settled, above) {
-                SETTLED.delete(state, &txn);
-            }
+    /// Drops the intents from before `reign`.
+    pub fn sweep(&mut self, state: &mut dyn State, reign: Reign) {
+        while let Some(&txn) = self.open.keys().next().filter(|txn| txn.reign < reign) {
+            self.end(state, txn);
         }
     }
 
@@ -107,6 +105,15 @@ impl Intents {
 
     pub fn len(&self) -> usize {
         self.open.len()
+    }
+
+    /// Returns when the intent was logged, if there was one.
+    fn end(&mut self, state: &mut dyn State, txn: TxnId) -> Option<Time> {
+        let intent = self.open.remove(&txn)?;
+        OPEN.delete(state, &txn);
+        self.by_time.remove(&(intent.time, txn));
+        self.locks.release(&intent.value);
+        Some(intent.time)
     }
 
     fn hold(&mut self, txn: TxnId, intent: Timed<Vec<Lock>>) {

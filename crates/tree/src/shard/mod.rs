@@ -199,6 +199,7 @@ impl Shard {
         now: &mut Time,
         steps: Steps,
     ) -> Result<Vec<Vote>, Fault> {
+        let is_in_order = self.intents.admit(state, &steps);
         for settle in steps.settles {
             if self.intents.settle(state, settle.txn, settle.time) {
                 // What is logged here from now on may depend on this, so it must come later.
@@ -206,9 +207,11 @@ impl Shard {
                 self.carry_out(state, settle.time, settle.effects)?;
             }
         }
-        self.intents.raise_floor(state, steps.floor);
+        if steps.sweep {
+            self.intents.sweep(state, steps.reign);
+        }
         let mut votes = Vec::new();
-        for prepare in &steps.prepares {
+        for prepare in steps.prepares.iter().filter(|_| is_in_order) {
             if let Some(time) = self.intents.prepare(state, prepare, *now) {
                 let facts = self.facts(state, &prepare.locks)?;
                 votes.push(Vote { txn: prepare.txn, time, facts });

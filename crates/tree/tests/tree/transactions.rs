@@ -3,7 +3,6 @@
 use tidewater_protocol::read::{List, When};
 use tidewater_protocol::write::{Change, HORIZON, Op};
 use tidewater_protocol::{DirId, Failure, No, Place, Resolved, Time, User};
-use tidewater_store::State;
 use tidewater_tree::coordinator;
 use tidewater_tree::shard::{Command, Output, Reading};
 
@@ -22,7 +21,7 @@ fn moving() -> World {
 fn a_decided_move_is_never_seen_half_settled() {
     let mut world = moving();
     world.advance();
-    let (_, settles) = world.steps();
+    let settles = world.steps();
     world.deliver(&settles[0]);
 
     assert_eq!(world.read(&lookup(at(A, "f"), LATEST)), Some(Err(No::NotFound)));
@@ -46,11 +45,12 @@ fn a_write_that_meets_an_intent_changes_nothing_and_can_come_again() {
 #[test]
 fn a_prepare_that_comes_after_its_settle_is_refused_however_late() {
     let mut world = moving();
-    let (_, prepares) = world.steps();
+    let prepares = world.steps();
     world.finish();
-    assert_eq!(world.deliver(&prepares[0]), [], "it is remembered as settled");
+    assert_eq!(world.deliver(&prepares[0]), [], "its settle came in a later batch");
+    world.take_over();
     world.run(mv(at(B, "f"), at(A, "g"))).unwrap();
-    assert_eq!(world.deliver(&prepares[0]), [], "it is below the floor");
+    assert_eq!(world.deliver(&prepares[0]), [], "it is from an earlier reign");
     assert_eq!(world.shard(0).intents(), 0);
 }
 
@@ -58,7 +58,7 @@ fn a_prepare_that_comes_after_its_settle_is_refused_however_late() {
 fn a_repeated_settle_does_nothing() {
     let mut world = moving();
     world.advance();
-    let (_, settles) = world.steps();
+    let settles = world.steps();
     world.finish();
     world.run(Op::Remove { at: at(B, "f") }).unwrap();
     world.deliver(&settles[1]);
@@ -157,14 +157,14 @@ fn a_directory_move_visits_only_the_shards_that_hold_something_below_it() {
     let mut world = World::new();
     let request = world.request(mv(at(DirId::ROOT, "a"), at(DirId::ROOT, "z")));
     world.begin(&request);
-    let visited = |world: &World| Vec::from_iter(world.steps().1.iter().map(|it| it.shard.0));
-    assert_eq!(visited(&world), [0]);
+    let visited = |world: &mut World| Vec::from_iter(world.steps().iter().map(|it| it.shard.0));
+    assert_eq!(visited(&mut world), [0]);
     world.finish();
 
     world.make_dir(A, "c", DirId(13));
     let request = world.request(mv(at(DirId::ROOT, "z"), at(DirId::ROOT, "a")));
     world.begin(&request);
-    assert_eq!(visited(&world), [0, 1]);
+    assert_eq!(visited(&mut world), [0, 1]);
 }
 
 #[test]
@@ -172,27 +172,14 @@ fn a_directory_move_visits_the_shard_of_one_that_was_made_below_it_meanwhile() {
     let (mut world, below) = (World::new(), DirId(13));
     let request = world.request(mv(at(DirId::ROOT, "a"), at(DirId::ROOT, "z")));
     world.begin(&request);
-    let (mut slow, prepares) = world.steps();
-    let votes = world.deliver(&prepares[0]);
-    slow.handle_votes(prepares[0].clone(), votes);
-    let too_few_votes = slow.poll_command().unwrap();
-
-    // The votes for the move are held back, so the directory is made first.
+    world.steps();
+    let slow = std::mem::take(&mut world.leader.under_way);
     let made = world.request(Op::MakeDir { at: at(A, "c"), mode: 0o755 });
-    let begin = coordinator::Begin { request: made.clone(), new_dir: below };
-    world.on_coordinator(coordinator::Command::Begin(Box::new(begin)));
-    let (mut driver, all) = world.steps();
-    for steps in all {
-        let mut votes = world.deliver(&steps);
-        votes.retain(|vote| vote.txn != prepares[0].prepares[0].txn);
-        driver.handle_votes(steps, votes);
-    }
-    world.on_coordinator(driver.poll_command().unwrap());
+    world.begin_with(&made, below);
+    world.advance();
     let dir = Resolved { id: below, via: vec![A, below], at: world.coordinator.now };
 
-    world.on_coordinator(too_few_votes.clone());
-    world.on_coordinator(too_few_votes);
-    assert_eq!(world.begin(&request), None, "it cannot be decided yet");
+    world.leader.under_way = slow;
     world.finish();
     let place = Place { dir, name: name("f") };
     assert_eq!(world.read(&lookup(place, LATEST)), Some(Err(No::StalePath)));
@@ -257,17 +244,54 @@ fn a_directory_id_is_not_used_again_after_its_directory_is_removed() {
 }
 
 #[test]
-fn a_decision_does_not_write_the_whole_queue_again() {
+fn a_new_leader_settles_what_was_decided_and_drops_the_rest() {
     let mut world = moving();
-    for _ in 0..100 {
-        let request = world.request(mv(at(A, "f"), at(B, "f")));
-        world.begin(&request);
-    }
-    let rows = |world: &World| world.coordinator.state.scan(&[], &[0xff]).flatten().collect();
-    let before: Vec<_> = rows(&world);
     world.advance();
-    // A row that was not written still has the very same bytes.
-    let mut written = rows(&world);
-    written.retain(|(_, row)| before.iter().all(|(_, old)| old.as_ptr() != row.as_ptr()));
-    assert!(written.len() < 10);
+    let undecided = world.request(Op::MakeDir { at: at(A, "c"), mode: 0o755 });
+    world.begin_with(&undecided, DirId(13));
+    for mut steps in world.steps() {
+        steps.settles.clear();
+        assert_eq!(world.deliver(&steps).len(), 1);
+    }
+    world.take_over();
+    world.finish();
+    assert_eq!((world.ls(A), world.ls(B)), ("".into(), "f".into()));
+    assert!(world.send(&undecided).unwrap().value.is_ok());
+}
+
+#[test]
+fn no_intent_is_swept_while_its_settle_is_under_way() {
+    let mut world = moving();
+    world.advance();
+    world.take_over();
+    world.steps();
+    let slow = std::mem::take(&mut world.leader.under_way);
+    let other = world.request(mv(at(A, "x"), at(B, "x")));
+    world.begin(&other);
+    (0..3).for_each(|_| world.advance());
+    world.leader.under_way.extend(slow);
+    world.finish();
+    assert_eq!((world.ls(A), world.ls(B)), ("".into(), "f".into()));
+}
+
+#[test]
+fn a_deposed_leader_decides_nothing_and_leaves_no_intent() {
+    let mut world = moving();
+    let prepares = world.steps();
+    world.gather_votes();
+    let decision = world.take_over().driver().poll_command().unwrap();
+    world.finish();
+    assert!(matches!(world.on_coordinator(decision), coordinator::Output::Deposed));
+    assert_eq!(world.deliver(&prepares[0]), []);
+    world.finish();
+    assert_eq!((world.ls(A), world.ls(B)), ("f".into(), "".into()));
+}
+
+#[test]
+fn a_transaction_that_passes_the_horizon_before_its_decision_is_not_run() {
+    let mut world = moving();
+    world.coordinator.now = Time(1000) + HORIZON;
+    world.finish();
+    assert_eq!(world.leader.driver().poll_answer().unwrap().1, Err(Failure::Expired));
+    assert_eq!(world.ls(A), "f");
 }

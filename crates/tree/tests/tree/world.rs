@@ -13,7 +13,7 @@ use tidewater_protocol::{
     RegionId, Resolved, ShardId, Span, Time, User, VolumeId,
 };
 use tidewater_store::MemoryState;
-use tidewater_tree::coordinator::{self, Begin, Driver};
+use tidewater_tree::coordinator::{self, Driver, Reply, Txn};
 use tidewater_tree::shard::{self, Query, Reading};
 use tidewater_tree::{Coordinator, Shard};
 
@@ -33,7 +33,21 @@ pub struct World {
     map: ClusterMap,
     pub shards: [Replica; 2],
     pub coordinator: Replica,
+    pub leader: Leader,
     entries: u64,
+}
+
+/// A driver, and the batches of which it has yet to hear the votes.
+#[derive(Default)]
+pub struct Leader {
+    driver: Option<Driver>,
+    pub under_way: Vec<Steps>,
+}
+
+impl Leader {
+    pub fn driver(&mut self) -> &mut Driver {
+        self.driver.as_mut().expect("it has taken over")
+    }
 }
 
 impl World {
@@ -48,8 +62,9 @@ impl World {
             regions: vec![region("east"), region("west")],
             nodes: BTreeMap::new(),
         };
-        let mut world =
-            World { map, shards: Default::default(), coordinator: Replica::default(), entries: 0 };
+        let (shards, coordinator, leader, entries) = Default::default();
+        let mut world = World { map, shards, coordinator, leader, entries };
+        world.take_over();
         world.make_dir(DirId::ROOT, "a", A);
         world.make_dir(DirId::ROOT, "b", B);
         world
@@ -85,17 +100,33 @@ impl World {
         Mutate { id, seen: Time::ZERO, user: User::ROOT, op }
     }
 
-    pub fn begin(&mut self, request: &Mutate) -> coordinator::Output {
-        let begin = Begin { request: request.clone(), new_dir: A };
-        self.on_coordinator(coordinator::Command::Begin(Box::new(begin)))
+    /// Gives the coordinator a new leader, and returns the old.
+    pub fn take_over(&mut self) -> Leader {
+        let output = self.on_coordinator(coordinator::Command::TakeOver);
+        let coordinator::Output::TookOver(driver) = output else { panic!("{output:?}") };
+        std::mem::replace(&mut self.leader, Leader { driver: Some(*driver), under_way: Vec::new() })
     }
 
-    /// What a new leader of the coordinator would send now.
-    pub fn steps(&self) -> (Driver, Vec<Steps>) {
-        let mut driver = Driver::default();
-        driver.handle_changes(&self.load_coordinator());
-        let steps = std::iter::from_fn(|| driver.poll_steps()).collect();
-        (driver, steps)
+    /// Returns the answer, if there is one at once.
+    pub fn begin(&mut self, request: &Mutate) -> Option<Reply> {
+        self.begin_with(request, A)
+    }
+
+    pub fn begin_with(&mut self, request: &Mutate, new_dir: DirId) -> Option<Reply> {
+        let (coordinator, driver) = (self.load_coordinator(), self.leader.driver());
+        while driver.poll_answer().is_some() {}
+        let (Replica { state, now }, request) = (&self.coordinator, request.clone());
+        driver.handle_request(&coordinator, state, *now, Txn { request, new_dir }).unwrap();
+        driver.poll_answer().map(|(_, reply)| reply)
+    }
+
+    /// Sends what the leader has for the shards, and returns all that is under way.
+    pub fn steps(&mut self) -> Vec<Steps> {
+        for shard in self.leader.driver().ready() {
+            let steps = self.leader.driver().take_steps(shard, &mut 0);
+            self.leader.under_way.push(steps);
+        }
+        self.leader.under_way.clone()
     }
 
     pub fn deliver(&mut self, steps: &Steps) -> Vec<Vote> {
@@ -107,19 +138,25 @@ impl World {
 
     /// Takes every open transaction one step further: decides it, or settles and finishes it.
     pub fn advance(&mut self) {
-        let (mut driver, all) = self.steps();
-        for steps in all {
-            let votes = self.deliver(&steps);
-            driver.handle_votes(steps, votes);
+        self.steps();
+        self.gather_votes();
+        if let Some(command) = self.leader.driver().poll_command() {
+            let output = self.on_coordinator(command);
+            let coordinator::Output::Advanced(verdicts) = output else { panic!("{output:?}") };
+            self.leader.driver().handle_verdicts(&self.coordinator.state, verdicts).unwrap();
         }
-        if let Some(command) = driver.poll_command() {
-            self.on_coordinator(command);
+    }
+
+    pub fn gather_votes(&mut self) {
+        for steps in std::mem::take(&mut self.leader.under_way) {
+            let votes = self.deliver(&steps);
+            self.leader.driver().handle_votes(steps, votes);
         }
     }
 
     pub fn finish(&mut self) {
         (0..16).for_each(|_| self.advance());
-        assert_eq!(self.load_coordinator().open(), 0);
+        assert_eq!(self.load_coordinator().unsettled(), 0);
         assert_eq!([self.shard(0).intents(), self.shard(1).intents()], [0, 0]);
     }
 
@@ -144,7 +181,7 @@ impl World {
 
     pub fn make_dir(&mut self, parent: DirId, name: &str, new_dir: DirId) {
         let request = self.request(Op::MakeDir { at: at(parent, name), mode: 0o755 });
-        self.on_coordinator(coordinator::Command::Begin(Box::new(Begin { request, new_dir })));
+        self.begin_with(&request, new_dir);
         self.finish();
     }
 

@@ -1,0 +1,168 @@
+//! Taking the coordinator's batches of steps to the shards' leaders.
+//!
+//! All that is ready for the shards of one node goes in one call, and only a few calls to a node are
+//! under way at once. So a lone step leaves at once, and under load they travel in waves. A batch that
+//! fails takes a *detour*, on its own, for as long as that takes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use serde::{Deserialize, Serialize};
+use tidewater_net::{Context, Router};
+use tidewater_protocol::txn::{Steps, Vote};
+use tidewater_protocol::{Failure, HashMap, NodeId, ShardId, call};
+use tidewater_tree::coordinator::Driver;
+use tidewater_tree::shard::{Command, Output};
+use tokio::time::{sleep, timeout};
+
+use crate::node::Node;
+
+/// The pause before something that must succeed is tried again.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// The most waves that are under way to one node.
+const MAX_WAVES: usize = 2;
+
+/// A wave takes no more batches once it has this many steps, which keeps its votes within one message.
+const FULL_WAVE_STEPS: usize = 1024;
+
+/// How long a shard that is in trouble can hold up the rest of its wave.
+const WAVE_PATIENCE: Duration = Duration::from_millis(250);
+
+/// Batches for shards that one node is thought to lead. Those that get no votes may yet be applied.
+#[derive(Serialize, Deserialize)]
+pub struct Wave(Vec<Steps>);
+call!(Wave => Vec<Option<Vec<Vote>>>);
+
+/// Asks a voter of a shard to take steps to its leader.
+#[derive(Serialize, Deserialize)]
+struct PassSteps(Steps);
+call!(PassSteps => Vec<Vote>);
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router
+        .on(node, async |node: Arc<Node>, _: Context, wave: Wave| Ok(node.log_wave(wave.0).await))
+        .on(node, async |node: Arc<Node>, _: Context, steps: Steps| node.log_steps(steps).await)
+        .on(node, async |node: Arc<Node>, _: Context, PassSteps(steps)| {
+            node.call_leader(steps.shard.into(), &steps).await
+        });
+}
+
+/// The batches that one driver has under way.
+pub struct Deliveries<'a> {
+    node: &'a Node,
+    under_way: FuturesUnordered<BoxFuture<'a, Returned>>,
+    waves: HashMap<NodeId, usize>,
+    /// A shard gets no new batch while it has any of these.
+    detours: HashMap<ShardId, usize>,
+}
+
+enum Returned {
+    Wave(NodeId, Wave, Vec<Option<Vec<Vote>>>),
+    Detour(Steps, Vec<Vote>),
+}
+
+impl<'a> Deliveries<'a> {
+    pub fn new(node: &'a Node) -> Deliveries<'a> {
+        let (under_way, waves, detours) = Default::default();
+        Deliveries { node, under_way, waves, detours }
+    }
+
+    /// Sends all that `driver` has for the nodes that can take a wave.
+    pub fn send(&mut self, driver: &mut Driver) {
+        let mut waves: HashMap<NodeId, (Vec<Steps>, usize)> = HashMap::default();
+        for shard in driver.ready() {
+            let leader = self.node.likely_leader(shard.into());
+            if self.waves.get(&leader).is_some_and(|&waves| waves >= MAX_WAVES)
+                || self.detours.get(&shard).is_some_and(|&detours| detours > 0)
+            {
+                continue;
+            }
+            let (batches, room) = waves.entry(leader).or_insert((Vec::new(), FULL_WAVE_STEPS));
+            if *room > 0 {
+                batches.push(driver.take_steps(shard, room));
+            }
+        }
+        for (leader, (batches, _)) in waves {
+            *self.waves.entry(leader).or_default() += 1;
+            self.under_way.push(self.node.send_wave(leader, Wave(batches)).boxed());
+        }
+    }
+
+    /// Waits for votes, and gives `driver` all that have come.
+    pub async fn receive(&mut self, driver: &mut Driver) {
+        let Some(first) = self.under_way.next().await else { return std::future::pending().await };
+        self.handle(driver, first);
+        while let Some(Some(next)) = self.under_way.next().now_or_never() {
+            self.handle(driver, next);
+        }
+    }
+
+    fn handle(&mut self, driver: &mut Driver, returned: Returned) {
+        match returned {
+            Returned::Wave(leader, Wave(batches), mut replies) => {
+                *self.waves.entry(leader).or_default() -= 1;
+                replies.resize(batches.len(), None);
+                for (steps, reply) in batches.into_iter().zip(replies) {
+                    match reply {
+                        Some(votes) => driver.handle_votes(steps, votes),
+                        None => {
+                            *self.detours.entry(steps.shard).or_default() += 1;
+                            self.under_way.push(self.node.detour(steps).boxed());
+                        }
+                    }
+                }
+            }
+            Returned::Detour(steps, votes) => {
+                *self.detours.entry(steps.shard).or_default() -= 1;
+                driver.handle_votes(steps, votes);
+            }
+        }
+    }
+}
+
+impl Node {
+    async fn send_wave(&self, leader: NodeId, wave: Wave) -> Returned {
+        let replies = match leader == self.id {
+            true => self.log_wave(wave.0.clone()).await,
+            false => self.call_node(leader, &wave).await.unwrap_or_default(),
+        };
+        Returned::Wave(leader, wave, replies)
+    }
+
+    /// A decision can neither time out nor be abandoned, so this tries for as long as the node leads.
+    async fn detour(&self, steps: Steps) -> Returned {
+        let group = steps.shard.into();
+        loop {
+            if let Ok(votes) = self.call_leader(group, &steps).await {
+                return Returned::Detour(steps, votes);
+            }
+            // Two nodes that have lost only each other both go on leading. A third reaches both.
+            if let Some(voter) = self.any_voter_in_touch(group)
+                && let Ok(votes) = self.call_node(voter, &PassSteps(steps.clone())).await
+            {
+                return Returned::Detour(steps, votes);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn log_wave(&self, batches: Vec<Steps>) -> Vec<Option<Vec<Vote>>> {
+        let mut replies = vec![None; batches.len()];
+        let logged = batches.into_iter().zip(&mut replies);
+        let logged = logged.map(async |(steps, reply)| *reply = self.log_steps(steps).await.ok());
+        let all = FuturesUnordered::from_iter(logged).collect::<()>();
+        _ = timeout(WAVE_PATIENCE, all).await;
+        replies
+    }
+
+    async fn log_steps(&self, steps: Steps) -> Result<Vec<Vote>, Failure> {
+        match self.propose(steps.shard, &Command::Steps(steps)).await? {
+            Output::Votes(votes) => Ok(votes),
+            other => unreachable!("steps are answered with votes, not {other:?}"),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What a driver has yet to tell each shard.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use tidewater_protocol::txn::{Effect, Prepare, Settle, Steps};
+use tidewater_protocol::{Reign, ShardCount, ShardId};
+
+/// The most prepares and settles in one log entry. Each, and its vote, is at most a few kilobytes.
+const MAX_BATCH: usize = 256;
+
+/// How many of a layout's spans count as one more step in a batch.
+const SPANS_PER_STEP: usize = 256;
+
+#[derive(Debug)]
+pub struct Outboxes {
+    reign: Reign,
+    batches: u64,
+    by_shard: Vec<Outbox>,
+    /// The shards that have something to send.
+    ready: BTreeSet<ShardId>,
+}
+
+#[derive(Debug, Default)]
+struct Outbox {
+    settles: VecDeque<Settle>,
+    prepares: VecDeque<Prepare>,
+    /// How many settles from earlier reigns the shard has yet to confirm. The sweep waits for those.
+    inherited: usize,
+    has_swept: bool,
+}
+
+impl Outboxes {
+    /// Any shard may hold intents that an earlier reign left undecided, so all are due a sweep.
+    pub fn new(shards: ShardCount, reign: Reign) -> Outboxes {
+        let by_shard = shards.all().map(|_| Outbox::default()).collect();
+        Outboxes { reign, batches: 0, by_shard, ready: shards.all().collect() }
+    }
+
+    pub fn prepare(&mut self, shard: ShardId, prepare: Prepare) {
+        self.add_to(shard).prepares.push_back(prepare);
+    }
+
+    pub fn settle(&mut self, shard: ShardId, settle: Settle) {
+        let is_inherited = settle.txn.reign < self.reign;
+        let outbox = self.add_to(shard);
+        outbox.inherited += usize::from(is_inherited);
+        outbox.settles.push_back(settle);
+    }
+
+    pub fn ready(&self) -> &BTreeSet<ShardId> {
+        &self.ready
+    }
+
+    /// The next batch for `shard`, which is taken out of `room`.
+    pub fn take(&mut self, shard: ShardId, room: &mut usize) -> Steps {
+        let outbox = &mut self.by_shard[usize::from(shard.0)];
+        let (mut settles, mut weight) = (Vec::new(), 0);
+        while weight < MAX_BATCH
+            && let Some(settle) = outbox.settles.pop_front()
+        {
+            weight += weight_of(&settle);
+            settles.push(settle);
+        }
+        let count = MAX_BATCH.saturating_sub(weight).min(outbox.prepares.len());
+        let prepares = outbox.prepares.drain(..count).collect();
+        *room = room.saturating_sub(weight + count);
+
+        let sweep = outbox.inherited == 0 && !std::mem::replace(&mut outbox.has_swept, true);
+        if outbox.settles.is_empty() && outbox.prepares.is_empty() {
+            self.ready.remove(&shard);
+        }
+        self.batches += 1;
+        Steps { shard, reign: self.reign, number: self.batches, settles, sweep, prepares }
+    }
+
+    /// Notes that the shard has applied `settle`.
+    pub fn confirm(&mut self, shard: ShardId, settle: &Settle) {
+        if settle.txn.reign < self.reign {
+            let outbox = &mut self.by_shard[usize::from(shard.0)];
+            outbox.inherited -= 1;
+            if outbox.inherited == 0 {
+                self.ready.insert(shard);
+            }
+        }
+    }
+
+    fn add_to(&mut self, shard: ShardId) -> &mut Outbox {
+        self.ready.insert(shard);
+        &mut self.by_shard[usize::from(shard.0)]
+    }
+}
+
+fn weight_of(settle: &Settle) -> usize {
+    let spans =
+        |effect: &Effect| if let Effect::Record(_, it) = effect { it.spans.len() } else { 0 };
+    1 + settle.effects.iter().map(spans).sum::<usize>() / SPANS_PER_STEP
+}
