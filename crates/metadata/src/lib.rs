@@ -1,7 +1,7 @@
 //! The metadata server. It runs the state machines of `tree` on the host of `consensus`, and does
 //! all the waiting and talking that they cannot.
 //!
-//! In the primary region it serves `reads` and `writes`, drives `transactions`, asks for `seals` and does
+//! In the primary region it serves `reads` and `writes`, drives `transactions` by `steps`, asks for `seals` and does
 //! the `upkeep` of the shards that it leads. In any other it reads at the `tide` mark, and sends writes
 //! on to the `primary`.
 

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
-use tidewater_protocol::txn::{Steps, Vote};
+use tidewater_protocol::txn::{Steps, Vote, Wave};
 use tidewater_protocol::{Failure, HashMap, NodeId, ShardId, call};
 use tidewater_tree::coordinator::Driver;
 use tidewater_tree::shard::{Command, Output};
@@ -31,11 +31,6 @@ const FULL_WAVE_STEPS: usize = 1024;
 
 /// How long a shard that is in trouble can hold up the rest of its wave.
 const WAVE_PATIENCE: Duration = Duration::from_millis(250);
-
-/// Batches for shards that one node is thought to lead. Those that get no votes may yet be applied.
-#[derive(Serialize, Deserialize)]
-pub struct Wave(Vec<Steps>);
-call!(Wave => Vec<Option<Vec<Vote>>>);
 
 /// Asks a voter of a shard to take steps to its leader.
 #[derive(Serialize, Deserialize)]

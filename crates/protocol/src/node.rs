@@ -88,7 +88,7 @@ pub struct ReplicaStatus {
     pub proven: bool,
     /// Its log time.
     pub time: Time,
-    /// A shard's intents, or the coordinator's open transactions.
+    /// A shard's intents, or the coordinator's transactions that are decided and not yet settled.
     pub pending: u32,
     /// For each region, the bytes of this shard's files that have yet to be copied there.
     pub backlog_bytes: Vec<u64>,

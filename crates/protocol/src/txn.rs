@@ -26,6 +26,11 @@ pub struct Steps {
 }
 call!(Steps => Vec<Vote>);
 
+/// Batches for shards that one node is thought to lead. Those that get no votes may yet be applied.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Wave(pub Vec<Steps>);
+call!(Wave => Vec<Option<Vec<Vote>>>);
+
 /// Asks a shard to log an intent.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prepare {

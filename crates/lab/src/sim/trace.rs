@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewater_net::{Frame, FrameKind};
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::read::{List, Lookup, Resolve, StatDir};
-use tidewater_protocol::txn::Steps;
+use tidewater_protocol::txn::{Steps, Wave};
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{Call, Failure, Method, codec};
 use tokio::time::Instant;
@@ -107,6 +107,7 @@ fn describe(frame: &Frame) -> String {
         Some(Method::List) => show::<List>(frame),
         Some(Method::Mutate) => show::<Mutate>(frame),
         Some(Method::Steps) => show::<Steps>(frame),
+        Some(Method::Wave) => show::<Wave>(frame),
         _ => None,
     };
     shown.or(method.map(|method| format!("{:?} {method:?}", frame.kind))).unwrap_or_default()

@@ -47,7 +47,7 @@ pub struct Failovers {
 struct Failover {
     node: String,
     led_the_coordinator: bool,
-    /// The coordinator's open transactions.
+    /// The transactions that were decided and not yet settled. Those before that leave only intents.
     transactions: u64,
     /// The intents in the shards that it led.
     intents: u64,
