@@ -39,7 +39,7 @@ pub fn prepare(is_server: bool) {
     let own_level = if is_server { LevelFilter::INFO } else { LevelFilter::WARN };
     let usual = Targets::new().with_default(LevelFilter::WARN).with_target("tidewater", own_level);
     // It warns of each optional request that the mount leaves to the kernel.
-    let usual = usual.with_target("fuser::asynchronous", LevelFilter::ERROR);
+    let usual = usual.with_target("fuser", LevelFilter::ERROR);
     let wanted = std::env::var("TIDEWATER_LOG").ok().and_then(|filter| filter.parse().ok());
     let format = tracing_subscriber::fmt::layer().with_writer(io::stderr);
     // A log that cannot be written, as on a full disk, must not stop the process.

@@ -113,7 +113,7 @@ impl<'a> Walk<'a> {
     }
 
     /// As far toward `end` as the cache and the coordinator know the way.
-    async fn shortcut(&self, end: usize) -> Result<(usize, Resolved)> {
+    pub async fn shortcut(&self, end: usize) -> Result<(usize, Resolved)> {
         let known = self.longest_cached(end);
         // A single name costs one request either way, and only its shard has the last word.
         if known.0 < self.path.before(end) && self.path.base == DirId::ROOT && self.may_shortcut() {

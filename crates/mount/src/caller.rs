@@ -1,32 +1,42 @@
 //! Who is making a system call.
 
+use std::sync::OnceLock;
+
 use tidewater_client::{Client, No, User};
 use tidewater_protocol::Access;
 
 use crate::error::Result;
 use crate::process::{Pid, Thread};
-use crate::sightings::Sighting;
 
-/// The thread behind a request, and a client that acts for its user.
+/// The thread behind a request.
 pub struct Caller {
     pub thread: Pid,
-    pub client: Client,
-    /// What its last request found, if that was a lookup.
-    pub last_found: Option<Sighting>,
+    /// Has the rights of the mount's credential.
+    anyone: Client,
+    /// The user and group to act for, unless all callers act as the credential's one user.
+    ids: Option<(u32, u32)>,
+    client: OnceLock<Client>,
 }
 
 impl Caller {
-    /// A request names only one of the user's groups. The others are looked up every time, since a
-    /// process can drop them.
-    pub fn into_user(self, uid: u32, gid: u32) -> Caller {
-        let found = if uid == 0 { None } else { Thread::find(self.thread) };
-        let mut groups = found.map(|thread| thread.groups).unwrap_or_default();
-        groups.truncate(User::MAX_GROUPS);
-        Caller { client: self.client.as_user(User { uid, gid, groups }), ..self }
+    pub fn new(thread: Pid, anyone: Client, ids: Option<(u32, u32)>) -> Caller {
+        Caller { thread, anyone, ids, client: OnceLock::new() }
+    }
+
+    /// A client that acts for its user. A request names only one of the user's groups. The others are
+    /// looked up for each request that needs them, since a process can drop them.
+    pub fn client(&self) -> &Client {
+        let Some((uid, gid)) = self.ids else { return &self.anyone };
+        self.client.get_or_init(|| {
+            let found = if uid == 0 { None } else { Thread::find(self.thread) };
+            let mut groups = found.map(|thread| thread.groups).unwrap_or_default();
+            groups.truncate(User::MAX_GROUPS);
+            self.anyone.as_user(User { uid, gid, groups })
+        })
     }
 
     pub fn user(&self) -> &User {
-        self.client.user()
+        self.client().user()
     }
 
     pub fn require(&self, access: Access, wanted: u16) -> Result<()> {

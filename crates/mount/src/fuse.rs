@@ -1,31 +1,33 @@
-//! Translates between the kernel's requests and the file system. Each request is a task of its own.
+//! Translates between the kernel's requests and the file system.
+//!
+//! A request begins on the thread that took it from the kernel. Most end there too. One that has to
+//! wait goes on as a task of its own.
 
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::SystemTime;
 
 use bytes::Bytes;
-use fuser::asynchronous::{
-    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse,
-    ReadResponse, RequestContext as Context, Result, SetAttr, StatfsResponse, WriteData,
-};
 use fuser::{
-    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, Forget, Generation,
-    INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, WriteFlags,
+    AccessFlags, BsdFileFlags, Errno, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags,
+    KernelConfig, LockOwner, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId,
+    TimeOrNow, WriteFlags,
 };
-use tidewater_protocol::MAX_NAME_BYTES;
+use futures::FutureExt;
+use tidewater_client::Change;
+use tokio::runtime::Handle as Runtime;
 
-use crate::attributes::{self, Attributes, file_type};
+use crate::attributes::{self, file_type, permissions, set_time};
 use crate::caller::Caller;
-use crate::error::Error;
+use crate::error::Result;
 use crate::fs::{FileSystem, OpenFile, Row};
 use crate::inodes::{Ino, number_of};
-
-/// For how long the kernel may rely on a name or on attributes.
-const NO_TIME: Duration = Duration::ZERO;
+use crate::linger::Linger;
+use crate::reply::Reply;
 
 /// The most that the kernel puts in one read or write, unless it is tuned.
 const MAX_REQUEST_BYTES: u32 = 1 << 20;
@@ -33,50 +35,67 @@ const MAX_REQUEST_BYTES: u32 = 1 << 20;
 /// How many reads the kernel may have under way for all its read-ahead.
 const MAX_BACKGROUND_REQUESTS: u16 = 256;
 
-/// The unit in which `df` is told about space.
-const BLOCK_BYTES: u32 = 4096;
-
 /// A draft bypasses the page cache. That keeps it from being mapped for writing, too: a mapping
 /// could go on changing the file after its last close.
 const DRAFT: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 
 pub struct Fuse {
     pub fs: Arc<FileSystem>,
+    pub runtime: Runtime,
+    pub linger: Arc<Linger>,
     /// Whether the credential lets each caller act as itself, rather than all as its one user.
     pub speaks_for_anyone: bool,
 }
 
 impl Fuse {
-    fn caller(&self, context: &Context) -> Caller {
-        let caller = self.anyone(context);
-        match context.uid().zip(context.gid()).filter(|_| self.speaks_for_anyone) {
-            Some((uid, gid)) => caller.into_user(uid, gid),
-            None => caller,
+    fn run<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        work: impl FnOnce(Arc<FileSystem>) -> F,
+    ) {
+        let (_inside, running) = (self.runtime.enter(), self.fs.running.clone().try_read_owned());
+        let mut work = Box::pin(work(self.fs.clone()));
+        if work.as_mut().now_or_never().is_none() {
+            self.runtime.spawn(work.map(|()| drop(running)));
+        } else {
+            self.linger.until_next_request();
         }
     }
 
-    /// The caller, with the rights of the mount's credential.
-    fn anyone(&self, context: &Context) -> Caller {
-        let (client, thread) = (self.fs.client.clone(), context.pid());
-        Caller { thread, client, last_found: self.fs.sightings.take(thread) }
+    fn answer<R: Reply, F: Future<Output = Result<R::Value>> + Send + 'static>(
+        &self,
+        reply: R,
+        work: impl FnOnce(Arc<FileSystem>) -> F,
+    ) {
+        self.run(|fs| work(fs).map(|outcome| reply.send(outcome)));
     }
 
-    fn opened(&self, ino: Ino, file: OpenFile) -> OpenResponse {
-        let flags = match file {
-            OpenFile::Saved(_) => FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
-            OpenFile::ReadingDraft(_) => DRAFT | FopenFlags::FOPEN_NOFLUSH,
-            OpenFile::Writing(_) => DRAFT,
-        };
-        OpenResponse::new(FileHandle(self.fs.keep_open(ino, file)), flags)
+    /// Answers a request that is no lookup, and so ends whatever walk its thread was on.
+    fn serve<R: Reply, F: Future<Output = Result<R::Value>> + Send + 'static>(
+        &self,
+        (request, reply): (&Request, R),
+        work: impl FnOnce(Arc<FileSystem>, Caller) -> F,
+    ) {
+        self.fs.end_walk(request.pid());
+        self.answer(reply, |fs| work(fs, self.caller(request)));
+    }
+
+    fn caller(&self, request: &Request) -> Caller {
+        let ids = request.uid().zip(request.gid()).filter(|_| self.speaks_for_anyone);
+        Caller::new(request.pid(), self.fs.client.clone(), ids)
     }
 }
 
-fn entry(attributes: Attributes) -> EntryResponse {
-    EntryResponse::new(NO_TIME, NO_TIME, attributes.into(), Generation(0))
+fn opened(fs: &FileSystem, ino: Ino, file: OpenFile) -> (FileHandle, FopenFlags) {
+    let flags = match file {
+        OpenFile::Saved(_) => FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
+        OpenFile::ReadingDraft(_) => DRAFT | FopenFlags::FOPEN_NOFLUSH,
+        OpenFile::Writing(_) => DRAFT,
+    };
+    (FileHandle(fs.keep_open(ino, file)), flags)
 }
 
-impl AsyncFilesystem for Fuse {
-    async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
+impl Filesystem for Fuse {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let needed = InitFlags::FUSE_ATOMIC_O_TRUNC
             | InitFlags::FUSE_HANDLE_KILLPRIV
             | InitFlags::FUSE_PARALLEL_DIROPS
@@ -89,252 +108,294 @@ impl AsyncFilesystem for Fuse {
         if accepted { Ok(()) } else { Err(io::ErrorKind::InvalidInput.into()) }
     }
 
-    async fn lookup(&self, cx: &Context, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
-        let place = self.fs.place(parent.0, name)?;
-        Ok(entry(self.fs.lookup(&self.caller(cx), parent.0, place).await?))
+    /// No signal cuts a request short.
+    fn interrupt(&self, _: &Request, _: RequestId) -> Result<(), Errno> {
+        Ok(())
     }
 
-    async fn forget(&self, forgets: &[Forget]) {
-        let mut inodes = self.fs.inodes.lock();
-        forgets.iter().for_each(|forget| inodes.forget(forget.ino().0, forget.nlookup()));
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (caller, place) = (self.caller(request), self.fs.place(parent.0, name));
+        self.answer(reply, |fs| async move { fs.lookup(&caller, parent.0, place).await });
     }
 
-    async fn getattr(
+    fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
+        self.fs.inodes.lock().forget(ino.0, lookups);
+    }
+
+    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.serve((request, reply), |fs, _| async move { fs.attributes(ino.0).await });
+    }
+
+    fn setattr(
         &self,
-        cx: &Context,
+        request: &Request,
         ino: INodeNo,
-        _: Option<FileHandle>,
-    ) -> Result<AttrResponse> {
-        // Anyone who has reached an inode may see its attributes.
-        let anyone = self.anyone(cx);
-        Ok(AttrResponse::new(NO_TIME, self.fs.attributes(&anyone, ino.0).await?.shown()))
-    }
-
-    async fn setattr(
-        &self,
-        cx: &Context,
-        ino: INodeNo,
-        wanted: SetAttr,
+        mode: Option<u32>,
+        uid: Option<u32>,
+        gid: Option<u32>,
+        size: Option<u64>,
+        atime: Option<TimeOrNow>,
+        mtime: Option<TimeOrNow>,
+        _: Option<SystemTime>,
         handle: Option<FileHandle>,
+        _: Option<SystemTime>,
+        _: Option<SystemTime>,
+        _: Option<SystemTime>,
+        _: Option<BsdFileFlags>,
         _: bool,
-    ) -> Result<AttrResponse> {
-        let (caller, mut change) = (self.caller(cx), attributes::change(&wanted));
-        if let Some(size) = wanted.size {
-            self.fs.truncate(&caller, ino.0, handle.map(|handle| handle.0), size).await?;
-            change.mtime = None;
-        }
-        Ok(AttrResponse::new(NO_TIME, self.fs.change(&caller, ino.0, change).await?.shown()))
+        reply: ReplyAttr,
+    ) {
+        let (atime, mtime) = (atime.map(set_time), mtime.filter(|_| size.is_none()).map(set_time));
+        let change = Change { mode: mode.map(permissions), uid, gid, mtime, atime };
+        self.serve((request, reply), |fs, caller| async move {
+            if let Some(size) = size {
+                fs.truncate(&caller, ino.0, handle.map(|handle| handle.0), size).await?;
+            }
+            fs.change(&caller, ino.0, change).await
+        });
     }
 
-    async fn access(&self, cx: &Context, ino: INodeNo, mask: AccessFlags) -> Result<()> {
-        Ok(self.fs.access(&self.caller(cx), ino.0, mask.bits() as u16).await?)
+    fn access(&self, request: &Request, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
+        self.serve((request, reply), |fs, caller| async move {
+            fs.access(&caller, ino.0, mask.bits() as u16).await
+        });
     }
 
-    async fn readlink(&self, cx: &Context, ino: INodeNo) -> Result<PathBuf> {
-        Ok(OsStr::from_bytes(&self.fs.read_link(&self.caller(cx), ino.0).await?).into())
+    fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
+        self.serve(
+            (request, reply),
+            |fs, caller| async move { fs.read_link(&caller, ino.0).await },
+        );
     }
 
-    async fn mknod(
+    fn mknod(
         &self,
-        cx: &Context,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
-        kind: FileType,
-        mode: Mode,
-        _umask: Mode,
+        mode: u32,
+        _umask: u32,
         device: u32,
         _: Owner,
-    ) -> Result<EntryResponse> {
-        let (place, special) = (self.fs.place(parent.0, name)?, attributes::special(kind, device)?);
-        Ok(entry(self.fs.make_node(&self.caller(cx), place, special, mode.bits()).await?))
+        reply: ReplyEntry,
+    ) {
+        let (place, special) = (self.fs.place(parent.0, name), attributes::special(mode, device));
+        self.serve((request, reply), |fs, caller| async move {
+            fs.make_node(&caller, place?, special?, permissions(mode)).await
+        });
     }
 
-    async fn mkdir(
+    fn mkdir(
         &self,
-        cx: &Context,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
-        mode: Mode,
-        _umask: Mode,
+        mode: u32,
+        _umask: u32,
         _: Owner,
-    ) -> Result<EntryResponse> {
-        let place = self.fs.place(parent.0, name)?;
-        Ok(entry(self.fs.make_dir(&self.caller(cx), place, mode.bits()).await?))
+        reply: ReplyEntry,
+    ) {
+        let place = self.fs.place(parent.0, name);
+        self.serve((request, reply), |fs, caller| async move {
+            fs.make_dir(&caller, place?, permissions(mode)).await
+        });
     }
 
-    async fn symlink(
+    fn symlink(
         &self,
-        cx: &Context,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         target: &Path,
         _: Owner,
-    ) -> Result<EntryResponse> {
-        let (place, target) = (self.fs.place(parent.0, name)?, target.as_os_str().as_bytes());
-        Ok(entry(self.fs.symlink(&self.caller(cx), place, target).await?))
+        reply: ReplyEntry,
+    ) {
+        let (place, target) = (self.fs.place(parent.0, name), target.to_owned());
+        self.serve((request, reply), |fs, caller| async move {
+            fs.symlink(&caller, place?, target.as_os_str().as_bytes()).await
+        });
     }
 
-    async fn link(&self, _: &Context, _: INodeNo, _: INodeNo, _: &OsStr) -> Result<EntryResponse> {
-        Err(Errno::EPERM)
+    fn link(&self, _: &Request, _: INodeNo, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
+        reply.error(Errno::EPERM);
     }
 
-    async fn unlink(&self, cx: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
-        Ok(self.fs.remove(&self.caller(cx), parent.0, &self.fs.place(parent.0, name)?).await?)
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let place = self.fs.place(parent.0, name);
+        self.serve((request, reply), |fs, caller| async move {
+            fs.remove(&caller, parent.0, &place?).await
+        });
     }
 
-    async fn rmdir(&self, cx: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
-        Ok(self.fs.remove_dir(&self.caller(cx), &self.fs.place(parent.0, name)?).await?)
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let place = self.fs.place(parent.0, name);
+        self.serve(
+            (request, reply),
+            |fs, caller| async move { fs.remove_dir(&caller, &place?).await },
+        );
     }
 
-    async fn rename(
+    fn rename(
         &self,
-        cx: &Context,
+        request: &Request,
         source: INodeNo,
         name: &OsStr,
         target: INodeNo,
         new_name: &OsStr,
         flags: RenameFlags,
         _: Option<Owner>,
-    ) -> Result<()> {
+        reply: ReplyEmpty,
+    ) {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
-            return Err(Errno::EINVAL);
+            return reply.error(Errno::EINVAL);
         }
-        let from = (source.0, self.fs.place(source.0, name)?);
-        let to = (target.0, self.fs.place(target.0, new_name)?);
-        Ok(self.fs.rename(&self.caller(cx), from, to, flags.is_empty()).await?)
+        let (from, to) = (self.fs.place(source.0, name), self.fs.place(target.0, new_name));
+        self.serve((request, reply), |fs, caller| async move {
+            fs.rename(&caller, (source.0, from?), (target.0, to?), flags.is_empty()).await
+        });
     }
 
-    async fn create(
+    fn create(
         &self,
-        cx: &Context,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
-        mode: Mode,
-        _umask: Mode,
-        flags: OpenFlags,
+        mode: u32,
+        _umask: u32,
+        flags: i32,
         _: bool,
         _: Owner,
-    ) -> Result<(EntryResponse, OpenResponse)> {
-        let at = (parent.0, self.fs.place(parent.0, name)?);
-        let (made, file) = self.fs.create(&self.caller(cx), at, mode.bits(), flags.0).await?;
-        Ok((entry(made), self.opened(made.ino, file)))
+        reply: ReplyCreate,
+    ) {
+        let (place, mode) = (self.fs.place(parent.0, name), permissions(mode));
+        self.serve((request, reply), |fs, caller| async move {
+            let (made, file) = fs.create(&caller, (parent.0, place?), mode, flags).await?;
+            Ok((made, opened(&fs, made.ino, file)))
+        });
     }
 
-    async fn open(
-        &self,
-        cx: &Context,
-        ino: INodeNo,
-        flags: OpenFlags,
-        _: bool,
-    ) -> Result<OpenResponse> {
-        let file = self.fs.open(&self.caller(cx), ino.0, flags.0).await?;
-        Ok(self.opened(ino.0, file))
+    fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.serve((request, reply), |fs, caller| async move {
+            Ok(opened(&fs, ino.0, fs.open(&caller, ino.0, flags.0).await?))
+        });
     }
 
-    async fn read(
+    fn read(
         &self,
-        cx: &Context,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
         len: u32,
         _: OpenFlags,
         _: Option<LockOwner>,
-    ) -> Result<ReadResponse> {
-        Ok(ReadResponse::new(self.fs.read(cx.pid(), handle.0, offset, len).await?))
+        reply: ReplyData,
+    ) {
+        let thread = request.pid();
+        self.answer(reply, |fs| async move { fs.read(thread, handle.0, offset, len).await });
     }
 
-    async fn write(
+    fn write(
         &self,
-        cx: &Context,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
-        data: WriteData,
+        data: &[u8],
         _: WriteFlags,
         _: OpenFlags,
         _: Option<LockOwner>,
-    ) -> Result<u32> {
-        let len = data.len() as u32;
-        self.fs.written(handle.0)?.write(cx.pid(), offset, Bytes::from_owner(data)).await?;
-        Ok(len)
+        reply: ReplyWrite,
+    ) {
+        let (thread, bytes, len) = (request.pid(), Bytes::copy_from_slice(data), data.len() as u32);
+        self.answer(reply, |fs| async move {
+            fs.written(handle.0)?.write(thread, offset, bytes).await.map(|()| len)
+        });
     }
 
-    async fn fallocate(
+    fn fallocate(
         &self,
-        _: &Context,
+        _: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
         len: u64,
-        mode: FallocateFlags,
-    ) -> Result<()> {
-        if !mode.is_empty() {
-            return Err(Errno::EOPNOTSUPP);
+        mode: i32,
+        reply: ReplyEmpty,
+    ) {
+        if mode != 0 {
+            return reply.error(Errno::EOPNOTSUPP);
         }
-        Ok(self.fs.written(handle.0)?.resize(|size| size.max(offset.saturating_add(len))).await?)
+        self.answer(reply, |fs| async move {
+            fs.written(handle.0)?.resize(|size| size.max(offset.saturating_add(len))).await
+        });
     }
 
-    async fn fsync(&self, _: &Context, _: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
-        Ok(self.fs.sync(handle.0).await?)
+    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.answer(reply, |fs| async move { fs.sync(handle.0).await });
     }
 
-    async fn flush(
+    fn flush(
         &self,
-        cx: &Context,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         _: LockOwner,
-    ) -> Result<()> {
-        Ok(self.fs.flush(cx.pid(), handle.0).await?)
+        reply: ReplyEmpty,
+    ) {
+        let thread = request.pid();
+        self.answer(reply, |fs| async move { fs.flush(thread, handle.0).await });
     }
 
-    async fn release(
+    fn release(
         &self,
+        _: &Request,
         _: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
         _: Option<LockOwner>,
         _: bool,
-    ) -> Result<()> {
-        self.fs.release(handle.0).await;
-        Ok(())
+        reply: ReplyEmpty,
+    ) {
+        self.answer(reply, |fs| async move { fs.release(handle.0).map(Ok).await });
     }
 
-    async fn opendir(&self, cx: &Context, ino: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
-        let handle = self.fs.open_dir(&self.caller(cx), ino.0).await?;
-        Ok(OpenResponse::new(FileHandle(handle), FopenFlags::empty()))
+    fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.serve((request, reply), |fs, caller| async move {
+            Ok((FileHandle(fs.open_dir(&caller, ino.0).await?), FopenFlags::empty()))
+        });
     }
 
-    async fn readdir(
+    fn readdir(
         &self,
-        _: &Context,
+        _: &Request,
         ino: INodeNo,
         handle: FileHandle,
         offset: u64,
-        mut list: DirEntListBuilder,
-    ) -> Result<DirEntList> {
-        let take = |Row { next, name, stat }: Row| {
-            list.add(next, name, INodeNo(number_of(stat.id)), file_type(stat.kind)).is_ok()
-        };
-        self.fs.read_dir((ino.0, handle.0), offset, take).await?;
-        Ok(list.build())
+        mut reply: ReplyDirectory,
+    ) {
+        self.run(|fs| async move {
+            let take = |Row { next, name, stat }: Row| {
+                !reply.add(INodeNo(number_of(stat.id)), next, file_type(stat.kind), name)
+            };
+            let outcome = fs.read_dir((ino.0, handle.0), offset, take).await;
+            reply.send(outcome);
+        });
     }
 
-    async fn releasedir(&self, _: INodeNo, handle: FileHandle, _: OpenFlags) -> Result<()> {
+    fn releasedir(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        reply: ReplyEmpty,
+    ) {
         self.fs.release_dir(handle.0);
-        Ok(())
+        reply.ok();
     }
 
-    async fn statfs(&self, _: &Context, _: INodeNo) -> Result<StatfsResponse> {
-        let space = self.fs.client.space().await.map_err(Error::from)?;
-        let blocks = |bytes: u64| bytes / u64::from(BLOCK_BYTES);
-        let mut response = StatfsResponse::default();
-        response.blocks = blocks(space.capacity_bytes);
-        response.bfree = blocks(space.capacity_bytes.saturating_sub(space.used_bytes));
-        response.bavail = blocks(space.available_bytes);
-        (response.bsize, response.frsize) = (BLOCK_BYTES, BLOCK_BYTES);
-        response.namelen = MAX_NAME_BYTES as u32;
-        Ok(response)
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.serve((request, reply), |fs, _| async move { Ok(fs.client.space().await?) });
     }
 }

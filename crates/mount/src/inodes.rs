@@ -17,6 +17,7 @@ use tidewater_client::{AsPath, DirId, Id, Kind, Listed, Name, No, Stat, Time};
 use tidewater_protocol::{Access, Contents, Times};
 
 use crate::attributes::Attributes;
+use crate::changes::Changes;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
 
@@ -80,6 +81,8 @@ pub struct Inodes {
     /// A directory has several while the kernel remembers it under the names that it used to have.
     by_directory: HashMap<DirId, Vec<Ino>>,
     next_spare: Ino,
+    /// Told of each name that this mount takes away or fills anew.
+    changes: Arc<Changes>,
 }
 
 impl Inode {
@@ -117,13 +120,14 @@ impl Inode {
 }
 
 impl Inodes {
-    pub fn new() -> Inodes {
+    pub fn new(changes: Arc<Changes>) -> Inodes {
         let root = Inode::new(stat_of(Listed::Directory(DirId::ROOT), Time::ZERO));
         Inodes {
             by_number: HashMap::from([(ROOT, root)]),
             by_place: HashMap::new(),
             by_directory: HashMap::from([(DirId::ROOT, vec![ROOT])]),
             next_spare: FIRST_SPARE,
+            changes,
         }
     }
 
@@ -244,6 +248,7 @@ impl Inodes {
 
     /// Takes its name from what was at `place` before `time`.
     fn take(&mut self, place: &Place, time: Time) -> Option<Ino> {
+        self.changes.note(place);
         let inode = self.by_number.get_mut(self.by_place.get(place)?)?;
         if inode.stat.as_of >= time {
             return None;
@@ -360,13 +365,13 @@ mod tests {
 
     #[test]
     fn a_file_with_a_stolen_id_gets_an_inode_of_its_own() {
-        let inodes = &mut Inodes::new();
+        let inodes = &mut Inodes::new(Changes::new().into());
         assert_ne!(find(inodes, ROOT, "a", "true"), find(inodes, ROOT, "a", "fake"));
     }
 
     #[test]
     fn an_inode_changes_its_name_only_by_a_rename_that_the_kernel_kept_apart() {
-        let inodes = &mut Inodes::new();
+        let inodes = &mut Inodes::new(Changes::new().into());
         let (old, new) = (find(inodes, ROOT, "a", "x"), find(inodes, ROOT, "b", "x"));
         assert_ne!(old, new, "moved by another mount");
         inodes.forget(old, 1);
@@ -379,7 +384,7 @@ mod tests {
 
     #[test]
     fn an_inode_lasts_until_every_lookup_is_forgotten() {
-        let inodes = &mut Inodes::new();
+        let inodes = &mut Inodes::new(Changes::new().into());
         let ino = find(inodes, ROOT, "a", "x");
         find(inodes, ROOT, "a", "x");
         inodes.forget(ino, 1);

@@ -3,11 +3,11 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
@@ -15,12 +15,18 @@ use rustix::mount::{UnmountFlags, unmount};
 use tidewater_client::Client;
 use tidewater_net::Task;
 use tidewater_protocol::Role;
+use tokio::runtime::Handle as Runtime;
 
 use crate::fs::FileSystem;
 use crate::fuse::Fuse;
+use crate::linger::Linger;
+use crate::scout::Scout;
 
-/// The most threads that take requests from the kernel. They only hand them to the runtime.
-const MAX_THREADS: usize = 4;
+/// The threads that take requests from the kernel, and answer those that need not wait.
+const THREADS: usize = 4;
+fn threads() -> usize {
+    std::env::var("TH").map_or(THREADS, |it| it.parse().unwrap())
+}
 
 /// How far the kernel reads ahead, if the mount is allowed to say. It also bounds a read's size.
 const READ_AHEAD_KIB: &str = "4096";
@@ -68,12 +74,13 @@ impl Mount {
     pub async fn new(client: Client, directory: &Path, options: Options) -> io::Result<Mount> {
         let (env, directory) = (client.env().clone(), directory.to_owned());
         let spool = usable_spool(&options.spool, &directory)?;
-        let fs = Arc::new(FileSystem::new(client, spool));
-        let fuse = Fuse { fs: fs.clone(), speaks_for_anyone: options.speaks_for_anyone() };
-        let adapter = AsyncAdapter::with_runtime(fuse, tokio::runtime::Handle::current());
+        let fs = Arc::new(FileSystem::new(client, spool, Scout::new((threads() - 1).max(1))));
+        let (runtime, speaks_for_anyone) = (Runtime::current(), options.speaks_for_anyone());
+        let linger = Arc::new(Linger::default());
+        let fuse = Fuse { fs: fs.clone(), runtime, linger: linger.clone(), speaks_for_anyone };
         let at = directory.clone();
-        let mut session =
-            env.blocking(move || Session::new(adapter, at, &options.config())).await?;
+        let mut session = env.blocking(move || Session::new(fuse, at, &options.config())).await?;
+        *linger.0.lock() = Some(session.as_fd().try_clone_to_owned()?);
         let mount = Mount {
             unmounter: session.unmount_callable(),
             _trimming: env.spawn_owned(trim(fs.clone(), session.notifier())),
@@ -90,7 +97,12 @@ impl Mount {
     /// Serves until someone unmounts it, or until `stop`, and then unmounts it. A file that is still
     /// being written shortly after that is not saved, and its writer gets an error.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let Mount { fs, mut unmounter, mut session, _trimming, _watching } = self;
+        let Mount { fs, mut unmounter, session, _trimming, _watching } = self;
+        let mut session = pin!(async {
+            let ended = session.await;
+            drop(fs.running.write().await);
+            ended
+        });
         tokio::select! {
             ended = &mut session => return ended,
             () = stop => fs.client.env().blocking(move || unmounter.unmount()).await?,
@@ -122,8 +134,7 @@ impl Options {
         ];
         config.acl =
             if is_shared || self.allow_other { SessionACL::All } else { SessionACL::Owner };
-        config.n_threads =
-            std::thread::available_parallelism().ok().map(|n| n.get().min(MAX_THREADS));
+        config.n_threads = Some(threads());
         config
     }
 }
@@ -167,6 +178,7 @@ async fn trim(fs: Arc<FileSystem>, kernel: Notifier) {
     loop {
         tokio::time::sleep(TRIM_EVERY).await;
         fs.sightings.drop_old();
+        fs.scout.drop_old();
         let surplus = fs.inodes.lock().surplus(MAX_KNOWN_FILES, || fs.open_inodes());
         let kernel = kernel.clone();
         let drop_names = move || {

@@ -21,30 +21,6 @@ const PF_FORKNOEXEC: u32 = 0x40;
 const FLAGS_FIELD: usize = 6;
 const EXIT_CODE_FIELD: usize = 49;
 
-/// The system calls that can rename.
-const RENAMING_CALLS: &[libc::c_long] = &[
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_rename,
-    libc::SYS_renameat,
-    libc::SYS_renameat2,
-    libc::SYS_io_uring_enter,
-];
-
-const OPENING_CALLS: &[libc::c_long] = &[
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_open,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_creat,
-    libc::SYS_openat,
-    libc::SYS_openat2,
-    libc::SYS_io_uring_enter,
-    // A 32-bit program's open, creat and openat on x86, and its openat on ARM.
-    5,
-    8,
-    295,
-    322,
-];
-
 /// A thread, as it was a moment ago.
 pub struct Thread {
     pub id: Pid,
@@ -132,23 +108,6 @@ pub fn is_doomed(thread: Pid) -> bool {
 
 fn is_exiting(status: &str) -> bool {
     number(status, "FDSize:") == Some(0)
-}
-
-/// False only if the thread is seen to wait in some other system call. This takes the lock that
-/// `exec` holds, so it is only for a thread that is walking a path, and cannot be that far into one.
-pub fn may_be_renaming(thread: Pid) -> bool {
-    may_be_in(thread, RENAMING_CALLS)
-}
-
-/// Like [`may_be_renaming`].
-pub fn may_be_opening(thread: Pid) -> bool {
-    may_be_in(thread, OPENING_CALLS)
-}
-
-fn may_be_in(thread: Pid, calls: &[libc::c_long]) -> bool {
-    let state = read_text(&format!("/proc/{thread}/syscall")).unwrap_or_default();
-    let call = state.split(' ').next().and_then(|number| number.parse().ok());
-    call.is_none_or(|call| calls.contains(&call))
 }
 
 /// Whether the thread's standard output or error is the file with that inode number.

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::inodes::{Ino, Place};
-use crate::process::{Pid, may_be_renaming};
+use crate::process::Pid;
+use crate::system_call::may_be_renaming;
 
 /// Far longer than the kernel takes from one lookup of a rename to the next.
 const LIFETIME: Duration = Duration::from_secs(60);

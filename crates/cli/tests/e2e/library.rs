@@ -26,6 +26,31 @@ async fn tree(client: &Client, path: &str) -> Result<Vec<String>> {
 }
 
 #[test]
+fn a_trace_shows_each_step_as_far_as_directories_lead() {
+    with_two_clients(async |writer, reader| {
+        let mut ids = Vec::new();
+        for dir in ["/a", "/a/b", "/a/b/c"] {
+            ids.push(writer.make_dir(dir, 0o755).await?.value);
+        }
+        writer.symlink("c", "/a/b/link").await?;
+        let link = writer.lookup("/a/b/link").await?.value;
+        let check = async |path: (DirId, &str), dirs: &[DirId], end| {
+            let trace = reader.trace(path).await.unwrap();
+            assert_eq!((&trace.dirs[..], trace.end), (dirs, end), "{path:?}");
+        };
+        check((DirId::ROOT, "a/b/link/x"), &ids[..2], Ok(link)).await;
+        check((DirId::ROOT, "a/b/c/x/y"), &ids, Err(No::NotFound)).await;
+        check((ids[0], "b/c/x"), &ids[1..], Err(No::NotFound)).await;
+
+        writer.rename("/a/b", "/b").await?;
+        check((DirId::ROOT, "a/b/c/x"), &ids[..1], Err(No::NotFound)).await;
+        check((ids[0], "b/c/x"), &[], Err(No::NotFound)).await;
+        assert_no(reader.trace("/b/../a").await, No::Invalid);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_warm_read_is_one_request_however_deep_its_path() {
     with_two_clients(async |writer, reader| {
         let dir = "/a/b/c/d/e/f/g/h";

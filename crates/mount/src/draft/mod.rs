@@ -5,13 +5,13 @@ mod spool;
 mod table;
 mod upload;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 pub use outline::Outline;
 use parking_lot::Mutex;
+pub use spool::Room;
 use spool::Spool;
 use table::Drafts;
 use tidewater_client::{Change, Client, No, Stat};
@@ -32,7 +32,7 @@ const EXEC_PATIENCE: Duration = Duration::from_millis(500);
 pub struct Desk {
     pub drafts: Mutex<Drafts>,
     inodes: Arc<Mutex<Inodes>>,
-    spool_directory: PathBuf,
+    room: Arc<Room>,
     census: Census,
     turns: Turns,
     /// Shared by the saves that are under way.
@@ -40,9 +40,9 @@ pub struct Desk {
 }
 
 impl Desk {
-    pub fn new(inodes: Arc<Mutex<Inodes>>, spool_directory: PathBuf) -> Desk {
+    pub fn new(inodes: Arc<Mutex<Inodes>>, room: Room) -> Desk {
         let (drafts, census, saving) = Default::default();
-        Desk { drafts, inodes, spool_directory, census, turns: Turns::new(), saving }
+        Desk { drafts, inodes, room: room.into(), census, turns: Turns::new(), saving }
     }
 
     pub async fn finish_saves(&self) {
@@ -53,7 +53,6 @@ impl Desk {
 pub struct Draft {
     pub ino: Ino,
     desk: Arc<Desk>,
-    spool: Spool,
     /// Anyone may read it at any time. It changes only while `work` is held.
     outline: Mutex<Outline>,
     /// Held through each write, flush, rename and save, so that they happen one after another.
@@ -65,6 +64,7 @@ pub struct Draft {
 struct Work {
     /// How many opens for writing have not been released.
     opens: usize,
+    spool: Spool,
     upload: Upload,
     /// Whether it was saved, once that is settled. Every later close gets this answer.
     fate: Option<Result<()>>,
@@ -77,17 +77,16 @@ impl Work {
 }
 
 impl Draft {
-    pub fn new(desk: &Arc<Desk>, outline: Outline) -> Result<Arc<Draft>> {
-        let ino = number_of(outline.stat.id);
-        Ok(Arc::new(Draft {
+    pub fn new(desk: &Arc<Desk>, outline: Outline) -> Arc<Draft> {
+        let (ino, spool) = (number_of(outline.stat.id), Spool::new(desk.room.clone()));
+        Arc::new(Draft {
             ino,
             desk: desk.clone(),
-            spool: Spool::new(outline.client.env(), &desk.spool_directory)?,
             outline: Mutex::new(outline),
-            work: Work { opens: 0, upload: Upload::InOrder(0, None), fate: None }.into(),
+            work: Work { opens: 0, spool, upload: Upload::InOrder(0, None), fate: None }.into(),
             holders: Arc::new(Mutex::new(Holders::new(ino, desk.census.now()))),
             ending: Notify::new(),
-        }))
+        })
     }
 
     pub fn attributes(&self) -> Attributes {
@@ -143,7 +142,7 @@ impl Draft {
         let work = self.work.lock().await;
         work.fate.unwrap_or(Ok(()))?;
         let len = self.size().saturating_sub(offset).min(len.into());
-        Ok(self.spool.read(offset, len as usize).await?)
+        Ok(work.spool.read(offset, len as usize).await?)
     }
 
     pub async fn write(&self, thread: Pid, offset: u64, bytes: Bytes) -> Result<()> {
@@ -151,7 +150,7 @@ impl Draft {
         work.require_unsettled()?;
         self.holders.lock().written_by(thread);
         let written = match require_seen(thread) {
-            Ok(()) => self.spool.write(offset, bytes).await.map_err(Error::from),
+            Ok(()) => work.spool.write(offset, bytes).await.map_err(Error::from),
             refused => refused,
         };
         if written.is_err() {
@@ -160,7 +159,8 @@ impl Draft {
         }
         let size = self.size().max(offset + len);
         self.outline.lock().modified(size);
-        work.upload.follow(self, &self.desk.turns, offset, len).await;
+        let Work { upload, spool, .. } = &mut *work;
+        upload.follow(self, spool, offset, len).await;
         Ok(())
     }
 
@@ -169,7 +169,7 @@ impl Draft {
         let mut work = self.work.lock().await;
         work.require_unsettled()?;
         let size = new_size(self.size());
-        self.spool.resize(size).await?;
+        work.spool.resize(size).await?;
         work.upload.touch(size);
         self.outline.lock().modified(size);
         Ok(())
@@ -271,7 +271,7 @@ impl Draft {
     async fn save(&self, work: &mut Work, place: Place) -> Result<()> {
         self.ending.notify_waiters();
         let _saving = self.desk.saving.read().await;
-        let time = work.upload.save(self, &self.desk.turns, &place).await?;
+        let time = work.upload.save(self, &work.spool, &place).await?;
         let stat = Stat { ctime: time, as_of: time, ..self.attributes().stat };
         let mut inodes = self.desk.inodes.lock();
         inodes.removed(&place, time);
@@ -287,7 +287,7 @@ impl Draft {
         {
             tracing::warn!(%dir, %name, %error, "a file was not saved");
             // The kernel may remember the inode for long, and the spool should not stay full.
-            drop(self.spool.resize(0).await);
+            drop(work.spool.resize(0).await);
         }
         (work.fate, work.upload) = (Some(fate), Upload::AtClose);
         self.ending.notify_waiters();

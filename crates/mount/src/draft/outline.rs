@@ -23,7 +23,7 @@ pub struct Outline {
 
 impl Outline {
     pub fn new(caller: &Caller, place: Place, access: Access, replace: bool) -> Outline {
-        let (client, now) = (caller.client.clone(), caller.client.now());
+        let (client, now) = (caller.client().clone(), caller.client().now());
         let key = client.new_key();
         let file = FileStat {
             // Only the random part, which is the inode number, will be in the id that it is saved by.
@@ -46,7 +46,7 @@ impl Outline {
     pub fn changed_by(&mut self, caller: &Caller) {
         self.stat.ctime = self.client.now();
         if caller.user().is_root() {
-            self.client = caller.client.clone();
+            self.client = caller.client().clone();
         }
     }
 

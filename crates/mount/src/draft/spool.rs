@@ -1,51 +1,122 @@
-//! Where a draft's bytes are kept: a local file without a name, which vanishes with the mount.
+//! Where a draft's bytes are kept. A small one that is only appended to stays in memory. Any other goes
+//! to a local file without a name, which vanishes with the mount.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_client::Env;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Copying fewer bytes than this takes less time than handing the work to another thread.
 const BRIEF_BYTES: usize = 64 << 10;
 
-pub struct Spool {
+/// The most that one draft keeps in memory, and in how many pieces.
+const MAX_HELD_BYTES: usize = 4 << 20;
+const MAX_HELD_PIECES: usize = 256;
+
+/// The most that all of a mount's drafts keep in memory.
+const MEMORY_BYTES: usize = 128 << 20;
+
+/// What the spools of one mount share.
+pub struct Room {
     env: Env,
-    file: Arc<File>,
+    directory: PathBuf,
+    memory: Arc<Semaphore>,
 }
 
-impl Spool {
-    pub fn new(env: &Env, directory: &Path) -> io::Result<Spool> {
-        Ok(Spool { env: env.clone(), file: Arc::new(tempfile::tempfile_in(directory)?) })
-    }
-
-    pub async fn write(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
-        self.run(bytes.len(), move |file| file.write_all_at(&bytes, offset)).await
-    }
-
-    /// Reads exactly `len` bytes.
-    pub async fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
-        let mut bytes = vec![0; len];
-        self.run(len, move |file| file.read_exact_at(&mut bytes, offset).map(|()| bytes.into()))
-            .await
-    }
-
-    pub async fn resize(&self, size: u64) -> io::Result<()> {
-        self.run(usize::MAX, move |file| file.set_len(size)).await
+impl Room {
+    pub fn new(env: Env, directory: PathBuf) -> Room {
+        Room { env, directory, memory: Arc::new(Semaphore::new(MEMORY_BYTES)) }
     }
 
     async fn run<T: Send + 'static>(
         &self,
         len: usize,
-        work: impl FnOnce(&File) -> T + Send + 'static,
+        work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if len <= BRIEF_BYTES {
-            return work(&self.file);
+        if len <= BRIEF_BYTES { work() } else { self.env.blocking(work).await }
+    }
+}
+
+pub struct Spool {
+    room: Arc<Room>,
+    /// The bytes, until there is a file. Each piece comes with its share of the memory.
+    held: Vec<(Bytes, OwnedSemaphorePermit)>,
+    file: Option<Arc<File>>,
+}
+
+impl Spool {
+    pub fn new(room: Arc<Room>) -> Spool {
+        Spool { room, held: Vec::new(), file: None }
+    }
+
+    pub async fn write(&mut self, offset: u64, bytes: Bytes) -> io::Result<()> {
+        if let Some(share) = self.memory_for(offset, bytes.len()) {
+            self.held.push((bytes, share));
+            return Ok(());
         }
-        let file = self.file.clone();
-        self.env.blocking(move || work(&file)).await
+        let file = self.file().await?;
+        self.room.run(bytes.len(), move || file.write_all_at(&bytes, offset)).await
+    }
+
+    /// Reads exactly `len` bytes.
+    pub async fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        let Some(file) = self.file.clone() else { return Ok(self.read_held(offset as usize, len)) };
+        let read = move || {
+            let mut bytes = vec![0; len];
+            file.read_exact_at(&mut bytes, offset).map(|()| bytes.into())
+        };
+        self.room.run(len, read).await
+    }
+
+    pub async fn resize(&mut self, size: u64) -> io::Result<()> {
+        if size == 0 && self.file.is_none() {
+            self.held.clear();
+            return Ok(());
+        }
+        let file = self.file().await?;
+        self.room.env.blocking(move || file.set_len(size)).await
+    }
+
+    fn held_len(&self) -> usize {
+        self.held.iter().map(|(piece, _)| piece.len()).sum()
+    }
+
+    fn memory_for(&self, offset: u64, len: usize) -> Option<OwnedSemaphorePermit> {
+        let held_len = self.held_len();
+        let appends = self.file.is_none() && offset == held_len as u64;
+        let fits = held_len + len <= MAX_HELD_BYTES && self.held.len() < MAX_HELD_PIECES;
+        (appends && fits)
+            .then(|| self.room.memory.clone().try_acquire_many_owned(len as u32).ok())?
+    }
+
+    fn read_held(&self, mut skip: usize, len: usize) -> Bytes {
+        let mut bytes = Vec::with_capacity(len);
+        for (piece, _) in &self.held {
+            let rest = piece.get(skip..).unwrap_or_default();
+            bytes.extend_from_slice(&rest[..rest.len().min(len - bytes.len())]);
+            skip = skip.saturating_sub(piece.len());
+        }
+        bytes.into()
+    }
+
+    /// Moves the bytes to a file, unless they are there already.
+    async fn file(&mut self) -> io::Result<Arc<File>> {
+        if let Some(file) = &self.file {
+            return Ok(file.clone());
+        }
+        let (room, bytes) = (self.room.clone(), self.read_held(0, self.held_len()));
+        let len = bytes.len();
+        let make = move || {
+            let file = tempfile::tempfile_in(&room.directory)?;
+            file.write_all_at(&bytes, 0).map(|()| Arc::new(file))
+        };
+        let file = self.room.run(len, make).await?;
+        self.held.clear();
+        Ok(self.file.insert(file).clone())
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_client::{Id, No, Time, Writer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::Draft;
+use super::{Draft, Spool};
 use crate::error::Result;
 use crate::inodes::Place;
 
@@ -66,7 +66,7 @@ impl Upload {
     }
 
     /// Notes a write, and sends what it completes. A failure here only leaves the work to the close.
-    pub async fn follow(&mut self, draft: &Draft, turns: &Turns, offset: u64, len: u64) {
+    pub async fn follow(&mut self, draft: &Draft, spool: &Spool, offset: u64, len: u64) {
         self.touch(offset);
         let Upload::InOrder(end, stream) = self else { return };
         if offset <= *end {
@@ -75,33 +75,34 @@ impl Upload {
         if stream.is_none()
             && *end >= STREAM_FROM_BYTES
             && let Some(place) = draft.place()
-            && let Ok(turn) = turns.growing.clone().try_acquire_owned()
+            && let Ok(turn) = draft.desk.turns.growing.clone().try_acquire_owned()
         {
             *stream = Sending::new(draft, &place).await.ok().map(|it| Box::new((it, turn)));
         }
         if let Some(stream) = stream
-            && stream.0.send(draft, *end - *end % PIECE_BYTES).await.is_err()
+            && stream.0.send(spool, *end - *end % PIECE_BYTES).await.is_err()
         {
             *self = Upload::AtClose;
         }
     }
 
     /// Sends the rest, and saves the file at `place`.
-    pub async fn save(&mut self, draft: &Draft, turns: &Turns, place: &Place) -> Result<Time> {
+    pub async fn save(&mut self, draft: &Draft, spool: &Spool, place: &Place) -> Result<Time> {
         if let Upload::InOrder(_, Some(stream)) = std::mem::replace(self, Upload::AtClose) {
             let (mut sending, _turn) = *stream;
             // What was sent long ago may have been lost to an outage since, or been given up.
-            if sending.send(draft, draft.size()).await.is_ok() {
+            if sending.send(spool, draft.size()).await.is_ok() {
                 match sending.close(draft, place).await {
                     Err(error) if error.is(No::Fenced) => {}
                     saved => return Ok(saved?),
                 }
             }
         }
-        let turns = if draft.size() > PIECE_BYTES { &turns.large } else { &turns.small };
+        let Turns { large, small, .. } = &draft.desk.turns;
+        let turns = if draft.size() > PIECE_BYTES { large } else { small };
         let _turn = turns.acquire().await;
         let mut sending = Sending::new(draft, place).await?;
-        sending.send(draft, draft.size()).await?;
+        sending.send(spool, draft.size()).await?;
         Ok(sending.close(draft, place).await?)
     }
 }
@@ -118,10 +119,10 @@ impl Sending {
         Ok(Sending { writer, sent: 0 })
     }
 
-    async fn send(&mut self, draft: &Draft, end: u64) -> Result<()> {
+    async fn send(&mut self, spool: &Spool, end: u64) -> Result<()> {
         while self.sent < end {
             let len = PIECE_BYTES.min(end - self.sent);
-            self.writer.write(draft.spool.read(self.sent, len as usize).await?).await?;
+            self.writer.write(spool.read(self.sent, len as usize).await?).await?;
             self.sent += len;
         }
         Ok(())

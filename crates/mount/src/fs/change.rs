@@ -19,11 +19,11 @@ const ANYONE_RUNS: u16 = 0o111;
 
 impl FileSystem {
     /// A directory is asked about. A file need not be: a call by path has just looked it up, and an
-    /// open file must answer whatever has become of its name.
-    pub async fn attributes(&self, caller: &Caller, ino: Ino) -> Result<Attributes> {
+    /// open file must answer whatever has become of its name. Anyone who has got here may see them.
+    pub async fn attributes(&self, ino: Ino) -> Result<Attributes> {
         let known = self.inodes.lock().get(ino)?.attributes(ino);
         let Id::Directory(dir) = known.stat.id else { return Ok(known) };
-        let stat = match caller.client.stat(dir).await {
+        let stat = match self.client.stat(dir).await {
             Err(error) if error.is(No::NotFound) => {
                 return Ok(Attributes { has_name: false, ..known });
             }
@@ -40,7 +40,7 @@ impl FileSystem {
 
     /// Checks that the caller has the `wanted` permissions.
     pub async fn access(&self, caller: &Caller, ino: Ino, wanted: u16) -> Result<()> {
-        let stat = self.attributes(caller, ino).await?.stat;
+        let stat = self.attributes(ino).await?.stat;
         let runs = wanted & Access::SEARCH != 0 && stat.kind != Kind::Directory;
         if runs && stat.access.mode & ANYONE_RUNS == 0 {
             return Err(No::AccessDenied.into());
@@ -56,7 +56,7 @@ impl FileSystem {
         if is_recent && stat.access.allows(caller.user(), wanted) {
             return Ok(stat.access);
         }
-        let Attributes { stat, has_name: true, .. } = self.attributes(caller, dir).await? else {
+        let Attributes { stat, has_name: true, .. } = self.attributes(dir).await? else {
             return Err(No::NotFound.into());
         };
         caller.require(stat.access, wanted).map(|()| stat.access)
@@ -100,8 +100,8 @@ impl FileSystem {
 
     async fn change_saved(&self, caller: &Caller, inode: Inode, change: Change) -> Result<Time> {
         let changed = match (inode.stat.id, inode.place.filter(|_| inode.has_name)) {
-            (Id::Directory(dir), _) => caller.client.change(dir, change).await,
-            (Id::File(file), Some(place)) => caller.client.change_file(place, file, change).await,
+            (Id::Directory(dir), _) => caller.client().change(dir, change).await,
+            (Id::File(file), Some(place)) => caller.client().change_file(place, file, change).await,
             (Id::File(_), None) => return Err(Error::WALK_AGAIN),
         };
         match changed {

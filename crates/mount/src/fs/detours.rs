@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use crate::draft::Draft;
 use crate::error::Error;
 use crate::inodes::Place;
-use crate::process::{Pid, may_be_opening};
+use crate::process::Pid;
+use crate::system_call::may_be_opening;
 
 pub struct Detours {
     /// A thread that is killed on its way never arrives.

@@ -26,7 +26,7 @@ impl FileSystem {
             self.access(caller, ino, Access::READ).await?;
         }
         let dir = self.inodes.lock().directory(ino)?;
-        Ok(self.directories.insert(Cursor::new(caller.client.clone(), dir).into()))
+        Ok(self.directories.insert(Cursor::new(caller.client().clone(), dir).into()))
     }
 
     pub fn release_dir(&self, handle: Handle) {

@@ -23,11 +23,14 @@ pub use handles::Handle;
 use handles::Handles;
 use parking_lot::Mutex;
 use tidewater_client::{Client, Name};
+use tokio::sync::RwLock;
 
-use crate::draft::Desk;
+use crate::changes::Changes;
+use crate::draft::{Desk, Room};
 use crate::error::Result;
 use crate::inodes::{Ino, Inode, Inodes, Place};
 use crate::listing::Cursor;
+use crate::scout::Scout;
 use crate::sightings::Sightings;
 
 pub struct FileSystem {
@@ -35,20 +38,31 @@ pub struct FileSystem {
     pub desk: Arc<Desk>,
     pub inodes: Arc<Mutex<Inodes>>,
     pub sightings: Sightings,
+    pub scout: Scout,
+    /// Shared by the requests that are under way.
+    pub running: Arc<RwLock<()>>,
     /// Whether the kernel has ended the connection, so that nobody waits for any answer.
     pub is_cut_off: AtomicBool,
     files: Handles<(Ino, OpenFile)>,
     directories: Handles<tokio::sync::Mutex<Cursor>>,
     detours: Detours,
+    changes: Arc<Changes>,
 }
 
 impl FileSystem {
-    pub fn new(client: Client, spool_directory: PathBuf) -> FileSystem {
-        let inodes = Arc::new(Mutex::new(Inodes::new()));
+    pub fn new(client: Client, spool_directory: PathBuf, scout: Scout) -> FileSystem {
+        let changes = Arc::new(Changes::new());
+        let inodes = Arc::new(Mutex::new(Inodes::new(changes.clone())));
         FileSystem {
-            desk: Arc::new(Desk::new(inodes.clone(), spool_directory)),
+            desk: Arc::new(Desk::new(
+                inodes.clone(),
+                Room::new(client.env().clone(), spool_directory),
+            )),
             inodes,
             sightings: Sightings::default(),
+            scout,
+            changes,
+            running: Arc::default(),
             is_cut_off: AtomicBool::new(false),
             files: Handles::new(),
             directories: Handles::new(),

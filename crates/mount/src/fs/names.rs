@@ -13,6 +13,8 @@ use crate::caller::Caller;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Place, number_of, stat_of};
+use crate::process::Pid;
+use crate::scout::Trail;
 
 /// What a caller means by a name that it removes or moves.
 struct Meant {
@@ -22,23 +24,47 @@ struct Meant {
 }
 
 impl FileSystem {
-    pub async fn lookup(&self, caller: &Caller, parent: Ino, place: Place) -> Result<Attributes> {
-        let found = self.find(caller, parent, place.clone()).await;
+    pub async fn lookup(
+        &self,
+        caller: &Caller,
+        parent: Ino,
+        place: Result<Place>,
+    ) -> Result<Attributes> {
+        let (last, trail) = (self.sightings.take(caller.thread), self.scout.take(caller.thread));
+        let place = place?;
+        let found = self.find(caller, trail, parent, place.clone()).await;
         let number = found.as_ref().ok().map(|found| number_of(found.stat.id));
-        if self.sightings.admit(caller.thread, caller.last_found.as_ref(), place, number) {
+        if self.sightings.admit(caller.thread, last.as_ref(), place, number) {
             return found;
         }
+        self.scout.take(caller.thread);
         self.inodes.lock().forget(found?.ino, 1);
         Err(Error::WALK_AGAIN)
     }
 
-    async fn find(&self, caller: &Caller, parent: Ino, place: Place) -> Result<Attributes> {
+    /// Drops what a thread's lookups have left behind.
+    pub fn end_walk(&self, thread: Pid) {
+        self.sightings.take(thread);
+        self.scout.take(thread);
+    }
+
+    async fn find(
+        &self,
+        caller: &Caller,
+        trail: Option<Trail>,
+        parent: Ino,
+        place: Place,
+    ) -> Result<Attributes> {
         if let Some(draft) = self.detours.at(caller.thread, &place) {
             return Ok(self.inodes.lock().found_draft(&draft));
         }
         // A draft that is saved during the lookup is in the table now, or in the answer.
         let draft = self.desk.drafts.lock().at(&place).pop();
-        let found = match (caller.client.lookup(&place).await, draft) {
+        let answer = match self.scout.answer(caller, trail, &place, &self.changes).await {
+            Some(answer) => answer.map_err(Into::into),
+            None => caller.client().lookup(&place).await,
+        };
+        let found = match (answer, draft) {
             (Err(error), Some(draft)) if error.is(No::NotFound) => {
                 return Ok(self.inodes.lock().found_draft(&draft));
             }
@@ -46,15 +72,15 @@ impl FileSystem {
         };
         let (stat, contents) = unpack(found);
         let attributes = self.inodes.lock().looked_up(parent, place, stat, contents);
-        Ok(self.introduce(caller, attributes).await)
+        Ok(self.introduce(attributes).await)
     }
 
     /// Reads a directory's attributes the first time that it is found, so that those who ask the
     /// kernel for whatever it has get true ones.
-    async fn introduce(&self, caller: &Caller, found: Attributes) -> Attributes {
+    async fn introduce(&self, found: Attributes) -> Attributes {
         let is_new = || self.inodes.lock().get(found.ino).is_ok_and(|it| it.read_at.is_none());
         if matches!(found.stat.id, Id::Directory(_)) && is_new() {
-            return self.attributes(caller, found.ino).await.unwrap_or(found);
+            return self.attributes(found.ino).await.unwrap_or(found);
         }
         found
     }
@@ -65,7 +91,7 @@ impl FileSystem {
         if let Some(contents) = inode.contents {
             return Ok(contents);
         }
-        let found = caller.client.lookup(inode.place.ok_or(Error::WALK_AGAIN)?).await?;
+        let found = caller.client().lookup(inode.place.ok_or(Error::WALK_AGAIN)?).await?;
         match found.value.entry {
             Entry::File(file) if Id::File(file.id) == inode.stat.id => Ok(file.contents),
             _ => Err(Error::WALK_AGAIN),
@@ -80,7 +106,8 @@ impl FileSystem {
     }
 
     pub async fn make_dir(&self, caller: &Caller, place: Place, mode: u16) -> Result<Attributes> {
-        let made = caller.client.make_dir(&place, mode).await?;
+        let made = caller.client().make_dir(&place, mode).await?;
+        self.changes.note(&place);
         let stat = stat_of(Listed::Directory(made.value), made.time);
         Ok(self.inodes.lock().found(place, stat, None))
     }
@@ -91,7 +118,7 @@ impl FileSystem {
         place: Place,
         target: &[u8],
     ) -> Result<Attributes> {
-        let made = caller.client.symlink(target, &place).await?;
+        let made = caller.client().symlink(target, &place).await?;
         self.find_made(caller, place, made).await
     }
 
@@ -104,9 +131,9 @@ impl FileSystem {
         mode: u16,
     ) -> Result<Attributes> {
         let made = if let Some(special) = special {
-            caller.client.make_special(&place, special, mode).await?
+            caller.client().make_special(&place, special, mode).await?
         } else {
-            let mut writer = caller.client.create(&place).await?;
+            let mut writer = caller.client().create(&place).await?;
             writer.set_mode(mode);
             writer.close().await?
         };
@@ -115,7 +142,8 @@ impl FileSystem {
 
     /// Looks at the time of the save, since the name may lead elsewhere by now.
     async fn find_made<T>(&self, caller: &Caller, at: Place, made: Timed<T>) -> Result<Attributes> {
-        let (stat, contents) = unpack(caller.client.at(made.time).lookup(&at).await?);
+        self.changes.note(&at);
+        let (stat, contents) = unpack(caller.client().at(made.time).lookup(&at).await?);
         Ok(self.inodes.lock().found(at, stat, contents))
     }
 
@@ -128,14 +156,14 @@ impl FileSystem {
     }
 
     async fn remove_saved(&self, caller: &Caller, place: &Place) -> Result<()> {
-        let time = caller.client.remove(place).await?;
+        let time = caller.client().remove(place).await?;
         self.inodes.lock().removed(place, time);
         Ok(())
     }
 
     pub async fn remove_dir(&self, caller: &Caller, place: &Place) -> Result<()> {
         self.require_no_drafts_within(place)?;
-        let time = caller.client.remove_dir(place).await?;
+        let time = caller.client().remove_dir(place).await?;
         self.inodes.lock().removed(place, time);
         Ok(())
     }
@@ -158,8 +186,8 @@ impl FileSystem {
         }
         if !moved_a_draft {
             let time = match replace {
-                true => caller.client.rename(&from, &to).await?,
-                false => caller.client.rename_no_replace(&from, &to).await?,
+                true => caller.client().rename(&from, &to).await?,
+                false => caller.client().rename_no_replace(&from, &to).await?,
             };
             self.inodes.lock().moved(&from, to, time);
         } else if moving.saved {
@@ -176,7 +204,7 @@ impl FileSystem {
     async fn meant(&self, caller: &Caller, parent: Ino, place: &Place) -> Result<Meant> {
         let mut drafts = self.desk.drafts.lock().at(place);
         let saved = drafts.is_empty()
-            || match caller.client.lookup(place).await {
+            || match caller.client().lookup(place).await {
                 Err(error) if error.is(No::NotFound) => false,
                 found => found.map(|_| true)?,
             };

@@ -6,6 +6,7 @@ mod close;
 mod faults;
 mod lifetime;
 mod names;
+mod paths;
 mod programs;
 mod stalls;
 mod users;

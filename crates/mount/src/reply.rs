@@ -1,0 +1,62 @@
+//! The outcome of each kind of request, as the kernel is given it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{
+    FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
+    ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite,
+};
+use tidewater_protocol::MAX_NAME_BYTES;
+use tidewater_protocol::volume::RegionHealth;
+
+use crate::attributes::Attributes;
+use crate::error::Result;
+
+/// For how long the kernel may rely on a name or on attributes.
+const NO_TIME: Duration = Duration::ZERO;
+
+/// The unit in which `df` is told about space.
+const BLOCK_BYTES: u32 = 4096;
+
+pub trait Reply: Send + 'static {
+    type Value;
+
+    fn send(self, outcome: Result<Self::Value>);
+}
+
+macro_rules! replies {
+    ($($type:ty: |$reply:ident, $value:tt: $value_type:ty| $send:expr,)*) => {$(
+        impl Reply for $type {
+            type Value = $value_type;
+
+            fn send(self, outcome: Result<$value_type>) {
+                match (self, outcome) {
+                    ($reply, Ok($value)) => $send,
+                    (reply, Err(error)) => reply.error(error.into()),
+                }
+            }
+        }
+    )*};
+}
+
+replies! {
+    ReplyEmpty: |reply, (): ()| reply.ok(),
+    ReplyDirectory: |reply, (): ()| reply.ok(),
+    ReplyData: |reply, bytes: Bytes| reply.data(&bytes),
+    ReplyWrite: |reply, len: u32| reply.written(len),
+    ReplyAttr: |reply, found: Attributes| reply.attr(&NO_TIME, &found.shown()),
+    ReplyEntry: |reply, found: Attributes| reply.entry(&NO_TIME, &found.into(), Generation(0)),
+    ReplyOpen: |reply, (handle, flags): (FileHandle, FopenFlags)| reply.opened(handle, flags),
+    ReplyCreate: |reply, (made, (handle, flags)): (Attributes, (FileHandle, FopenFlags))| {
+        reply.created(&NO_TIME, &made.into(), Generation(0), handle, flags)
+    },
+    ReplyStatfs: |reply, space: RegionHealth| send_space(reply, space),
+}
+
+fn send_space(reply: ReplyStatfs, space: RegionHealth) {
+    let free_bytes = space.capacity_bytes.saturating_sub(space.used_bytes);
+    let [all, free, available] = [space.capacity_bytes, free_bytes, space.available_bytes]
+        .map(|bytes| bytes / u64::from(BLOCK_BYTES));
+    reply.statfs(all, free, available, 0, 0, BLOCK_BYTES, MAX_NAME_BYTES as u32, BLOCK_BYTES);
+}

@@ -1,0 +1,191 @@
+//! Answers all the lookups of one system call with one request to the cluster.
+//!
+//! The kernel asks for a path one name at a time, and does not say whether another will follow. But
+//! the caller waits meanwhile, so its path can be read from its memory. At the first lookup the *scout*
+//! traces the rest of that path, and keeps the answers as the thread's *trail*.
+//!
+//! The trace was true at some moment of the call, so it is as good as asking then, however long anyone
+//! is paused. It must only never outlive the call. So each step is used once, in the kernel's order,
+//! by a thread that is still in a call with the same arguments and has asked for nothing else since.
+//! Whatever does not fit ends the trail, and the cluster is asked again.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tidewater_client::{Client, Found, Name, No, Time, Timed, Trace};
+use tidewater_protocol::Entry;
+use tokio::sync::Semaphore;
+
+use crate::caller::Caller;
+use crate::changes::{Changes, Stamp};
+use crate::inodes::Place;
+use crate::process::Pid;
+use crate::system_call::{SystemCall, Window};
+
+/// If a trace takes longer, each name is asked for in turn, so an error comes at the right one.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// When the trail of a walk that was cut short is cleared away. No answer depends on it.
+const LIFETIME: Duration = Duration::from_secs(10);
+
+/// What a lookup finds.
+pub type Answer = Result<Timed<Found>, No>;
+
+pub struct Scout {
+    trails: Mutex<HashMap<Pid, Trail>>,
+    /// Reading a caller's memory can wait for a file system, this one even. So some threads never do.
+    readers: Semaphore,
+}
+
+/// The lookups that a thread's system call has yet to make, with their answers.
+pub struct Trail {
+    window: Window,
+    call: SystemCall,
+    steps: VecDeque<(Place, Answer)>,
+    stamp: Stamp,
+    begun_at: Instant,
+}
+
+impl Scout {
+    /// At most `readers` threads read the memory of callers at a time.
+    pub fn new(readers: usize) -> Scout {
+        Scout { trails: Mutex::default(), readers: Semaphore::new(readers) }
+    }
+
+    /// Takes away a thread's trail, because it has made another request.
+    pub fn take(&self, thread: Pid) -> Option<Trail> {
+        self.trails.lock().remove(&thread)
+    }
+
+    pub fn drop_old(&self) {
+        self.trails.lock().retain(|_, trail| trail.begun_at.elapsed() < LIFETIME);
+    }
+
+    /// Answers a lookup from the caller's `trail`, or from a new one, unless it must be made alone.
+    pub async fn answer(
+        &self,
+        caller: &Caller,
+        trail: Option<Trail>,
+        place: &Place,
+        changes: &Changes,
+    ) -> Option<Answer> {
+        let mut trail = match trail.filter(|trail| self.goes_on(trail, place)) {
+            Some(trail) => trail,
+            None => self.trace(caller, place, changes.stamp()).await?,
+        };
+        let (_, answer) = trail.steps.pop_front()?;
+        // The kernel knows of its own changes, and would take an older answer for a newer change.
+        if changes.may_include(place, trail.stamp) {
+            return None;
+        }
+        if answer.is_ok() && !trail.steps.is_empty() {
+            self.trails.lock().insert(caller.thread, trail);
+        }
+        Some(answer)
+    }
+
+    fn goes_on(&self, trail: &Trail, place: &Place) -> bool {
+        trail.steps.front().is_some_and(|(next, _)| next == place)
+            && self.call_in(&trail.window).is_some_and(|call| call == trail.call)
+    }
+
+    fn call_in(&self, window: &Window) -> Option<SystemCall> {
+        let _reading = self.readers.try_acquire().ok()?;
+        window.call()
+    }
+
+    async fn trace(&self, caller: &Caller, from: &Place, stamp: Stamp) -> Option<Trail> {
+        let window = Window::on(caller.thread)?;
+        let call = self.call_in(&window)?;
+        let routes = routes(&call.paths, from.name.as_bytes());
+        if routes.iter().all(|names| names.len() == 1) {
+            return None;
+        }
+        let client = caller.client().with_timeout(PATIENCE);
+        let walks =
+            try_join_all(routes.iter().map(|names| walk(&client, from, names))).await.ok()?;
+        let steps = in_order(walks.into_iter().zip(routes.iter().map(Vec::len)));
+        Some(Trail { window, call, steps, stamp, begun_at: Instant::now() })
+    }
+}
+
+/// The names that the kernel will look up from `first` on, for each path that gets there the same way.
+/// If a name comes twice, the later one is the guess that leaves no steps over.
+fn routes<'a>(paths: &'a [Vec<u8>], first: &[u8]) -> Vec<Vec<&'a [u8]>> {
+    let names = |path: &'a Vec<u8>| path.split(|&byte| byte == b'/').collect::<Vec<_>>();
+    let mut paths = paths.iter().map(names).skip_while(|path| !path.contains(&first)).peekable();
+    let way = |path: &Vec<&'a [u8]>| {
+        path.iter().rposition(|&name| name == first).map(|start| path[..=start].to_vec())
+    };
+    let Some(way) = paths.peek().and_then(way) else { return Vec::new() };
+    let route = |path: Vec<&'a [u8]>| {
+        let rest = path.into_iter().skip(way.len() - 1).take_while(|&name| name != b"..");
+        rest.filter(|&name| !matches!(name, b"" | b".")).collect()
+    };
+    paths.filter(|path| path.starts_with(&way)).map(route).collect()
+}
+
+/// The lookups along one route, as far as it leads.
+async fn walk(
+    client: &Client,
+    from: &Place,
+    names: &[&[u8]],
+) -> tidewater_client::Result<Vec<(Place, Answer)>> {
+    let Trace { dirs, end, time } = client.trace((from.dir, names.join(&b'/'))).await?;
+    // When a directory got its name is left for the lookup that ends there to find out.
+    let passed =
+        dirs.iter().map(|&dir| Ok(Found { since: Time::ZERO, entry: Entry::Directory(dir) }));
+    let answers = passed.chain([end]).map(|found| found.map(|value| Timed { time, value }));
+    let places = [&from.dir].into_iter().chain(&dirs).zip(names);
+    let step = |((&dir, &name), answer)| Ok((Place { dir, name: Name::new(name)? }, answer));
+    places.zip(answers).map(step).collect()
+}
+
+/// A rename walks to both directories before it looks up either last name. Each walk comes with the
+/// length of its route. Nothing is known beyond one that fell short.
+fn in_order<T>(walks: impl Iterator<Item = (Vec<T>, usize)>) -> VecDeque<T> {
+    let (mut steps, mut last_steps) = (VecDeque::new(), Vec::new());
+    for (mut walk, len) in walks {
+        if walk.len() < len {
+            steps.extend(walk);
+            return steps;
+        }
+        last_steps.extend(walk.pop());
+        steps.extend(walk);
+    }
+    steps.extend(last_steps);
+    steps
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_route_is_the_rest_of_each_path_that_comes_the_same_way() {
+        let check = |paths: &[&str], wanted: &[&str]| {
+            let paths: Vec<_> = paths.iter().map(|path| path.as_bytes().to_vec()).collect();
+            let text = |names: &Vec<&[u8]>| String::from_utf8(names.join(&b'/')).unwrap();
+            assert_eq!(routes(&paths, b"a").iter().map(text).collect::<Vec<_>>(), wanted);
+        };
+        check(&["/mnt/a//b/./c/"], &["a/b/c"]);
+        check(&["/mnt/a/b/../c"], &["a/b"]);
+        check(&["/mnt/a/b/a/c"], &["a/c"]);
+        check(&["/mnt/link/b"], &[]);
+        check(&["/mnt/a/f", "/mnt/a/b/g"], &["a/f", "a/b/g"]);
+        check(&["/mnt/a/f", "/tmp/a/g"], &["a/f"]);
+        check(&["f", "/mnt/a/g"], &["a/g"]);
+    }
+
+    #[test]
+    fn the_last_names_of_a_rename_come_last() {
+        let check = |target: &[u8], wanted: &[u8]| {
+            let walks = [(b"abf".to_vec(), 3), (target.to_vec(), 3)];
+            assert_eq!(in_order(walks.into_iter()), wanted);
+        };
+        check(b"acg", b"abacfg");
+        check(b"ac", b"abac");
+    }
+}

@@ -1,0 +1,164 @@
+//! Which system call a thread is in, while it waits for this mount.
+//!
+//! Asking takes the lock that `exec` holds. So this is only for a thread that is walking a path, and
+//! cannot be that far into one.
+
+use std::fs::File;
+use std::io::IoSliceMut;
+use std::os::unix::fs::FileExt;
+
+use nix::sys::uio::{RemoteIoVec, process_vm_readv};
+
+use crate::process::Pid;
+
+/// No page is smaller, and no path is longer.
+const PAGE_BYTES: usize = 4096;
+
+/// Room for a call's number, its six arguments, and the stack and instruction pointers.
+const LINE_BYTES: usize = 256;
+
+/// A thread sends its request just before it falls asleep, and shows its call only once it has.
+const MAX_LOOKS: usize = 8;
+
+/// The system calls that can rename.
+const RENAMING_CALLS: &[libc::c_long] = &[
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+    libc::SYS_renameat,
+    libc::SYS_renameat2,
+    libc::SYS_io_uring_enter,
+];
+
+const OPENING_CALLS: &[libc::c_long] = &[
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_open,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_creat,
+    libc::SYS_openat,
+    libc::SYS_openat2,
+    libc::SYS_io_uring_enter,
+    // A 32-bit program's open, creat and openat on x86, and its openat on ARM.
+    5,
+    8,
+    295,
+    322,
+];
+
+/// Shows what one thread is doing, as often as it is asked.
+pub struct Window {
+    thread: Pid,
+    file: File,
+}
+
+/// A system call with its arguments.
+#[derive(PartialEq, Eq)]
+pub struct SystemCall {
+    registers: String,
+    /// The paths that it walks, in the kernel's order.
+    pub paths: Vec<Vec<u8>>,
+}
+
+impl Window {
+    pub fn on(thread: Pid) -> Option<Window> {
+        Some(Window { thread, file: File::open(format!("/proc/{thread}/syscall")).ok()? })
+    }
+
+    /// Nothing if the mount may not trace the thread. This can block, if the thread's memory does.
+    pub fn call(&self) -> Option<SystemCall> {
+        let registers = self.registers()?;
+        let path = |&position: &usize| {
+            let argument = registers.split(' ').nth(1 + position)?.strip_prefix("0x")?;
+            self.text_at(usize::from_str_radix(argument, 16).ok()?)
+        };
+        let paths = path_arguments(number(&registers)?).iter().map(path).collect::<Option<_>>()?;
+        Some(SystemCall { registers, paths })
+    }
+
+    fn registers(&self) -> Option<String> {
+        let mut line = [0; LINE_BYTES];
+        for _ in 0..MAX_LOOKS {
+            let len = self.file.read_at(&mut line, 0).ok()?;
+            if !line.starts_with(b"running") {
+                return str::from_utf8(&line[..len]).ok().map(str::to_owned);
+            }
+            std::thread::yield_now();
+        }
+        None
+    }
+
+    /// Touches only the pages that the kernel has just read the same text from.
+    fn text_at(&self, address: usize) -> Option<Vec<u8>> {
+        let (mut text, mut page) = (Vec::new(), [0; PAGE_BYTES]);
+        let thread = nix::unistd::Pid::from_raw(self.thread.cast_signed());
+        while text.len() < PAGE_BYTES {
+            let base = address.checked_add(text.len())?;
+            let rest = &mut page[base % PAGE_BYTES..];
+            let remote = RemoteIoVec { base, len: rest.len() };
+            process_vm_readv(thread, &mut [IoSliceMut::new(rest)], &[remote]).ok()?;
+            let end = rest.iter().position(|&byte| byte == 0);
+            text.extend_from_slice(&rest[..end.unwrap_or(rest.len())]);
+            if end.is_some() {
+                return Some(text);
+            }
+        }
+        None
+    }
+}
+
+/// Which of a call's arguments are paths to walk. Calls that are left out only lose time.
+fn path_arguments(call: libc::c_long) -> &'static [usize] {
+    use libc::*;
+    #[allow(non_upper_case_globals)]
+    match call {
+        SYS_openat | SYS_openat2 | SYS_newfstatat | SYS_statx | SYS_readlinkat => &[1],
+        SYS_faccessat | SYS_faccessat2 | SYS_mkdirat | SYS_unlinkat => &[1],
+        SYS_fchmodat | SYS_fchownat | SYS_utimensat => &[1],
+        SYS_chdir | SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr => &[0],
+        SYS_renameat | SYS_renameat2 => &[1, 3],
+        #[cfg(target_arch = "x86_64")]
+        SYS_open | SYS_creat | SYS_stat | SYS_lstat | SYS_readlink | SYS_access => &[0],
+        #[cfg(target_arch = "x86_64")]
+        SYS_mkdir | SYS_rmdir | SYS_unlink | SYS_chmod | SYS_chown | SYS_lchown => &[0],
+        #[cfg(target_arch = "x86_64")]
+        SYS_rename => &[0, 1],
+        _ => &[],
+    }
+}
+
+fn number(registers: &str) -> Option<libc::c_long> {
+    registers.split(' ').next()?.parse().ok()
+}
+
+/// False only if the thread is seen to wait in some other system call.
+pub fn may_be_renaming(thread: Pid) -> bool {
+    may_be_in(thread, RENAMING_CALLS)
+}
+
+/// Like [`may_be_renaming`].
+pub fn may_be_opening(thread: Pid) -> bool {
+    may_be_in(thread, OPENING_CALLS)
+}
+
+fn may_be_in(thread: Pid, calls: &[libc::c_long]) -> bool {
+    let call = Window::on(thread).and_then(|window| number(&window.registers()?));
+    call.is_none_or(|call| calls.contains(&call))
+}
+
+#[test]
+fn a_waiting_thread_shows_its_path_though_that_spans_pages() {
+    let directory = tempfile::tempdir().unwrap();
+    let pipe = format!("{}{}/pipe", directory.path().display(), "/.".repeat(1900));
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    let (tell, told) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            tell.send(nix::unistd::gettid().as_raw().cast_unsigned()).unwrap();
+            File::open(&pipe).unwrap();
+        });
+        let window = Window::on(told.recv().unwrap()).unwrap();
+        let paths = || window.call().map(|call| call.paths).filter(|paths| !paths.is_empty());
+        let seen = std::iter::repeat_with(paths).take(10_000_000).flatten().next();
+        File::create(&pipe).unwrap();
+        assert_eq!(seen, Some(vec![pipe.clone().into_bytes()]));
+    });
+}
