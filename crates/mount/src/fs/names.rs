@@ -19,7 +19,7 @@ use crate::scout::Trail;
 /// What a caller means by a name that it removes or moves.
 struct Meant {
     drafts: Vec<Arc<Draft>>,
-    /// Whether the cluster has something under the name too.
+    /// Whether it means what the cluster has under the name too.
     saved: bool,
 }
 
@@ -203,13 +203,15 @@ impl FileSystem {
     /// Also checks that the caller may take those drafts' name from them.
     async fn meant(&self, caller: &Caller, parent: Ino, place: &Place) -> Result<Meant> {
         let mut drafts = self.desk.drafts.lock().at(place);
-        let saved = drafts.is_empty()
+        let mut saved = drafts.is_empty()
             || match caller.client().lookup(place).await {
                 Err(error) if error.is(No::NotFound) => false,
                 found => found.map(|_| true)?,
             };
         if saved {
             drafts = self.hidden_drafts(caller, place).await;
+            // A draft that was to have a free name has no claim on the file that took it meanwhile.
+            saved = drafts.is_empty() || drafts.iter().any(|draft| draft.replaces());
         }
         for draft in &drafts {
             let directory = self.require_writable(caller, parent).await?;

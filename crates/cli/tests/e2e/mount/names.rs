@@ -219,6 +219,20 @@ fn an_unlink_that_meets_a_failing_close_does_not_claim_to_have_removed_anything(
 }
 
 #[test]
+fn a_writer_that_has_lost_its_name_does_not_remove_the_winner() {
+    Machine::new().python(
+        r#"
+        for name, give_up in ("f", lambda: os.unlink("b/f")), ("g", lambda: os.rename("b/g", "b/h")):
+            loser = create(f"b/{name}", os.O_EXCL)
+            write(f"a/{name}", b"winner")
+            give_up(), os.close(loser)
+            assert read(f"a/{name}") == b"winner"
+        assert sorted(os.listdir("a")) == ["f", "g", "h"]
+        "#,
+    );
+}
+
+#[test]
 fn a_thread_finds_a_file_again_after_another_mount_moves_it() {
     Machine::new().python(
         r#"
