@@ -18,10 +18,8 @@ impl Linger {
     pub fn until_next_request(&self) {
         let Some(guard) = self.0.try_lock() else { return };
         let Some(device) = &*guard else { return };
-        static LG: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-            std::env::var("LG").map_or(LINGER_FOR, |it| Duration::from_micros(it.parse().unwrap()))
-        });
-        let (mut requests, end) = ([PollFd::new(device, PollFlags::IN)], Instant::now() + *LG);
+        let (mut requests, end) =
+            ([PollFd::new(device, PollFlags::IN)], Instant::now() + LINGER_FOR);
         while Instant::now() < end && poll(&mut requests, Some(&Timespec::default())) == Ok(0) {
             // The caller may have been woken on this core.
             std::thread::yield_now();

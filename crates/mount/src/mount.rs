@@ -24,9 +24,6 @@ use crate::scout::Scout;
 
 /// The threads that take requests from the kernel, and answer those that need not wait.
 const THREADS: usize = 4;
-fn threads() -> usize {
-    std::env::var("TH").map_or(THREADS, |it| it.parse().unwrap())
-}
 
 /// How far the kernel reads ahead, if the mount is allowed to say. It also bounds a read's size.
 const READ_AHEAD_KIB: &str = "4096";
@@ -74,7 +71,7 @@ impl Mount {
     pub async fn new(client: Client, directory: &Path, options: Options) -> io::Result<Mount> {
         let (env, directory) = (client.env().clone(), directory.to_owned());
         let spool = usable_spool(&options.spool, &directory)?;
-        let fs = Arc::new(FileSystem::new(client, spool, Scout::new((threads() - 1).max(1))));
+        let fs = Arc::new(FileSystem::new(client, spool, Scout::new(THREADS - 1)));
         let (runtime, speaks_for_anyone) = (Runtime::current(), options.speaks_for_anyone());
         let linger = Arc::new(Linger::default());
         let fuse = Fuse { fs: fs.clone(), runtime, linger: linger.clone(), speaks_for_anyone };
@@ -134,7 +131,7 @@ impl Options {
         ];
         config.acl =
             if is_shared || self.allow_other { SessionACL::All } else { SessionACL::Owner };
-        config.n_threads = Some(threads());
+        config.n_threads = Some(THREADS);
         config
     }
 }
