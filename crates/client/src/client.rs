@@ -13,6 +13,7 @@ use crate::Result;
 use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
+use crate::leases::Leases;
 use crate::retry::Pace;
 use crate::routing::Routing;
 
@@ -37,6 +38,7 @@ pub(crate) struct Shared {
     pub routing: Routing,
     pub pace: Pace,
     pub paths: PathCache,
+    pub leases: Leases,
     pub contents: Contents,
 }
 

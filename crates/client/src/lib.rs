@@ -47,6 +47,7 @@ mod clock;
 mod connect;
 pub mod contents;
 mod error;
+mod leases;
 mod list;
 mod path;
 mod read;

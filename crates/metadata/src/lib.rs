@@ -6,6 +6,7 @@
 //! on to the `primary`.
 
 mod founding;
+mod leases;
 mod machine;
 mod map;
 mod node;
@@ -80,6 +81,7 @@ impl MetadataServer {
             reads::routes,
             paths::routes,
             writes::routes,
+            leases::routes,
             steps::routes,
             upkeep::routes,
             registry::routes,

@@ -45,7 +45,10 @@ impl Node {
         self.reach(request.seen).await?;
         let outcome = match group {
             GroupId::Shard(shard) => self.mutate_shard(shard, request).await?,
-            _ => self.transact(request).await?,
+            _ => {
+                let mut bar = self.outwait_leases(&request.op).await?;
+                self.transact(request).await.inspect(|_| bar.is_decided = true)?
+            }
         };
         if matches!(*context.role, Role::Node(_)) {
             // Another region holds this answer until all of its shards have reached this time.

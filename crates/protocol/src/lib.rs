@@ -12,6 +12,7 @@ mod error;
 pub mod fetch;
 mod ids;
 pub mod inspect;
+pub mod lease;
 mod map;
 mod name;
 pub mod node;
