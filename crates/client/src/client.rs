@@ -13,7 +13,6 @@ use crate::Result;
 use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
-use crate::leases::Leases;
 use crate::retry::Pace;
 use crate::routing::Routing;
 
@@ -38,7 +37,6 @@ pub(crate) struct Shared {
     pub routing: Routing,
     pub pace: Pace,
     pub paths: PathCache,
-    pub leases: Leases,
     pub contents: Contents,
 }
 

@@ -82,7 +82,6 @@ impl Client {
             clock: Clock::new(reading),
             routing: Routing::new(welcome, &region, addresses, affinity)?,
             pace: Pace::default(),
-            leases: Default::default(),
             paths: Default::default(),
             contents: Contents::new(env.clone(), peers.clone()),
             env,

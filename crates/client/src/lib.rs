@@ -47,7 +47,6 @@ mod clock;
 mod connect;
 pub mod contents;
 mod error;
-mod leases;
 mod list;
 mod path;
 mod read;

@@ -208,27 +208,10 @@ impl<'a> Walk<'a> {
 
     /// Reads the entry at `place`, whose directory is the path as far as `end`.
     pub async fn lookup(&self, place: Place, end: usize) -> Result<(Place, Timed<Found>)> {
-        if let Some(until) = self.leased_until(&place.dir, end) {
-            let scope = self.scope(Resolved::handle(place.dir.id));
-            let call = Lookup { scope, name: place.name.clone() };
-            let found = self.ask(&call.scope, &call).await;
-            // The clock is read after the answer, so a pause only costs the lease.
-            if Instant::now() < until {
-                return Ok((place, found?));
-            }
-        }
         let call = Lookup { scope: self.scope(place.dir), name: place.name };
         let found = self.ask(&call.scope, &call).await?;
         self.redate(&call.scope.dir, end, found.time);
         Ok((Place { dir: call.scope.dir, name: call.name }, found))
-    }
-
-    fn leased_until(&self, dir: &Resolved, end: usize) -> Option<Instant> {
-        if self.path.base != DirId::ROOT || dir.via.is_empty() {
-            return None;
-        }
-        let steps = dir.relied_on().zip(self.path.names(end).ok()?);
-        self.client.leased_until(steps.zip(dir.via.iter().copied()))
     }
 
     pub async fn stat_dir(&self, dir: Resolved) -> Result<Timed<Directory>> {

@@ -6,7 +6,6 @@
 //! on to the `primary`.
 
 mod founding;
-mod leases;
 mod machine;
 mod map;
 mod node;
@@ -81,7 +80,6 @@ impl MetadataServer {
             reads::routes,
             paths::routes,
             writes::routes,
-            leases::routes,
             steps::routes,
             upkeep::routes,
             registry::routes,

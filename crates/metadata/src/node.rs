@@ -16,7 +16,6 @@ use tidewater_tree::registry::Census;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::leases::Leases;
 use crate::machine::{Group, Machine};
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
@@ -47,7 +46,6 @@ pub struct Node {
     pub seals: Seals,
     pub tide: watch::Sender<Tide>,
     pub requests: Requests,
-    pub leases: Leases,
     /// What it has found out about the cluster's past, for as long as it holds none itself.
     pub past: RwLock<Past>,
     pub map: RwLock<Arc<ClusterMap>>,
@@ -84,7 +82,6 @@ impl Node {
             seals: Seals::default(),
             tide: watch::Sender::new(tide),
             requests: Requests::default(),
-            leases: Leases::default(),
             past: RwLock::new(Past::UnusedHere),
             map: RwLock::new(map),
             news: watch::Sender::default(),

@@ -45,10 +45,7 @@ impl Node {
         self.reach(request.seen).await?;
         let outcome = match group {
             GroupId::Shard(shard) => self.mutate_shard(shard, request).await?,
-            _ => {
-                let mut bar = self.outwait_leases(&request.op).await?;
-                self.transact(request).await.inspect(|_| bar.is_decided = true)?
-            }
+            _ => self.transact(request).await?,
         };
         if matches!(*context.role, Role::Node(_)) {
             // Another region holds this answer until all of its shards have reached this time.

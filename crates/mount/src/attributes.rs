@@ -21,13 +21,11 @@ pub struct Attributes {
     pub stat: Stat,
     /// False once it is known to have been removed or replaced.
     pub has_name: bool,
-    /// Until when its name is leased.
-    pub leased_until: Option<tokio::time::Instant>,
 }
 
 impl Attributes {
     pub fn new(ino: Ino, stat: Stat) -> Attributes {
-        Attributes { ino, stat, has_name: true, leased_until: None }
+        Attributes { ino, stat, has_name: true }
     }
 
     /// As programs see them: with the number that the entry has on every mount, whichever inode
@@ -38,7 +36,7 @@ impl Attributes {
 }
 
 impl From<Attributes> for FileAttr {
-    fn from(Attributes { ino, stat, has_name, .. }: Attributes) -> FileAttr {
+    fn from(Attributes { ino, stat, has_name }: Attributes) -> FileAttr {
         let Stat { kind, size, access, times, .. } = stat;
         let ctime = system_time(stat.ctime.0.cast_signed());
         FileAttr {

@@ -106,7 +106,7 @@ impl Inode {
     pub fn attributes(&self, ino: Ino) -> Attributes {
         match &self.draft {
             Some(draft) => draft.attributes(),
-            None => Attributes { has_name: self.has_name, ..Attributes::new(ino, self.stat) },
+            None => Attributes { ino, stat: self.stat, has_name: self.has_name },
         }
     }
 

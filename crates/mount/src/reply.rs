@@ -16,9 +16,6 @@ use crate::error::Result;
 /// For how long the kernel may rely on a name or on attributes.
 const NO_TIME: Duration = Duration::ZERO;
 
-/// The kernel counts in ticks, of 4 ms at 250 Hz, and rounds up twice.
-const TWO_TICKS: Duration = Duration::from_millis(8);
-
 /// The unit in which `df` is told about space.
 const BLOCK_BYTES: u32 = 4096;
 
@@ -49,19 +46,12 @@ replies! {
     ReplyData: |reply, bytes: Bytes| reply.data(&bytes),
     ReplyWrite: |reply, len: u32| reply.written(len),
     ReplyAttr: |reply, found: Attributes| reply.attr(&NO_TIME, &found.shown()),
-    ReplyEntry: |reply, found: Attributes| send_entry(reply, found),
+    ReplyEntry: |reply, found: Attributes| reply.entry(&NO_TIME, &found.into(), Generation(0)),
     ReplyOpen: |reply, (handle, flags): (FileHandle, FopenFlags)| reply.opened(handle, flags),
     ReplyCreate: |reply, (made, (handle, flags)): (Attributes, (FileHandle, FopenFlags))| {
         reply.created(&NO_TIME, &made.into(), Generation(0), handle, flags)
     },
     ReplyStatfs: |reply, space: RegionHealth| send_space(reply, space),
-}
-
-/// The kernel starts its timeout when it gets the reply, so any pause after the clock is read here
-/// carries the name beyond its lease.
-fn send_entry(reply: ReplyEntry, found: Attributes) {
-    let left = found.leased_until.map_or(NO_TIME, |until| until - tokio::time::Instant::now());
-    reply.entry_with_ttls(&NO_TIME, &left.saturating_sub(TWO_TICKS), &found.into(), Generation(0));
 }
 
 fn send_space(reply: ReplyStatfs, space: RegionHealth) {

@@ -71,11 +71,6 @@ impl Scout {
         place: &Place,
         changes: &Changes,
     ) -> Option<Answer> {
-        // The kernel passes leased names without asking.
-        let trail = trail.map(|mut trail| {
-            while trail.steps.pop_front_if(|(next, _)| next != place).is_some() {}
-            trail
-        });
         let mut trail = match trail.filter(|trail| self.goes_on(trail, place)) {
             Some(trail) => trail,
             None => self.trace(caller, place, changes.stamp()).await?,

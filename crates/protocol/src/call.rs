@@ -75,7 +75,6 @@ methods! {
     7 AskPast: Node,
 
     // The tree.
-    9 Lease: Reader,
     10 Resolve: Reader,
     11 Lookup: Reader,
     12 StatDir: Reader,

@@ -12,7 +12,6 @@ mod error;
 pub mod fetch;
 mod ids;
 pub mod inspect;
-pub mod lease;
 mod map;
 mod name;
 pub mod node;

@@ -71,14 +71,8 @@ impl FileSystem {
             (found, _) => found.inspect_err(|_| drop(self.detours.end(caller.thread)))?,
         };
         let (stat, contents) = unpack(found);
-        let leased_until = match stat.id {
-            Id::Directory(dir) => {
-                self.client.leased_until([((place.dir, place.name.clone()), dir)].into_iter())
-            }
-            Id::File(_) => None,
-        };
         let attributes = self.inodes.lock().looked_up(parent, place, stat, contents);
-        Ok(Attributes { leased_until, ..self.introduce(attributes).await })
+        Ok(self.introduce(attributes).await)
     }
 
     /// Reads a directory's attributes the first time that it is found, so that those who ask the

@@ -35,7 +35,6 @@ fn existing(state: &dyn State, id: DirId) -> Result<Dir, Fault> {
     get(state, id)?.ok_or_else(|| Fault(format!("directory {id} is in use, but does not exist")))
 }
 
-/// The permissions of a directory.
 pub fn access(state: &dyn State, id: DirId) -> Result<Option<Access>, Fault> {
     Ok(get(state, id)?.map(|dir| dir.access))
 }
@@ -44,7 +43,6 @@ pub fn parent(state: &dyn State, id: DirId) -> Result<DirId, Fault> {
     Ok(existing(state, id)?.parent)
 }
 
-/// The directory that a name leads to.
 pub fn child(state: &dyn State, parent: DirId, name: &Name) -> Result<Option<DirId>, Fault> {
     CHILDREN.get(state, &(parent, name.clone()))
 }

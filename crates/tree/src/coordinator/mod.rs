@@ -27,7 +27,7 @@ use tidewater_store::{Fault, State};
 use crate::outcomes::Outcomes;
 use crate::rules::Case;
 use crate::table::{Cell, Table};
-pub use dirs::{access, child, first_children, inspect, resolve, trace};
+pub use dirs::{first_children, inspect, resolve, trace};
 pub use driver::Driver;
 use reach::Reach;
 
