@@ -164,7 +164,7 @@ impl<'a> Retry<'a> {
             Failure::Busy => self.began.elapsed(),
             Failure::PrimaryUnreachable if self.may_have_applied => return Duration::ZERO,
             _ if self.failures < nodes => return Duration::ZERO,
-            _ => self.began.elapsed() / 4,
+            _ => self.began.elapsed() / 8,
         };
         let pause = pause.clamp(MIN_PAUSE, MAX_PAUSE);
         pause - pause * (self.env.random() % 256) as u32 / 512

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_consensus::Seat;
 use tidewater_protocol::{Call, Failure, GroupId, HashMap, NodeId, RegionId};
+use tokio::time::timeout;
 
 use crate::node::{Node, within};
 
@@ -36,10 +38,10 @@ impl Node {
             };
             target = match failure {
                 Failure::NotLeader { hint: Some(leader) } => leader,
-                Failure::NotLeader { .. }
-                | Failure::NotHere
-                | Failure::Unreachable
-                | Failure::Lost => self.voter_after(group, target),
+                Failure::Unreachable => self.successor_of(group, target).await,
+                Failure::NotLeader { .. } | Failure::NotHere | Failure::Lost => {
+                    self.voter_after(group, target)
+                }
                 _ => return Err(failure),
             };
             self.leaders.0.lock().insert(group, target);
@@ -85,6 +87,19 @@ impl Node {
             reply = within(MAX_WAIT, Failure::Lost, peer.call(call)) => reply,
             () = peer.until_silent(MAX_SILENCE) => Err(Failure::Lost),
         }
+    }
+
+    /// Whom to try in place of a node that cannot be reached. Until the election the other voters would
+    /// only point back at it, a round trip each. So this waits for that, as long as for a silent node.
+    async fn successor_of(&self, group: GroupId, node: NodeId) -> NodeId {
+        let silence = self.peer(node).map_or(MAX_SILENCE, |peer| peer.silence());
+        let other = |seat: &Seat| seat.leader.filter(|&leader| leader != node);
+        let mut seats = self.host.seats();
+        let elected =
+            seats.wait_for(|seats| seats.get(&group).is_none_or(|it| other(it).is_some()));
+        let seats = timeout(MAX_SILENCE.saturating_sub(silence), elected).await;
+        let leader = seats.ok().and_then(|seats| other(seats.ok()?.get(&group)?));
+        leader.unwrap_or_else(|| self.voter_after(group, node))
     }
 
     fn voter_after(&self, group: GroupId, node: NodeId) -> NodeId {
