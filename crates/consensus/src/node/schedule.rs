@@ -147,9 +147,10 @@ impl<M: Machine> Node<M> {
         Some(batch)
     }
 
-    /// Whether a batch is best run at once, by whoever drives the node.
+    /// Whether a batch is best run at once, by whoever drives the node. That one must never wait
+    /// for a disk.
     pub fn is_small(&self, batch: &Batch<M>) -> bool {
-        batch.entries() <= self.cx.limits.inline_entries
+        batch.entries() <= self.cx.limits.inline_entries && !self.cx.store.is_slow()
     }
 
     pub fn handle_applied(&mut self, progress: Vec<Progress>) -> Result<(), Fault> {
