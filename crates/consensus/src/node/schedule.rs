@@ -31,7 +31,7 @@ const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const MAX_DIRTY_BYTES: usize = 64 << 20;
 
 /// A batch is closed at this size, and a group gives it no more, since its readers wait meanwhile.
-const BATCH_ENTRIES: usize = 32;
+const BATCH_ENTRIES: usize = 64;
 
 /// How many batches run at once.
 const MAX_BATCHES: usize = 4;
