@@ -45,8 +45,10 @@ pub struct Prepare {
 pub enum Lock {
     /// One name in a directory.
     Name(DirId, Name),
-    /// A whole directory, which is about to be made, removed or given other permissions.
+    /// A whole directory, which is about to be removed or given other permissions.
     Directory(DirId),
+    /// The same for one that is about to be made. Looking for it would only miss every cache.
+    NewDirectory(DirId),
     /// A removed version, so that it is not purged.
     Removed(Removed),
     /// A new file's id, so that it is not fenced.

@@ -1,5 +1,7 @@
 //! Which locks exclude which. The coordinator queues by this, and the shards hold intents by it.
 
+use std::collections::hash_map::Entry;
+
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{DirId, HashMap, Name, Time};
@@ -21,6 +23,7 @@ pub fn needed_by(op: &Op) -> Vec<Lock> {
 #[derive(Debug, Default)]
 pub struct Locks {
     names: HashMap<DirId, HashMap<Name, Time>>,
+    dirs: HashMap<DirId, Time>,
     others: HashMap<Lock, Time>,
 }
 
@@ -31,6 +34,7 @@ impl Locks {
                 Lock::Name(dir, name) => {
                     self.names.entry(*dir).or_default().insert(name.clone(), time)
                 }
+                Lock::Directory(dir) | Lock::NewDirectory(dir) => self.dirs.insert(*dir, time),
                 _ => self.others.insert(lock.clone(), time),
             };
         }
@@ -38,15 +42,19 @@ impl Locks {
 
     pub fn release(&mut self, locks: &[Lock]) {
         for lock in locks {
-            if let Lock::Name(dir, name) = lock
-                && let Some(names) = self.names.get_mut(dir)
-            {
-                names.remove(name);
-                if names.is_empty() {
-                    self.names.remove(dir);
-                }
-            } else {
-                self.others.remove(lock);
+            match lock {
+                Lock::Name(dir, name) => self.release_name(*dir, name),
+                Lock::Directory(dir) | Lock::NewDirectory(dir) => _ = self.dirs.remove(dir),
+                _ => _ = self.others.remove(lock),
+            }
+        }
+    }
+
+    fn release_name(&mut self, dir: DirId, name: &Name) {
+        if let Entry::Occupied(mut names) = self.names.entry(dir) {
+            names.get_mut().remove(name);
+            if names.get().is_empty() {
+                names.remove();
             }
         }
     }
@@ -55,12 +63,14 @@ impl Locks {
     pub fn excludes(&self, locks: &[Lock]) -> bool {
         locks.iter().any(|lock| match lock {
             Lock::Name(dir, name) => self.on_name(*dir, name).is_some(),
-            Lock::Directory(dir) => self.names.contains_key(dir) || self.on(lock).is_some(),
+            Lock::Directory(dir) | Lock::NewDirectory(dir) => {
+                self.names.contains_key(dir) || self.dirs.contains_key(dir)
+            }
             _ => self.on(lock).is_some(),
         })
     }
 
-    /// Since when `lock`, which is not on a name, has been held.
+    /// Since when `lock`, which is on neither a name nor a directory, has been held.
     pub fn on(&self, lock: &Lock) -> Option<Time> {
         self.others.get(lock).copied()
     }
@@ -68,13 +78,13 @@ impl Locks {
     /// Since when a name has been locked, alone or with its whole directory.
     pub fn on_name(&self, dir: DirId, name: &Name) -> Option<Time> {
         let own = self.names.get(&dir).and_then(|names| names.get(name)).copied();
-        own.into_iter().chain(self.on(&Lock::Directory(dir))).min()
+        own.into_iter().chain(self.dirs.get(&dir).copied()).min()
     }
 
     /// Since when anything in a directory has been locked.
     pub fn in_dir(&self, dir: DirId) -> Option<Time> {
         let names = self.names.get(&dir).into_iter().flat_map(|names| names.values().copied());
-        names.chain(self.on(&Lock::Directory(dir))).min()
+        names.chain(self.dirs.get(&dir).copied()).min()
     }
 
     /// The time when the earliest of the locked removed versions was removed.

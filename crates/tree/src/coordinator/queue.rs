@@ -75,7 +75,7 @@ fn locks_for(state: &dyn State, txn: &mut Txn) -> Result<Vec<Lock>, Fault> {
     match op {
         Op::MakeDir { .. } => {
             txn.new_dir = dirs::unused_id(state, txn.new_dir)?;
-            locks.push(Lock::Directory(txn.new_dir));
+            locks.push(Lock::NewDirectory(txn.new_dir));
         }
         Op::RemoveDir { at } => locks.extend(dir_at(at)?.map(Lock::Directory)),
         Op::Move { from, to, .. } => {

@@ -70,7 +70,9 @@ fn around(state: &dyn State, shards: ShardCount, dir: DirId) -> Result<Reach, Fa
 /// The shard that takes `lock`, or `None` if all do that take part.
 pub fn shard_of_lock(shards: ShardCount, lock: &Lock) -> Option<ShardId> {
     match lock {
-        Lock::Name(dir, _) | Lock::Directory(dir) => Some(shards.of(*dir)),
+        Lock::Name(dir, _) | Lock::Directory(dir) | Lock::NewDirectory(dir) => {
+            Some(shards.of(*dir))
+        }
         Lock::Removed(removed) => Some(shards.of(removed.dir)),
         Lock::Record(file) => Some(file.home()),
         Lock::PathsThrough(_) => None,

@@ -126,10 +126,9 @@ fn swap(
     }))
 }
 
-pub fn make(state: &mut dyn State, time: Time, dir: DirId, access: Access) -> Result<(), Fault> {
-    assert!(get(state, dir)?.is_none(), "directory ids are never reused");
-    DIRS.put(state, &dir, &empty(time, access));
-    Ok(())
+/// The coordinator has seen to it that no directory has ever had that id.
+pub fn make(state: &mut dyn State, time: Time, dir: DirId, access: Access) {
+    DIRS.insert(state, &dir, &empty(time, access));
 }
 
 pub fn change(

@@ -233,7 +233,7 @@ impl Shard {
                 Lock::Record(file) => {
                     self.files.is_spent(state, *file)?.then_some(Fact::Spent(*file))
                 }
-                Lock::PathsThrough(_) => None,
+                Lock::NewDirectory(_) | Lock::PathsThrough(_) => None,
             });
         }
         Ok(facts)
@@ -257,7 +257,10 @@ impl Shard {
             Effect::Amend(dir, name, entry) => dirs::amend(state, time, dir, name, entry),
             Effect::Reclaim(removed) => history::disown(state, time, &removed),
             Effect::Record(file, layout) => self.files.record(state, file, layout),
-            Effect::MakeDir(dir, access) => dirs::make(state, time, dir, access),
+            Effect::MakeDir(dir, access) => {
+                dirs::make(state, time, dir, access);
+                Ok(())
+            }
             Effect::ChangeDir(dir, access, change) => {
                 dirs::change(state, time, dir, access, &change)
             }
