@@ -142,8 +142,8 @@ impl Routing {
         let leader = leading.and_then(|group| *leaders.get(group.number() as usize)?);
         let leader = leader.and_then(|node| Some((node, peer_of(node)?)));
         let (node, peer) = leader.filter(|(_, peer)| !is_silent(peer)).unwrap_or_else(|| {
-            let (before, after) = replicas.split_at(self.affinity % replicas.len());
-            let in_turn = after.iter().chain(before).filter_map(|&it| Some((it, peer_of(it)?)));
+            let in_turn =
+                in_turn(replicas, self.affinity).filter_map(|it| Some((it, peer_of(it)?)));
             best_of(in_turn, |(node, peer)| (is_silent(peer), shunned.get(node).copied()))
         });
 
@@ -251,5 +251,25 @@ impl State {
         if let Some(known) = self.leaders.get_mut(group.number() as usize) {
             *known = leader;
         }
+    }
+}
+
+/// The order in which a client tries the nodes of a set. Those who share a first choice differ in their
+/// second, so that the clients of a node that dies do not all land on one other.
+fn in_turn(set: &[NodeId], affinity: usize) -> impl Iterator<Item = NodeId> {
+    let (first, spread, others) = (affinity % set.len(), affinity / set.len(), set.len() - 1);
+    let steps = std::iter::once(0).chain((0..others).map(move |n| 1 + (spread + n) % others));
+    steps.map(move |step| set[(first + step) % set.len()])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_clients_of_one_node_fall_back_on_all_the_others() {
+        let set = [1, 2, 3].map(NodeId);
+        let order = |affinity| in_turn(&set, affinity).map(|node| node.0).collect::<Vec<_>>();
+        assert_eq!([0, 3, 1, 4].map(order), [[1, 2, 3], [1, 3, 2], [2, 3, 1], [2, 1, 3]]);
     }
 }
