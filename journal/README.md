@@ -16,8 +16,10 @@ the code as it was then, and most come from a busy machine.
 - [damaged-disks](damaged-disks.md): turning a damaged log or store into an old or empty one
 - [deciding-with-all-the-facts](deciding-with-all-the-facts.md): two-phase commit in which shards report, and only the coordinator judges
 - [directory-moves](directory-moves.md): why a directory's move need visit only the shards below it
+- [path-misses](path-misses.md): a read by an unknown path in one request, with no replica set in the middle
 - [history-and-listings](history-and-listings.md): where ended versions go, and what a listing promises
 - [tide-mark](tide-mark.md): the time at which other regions read, recomputed and leased
+- [gossip](gossip.md): the tide mark in a region of many nodes, without messages between all pairs
 
 ## Contents
 
@@ -32,6 +34,7 @@ the code as it was then, and most come from a busy machine.
 
 - [calls-over-tls](calls-over-tls.md): frames, pings and certificates
 - [client-retries](client-retries.md): how long a client waits, and when it asks again
+- [many-clients](many-clients.md): what 40,000 clients cost in connections, memory and greetings
 - [detecting-close](detecting-close.md): how a mount knows that a close is the last
 - [stalled-reads](stalled-reads.md): why a mount waits, rather than say `EAGAIN` in the middle of a file
 - [mount-inodes](mount-inodes.md): inodes, when files are replaced and the kernel may cache no name

@@ -38,7 +38,7 @@ still pauses the paths through it. One that the user has no right to make does n
 
 ## What came with it
 
-- The coordinator draws directory ids at random, and keeps every directory's permissions. It checks search
+- The coordinator draws directory ids at random (but for [16 bits](path-misses.md)), and keeps every directory's permissions. It checks search
   permission when it resolves a path, and any change of who may search visits the shards below, as
   [a move does](directory-moves.md). At first
   only one that took the permission away did ([simulator-bugs](simulator-bugs.md), 11). With counted ids, a user

@@ -53,6 +53,7 @@ Each has a scenario in `crates/lab/tests/simulated/regressions.rs`, unless it sa
     given up. The scenario is in `crates/lab/tests/keeper/healing.rs`.
 17. **Number 4 again, for a client that no node had failed.** It kept to one node, and so never noticed that the other two had
     been replaced. Then its own was destroyed. A client that makes calls now asks for the map once a second, on the side.
+    (Less often since nodes announce maps: [many-clients](many-clients.md).)
 
 ## Where the model was wrong
 
