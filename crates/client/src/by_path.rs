@@ -16,7 +16,8 @@ impl Walk<'_> {
         end: usize,
         read: impl FnOnce(Scope, &Path) -> Result<R, No>,
     ) -> Result<Option<(Resolved, Timed<R::Found>)>> {
-        if self.path.base != DirId::ROOT || !self.may_shortcut() {
+        // After a stale try the coordinator knows best, and asking it is quickest.
+        if self.path.base != DirId::ROOT || self.client.past.is_some() || self.stale_tries > 0 {
             return Ok(None);
         }
         let (reached, dir) = self.longest_cached(end);
@@ -38,7 +39,7 @@ impl Walk<'_> {
         read: R,
     ) -> Result<Option<(Resolved, Timed<R::Found>)>> {
         let (shared, cluster) = (&self.client.shared, self.client.shared.routing.cluster);
-        let call = ByPath { names: self.path.names(end)?, afresh: self.stale_tries > 0, read };
+        let call = ByPath { names: self.path.names(end)?, read };
         let expected = |parent: DirId, name: &[u8]| parent.child(cluster, name, 0);
         let unknown = self.path.components(known..end).map(|it| self.path.bytes(&it));
         let shard = shared.routing.shards.of(unknown.fold(known_id, expected));

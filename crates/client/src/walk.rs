@@ -123,7 +123,7 @@ impl<'a> Walk<'a> {
     }
 
     /// A view of the past takes none: what is cached was mostly resolved later than its time.
-    pub fn may_shortcut(&self) -> bool {
+    fn may_shortcut(&self) -> bool {
         self.client.past.is_none() && self.stale_tries < TRIES_WITH_SHORTCUTS
     }
 

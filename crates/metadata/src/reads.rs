@@ -12,7 +12,7 @@ use tidewater_protocol::read::{
     Answer, GetLayout, List, ListRemoved, Lookup, Resolve, StatDir, When,
 };
 use tidewater_protocol::{
-    DirId, Failure, GroupId, Layout, No, RegionId, ShardId, Time, Timed, call,
+    DirId, Failure, GroupId, Layout, No, RegionId, Resolved, ShardId, Time, Timed, call,
 };
 use tidewater_store::{Fault, State};
 use tidewater_tree::shard::{Query, Reading};
@@ -26,6 +26,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 /// How long a learner that is behind the mark keeps a read. Most of its set are not behind.
 const LEARNER_PATIENCE: Duration = Duration::from_millis(50);
+
+/// A path that is in steady use is dated anew sooner than this, and is not worth a second look.
+const SUSPECT_PATH_AGE: Duration = Duration::from_secs(2);
 
 /// Asks a voter of these groups for the highest log time among them, as of the call.
 #[derive(Serialize, Deserialize)]
@@ -57,6 +60,9 @@ impl Node {
         let shard = self.shards.of(scope.dir.id);
         let when = self.in_region(scope.when)?;
         match when {
+            When::Latest { seen } if self.is_known_stale(shard, &scope.dir, seen) => {
+                return Ok(Timed { time: Time::ZERO, value: Err(No::StalePath) });
+            }
             When::Latest { .. } => self.host.confirm(shard.into()).await?,
             When::At(time) if self.is_primary() => Box::pin(self.bring_to(shard, time)).await?,
             When::At(_) => {}
@@ -75,6 +81,13 @@ impl Node {
             }
             answer => Ok(answer),
         }
+    }
+
+    /// Saves a client that has to start over the wait for a confirmation.
+    fn is_known_stale(&self, shard: ShardId, dir: &Resolved, seen: Time) -> bool {
+        !dir.via.is_empty()
+            && seen.since(dir.at) >= SUSPECT_PATH_AGE
+            && self.read(shard, |it, _, _| Ok(it.has_broken(dir))) == Ok(true)
     }
 
     /// Needs no confirming, since the shard checks the path from the time that comes with it.

@@ -41,8 +41,6 @@ impl PathRead for List {
 pub struct ByPath<R> {
     /// The path.
     pub names: Vec<Name>,
-    /// Whether the node should ask the coordinator even if it thinks that it knows the way.
-    pub afresh: bool,
     /// The read. Its directory is ignored.
     pub read: R,
 }

@@ -52,6 +52,22 @@ fn a_moved_directory_costs_each_client_one_more_request_at_most() {
     });
 }
 
+#[test]
+fn nodes_do_not_go_on_naming_a_directory_that_has_moved_twice() {
+    check(0..8, three_sets(), async |cluster| {
+        let writer = cluster.caller(EAST).await?;
+        writer.script(&DEEP_FILE).await?;
+        writer.must("mv /a/b/c /a/b/d").await?;
+        for _ in 0..6 {
+            costs(cluster, EAST, &["stat /a/b/d/x"]).await?;
+        }
+        writer.must("mv /a/b/d /a/b/e").await?;
+        // One request to find where the path ends, and one to be told there that the name is missing.
+        assert_eq!(costs(cluster, EAST, &["stat /a/b/d/x"]).await?, [2]);
+        Ok(())
+    });
+}
+
 /// The model checks the answers. No client asks twice, so only nodes can have the old path.
 #[test]
 fn what_a_node_remembers_of_a_path_does_not_outlive_it() {

@@ -22,28 +22,35 @@ use crate::machine::TheCoordinator;
 use crate::node::{Node, authorize};
 pub use known::KnownPaths;
 
+/// A path that had stood for ten minutes is taken to stand for one more.
+const STOOD_PER_TRUSTED: u32 = 10;
+
 /// Asks a replica of the coordinator for the links along a path from the root.
 #[derive(Serialize, Deserialize)]
-struct Trace(Vec<Name>);
+struct Trace {
+    names: Vec<Name>,
+    with_siblings: bool,
+}
 call!(Trace => Timed<Traced>);
 
 #[derive(Serialize, Deserialize)]
 struct Traced {
     links: Vec<Link>,
-    /// Some directories beside the last, if the links reach it. They warm a node many times faster.
+    /// Some directories beside the last, if they were asked for and the links reach it.
+    /// They warm a node many times faster.
     siblings: Vec<(Name, DirId)>,
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::by_path::<Lookup>).on(node, Node::by_path::<List>);
-    router.on(node, |node, _, Trace(names)| async move { node.trace_here(&names).await });
+    router.on(node, |node, _, call: Trace| async move { node.trace_here(&call).await });
 }
 
 impl Node {
     async fn by_path<R: PathRead + Query<Value = R::Found>>(
         self: Arc<Self>,
         context: Context,
-        ByPath { names, afresh, read }: ByPath<R>,
+        ByPath { names, read }: ByPath<R>,
     ) -> Result<Walked<R::Found>, Failure> {
         let user = &read.scope().user;
         authorize(&context, user)?;
@@ -53,14 +60,16 @@ impl Node {
         let latest = self.latest_for_paths(read.scope().when)?;
         let open = |chain: Timed<Vec<Link>>| follow(&chain.value, user, latest.min(chain.time));
 
-        let known = self.paths.chain(&names).filter(|_| !afresh).map(open);
+        let chain = self.paths.chain(&names);
+        let with_siblings = chain.is_none();
+        let known = chain.filter(|chain| self.is_worth_trying(chain)).map(open);
         if let Some(dirs) = known.filter(|dirs| dirs.value.len() == names.len()) {
             let walked = self.read_at_end(&context, &names, dirs, &read).await?;
             if !matches!(walked.answer, Some(Timed { value: Err(No::StalePath), .. })) {
                 return Ok(walked);
             }
         }
-        let dirs = open(Box::pin(self.trace(&names)).await?);
+        let dirs = open(Box::pin(self.trace(Trace { names: names.clone(), with_siblings })).await?);
         self.read_at_end(&context, &names, dirs, &read).await
     }
 
@@ -80,17 +89,25 @@ impl Node {
         Ok(Walked { dirs, answer })
     }
 
-    /// The links along `names` as far as the coordinator has them, and its time.
-    async fn trace(&self, names: &[Name]) -> Result<Timed<Vec<Link>>, Failure> {
-        let Timed { time, value: Traced { links, siblings } } = match self.trace_here(names).await {
+    /// A node hears that a path is stale only if it holds the shard at its end. Any other it doubts
+    /// the sooner, the less time that path had stood when the coordinator last had it.
+    fn is_worth_trying(&self, Timed { time, value: links }: &Timed<Vec<Link>>) -> bool {
+        let since = links.iter().map(|link| link.since).max().unwrap_or_default();
+        links.last().is_some_and(|last| self.holds(self.shards.of(last.id)))
+            || self.now().since(*time) <= time.since(since) / STOOD_PER_TRUSTED
+    }
+
+    /// The links along a path as far as the coordinator has them, and its time.
+    async fn trace(&self, call: Trace) -> Result<Timed<Vec<Link>>, Failure> {
+        let Timed { time, value: Traced { links, siblings } } = match self.trace_here(&call).await {
             Ok(traced) => traced,
             Err(_) => {
                 let map = self.map();
                 let replicas = map.replicas(GroupId::Coordinator, self.region);
-                self.call_any(replicas, &Trace(names.to_vec())).await?
+                self.call_any(replicas, &call).await?
             }
         };
-        self.paths.learn(names, &links, time);
+        self.paths.learn(&call.names, &links, time);
         if let Some((last, above)) = links.split_last() {
             let parent = above.last().map_or(DirId::ROOT, |link| link.id);
             for (name, id) in siblings.into_iter().filter(|it| self.holds(self.shards.of(it.1))) {
@@ -101,11 +118,14 @@ impl Node {
         Ok(Timed { time, value: links })
     }
 
-    async fn trace_here(&self, names: &[Name]) -> Result<Timed<Traced>, Failure> {
+    async fn trace_here(
+        &self,
+        Trace { names, with_siblings }: &Trace,
+    ) -> Result<Timed<Traced>, Failure> {
         self.read_or_fetch(TheCoordinator, |_, state, time| {
             let links = coordinator::trace(state, names)?;
             let siblings = match &links[..] {
-                [.., parent, _] if links.len() == names.len() => {
+                [.., parent, _] if *with_siblings && links.len() == names.len() => {
                     coordinator::first_children(state, parent.id)?
                 }
                 _ => Vec::new(),

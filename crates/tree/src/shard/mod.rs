@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Steps, Vote};
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::write::{Mutate, Op, Outcome};
-use tidewater_protocol::{ClusterMap, Entry, Failure, FileId, No, RegionId, ShardId, Time, Timed};
+use tidewater_protocol::{
+    ClusterMap, Entry, Failure, FileId, MAX_DEPTH, No, RegionId, Resolved, ShardId, Time, Timed,
+};
 use tidewater_store::{Fault, State};
 
 use crate::outcomes::Outcomes;
@@ -109,6 +111,11 @@ impl Shard {
     /// The latest time whose state is final here, given the log time.
     pub fn safe_time(&self, now: Time) -> Time {
         self.intents.safe_time(now)
+    }
+
+    /// Whether the path to `dir` is stale already, whatever else is still to be applied.
+    pub fn has_broken(&self, dir: &Resolved) -> bool {
+        dir.via.len() <= MAX_DEPTH && !self.breaks.holds(dir, Time::MAX)
     }
 
     /// When the oldest intent was logged.
