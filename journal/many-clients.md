@@ -1,0 +1,50 @@
+# What 40,000 clients cost
+
+## Connections
+
+A client reads from one node of each replica set. So a node has a third of its region's clients however many sets there are, 4,400 at the target.
+The most that any node can have is all of them, 13,300: the coordinator's leader does, and in time each storage node. Files over 128 KiB take a
+second connection to a storage node, which would in the end pass the 18,000 that a server takes. It used to refuse all newcomers then, for good.
+
+| Option | For | Against |
+|---|---|---|
+| A quiet client uses one node, which passes its calls on | one connection, and its requests carry its acknowledgements | a round trip more on most calls, and more packets at the servers unless four or more reads share each one between them |
+| Clients hang up when idle | few connections | an idle client would miss [announced maps](client-retries.md), in small clusters too |
+| **A server that is nearly full closes what is idle** | costs nothing below 15,000 | a call can cross the close, and is then sent again |
+
+Only the last was built, and it has only a unit test: no rehearsal reached 15,000.
+
+All clients of a node that died used to fall back on the same other node, which doubled its load. Their second choices now differ.
+
+## What else a client sends
+
+- **Greetings.** A busy client asked for the map once a second, which at the target is 40,000 calls a second that no report counts. Since
+  nodes announce maps it now asks every 15 s, and after any rest of a second, in which a connection may have closed.
+- **Pings** go only while an answer is outstanding. An idle client sends nothing.
+- **The registry** is asked for a sample of open volumes every 30 s by a client that writes, and for a page of volumes at most every 20 s by one that
+  reads. By those constants that is about 1,300 calls a second in each region, all to the first set. We left that alone.
+
+## Measured
+
+36 metadata nodes (four sets a region), 9 storage nodes and 48 load processes on 16 cores, over loopback, on a million files. One run.
+
+| | no clients | 40,000, idle | making 30,000 calls a second |
+|---|---|---|---|
+| connections of clients | | 253,000 | 258,000 |
+| the most descriptors in one node | 139 | 13,473 | 13,473 |
+| cores of the metadata nodes | 1.5 | 1.7 | 8.2 |
+| memory of the metadata nodes | 11.9 GB | 18.9 GB | 19.0 GB |
+| memory of the load | | 6.5 GB | 6.8 GB |
+
+So a connection costs a server at most 28 KB (the jobs' first files are in that figure too), and a client with six connections at most 160 KB. Its cache of
+paths comes on top, as it fills. No answer was wrong and no call failed. The bounds on reads were missed, with a slowest 1% of 13 to 21 ms, on a
+machine where threads spent four times as long waiting for a core as running. With 3,000 clients and half the rate they held.
+
+## The load generator
+
+- Parts used to take ranges of directories. The lowest digit of a directory's number is the top of its path, so every part made nearly all of the
+  upper directories again. A part now takes whole families, and makes the next batch of directories while it fills the last.
+- Every client called `sync`, which asks every shard; now one in each region does. Every job made its first files at once, more than the coordinator
+  takes; now all parts together keep to 16,384. Every part's audit listed all parts' files in the shared directories; now it lists its own.
+- Those three were found by reading. After them, connecting 40,000 clients and making their 200,000 directories and 320,000 files took 70 s on the 16 cores.
+- A million files took 15 and 21 s there, with nine replicas of each. That is 7 to 9 core-hours for 100 million if it stays linear, so we did not add a batched create.
