@@ -5,6 +5,7 @@
 
 mod cache;
 mod damage;
+#[cfg_attr(feature = "rocksdb", path = "rocks.rs")]
 mod disk;
 mod overlay;
 mod pace;
