@@ -4,6 +4,7 @@
 //! one is *fenced*, so that its writer can never save it.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use tidewater_protocol::upkeep::{Chore, ChoreKind, Task};
 use tidewater_protocol::{Contents, File, FileId, Layout, RegionId, ShardId, Time};
 use tidewater_store::{Fault, State};
 
+use super::youngest::Youngest;
 use crate::Inspection;
 use crate::locks::Locks;
 use crate::table::{Cell, Table, due_keys};
@@ -33,7 +35,10 @@ const COUNTS: Cell<Counts> = Table::new(b'C');
 const FENCED_UP_TO: Cell<Option<FileId>> = Table::new(b'F');
 
 /// Files that this shard's history has let go, and whose homes have yet to be told.
-const UNRELAYED: Table<FileId, ()> = Table::new(b'u');
+///
+/// They are all in one run, or each look for them would step over all that were ever relayed.
+const UNRELAYED: Table<(u64, FileId), ()> = Table::in_runs(b'u');
+const ONE_RUN: u64 = 0;
 
 #[derive(Serialize, Deserialize)]
 struct Record {
@@ -48,6 +53,8 @@ struct Counts {
     backlog_bytes: Vec<u64>,
     /// The highest id that was ever fenced. Nearly every file that is being saved is younger.
     last_fenced: Option<FileId>,
+    /// The highest id that ever had a record.
+    last_recorded: Option<FileId>,
 }
 
 /// A shard's records, fences and chores.
@@ -55,13 +62,18 @@ struct Counts {
 pub struct Files {
     shard: ShardId,
     counts: Counts,
+    youngest: Youngest,
+    /// For each region, a number that none of its chores is below, as far as readers have noticed.
+    /// Starting there saves stepping over what the store has yet to compact away.
+    done_below: Vec<AtomicU64>,
 }
 
 impl Files {
     pub(super) fn load(shard: ShardId, regions: usize, state: &dyn State) -> Result<Files, Fault> {
         let mut counts = COUNTS.load(state)?;
         counts.backlog_bytes.resize(regions, 0);
-        Ok(Files { shard, counts })
+        let done_below = (0..regions).map(|_| AtomicU64::new(0)).collect();
+        Ok(Files { shard, youngest: Youngest::above(counts.last_recorded), counts, done_below })
     }
 
     /// The layout of a file that is saved and not purged.
@@ -93,8 +105,13 @@ impl Files {
     pub fn uncopied(&self, state: &dyn State, region: RegionId) -> Result<Range<u64>, Fault> {
         let mut first = self.counts.next_chore;
         if self.counts.backlog_bytes.get(usize::from(region.0)).is_some_and(|&bytes| bytes > 0) {
-            for chore in self.chores(state, region, 0).take(MAX_SKIPPED_CHORES) {
+            let done_below = &self.done_below[usize::from(region.0)];
+            let chores = self.chores(state, region, done_below.load(Relaxed));
+            for (skipped, chore) in chores.take(MAX_SKIPPED_CHORES).enumerate() {
                 let chore = chore?;
+                if skipped == 0 {
+                    done_below.store(chore.number, Relaxed);
+                }
                 first = chore.number;
                 if chore.kind == ChoreKind::Copy {
                     break;
@@ -106,12 +123,13 @@ impl Files {
 
     /// A batch of the files whose purge must be relayed to their homes.
     pub fn unrelayed(&self, state: &dyn State) -> Result<Vec<FileId>, Fault> {
-        due_keys(UNRELAYED.all(state), |_| true).collect()
+        due_keys(UNRELAYED.scan(state, &ONE_RUN, &()), |_| true).map(|key| Ok(key?.1)).collect()
     }
 
     /// Whether `file` can no longer be saved.
     pub(super) fn is_spent(&self, state: &dyn State, file: FileId) -> Result<bool, Fault> {
-        Ok(self.is_fenced(state, file)? || RECORDS.get(state, &file)?.is_some())
+        Ok(self.is_fenced(state, file)?
+            || (self.youngest.may_have_record(file) && RECORDS.get(state, &file)?.is_some()))
     }
 
     fn is_fenced(&self, state: &dyn State, file: FileId) -> Result<bool, Fault> {
@@ -130,6 +148,8 @@ impl Files {
             !may_be_fenced || FENCES.get(state, &file)?.is_none(),
             "a fenced file is never saved"
         );
+        self.youngest.add(file);
+        self.counts.last_recorded = self.counts.last_recorded.max(Some(file));
         let chore = self.add_chores(state, file, ChoreKind::Copy, &layout);
         RECORDS.put(state, &file, &Record { layout, chore });
         Ok(())
@@ -139,14 +159,14 @@ impl Files {
     pub(super) fn let_go(&mut self, state: &mut dyn State, file: &File) -> Result<(), Fault> {
         match file.contents {
             Contents::Stored(_) if file.id.home() == self.shard => self.purge(state, file.id)?,
-            Contents::Stored(_) => UNRELAYED.put(state, &file.id, &()),
+            Contents::Stored(_) => UNRELAYED.put(state, &(ONE_RUN, file.id), &()),
             _ => {}
         }
         Ok(())
     }
 
     pub(super) fn relayed(&self, state: &mut dyn State, file: &FileId) {
-        UNRELAYED.delete(state, file);
+        UNRELAYED.delete(state, &(ONE_RUN, *file));
     }
 
     /// Does `task`, and returns the files that it fenced.
@@ -258,7 +278,7 @@ fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<Fil
 }
 
 pub fn inspect(state: &dyn State, region: RegionId, page: &mut Inspection) -> Result<(), Fault> {
-    UNRELAYED.inspect(state, page, |file, ()| Ok(Some(Row::Unrelayed(file))))?;
+    UNRELAYED.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
     RECORDS.inspect(state, page, |file, Record { layout, chore }| {
         let is_here = CHORES.get(state, &(region, chore))?.is_none();
         Ok(Some(Row::Record { file, layout, is_here }))

@@ -6,6 +6,7 @@ mod history;
 mod intents;
 mod paths;
 mod read;
+mod youngest;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Steps, Vote};
