@@ -29,7 +29,7 @@ use crate::{Config, StartError, map};
 const MAX_CLOCK_WAIT: Duration = Duration::from_millis(250);
 
 /// How many reads wait for the disk at once. Each takes a thread, and the log needs some too.
-const MAX_FETCHES: usize = 48;
+const MAX_FETCHES: usize = 32;
 
 /// Enough for a path of ordinary depth. After that a read waits for the disk where it is.
 const MAX_FETCHES_PER_READ: usize = 12;

@@ -5,7 +5,7 @@
 
 use std::hash::Hash;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -48,6 +48,8 @@ pub struct Cache {
     /// It also remembers which keys are absent.
     pub(crate) rows: Items<(Owner, Key), Option<Bytes>>,
     owners: AtomicU64,
+    /// It stays set, since adding up the weights takes every lock.
+    has_filled: AtomicBool,
 }
 
 type Items<K, V> = quick_cache::sync::Cache<K, V, BySize, FixedState>;
@@ -57,16 +59,19 @@ impl Cache {
     pub fn new(bytes: u64) -> Cache {
         let (runs, rows) =
             (items(bytes / 2, TYPICAL_RUN_BYTES), items(bytes / 2, TYPICAL_ROW_BYTES));
-        Cache { runs, rows, owners: AtomicU64::new(0) }
+        Cache { runs, rows, owners: AtomicU64::new(0), has_filled: AtomicBool::new(false) }
     }
 
     pub(crate) fn new_owner(&self) -> Owner {
-        Owner(self.owners.fetch_add(1, Ordering::Relaxed))
+        Owner(self.owners.fetch_add(1, Relaxed))
     }
 
     /// Whether a run can be brought in without pushing another out.
     pub(crate) fn has_spare_room(&self) -> bool {
-        self.runs.weight() < self.runs.capacity() / 4 * 3
+        if !self.has_filled.load(Relaxed) && self.runs.weight() >= self.runs.capacity() / 4 * 3 {
+            self.has_filled.store(true, Relaxed);
+        }
+        !self.has_filled.load(Relaxed)
     }
 
     pub(crate) fn is_too_wide(&self, run: &Packer) -> bool {
