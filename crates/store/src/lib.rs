@@ -5,7 +5,6 @@
 
 mod cache;
 mod damage;
-#[cfg_attr(feature = "rocksdb", path = "rocks.rs")]
 mod disk;
 mod overlay;
 mod pace;
