@@ -24,6 +24,22 @@ All clients of a node that died used to fall back on the same other node, which 
 - **The registry** is asked for a sample of open volumes every 30 s by a client that writes, and for a page of volumes at most every 20 s by one that
   reads. By those constants that is about 1,300 calls a second in each region, all to the first set. We left that alone.
 
+## Bare acknowledgements
+
+On small machines packets are the first limit, and a quiet client sends a third one for most calls, only to acknowledge the reply. Linux waits
+40 ms for a request to carry it, which cannot be lengthened, and after one wait in vain it does not wait the next time. A socket that has been quiet now
+tells it to wait again. Bare acknowledgements for each call, from a script that made calls at random over loopback:
+
+| mean time between calls on a connection | 20 ms | 40 ms | 80 ms | 160 ms |
+|---|---|---|---|---|
+| which at 50 calls a second is so many replica sets | 1 | 2 | 4 | 8 |
+| as Linux does it | 0.22 | 0.59 | 0.84 | 0.94 |
+| told to wait | 0.11 | 0.33 | 0.57 | 0.72 |
+
+Real clients on two sets went from 0.59 to 0.35.
+Servers sent next to none either way. So few large sets cost fewer packets than many small ones. We did not do the same at the reading end of
+connections that carry only notices: a sender may have ten small packets unacknowledged, and we feared that it would then stand still for the 40 ms.
+
 ## Measured
 
 36 metadata nodes (four sets a region), 9 storage nodes and 48 load processes on 16 cores, over loopback, on a million files. One run.

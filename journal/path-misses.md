@@ -51,5 +51,5 @@ Packets are those on the clients' connections, both ways, from `ss`. One run eac
 | packets a request | 2.70 | 2.94 |
 | so packets an operation | 4.6 | 3.0 |
 
-The third packet is the client's bare acknowledgement, since its next request on that connection comes too late to carry it. 40,000 clients that
+The third packet is the client's [bare acknowledgement](many-clients.md), since its next request on that connection comes too late to carry it. 40,000 clients that
 were never warm at all also took 1.03 requests an operation. We have not timed what a miss costs the node, nor run on more than a million files.

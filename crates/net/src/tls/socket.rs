@@ -3,7 +3,7 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -15,6 +15,9 @@ const MAX_READ_BYTES: usize = 256 << 10;
 /// Idle connections are not pinged, so it is left to the kernel to notice a machine that is gone.
 const KEEPALIVE: Duration = Duration::from_secs(120);
 
+/// Linux holds an acknowledgement back for 40 ms at most, so after a shorter lull it has not given up.
+const LULL: Duration = Duration::from_millis(30);
+
 /// rustls asks for 4 KiB at a time, which would be a system call each. This reads as much as the
 /// traffic warrants, and holds no buffer while there is none.
 pub struct Socket {
@@ -22,13 +25,26 @@ pub struct Socket {
     buffer: Vec<u8>,
     consumed: usize,
     next_read_bytes: usize,
+    last_write: Instant,
 }
 
 impl Socket {
     pub fn new(tcp: TcpStream) -> io::Result<Socket> {
         tcp.set_nodelay(true)?;
         SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-        Ok(Socket { tcp, buffer: Vec::new(), consumed: 0, next_read_bytes: MIN_READ_BYTES })
+        let (buffer, last_write) = (Vec::new(), Instant::now());
+        Ok(Socket { tcp, buffer, consumed: 0, next_read_bytes: MIN_READ_BYTES, last_write })
+    }
+
+    /// Once Linux has waited in vain for data to put an acknowledgement on, it sends the next at once,
+    /// in a packet of its own. A quiet caller would do that for most replies, so it is told to go on waiting.
+    fn for_writing(&mut self) -> Pin<&mut TcpStream> {
+        let now = Instant::now();
+        if now - std::mem::replace(&mut self.last_write, now) >= LULL {
+            // It only saves packets, and a broken socket will fail the write.
+            _ = self.tcp.set_quickack(false);
+        }
+        Pin::new(&mut self.tcp)
     }
 
     fn poll_refill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -67,7 +83,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write(context, bytes)
+        self.for_writing().poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -75,7 +91,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write_vectored(context, slices)
+        self.for_writing().poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
