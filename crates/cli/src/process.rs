@@ -15,6 +15,9 @@ use tracing_subscriber::prelude::*;
 /// How long tasks get to clean up after the command has ended.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
 
+/// How long memory stays with the process once it is free.
+const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
+
 /// Ends a command with a message and an exit code of its own choosing.
 #[derive(Debug)]
 pub struct Exit(pub u8, pub String);
@@ -51,12 +54,23 @@ pub fn prepare(is_server: bool) {
         tracing::info!(%error, "cannot raise the limit on open files");
     }
 
+    keep_freed_memory();
+
     // A broken invariant stops the whole process, in every kind of build.
     let print = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print(panic);
         std::process::abort();
     }));
+}
+
+/// mimalloc gives free memory back after a second. Under load it soon needs it again, and then a
+/// thread stands still while the kernel clears a huge page.
+#[allow(unsafe_code, reason = "the allocator has no safe way to set an option")]
+fn keep_freed_memory() {
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    // SAFETY: it stores a number in a table, and no other thread has been started.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, PURGE_DELAY_MS) }
 }
 
 /// Runs a command with a thread for each core.

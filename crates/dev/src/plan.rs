@@ -172,10 +172,13 @@ impl Shape {
             links.iter().filter(|link| [&config.region, &config.name].contains(&&link.ends[0]));
         config.cluster.routes =
             own.map(|link| (link.target.clone(), link.listen.clone())).collect();
-        // The nodes of one kind in one region can use the whole machine together, but not each.
-        let alike = if config.disks.is_empty() { self.meta_nodes } else { self.storage_nodes };
+        // The storage nodes of one region can use the whole machine together. Metadata nodes get a
+        // third of it, since their calls cost more with each thread (journal/threads-and-memory.md).
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        config.threads = NonZeroUsize::new(cores.div_ceil(alike));
+        config.threads = NonZeroUsize::new(match config.disks.is_empty() {
+            true => cores.div_ceil(3 * self.meta_nodes),
+            false => cores.div_ceil(self.storage_nodes),
+        });
     }
 }
 

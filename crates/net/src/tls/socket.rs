@@ -55,10 +55,27 @@ impl Socket {
         buffer.reserve(self.next_read_bytes);
         let tcp = Pin::new(&mut self.tcp);
         let read_bytes = ready!(tokio_util::io::poll_read_buf(tcp, context, &mut buffer))?;
-        self.next_read_bytes = (4 * read_bytes).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
+        self.next_read_bytes = bytes_to_expect(read_bytes);
         self.buffer = buffer;
         Poll::Ready(Ok(()))
     }
+
+    /// Light traffic needs no buffer.
+    fn poll_read_through(
+        &mut self,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        (self.buffer, self.consumed) = (Vec::new(), 0);
+        let room_bytes = into.remaining();
+        ready!(Pin::new(&mut self.tcp).poll_read(context, into))?;
+        self.next_read_bytes = bytes_to_expect(room_bytes - into.remaining());
+        Poll::Ready(Ok(()))
+    }
+}
+
+fn bytes_to_expect(last_read_bytes: usize) -> usize {
+    (4 * last_read_bytes).clamp(MIN_READ_BYTES, MAX_READ_BYTES)
 }
 
 impl AsyncRead for Socket {
@@ -68,6 +85,9 @@ impl AsyncRead for Socket {
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if self.consumed == self.buffer.len() {
+            if self.next_read_bytes <= into.remaining() {
+                return self.poll_read_through(context, into);
+            }
             ready!(self.poll_refill(context))?;
         }
         let bytes = into.remaining().min(self.buffer.len() - self.consumed);
