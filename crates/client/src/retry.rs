@@ -14,6 +14,10 @@ use crate::{Client, Error, Result};
 /// still answers the connection's pings, and is not sent the request a second time.
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_millis(300);
 
+/// Where there is lag, packets get lost and TCP takes a while to send them again. Going to another
+/// node would only add to them, so a node may be silent for this many times its lag more.
+const LAGS_OF_SILENCE: u32 = 10;
+
 /// How long a live node gets for the first attempt. It is longer than a node holds a long poll, and
 /// doubles whenever it runs out, so a slow cluster sees few repeats.
 const FIRST_PATIENCE: Duration = Duration::from_millis(1250);
@@ -32,6 +36,15 @@ const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
 
 pub(crate) fn deadline_after(timeout: Duration) -> Instant {
     Instant::now() + timeout.min(FOREVER)
+}
+
+pub(crate) fn is_silent(peer: &Peer, now: Instant) -> bool {
+    let silence = peer.silence_at(now);
+    silence >= SILENCE_LIMIT && silence >= silence_allowed(peer)
+}
+
+fn silence_allowed(peer: &Peer) -> Duration {
+    FIRST_PATIENCE.min(SILENCE_LIMIT + LAGS_OF_SILENCE * peer.lag())
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,13 +113,14 @@ impl<'a> Retry<'a> {
 
     /// Sends `call` once. Giving up on the node is [`Failure::Lost`].
     pub async fn attempt<C: Call>(&self, peer: &Peer, call: &C) -> Result<C::Reply, Failure> {
-        let silence_limit = peer.silence_at(self.attempt_began) + SILENCE_LIMIT;
+        let earlier_silence = peer.silence_at(self.attempt_began);
         let mut answer = pin!(peer.call(call));
         let first_look = self.deadline.min(self.attempt_began + SILENCE_LIMIT);
         if let Ok(answer) = timeout_at(first_look, &mut answer).await {
             return answer;
         }
         loop {
+            let silence_limit = earlier_silence + silence_allowed(peer);
             let patience = self.patience.max(2 * self.pace.slowest(self.purpose));
             let give_up = self.deadline.min(self.attempt_began + patience);
             let look = give_up.min(Instant::now() + silence_limit.saturating_sub(peer.silence()));

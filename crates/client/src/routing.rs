@@ -16,7 +16,7 @@ use tidewater_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::retry::{Purpose, SILENCE_LIMIT};
+use crate::retry::{Purpose, is_silent};
 use crate::{Error, Result};
 
 /// A node that failed a request comes after the others, for every group, until it answers again.
@@ -132,10 +132,10 @@ impl Routing {
         let mut peer_of = |node: NodeId| match known.entry(node) {
             Entry::Occupied(entry) => Some(entry.get().clone()),
             Entry::Vacant(entry) => {
-                Some(entry.insert(peers.at(&map.nodes.get(&node)?.address)).clone())
+                Some(entry.insert(peers.at(&map.nodes.get(&node)?.address).near()).clone())
             }
         };
-        let is_silent = |peer: &Peer| peer.silence_at(now) >= SILENCE_LIMIT;
+        let is_silent = |peer: &Peer| is_silent(peer, now);
         let needs_leader = purpose == Purpose::Write && self.region == RegionId::PRIMARY;
         let (leading, replicas) = (needs_leader.then_some(group), map.replicas(group, self.region));
 
@@ -200,7 +200,7 @@ impl Routing {
             _ => {}
         }
         // What is learnt of a dead node through one group holds for all that it led.
-        if *failure == Failure::Unreachable || route.peer.silence() >= SILENCE_LIMIT {
+        if *failure == Failure::Unreachable || is_silent(&route.peer, Instant::now()) {
             state
                 .leaders
                 .iter_mut()

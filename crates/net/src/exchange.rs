@@ -10,10 +10,13 @@ use futures::future::poll_fn;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::{Connection, Frame, FrameSender};
+use crate::{Connection, Frame, FrameKind, FrameSender};
 
 /// A batch ends once it is this large. What stays in the outbox can still be withdrawn.
 const BATCH_BYTES: usize = 256 << 10;
+
+/// About what fits into one packet.
+const PACKET_BYTES: usize = 1000;
 
 /// An emptied outbox keeps room for this many frames, so that idle connections stay small.
 const IDLE_CAPACITY_FRAMES: usize = 16;
@@ -32,6 +35,8 @@ struct Queue {
     writer: Option<Waker>,
     /// Whether the writer was asleep when the oldest frame came.
     woke_writer: bool,
+    /// How long the writer rests after a batch, unless a ping or a full packet waits.
+    gap: Duration,
 }
 
 impl Outbox {
@@ -67,6 +72,27 @@ impl Outbox {
         let mut queue = self.0.lock();
         queue.bytes = 0;
         std::mem::take(&mut queue.frames)
+    }
+
+    pub fn set_gap(&self, gap: Duration) {
+        self.0.lock().gap = gap;
+    }
+
+    async fn rest(&self) {
+        let gap = self.0.lock().gap;
+        if gap.is_zero() {
+            return;
+        }
+        let is_urgent = poll_fn(|context| {
+            let mut queue = self.0.lock();
+            let is_ping = |frame: &Frame| frame.kind == FrameKind::Ping;
+            if queue.bytes >= PACKET_BYTES || queue.frames.iter().any(is_ping) {
+                return Poll::Ready(());
+            }
+            queue.writer = Some(context.waker().clone());
+            Poll::Pending
+        });
+        drop(tokio::time::timeout(gap, is_urgent).await);
     }
 
     async fn next_batch(&self) -> Vec<Frame> {
@@ -153,9 +179,49 @@ async fn send_forever(mut sender: Box<dyn FrameSender>, outbox: &Outbox) -> io::
             continue;
         }
         match tokio::time::timeout(SLOW_READER_LIMIT, sender.send(batch)).await {
-            Ok(Ok(())) => {}
+            Ok(Ok(())) => outbox.rest().await,
             Ok(Err(error)) => return error,
             Err(_) => return io::Error::new(io::ErrorKind::TimedOut, "it has stopped reading"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::BoxFuture;
+    use tokio::sync::mpsc;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    /// Tells when each batch was sent, and how many frames it had.
+    struct Recorder(Instant, mpsc::UnboundedSender<(u128, usize)>);
+
+    impl FrameSender for Recorder {
+        fn send(&mut self, frames: Vec<Frame>) -> BoxFuture<'_, io::Result<()>> {
+            self.1.send((self.0.elapsed().as_millis(), frames.len())).unwrap();
+            Box::pin(async { Ok(()) })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gap_gathers_small_calls_but_holds_up_no_ping_or_full_packet() {
+        let (outbox, (record, mut recorded)) = (Outbox::default(), mpsc::unbounded_channel());
+        let [small, ping] = [FrameKind::Call, FrameKind::Ping].map(|kind| Frame::empty(kind, 0));
+        let full = Frame { payload: vec![0; PACKET_BYTES].into(), ..small.clone() };
+        outbox.set_gap(Duration::from_millis(25));
+        let every_10_ms = async {
+            for frame in [&small, &small, &small, &small, &ping, &full] {
+                outbox.push(frame.clone());
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            error = send_forever(Box::new(Recorder(Instant::now(), record)), &outbox) => panic!("{error}"),
+            () = every_10_ms => {}
+        }
+        let batches: Vec<_> = std::iter::from_fn(|| recorded.try_recv().ok()).collect();
+        assert_eq!(batches, [(0, 1), (25, 2), (40, 2), (50, 1)]);
     }
 }

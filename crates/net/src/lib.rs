@@ -13,6 +13,7 @@ mod cluster_file;
 mod crowd;
 mod env;
 mod exchange;
+mod lag;
 mod link;
 mod peer;
 mod platform;

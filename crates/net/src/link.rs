@@ -16,6 +16,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::exchange::{End, Outbox, exchange};
+use crate::lag::Lag;
 use crate::{Connection, Env, Frame, FrameKind};
 
 /// How often a server is pinged while it owes an answer or a notice is unconfirmed.
@@ -77,6 +78,9 @@ struct State {
     silent_since: Option<Instant>,
     /// Whether there was a sign of life in this ping interval.
     heard: bool,
+    lag: Lag,
+    /// Whether lag makes it gather small calls.
+    is_near: bool,
 }
 
 struct Down {
@@ -127,6 +131,14 @@ impl Link {
 
     pub fn silent_since(&self) -> Option<Instant> {
         self.state.lock().silent_since
+    }
+
+    pub fn lag(&self) -> Duration {
+        self.state.lock().lag.get()
+    }
+
+    pub fn set_near(&self) {
+        self.state.lock().is_near = true;
     }
 
     fn is_backed_up(&self) -> bool {
@@ -223,6 +235,8 @@ impl Link {
             let mut state = self.state.lock();
             state.down = None;
             state.silent_since = None;
+            state.lag = Lag::default();
+            self.outbox.set_gap(Duration::ZERO);
         }
         let mut end = self;
         // The connection is gone before any call fails, so that an unsent call stays unsent.
@@ -248,8 +262,11 @@ impl Link {
             sleep(PING_INTERVAL).await;
             let mut state = self.state.lock();
             missed = if std::mem::take(&mut state.heard) { 0 } else { missed + 1 };
-            if state.is_waiting() && !self.is_backed_up() {
-                drop(self.queue(&mut state, Frame::empty(FrameKind::Ping, 0)));
+            if state.is_waiting()
+                && !self.is_backed_up()
+                && let Ok(id) = self.queue(&mut state, Frame::empty(FrameKind::Ping, 0))
+            {
+                state.lag.handle_ping(id, Instant::now());
             }
         }
     }
@@ -283,6 +300,12 @@ impl End for &Link {
         let mut state = self.state.lock();
         state.silent_since = None;
         state.heard = true;
+        for pong in frames.iter().filter(|frame| frame.kind == FrameKind::Pong) {
+            state.lag.handle_pong(pong.id, Instant::now());
+            if state.is_near {
+                self.outbox.set_gap(state.lag.gap());
+            }
+        }
         let answers: Vec<_> = frames
             .into_iter()
             .filter(|frame| matches!(frame.kind, FrameKind::Reply | FrameKind::Failure))

@@ -115,6 +115,18 @@ impl Peer {
         self.lanes.lane(lane)
     }
 
+    /// Says that the server is in this region, so that any [`Peer::lag`] is congestion. While there
+    /// is some, small calls wait up to a tenth of a second for others to share their packet.
+    pub fn near(self) -> Peer {
+        self.link.set_near();
+        self
+    }
+
+    /// How long pings take to be answered, if they keep taking 10 ms or more. Otherwise zero.
+    pub fn lag(&self) -> Duration {
+        self.link.lag()
+    }
+
     /// The address that is dialed.
     pub fn address(&self) -> &str {
         &self.lanes.address

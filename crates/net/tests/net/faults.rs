@@ -125,3 +125,13 @@ async fn another_node_at_the_address_is_not_called() {
     assert_eq!(echo(&peers.node(NodeId(9), address)).await, Err(Failure::Unreachable));
     assert_eq!(echo(&peers.at(address)).await, Ok(()));
 }
+
+#[tokio::test]
+async fn a_slow_link_shows_as_lag_and_still_carries_every_call() {
+    let fixture = Fixture::new();
+    let (peer, _cut) = proxied(&fixture, Duration::from_millis(250)).await;
+    let peer = peer.near();
+    let _keeps_it_pinging = peer.call(&Wait(()));
+    eventually(async || echo(&peer).await.is_ok() && !peer.lag().is_zero()).await;
+    echo(&peer).await.unwrap();
+}
