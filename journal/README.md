@@ -33,6 +33,8 @@ the code as it was then, and most come from a busy machine.
 ## Clients and the network
 
 - [calls-over-tls](calls-over-tls.md): frames, pings and certificates
+- [threads-and-memory](threads-and-memory.md): where a call runs, on how many threads, and with which allocator
+- [overload](overload.md): twice the peak, and a network that is short of packets
 - [client-retries](client-retries.md): how long a client waits, and when it asks again
 - [many-clients](many-clients.md): what 40,000 clients cost in connections, memory and greetings
 - [detecting-close](detecting-close.md): how a mount knows that a close is the last

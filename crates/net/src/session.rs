@@ -28,8 +28,9 @@ const MAX_UNSENT_BYTES: usize = 32 << 20;
 /// A call this large gets its own task at once, since its handler will take a while.
 const INLINE_BYTES: usize = 64 << 10;
 
-/// After this many answers they are sent, and other tasks get a turn.
-const ANSWERS_IN_A_TURN: usize = 128;
+/// After this many answers they are sent, so that the caller can work on them meanwhile, and other
+/// tasks get a turn.
+const ANSWERS_IN_A_TURN: usize = 32;
 
 /// Answers calls until the connection fails or loses its `seat`, and lets those end that had begun.
 pub async fn converse(

@@ -1,0 +1,69 @@
+# Threads and memory
+
+## The problem
+
+At the baseline a lookup cost the servers 30 µs, of which the store took 1.4. The rest was messages and tasks. Every read in
+the primary waits to be confirmed, so each became a task of its own, with a charge to counters that all cores share.
+
+## A call stays on its connection's task
+
+Calls that came in one packet and wait for the same confirmation now cost one wake and one write (`net/src/session.rs`). The
+price is that one connection uses one core of a server, unless its calls are long.
+
+The first draft kept them in a `FuturesUnordered`. That wakes its own task whenever it has polled all that it holds, which
+with one call is every time, and tokio answers such a wake by waking another thread. So there is a small table of our own.
+This was seen in the sources, and not measured.
+
+Answers leave 32 at a time, so that the client works while the server does. On a busy machine, one run each, `lookup` gave
+606,000 a second with 128, 706,000 with 32, 651,000 with 16 and 729,000 with 8, which cost the most CPU.
+
+## How many threads, and which allocator
+
+A quiet virtual machine with 32 cores of an AMD EPYC: 16 for the servers and 12 for the load, data on tmpfs. **One run each**,
+of 2 or 3 seconds, so only large differences count: the first row was run twice. The variants were switches in a scratch
+build and were not kept. `main.toml` was at a tenth of its size. At 500,000 a second it filled the servers' cores in every row.
+
+| `main.toml` | closed loop | `stat` in the primary at 500,000, median and slowest 1%, ms |
+|---|---|---|
+| mimalloc as it comes, 6 threads a metadata node, 2 a storage node | 305,000 and 350,000 | 14.2, 96 and 7.8, 33 |
+| without huge pages | 313,000 | 14.6, 55 |
+| free memory kept for a minute | 324,000 | 8.0, 28 |
+| that, with 1 thread a storage node | 344,000 | 7.2, 45 |
+| … and 3 a metadata node | 352,000 | 8.6, 30 |
+| … 2 | 366,000 | 7.2, 21 |
+| … 1 | 383,000 | 8.4, 32 |
+| … 1, and 4 single-threaded runtimes that share out the connections | 367,000 | 4.4, 18 |
+| … 3, with time slices of 100 µs | 362,000 | 8.5, 27 |
+| … 3, with Reno in place of BBR | 349,000 | 7.3, 31 |
+| … 3, with storage nodes at nice 5 | 369,000 | 5.5, 21 |
+| … 3, with jemalloc | 319,000 | 13.1, 84 |
+| … 3, with jemalloc on huge pages | 358,000 | 9.2, 53 |
+
+| `lookup`, threads for each of 5 nodes | 1 | 2 | 3 | 4 | 1, and 3 runtimes |
+|---|---|---|---|---|---|
+| a second | 485,000 | 586,000 | 478,000 | 431,000 | 572,000 |
+| servers' µs each | 5.8 | 8.0 | 10.0 | 10.9 | 10.5 |
+
+**More threads than the load needs make each call dearer.** The guess is that tasks wander between cores, and that a reader's
+confirmation crosses from one to another and back. So a metadata node of a dev cluster gets a third of the threads that it
+had. On a machine of its own it still gets one for each core, since it must be able to use them all.
+
+**mimalloc stays, and keeps free memory for 30 seconds** instead of one. Its rows above are within the noise, but three
+profiles showed the kernel clearing huge pages for it: up to a fifth of a storage node's time. `MIMALLOC_PURGE_DELAY` overrides this.
+
+**A runtime for each core was not taken.** It had the shortest waits in a full machine, but no more throughput, and on another
+machine its unbatched lookups cost the same (126 µs against 124). A connection that is tied to a thread cannot leave a busy
+one. It would be worth another try together with a confirmer for each thread.
+
+## Not done
+
+- **Our own TLS records.** In `bench op read`, copies were 6% of the storage nodes' time and 17% of the client's, and at most
+  two thirds of the client's could go. That does not pay for putting cryptography into this repository.
+- **Calls without a timer each.** Timers were about 5% of a client.
+- **The relay** took 2 to 3% of all the cluster's CPU in `main.toml`, two thirds of it in the kernel.
+
+## What a lone call costs
+
+With 2,000 clients, each call in a packet of its own, and one thread a node, a lookup cost the servers 47 µs and the client 29
+on a busy machine. Over half is the kernel: a write on loopback also receives the packet and wakes its reader. No function of
+Tidewater had more than 2%. Only fewer packets can help much, which is why [reads ask a bare majority](confirming-reads.md).
