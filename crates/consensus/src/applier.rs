@@ -94,7 +94,11 @@ fn apply<M: Machine>(shared: &Shared<M>, items: &mut [Item<M>]) -> Result<Progre
     let (position, time) = (applied.position, applied.time);
     let dirty_bytes = state.dirty_bytes().saturating_sub(dirty_before);
     shared.clock.observe(time);
-    shown.standing.lock().follow(applied);
+    let mut standing = shown.standing.lock();
+    // Whoever is answered may tell a reader elsewhere, who then goes by this stance.
+    assert!(standing.stance.covers(position.index), "{group} has applied more than it has shown");
+    standing.follow(applied);
+    drop(standing);
     drop(guard);
     shown.raise_time(time);
     Ok(Progress { group, position, time, dirty_bytes, notices })

@@ -25,6 +25,14 @@ pub struct Stance {
     pub claim: Option<Claim>,
 }
 
+impl Stance {
+    /// Whether no reader who goes by this could miss the entry at `index`.
+    pub fn covers(&self, index: u64) -> bool {
+        self.last_index.is_none_or(|last| last >= index)
+            && self.claim.is_none_or(|claim| claim.commit >= index)
+    }
+}
+
 /// The word of a leader that has committed in its term.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {

@@ -5,6 +5,11 @@
 //! leader's term, and has its clock past that time on its disk. Any later leader needs the vote of
 //! one of them, and the envelope with that vote raises its clock.
 //!
+//! One change of members keeps that so, since the majorities before and after it meet. After two they
+//! need not, and the promise then rests on two habits: *every* write of the log stores the clock, and
+//! *every* envelope carries it. So whoever has logged a later change has a clock past the seal, on its
+//! disk too, and every later majority has one of those.
+//!
 //! A seal is true for good, whoever has heard of it. So it can be lost, repeated or stored.
 
 use serde::{Deserialize, Serialize};

@@ -1,11 +1,15 @@
 //! Confirmed reads are never stale.
 
-use tidewater_protocol::{Failure, NodeId};
+use std::collections::BTreeSet;
 
-use super::cluster::{Cluster, placement};
+use tidewater_protocol::NodeId;
+
+use super::cluster::{Cluster, TINY, placement};
 use super::script::{FIRST, poll};
 use crate::Limits;
+use crate::members::Members;
 use crate::message::Message;
+use crate::reads::{Claim, Stance, Standing};
 
 #[test]
 fn every_member_reads_the_last_write() {
@@ -49,24 +53,6 @@ fn a_deposed_leader_and_its_follower_do_not_answer_whatever_is_replayed_to_them(
     cluster.step();
     tape.into_iter().for_each(|parcel| cluster.deliver(parcel));
     pending.into_iter().for_each(|pending| assert!(cluster.answer(pending).is_err()));
-}
-
-#[test]
-fn answers_to_an_earlier_process_confirm_nothing() {
-    let mut cluster = Cluster::of(3);
-    let [_, follower] = cluster.cast();
-    cluster.tape = Some(Vec::new());
-    cluster.expect(follower, &[]);
-    let tape = cluster.tape.take().unwrap();
-    cluster.isolate(&[follower]);
-    cluster.write("new");
-
-    // The new process numbers its rounds from the start again.
-    cluster.start(follower);
-    let pending = cluster.confirm(follower, FIRST);
-    cluster.step();
-    tape.into_iter().for_each(|parcel| cluster.deliver(parcel));
-    assert_eq!(cluster.answer(pending), Err(Failure::NotLeader { hint: None }));
 }
 
 #[test]
@@ -127,4 +113,37 @@ fn a_voter_that_has_forgotten_an_entry_does_not_speak_for_its_log() {
     cluster.wait(|cluster| cluster.status(forgetful).proven);
     cluster.kill(leader);
     assert!(cluster.read(reader).is_err() && cluster.read(forgetful).is_err());
+}
+
+/// Most of the voters that the reader knows need not meet any majority of the leader's.
+#[test]
+fn a_claim_counts_only_among_the_voters_that_it_goes_by() {
+    let members = Members { index: 5, placement: placement(1, &[1, 2, 3], &[]) };
+    let standing = Standing { members, applied: 6, ..Standing::default() };
+    let needed = |members_index| {
+        let follower = Stance { term: Some(2), last_index: Some(9), claim: None };
+        let claim = Some(Claim { term: 2, members_index, commit: 9 });
+        let leader = Stance { claim, ..follower };
+        standing.needed_index([(NodeId(1), &leader), (NodeId(2), &follower)].into_iter())
+    };
+    assert_eq!([4, 5, 8].map(needed), [None, Some(9), None]);
+}
+
+#[test]
+fn readers_see_new_members_as_soon_as_the_entry_that_made_them() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4, 5]), 1, TINY);
+    let (wanted, mut seen) = (placement(2, &[1, 4, 5], &[2, 3]), Vec::new());
+    cluster.place(&wanted);
+    cluster.wait(|cluster| {
+        for id in cluster.ids() {
+            let standing = cluster.process(id).shared.group(FIRST).unwrap().standing.lock();
+            seen.push((standing.applied, standing.members.index));
+        }
+        (1..=5).all(|id| cluster.status(id).members == wanted)
+    });
+    let changes: BTreeSet<_> = seen.iter().map(|&(_, members_index)| members_index).collect();
+    assert_eq!(changes.len(), 5, "the founders, two who come and two who go");
+    for (applied, members_index) in seen {
+        assert_eq!(changes.range(..=applied).next_back(), Some(&members_index));
+    }
 }

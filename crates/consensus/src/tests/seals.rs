@@ -91,3 +91,45 @@ fn a_learner_shows_the_same_time_again_after_a_power_cut() {
         cluster.run(100);
     }
 }
+
+#[test]
+fn an_unproven_voter_upholds_no_seal() {
+    let mut cluster = Cluster::of(3);
+    let [leader, rebooted, away] = cluster.cast();
+    cluster.write("line");
+    cluster.kill(away);
+    // The leader must not hear that it is unproven, or the entry to prove it would hold the seal up.
+    cluster.filter = Some(is_about_a_seal);
+    cluster.cut_power(rebooted);
+    cluster.start(rebooted);
+    let time = cluster.shown_time(leader, FIRST).unwrap() + HOUR;
+    cluster.ask(leader, Request::Seal(time));
+    cluster.run(1000);
+    assert!(cluster.status(leader).seat.leading && !cluster.status(rebooted).proven);
+    assert!(cluster.shown_time(leader, FIRST) < Some(time));
+}
+
+#[test]
+fn a_seal_waits_until_its_index_is_committed() {
+    let mut cluster = Cluster::of(3);
+    let [leader] = cluster.cast();
+    let time = cluster.write("committed") + HOUR;
+    cluster.filter = Some(is_about_a_seal);
+    cluster.tape = Some(Vec::new());
+    let pending = cluster.propose(leader, FIRST, "in flight");
+    cluster.run(5);
+    cluster.ask(leader, Request::Seal(time));
+    cluster.run(100);
+    let tape = cluster.tape.take().unwrap();
+    let sent = || tape.iter().flat_map(|parcel| parcel.messages()).map(|(_, message)| message);
+    assert!(sent().any(|message| matches!(message, Message::Uphold { .. })));
+    assert!(!sent().any(|message| matches!(message, Message::Sealed(_))));
+
+    cluster.filter = None;
+    cluster.answer(pending).unwrap();
+    cluster.wait(|cluster| cluster.shown_time(leader, FIRST) >= Some(time));
+}
+
+fn is_about_a_seal(message: &Message) -> bool {
+    matches!(message, Message::Motion { .. } | Message::Uphold { .. } | Message::Sealed(_))
+}

@@ -135,3 +135,26 @@ async fn a_slow_link_shows_as_lag_and_still_carries_every_call() {
     eventually(async || echo(&peer).await.is_ok() && !peer.lag().is_zero()).await;
     echo(&peer).await.unwrap();
 }
+
+/// Confirming a read rests on this: an answer was made after its own call was sent.
+#[tokio::test]
+async fn a_reply_never_reaches_a_call_of_another_connection_or_process() {
+    let fixture = Fixture::new();
+    let (peer, cut) = proxied(&fixture, Duration::ZERO).await;
+    let lost = peer.call(&Queue(1));
+    fixture.until_waits(1).await;
+    cut.send_replace(true);
+    assert_eq!(lost.await, Err(Failure::Lost));
+    cut.send_replace(false);
+    eventually(async || echo(&peer).await.is_ok()).await;
+
+    // All are the same node to the server, and each numbers its calls from the start.
+    let (earlier, later) = (fixture.peer(&OTHER_NODE), fixture.peer(&OTHER_NODE));
+    let callers = [earlier.clone(), earlier.lane(1), later, peer];
+    let calls: Vec<_> = (2..).zip(&callers).map(|(n, peer)| (n, peer.call(&Queue(n)))).collect();
+    fixture.until_waits(1 + callers.len()).await;
+    for (number, call) in calls {
+        fixture.service.let_go.send_replace(number);
+        assert_eq!(call.await, Ok(number));
+    }
+}

@@ -43,6 +43,10 @@ test_call! {
     Wait(()) => (), Status
 }
 test_call! {
+    /// Returns its number, once that many have been let go.
+    Queue(u32) => u32, Tide
+}
+test_call! {
     /// Returns a payload of that many bytes.
     Fetch(usize) => (), Lookup
 }
@@ -55,6 +59,7 @@ test_call! {
 #[derive(Default)]
 struct Service {
     gate: watch::Sender<bool>,
+    let_go: watch::Sender<u32>,
     waits: AtomicUsize,
     notes: parking_lot::Mutex<Vec<u32>>,
 }
@@ -66,10 +71,17 @@ impl Service {
         Ok(())
     }
 
+    async fn queue(self: Arc<Self>, _: Context, Queue(number): Queue) -> Result<u32, Failure> {
+        self.waits.fetch_add(1, SeqCst);
+        self.let_go.subscribe().wait_for(|&count| count >= number).await.unwrap();
+        Ok(number)
+    }
+
     fn serve(self: &Arc<Self>, env: &Env, address: &str) -> std::io::Result<Server> {
         let (mut router, service) = (Router::new(), self.clone());
         router
             .on(self, Service::wait)
+            .on(self, Service::queue)
             .on_with(&(), async |(), context: Context, Echo(text)| {
                 Ok(((text, Role::clone(&context.role)), context.payload))
             })

@@ -371,8 +371,7 @@ fn a_million_entries_are_listed_in_bounded_memory() {
         names = set()
         for entry in os.scandir("a"):
             names.add(entry.name)
-            if len(names) % 4 == 0:
-                entry.stat()
+            entry.stat()
         assert names == {f"entry-{number}" for number in range(1_000_000)}
         "#,
     );
