@@ -12,6 +12,7 @@ the code as it was then, and most come from a busy machine.
 - [multi-raft-host](multi-raft-host.md): heartbeats, elections, reads and snapshots for 258 groups in one process
 - [confirming-reads](confirming-reads.md): one round for all groups, with a bare majority and no clock
 - [seals](seals.md): moving the time of idle shards without log entries
+- [no-majority](no-majority.md): when the other regions count the primary as unreachable
 - [old-disks](old-disks.md): how a voter that may have forgotten something is proven before it counts
 - [damaged-disks](damaged-disks.md): turning a damaged log or store into an old or empty one
 - [deciding-with-all-the-facts](deciding-with-all-the-facts.md): two-phase commit in which shards report, and only the coordinator judges

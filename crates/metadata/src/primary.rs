@@ -1,15 +1,19 @@
 //! Between the primary and the other regions: marks go in, and writes follow them.
+//!
+//! What comes back says which groups have a leader. A replica set in which none has one for long has
+//! lost its majority, and counts as unreachable however many of its nodes answer.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use tidewater_consensus::Seats;
 use tidewater_net::{Context, Peer};
-use tidewater_protocol::{Call, Failure, GroupId, RegionId, Time, call};
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tidewater_protocol::{Call, ClusterMap, Failure, GroupId, NodeId, RegionId, Time, call};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::node::Node;
 
@@ -18,23 +22,36 @@ const REPORT_PERIOD: Duration = Duration::from_millis(250);
 /// How many nodes of the primary each round of reports goes to. They take turns.
 const REPORTS_PER_ROUND: usize = 5;
 
-/// After this long without a word from any node of the primary, writes are refused unsent.
+/// After this long without word of a leader in a set, all its nodes are asked, out of turn.
+const WORRYING_SILENCE: Duration = Duration::from_millis(500);
+
+/// After this long, the writes that need that set are refused unsent. It outlasts an election.
 const MAX_SILENCE: Duration = Duration::from_millis(1500);
 
-/// Tells a node of the primary how far a region has got. The reply is every region's mark.
+/// Tells a node of the primary how far a region has got.
 #[derive(Serialize, Deserialize)]
 pub struct RegionMark(RegionId, Time);
-call!(RegionMark => Vec<Time>);
+call!(RegionMark => News);
+
+/// The reply to [`RegionMark`].
+#[derive(Serialize, Deserialize)]
+pub struct News {
+    /// Every region's mark.
+    marks: Vec<Time>,
+    /// The groups whose leader the node knows.
+    led: Vec<GroupId>,
+}
 
 /// What a node has heard from other regions.
 pub struct Regions {
     marks: Mutex<Vec<Time>>,
-    primary_heard: Mutex<Instant>,
+    /// For each set of the primary, when one of its groups was last said to have a leader.
+    led_at: Mutex<Vec<Instant>>,
 }
 
 impl Regions {
     pub fn new(count: usize) -> Regions {
-        Regions { marks: vec![Time::ZERO; count].into(), primary_heard: Instant::now().into() }
+        Regions { marks: vec![Time::ZERO; count].into(), led_at: Mutex::default() }
     }
 
     fn raise(&self, region: RegionId, mark: Time) {
@@ -54,22 +71,65 @@ impl Node {
 
     /// Sends a write from another region to the leader of `group`.
     pub async fn forward<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply, Failure> {
-        self.require_primary()?;
+        self.require_leaders([group])?;
         self.call_leader(group, call).await
     }
 
+    /// This region's mark waits for every shard. So whatever waits for the mark needs every set of
+    /// the primary, whichever shards it touches itself.
     pub fn require_primary(&self) -> Result<(), Failure> {
-        let silence = self.regions.primary_heard.lock().elapsed();
-        if silence < MAX_SILENCE { Ok(()) } else { Err(Failure::PrimaryUnreachable) }
+        let sets = self.map.read().sets(RegionId::PRIMARY).len();
+        self.require_leaders(self.shards.all().take(sets).map(GroupId::from))
+    }
+
+    /// Runs `work`, and stops waiting for it when the primary is lost.
+    pub async fn with_primary<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        self.require_primary()?;
+        let lost = async {
+            while self.require_primary().is_ok() {
+                sleep(REPORT_PERIOD).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = lost => Err(Failure::Lost),
+        }
+    }
+
+    /// Fails unless the sets that hold `groups` have lately had leaders.
+    fn require_leaders(&self, groups: impl IntoIterator<Item = GroupId>) -> Result<(), Failure> {
+        let (map, now) = (self.map(), Instant::now());
+        let led_at = self.led_at(&map);
+        let is_led = |group| now - led_at[map.set_of(group, RegionId::PRIMARY)] < MAX_SILENCE;
+        groups.into_iter().all(is_led).then_some(()).ok_or(Failure::PrimaryUnreachable)
+    }
+
+    /// A set that is new to this node has the benefit of the doubt.
+    fn led_at(&self, map: &ClusterMap) -> MutexGuard<'_, Vec<Instant>> {
+        let mut led_at = self.regions.led_at.lock();
+        led_at.resize_with(map.sets(RegionId::PRIMARY).len(), Instant::now);
+        led_at
     }
 
     pub async fn region_mark(
         self: Arc<Self>,
         _: Context,
         call: RegionMark,
-    ) -> Result<Vec<Time>, Failure> {
+    ) -> Result<News, Failure> {
         self.regions.raise(call.0, call.1);
-        Ok(self.marks())
+        let led = |seats: &Seats| -> Vec<_> {
+            seats.iter().filter_map(|(&group, seat)| seat.leader.and(Some(group))).collect()
+        };
+        // Bad news can wait for the next report, so that the first leader is heard of at once.
+        let mut seats = self.host.seats();
+        let any_led = seats.wait_for(|seats| seats.values().any(|seat| seat.leader.is_some()));
+        drop(timeout(REPORT_PERIOD, any_led).await);
+        let led = led(&seats.borrow());
+        Ok(News { marks: self.marks(), led })
     }
 
     /// Every node of the primary needs the mark, since its shards prune history only below it.
@@ -83,22 +143,35 @@ impl Node {
                 Some(()) = reports.next() => {}
                 _ = rounds.tick() => {
                     let peers = self.peers_in(RegionId::PRIMARY);
-                    for _ in 0..REPORTS_PER_ROUND.min(peers.len()) {
-                        next += 1;
-                        reports.push(self.report_to(peers[next % peers.len()].1.clone()));
+                    let (count, overdue) = (peers.len(), self.nodes_of_silent_sets());
+                    for (index, (node, peer)) in peers.into_iter().enumerate() {
+                        if (index + next) % count < REPORTS_PER_ROUND || overdue.contains(&node) {
+                            reports.push(self.report_to(peer));
+                        }
                     }
+                    next += REPORTS_PER_ROUND;
                 }
             }
         }
     }
 
+    fn nodes_of_silent_sets(&self) -> Vec<NodeId> {
+        let map = self.map();
+        let led_at = self.led_at(&map);
+        let sets = map.sets(RegionId::PRIMARY).iter().zip(led_at.iter());
+        let silent = sets.filter(|(_, led_at)| led_at.elapsed() >= WORRYING_SILENCE);
+        silent.flat_map(|(set, _)| set).copied().collect()
+    }
+
     async fn report_to(&self, peer: Peer) {
         let report = RegionMark(self.region, self.tide.borrow().mark());
-        if let Ok(Ok(marks)) = timeout(MAX_SILENCE, peer.call(&report)).await {
-            *self.regions.primary_heard.lock() = Instant::now();
+        if let Ok(Ok(News { marks, led })) = timeout(MAX_SILENCE, peer.call(&report)).await {
             (0..=u8::MAX)
                 .zip(marks)
                 .for_each(|(region, mark)| self.regions.raise(RegionId(region), mark));
+            let (map, now) = (self.map(), Instant::now());
+            let mut led_at = self.led_at(&map);
+            led.into_iter().for_each(|group| led_at[map.set_of(group, RegionId::PRIMARY)] = now);
         }
     }
 }

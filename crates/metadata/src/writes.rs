@@ -32,9 +32,11 @@ impl Node {
         }
         let group = request.op.group(self.shards);
         if !self.is_primary() {
-            let outcome = self.forward(group, &request).await?;
-            self.until_visible(outcome.time).await?;
-            return Ok(outcome);
+            let written = async {
+                let outcome = self.call_leader(group, &request).await?;
+                self.until_visible(outcome.time).await.map(|()| outcome)
+            };
+            return self.with_primary(written).await;
         }
 
         // Its outcome would be kept for as long as the client cared to say. An honest client gets

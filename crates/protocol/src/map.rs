@@ -83,12 +83,15 @@ impl ClusterMap {
     /// The coordinator and the registry share the first set with shard 0. So whenever a majority of
     /// each shard survives, a majority of each of them does too.
     pub fn replicas(&self, group: GroupId, region: RegionId) -> &[NodeId] {
-        let sets = self.sets(region);
-        let index = match group {
-            GroupId::Shard(shard) => usize::from(shard.0) % sets.len().max(1),
+        self.sets(region).get(self.set_of(group, region)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Which of the sets of `region` holds `group`.
+    pub fn set_of(&self, group: GroupId, region: RegionId) -> usize {
+        match group {
+            GroupId::Shard(shard) => usize::from(shard.0) % self.sets(region).len().max(1),
             GroupId::Coordinator | GroupId::Registry => 0,
-        };
-        sets.get(index).map_or(&[], Vec::as_slice)
+        }
     }
 
     /// The nodes of one kind in `region`.

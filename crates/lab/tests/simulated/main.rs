@@ -8,6 +8,7 @@ mod disks;
 mod failover;
 mod hostile;
 mod many_sets;
+mod no_majority;
 mod old_regions;
 mod one_client;
 mod paths;
