@@ -73,8 +73,30 @@ voter of the primary has heard everyone, so a slow set does not mistake a quick 
 The price: a first founding needs the storage nodes and the other regions up too, and a set that is restarted in the very moment of it
 may need the operator's word. A cluster of one set and one region that has never stored a block has no witness, and still begins again.
 
+## A survey among those who know that they have lost something
+
+An audit rolled back all three disks of the primary and left the high-water marks, which proved the rollback. The survey heard everyone, took the
+best of three old logs, and served 1 file where the other region had 21. `check` found nothing, since each tree was whole.
+
+A survey finds every committed entry only if each majority has a voter that has lost nothing. Nobody can know that, but a voter often knows
+the opposite: its mark is ahead of its log, its log is gone or no longer reaches its state, or whole frames follow a
+damaged one. (That last we added when flipped bits and a reboot still got past the first version: they had passed for a torn write.) So a survey now waits for an operator
+while a majority of the voters know of a loss. The knowledge is stored, or a second restart would launder it, and it ends when the log has
+reached its floor on the disk. A process that dies between its first write and raising the mark looks rolled back, and is not counted.
+
+The price: two emptied voters of three used to recover from the third by themselves, and a test asked for that. They were right only if the third
+happened to have everything, which that test had arranged. It now asks for the wait, and for the same recovery after one `vouch`. The simulator
+never harms more than a minority before they have caught up, so it should never meet the wait.
+
+After `vouch`, a learner may hold entries that the primary has given up. Each node's status has an outline of its logs, and a learner has
+*diverged* if no voter has the entry that it applied last. The voters are asked again before that is believed, since a learner that answers later may
+just be newer. Comparing indexes alone would stop working once the primary had written as much again. A vouched voter also skips a million terms,
+so that a new entry cannot have the term and index of a lost one.
+
 ## What is not covered
 
+- A majority that is rolled back *and* rebooted knows nothing of it, nor does one whose logs are damaged only in their last write. It skips no terms, so in theory a learner's divergence can then be hidden.
+- A diverged learner is only reported. It goes on serving its old tree until it is emptied or is sent a snapshot.
 - If every voter of some past membership comes back with a disk from that time, they form a group of their own.
   Nothing that they can see tells them otherwise.
 - A survey does not ask a voter that has been removed. In theory one that does not know of its removal could win

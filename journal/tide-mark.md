@@ -45,6 +45,10 @@ We thought of taking the mark from any one node that has one. But that node may 
 and if one of those then dies and the other reboots with an old disk, nobody who is heard knows of it. The price of refusing that: a
 region that is cut off, with one learner dead and another rebooted, says "retry" until one of the two is mended or an operator vouches.
 
+A later audit rebooted such a region with two old disks and an empty one, and got "not found": the empty node had counted as heard. Two old disks and
+an empty one look exactly like two whole disks and an empty one, so reads cannot go on in the one case and not in the other. Both now say "retry"
+until the primary is back or an operator vouches, and so does a third disk that knows that it is damaged.
+
 What is left cannot be told from a power cut: the primary is silent, and every node that knew of a write has rebooted with a disk that
 does not show it. (A disk shows it within 200 ms, or at once if most of the set's disks are current.) `simulated/old_regions.rs` has the rest.
 

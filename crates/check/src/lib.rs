@@ -57,5 +57,9 @@ async fn pass(client: &Client, depth: Depth) -> Result<Findings> {
     let tree = rows::read(client).await?;
     let mut findings = tree.findings();
     blocks::visit(client, &tree, depth, &mut findings).await?;
+    let status = client.status().await?;
+    let diverged = status.diverged.keys().map(|id| &status.map.nodes[id]);
+    let here = diverged.filter(|node| node.region == client.region());
+    findings.problems.extend(here.map(|node| Problem::Diverged { node: node.name.clone() }));
     Ok(findings)
 }

@@ -24,6 +24,8 @@ pub enum Problem {
     Unlisted { file: FileId },
     #[error("the bytes of {path} do not match their checksum")]
     Garbled { path: String },
+    #[error("{node} has applied writes that the primary has lost, so their trees differ")]
+    Diverged { node: String },
     #[error("span {span} of file {file}, in volume {volume}: {damage}")]
     Span { file: FileId, span: usize, volume: VolumeId, damage: Damage },
 }
@@ -56,6 +58,7 @@ impl Problem {
             Problem::Disagreement { .. } => "coordinator-disagrees",
             Problem::BadRecord { .. } => "bad-record",
             Problem::Unlisted { .. } => "unlisted-file",
+            Problem::Diverged { .. } => "diverged-node",
             Problem::Garbled { .. } => "garbled-file",
             Problem::Span { damage: Damage::NoSite | Damage::Missing(_), .. } => "missing-block",
             Problem::Span { damage: Damage::Damaged(_), .. } => "damaged-block",

@@ -75,6 +75,8 @@ struct MetaNode<'a> {
     leading: usize,
     /// Replicas that it should have, and lacks or has yet to catch up.
     unproven: usize,
+    /// Replicas that have applied writes which the primary has lost.
+    diverged: usize,
 }
 
 impl Status {
@@ -161,12 +163,14 @@ impl MetaNode<'_> {
             replicas: replicas.len(),
             leading: replicas.iter().filter(|replica| replica.leader == Some(id)).count(),
             unproven: said.map_or(0, |said| said.catching_up(id, &status.map).len()),
+            diverged: status.diverged.get(&id).map_or(0, Vec::len),
         }
     }
 
     fn row(&self) -> [String; 4] {
         let state = match self {
             MetaNode { answers: false, .. } => "no answer",
+            MetaNode { diverged: 1.., .. } => "DIVERGED",
             MetaNode { unproven: 1.., .. } => "catching up",
             _ => "up",
         };

@@ -46,6 +46,7 @@ mod client;
 mod clock;
 mod connect;
 pub mod contents;
+mod divergence;
 mod error;
 mod list;
 mod path;

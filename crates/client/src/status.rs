@@ -11,6 +11,7 @@ use tidewater_protocol::volume::{Health, RegionHealth};
 use tidewater_protocol::{ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardId, Time};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::divergence::{Statuses, find_diverged};
 use crate::{Client, Error, Result};
 
 /// Enough to connect to a node on another continent and ask it.
@@ -25,6 +26,9 @@ pub struct ClusterStatus {
     pub map: Arc<ClusterMap>,
     /// The metadata nodes of all regions, without those that did not answer.
     pub nodes: BTreeMap<NodeId, NodeStatus>,
+    /// The nodes outside the primary that have applied what the primary no longer has, and in which
+    /// groups. It has been rolled back, so their trees differ from its own.
+    pub diverged: BTreeMap<NodeId, Vec<GroupId>>,
     /// The storage of each region. Empty if the registry did not answer.
     pub storage: Vec<RegionHealth>,
 }
@@ -40,18 +44,30 @@ impl Client {
     pub async fn status(&self) -> Result<ClusterStatus> {
         let (map, patience) = (self.map(), PATIENCE.min(self.timeout));
         let metadata = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
-        let asked = join_all(metadata.map(|(&id, node)| {
-            let answer = timeout(patience, self.peers().node(id, &node.address).call(&Status));
-            async move { Some((id, answer.await.ok()?.ok()?)) }
-        }));
+        let asked = self.ask_status(&map, metadata.map(|(&id, _)| id));
         let impatient = self.with_timeout(patience);
         let health = impatient.call_replica(GroupId::Registry, &Health);
-        let (answers, health) = tokio::join!(asked, health);
-        let nodes: BTreeMap<_, _> = answers.into_iter().flatten().collect();
+        let (nodes, health) = tokio::join!(asked, health);
         if nodes.is_empty() {
             return Err(Error::RetryLater(Failure::Unreachable));
         }
-        Ok(ClusterStatus { map, nodes, storage: health.unwrap_or_default() })
+        let mut diverged = find_diverged(&map, &nodes, &nodes);
+        if !diverged.is_empty() {
+            // A learner that answered later than the voters may simply have had more time.
+            let is_primary = |id: &NodeId| map.nodes[id].region == RegionId::PRIMARY;
+            let later = self.ask_status(&map, nodes.keys().copied().filter(is_primary)).await;
+            diverged = find_diverged(&map, &nodes, &later);
+        }
+        Ok(ClusterStatus { map, nodes, diverged, storage: health.unwrap_or_default() })
+    }
+
+    async fn ask_status(&self, map: &ClusterMap, nodes: impl Iterator<Item = NodeId>) -> Statuses {
+        let asked = nodes.map(|id| {
+            let answer = self.peers().node(id, &map.nodes[&id].address).call(&Status);
+            let answer = timeout(PATIENCE.min(self.timeout), answer);
+            async move { Some((id, answer.await.ok()?.ok()?)) }
+        });
+        join_all(asked).await.into_iter().flatten().collect()
     }
 
     /// Like [`Client::sync`], and also waits until the contents of the files that the primary had

@@ -61,6 +61,8 @@ pub struct Recovered {
     pub header: Option<Bytes>,
     /// Each group's record.
     pub records: Vec<(GroupId, Bytes)>,
+    /// Whether it found traces of later writes, which damage has made useless.
+    pub is_cut_short: bool,
 }
 
 /// Keeps the entries of many groups, a record for each group, and one header.

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
+use tidewater_protocol::node::Outline;
 use tidewater_protocol::{Failure, GroupId, NodeId, ShardCount, ShardId, Time};
 use tidewater_store::{Fault, Overlay, State};
 use tokio::sync::watch;
@@ -43,6 +44,8 @@ pub struct Seat {
     pub leading: bool,
     /// Whether it is a voter, and not a learner.
     pub voter: bool,
+    /// Whether it knows that its disk has lost writes, and has yet to get them back.
+    pub has_lost: bool,
 }
 
 /// The groups that a node holds a state of.
@@ -65,6 +68,8 @@ pub struct Status {
     pub applied: u64,
     /// The log time of that entry.
     pub time: Time,
+    /// Which entries its log has.
+    pub log: Outline,
     /// How many entries its log holds.
     pub log_entries: u64,
 }

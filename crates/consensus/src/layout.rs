@@ -37,6 +37,8 @@ pub struct Header {
     /// The nonce of the last process that could not be sure of this log. A proof lasts for one
     /// lineage, so starting a new one makes every replica unproven.
     pub lineage: u64,
+    /// The nonce of the last process that *knew* that this log had lost writes, or zero.
+    pub loss: u64,
     /// The node's clock, which is past every time that it has helped to seal.
     pub clock: Time,
     /// The latest seals of the groups in which it is a learner.
@@ -53,6 +55,10 @@ pub struct Record {
     pub terms: Vec<Position>,
     pub last_index: u64,
     pub proof: Option<Proof>,
+    /// The header's `loss` when this was written, and whether the replica had yet to make up for
+    /// that or any other.
+    pub loss: u64,
+    pub has_lost: bool,
 }
 
 impl Record {

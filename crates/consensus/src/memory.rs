@@ -130,7 +130,7 @@ impl Log for Tenant {
     fn recover(&self) -> Result<Recovered, Fault> {
         let Image { header, logs, .. } = &self.lock().image;
         let records = logs.iter().map(|(&group, (record, _))| (group, record.clone()));
-        Ok(Recovered { header: header.clone(), records: records.collect() })
+        Ok(Recovered { header: header.clone(), records: records.collect(), is_cut_short: false })
     }
 
     fn read(&self, group: GroupId, indexes: Range<u64>, max: usize) -> Result<Vec<Entry>, Fault> {

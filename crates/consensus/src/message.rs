@@ -95,6 +95,8 @@ pub struct Report {
     /// The voters of a change in its log that it does not know to be committed.
     pub proposed_voters: Vec<NodeId>,
     pub leading: bool,
+    /// Whether it knows that its log lacks what it once held.
+    pub has_lost: bool,
 }
 
 /// A piece of a snapshot.

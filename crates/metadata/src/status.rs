@@ -65,6 +65,7 @@ impl Node {
                 voters: status.members.voters.into_iter().collect(),
                 proven: status.caught_up,
                 time: status.time,
+                log: status.log,
                 pending: pending as u32,
                 backlog_bytes,
                 uncopied,

@@ -88,6 +88,8 @@ pub struct ReplicaStatus {
     pub proven: bool,
     /// Its log time.
     pub time: Time,
+    /// Which entries it has.
+    pub log: Outline,
     /// A shard's intents, or the coordinator's transactions that are decided and not yet settled.
     pub pending: u32,
     /// For each region, the bytes of this shard's files that have yet to be copied there.
@@ -95,6 +97,27 @@ pub struct ReplicaStatus {
     /// The numbers of this shard's chores from the first that the node's region may still have to
     /// copy, up to the one that comes next.
     pub uncopied: Range<u64>,
+}
+
+/// Enough of a log to tell whether it goes with another. Each entry is named by its term and index.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// The last entry that was cut, then the first of each later term.
+    pub terms: Vec<(u64, u64)>,
+    /// Its last entry.
+    pub last: (u64, u64),
+    /// The last that it has applied.
+    pub applied: (u64, u64),
+}
+
+impl Outline {
+    /// Whether the log has that entry, or may have had it before it was cut.
+    pub fn may_hold(&self, (term, index): (u64, u64)) -> bool {
+        match self.terms.iter().rfind(|&&(_, first)| first <= index) {
+            Some(&(own_term, _)) => own_term == term && index <= self.last.1,
+            None => self.terms.first().is_some_and(|&(cut_term, _)| term <= cut_term),
+        }
+    }
 }
 
 /// Replaces the map, if this one's version is the next. It is routed like a

@@ -136,7 +136,8 @@ impl Remove {
 /// Swear that a metadata node's disk is not old, so that it votes without hearing from every other voter
 ///
 /// After a power cut of a majority, the voters wait to hear from all of the others. If one is gone for
-/// good, vouch for the rest. If a disk was in truth rolled back, saved files may be lost.
+/// good, vouch for the rest. If a disk was in truth rolled back, saved files may be lost. A majority that
+/// knows that it has lost writes waits too, and vouching for it gives those writes up.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin vouch m1 m2")]
 pub struct Vouch {

@@ -26,11 +26,17 @@ impl<M: Machine> Node<M> {
         let recovered = disks.log.recover()?;
         let old: Option<Header> = recovered.header.as_deref().map(layout::decode).transpose()?;
         let lineage = old.as_ref().filter(|old| is_whole(old, disks)).map(|old| old.lineage);
-        tracing::info!(log_is_whole = lineage.is_some(), "recovering the replicas");
+        let has_lost = match &old {
+            Some(_) if lineage.is_some() => false,
+            Some(old) => recovered.is_cut_short || is_rolled_back(old, disks),
+            None => !config.may_found || disks.high_water.get().is_some(),
+        };
+        tracing::info!(log_is_whole = lineage.is_some(), has_lost, "recovering the replicas");
+        let loss = if has_lost { boot } else { old.as_ref().map_or(0, |old| old.loss) };
         let (clock, seals) = old.map(|old| (old.clock, old.seals)).unwrap_or_default();
         shared.clock.observe(clock);
         let (mark, lineage) = (Mark { boot, writes: 0 }, lineage.unwrap_or(boot));
-        let mut header = Header { mark, lineage, clock, seals };
+        let mut header = Header { mark, lineage, loss, clock, seals };
         // This also syncs what a killed process wrote last, which is about to be relied on.
         let write = LogWrite { header: codec::encode(&header).into(), groups: Vec::new() };
         Job::WriteLog(write, header.mark).run(disks)?;
@@ -67,8 +73,18 @@ impl<M: Machine> Node<M> {
 
 /// Whether the log holds all that this node has ever acted on.
 fn is_whole(header: &Header, disks: &Disks) -> bool {
-    let reached = |mark: Mark| header.mark.boot == mark.boot && header.mark.writes >= mark.writes;
-    disks.high_water.get().is_some_and(reached)
+    disks.high_water.get().is_some_and(|mark| reaches(header, mark))
+}
+
+/// Whether the log is known not to. A process that died between its first write and raising the mark
+/// has left that of the process before, and has lost nothing.
+fn is_rolled_back(header: &Header, disks: &Disks) -> bool {
+    let may_be_later = |mark: Mark| header.mark.boot != mark.boot && header.mark.writes == 0;
+    disks.high_water.get().is_some_and(|mark| !reaches(header, mark) && !may_be_later(mark))
+}
+
+fn reaches(header: &Header, mark: Mark) -> bool {
+    header.mark.boot == mark.boot && header.mark.writes >= mark.writes
 }
 
 fn remains_in_store(config: &Config, disks: &Disks) -> Result<BTreeMap<GroupId, Remains>, Fault> {

@@ -239,7 +239,7 @@ impl<M: Machine> Node<M> {
         }
         let groups = take(&mut schedule.unwritten);
         let writes =
-            groups.iter().filter_map(|group| Some(self.replicas.get_mut(group)?.take_write()));
+            groups.iter().filter_map(|group| Some(self.replicas.get_mut(group)?.take_write(cx)));
         (schedule.write_pulses, schedule.admitted_bytes) = (0, 0);
         schedule.header.mark.writes += 1;
         let header = codec::encode(&schedule.header).into();

@@ -19,7 +19,7 @@ use crate::Disks;
 pub use log::{FileLog, Ring};
 
 /// The version of all that a data directory holds.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]

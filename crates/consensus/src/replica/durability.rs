@@ -39,6 +39,8 @@ pub struct Durability {
 
 struct Writing {
     last: Position,
+    /// Whether the log has all that it may have lost, once this is written.
+    is_whole: bool,
     held: Vec<(NodeId, Message)>,
 }
 
@@ -103,8 +105,9 @@ impl<M: Machine> Replica<M> {
             || (given_commit < self.committed_index() && !self.is_voter())
     }
 
-    pub fn take_write(&mut self) -> GroupWrite {
+    pub fn take_write(&mut self, cx: &Context<M>) -> GroupWrite {
         let (ballot, commit, last) = (self.ballot(), self.committed_index(), self.tail().last());
+        let is_whole = !self.is_unsure();
         let record = Record {
             term: ballot.term,
             vote: ballot.vote,
@@ -112,18 +115,21 @@ impl<M: Machine> Replica<M> {
             terms: self.tail().terms().to_vec(),
             last_index: last.index,
             proof: self.proof,
+            loss: cx.loss,
+            has_lost: self.has_lost && !is_whole,
         };
         let durability = &mut self.durability;
         (durability.given, durability.given_commit) = (ballot, commit);
         (durability.is_record_stale, self.is_due_a_write) = (false, false);
-        durability.writing = Some(Writing { last, held: take(&mut durability.held) });
+        durability.writing = Some(Writing { last, is_whole, held: take(&mut durability.held) });
         let (clear, entries) = self.raft.mut_store().take_unwritten();
         let (first_index, record) = (self.tail().cut().index + 1, codec::encode(&record).into());
         GroupWrite { group: self.group, clear, entries, first_index, record }
     }
 
     pub fn handle_written(&mut self, cx: &mut Context<M>) {
-        let Some(Writing { last, held }) = self.durability.writing.take() else { return };
+        let Some(Writing { last, is_whole, held }) = self.durability.writing.take() else { return };
+        self.has_lost &= !is_whole;
         self.durability.synced_term = self.durability.given.term;
         self.durability.synced_commit = self.durability.given_commit;
         for (to, message) in held {

@@ -23,6 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raft::{Raft, StateRole};
+use tidewater_protocol::node::Outline;
 use tidewater_protocol::{GroupId, NodeId};
 
 pub use context::Context;
@@ -33,7 +34,7 @@ pub use seal::Seal;
 use crate::group::Group;
 use crate::layout::{Checkpoint, Proof};
 use crate::members::Part;
-use crate::message::{Message, Report};
+use crate::message::{Message, Position, Report};
 use crate::reads::{Claim, Stance};
 use crate::{Machine, Placement, Seat, Status};
 
@@ -57,6 +58,8 @@ pub struct Replica<M: Machine> {
 
     /// Nothing while the replica is unproven.
     proof: Option<Proof>,
+    /// Whether it *knows* that it has lost writes, and does not yet have them on its disk again.
+    has_lost: bool,
     /// What others have said of their logs, while it is unproven or behind its floor.
     reports: BTreeMap<NodeId, Report>,
 
@@ -134,11 +137,18 @@ impl<M: Machine> Replica<M> {
             seat: self.seat()?,
             members: self.durable_members().clone(),
             proven: self.proof.is_some(),
-            caught_up: !self.is_unsure() && self.download.is_none(),
+            caught_up: !self.is_unsure() && !self.has_lost && self.download.is_none(),
             applied: self.applied_index(),
             time: self.state.applied.time,
+            log: self.outline(),
             log_entries: self.tail().last().index - self.tail().cut().index,
         })
+    }
+
+    fn outline(&self) -> Outline {
+        let pair = |at: &Position| (at.term, at.index);
+        let (terms, last) = (self.tail().terms().iter().map(pair).collect(), self.tail().last());
+        Outline { terms, last: pair(&last), applied: pair(&self.state.applied.position) }
     }
 
     /// The members, unless the replica is blank.
@@ -149,7 +159,8 @@ impl<M: Machine> Replica<M> {
     fn seat(&self) -> Option<Seat> {
         self.held_members()?;
         let (term, leader) = (self.raft.term, self.leader());
-        Some(Seat { term, leader, leading: self.is_established(), voter: self.is_voter() })
+        let (leading, voter) = (self.is_established(), self.is_voter());
+        Some(Seat { term, leader, leading, voter, has_lost: self.has_lost })
     }
 
     fn show_seat(&mut self, cx: &Context<M>) {

@@ -7,8 +7,10 @@
 //! * an entry with its boot nonce. That was committed without it, so the leader was current after the
 //!   boot, and the log up to there has all that the replica can have acknowledged;
 //! * a *survey* of every other voter. It then sits out the highest term heard, and helps to elect no
-//!   log that is behind the best heard. Founding a group is a survey among empty logs, which
-//!   takes the server's leave, since voters that have all lost their disks look the same;
+//!   log that is behind the best heard. That is the best there ever was only if every majority has
+//!   a voter that has lost nothing, so the survey waits while a majority *know* that they have.
+//!   Founding a group is a survey among empty logs, which takes the server's leave, since voters
+//!   that have all lost their disks look the same;
 //! * or an operator's word, which ends a survey early.
 
 use std::collections::BTreeSet;
@@ -25,6 +27,9 @@ use crate::message::{Message, Payload, Position, Report};
 
 /// How often a survey is repeated while its floor stands in the way of an election.
 const RESURVEY_PULSES: u64 = 10;
+
+/// More terms than any lost stretch of a log has had.
+const SKIPPED_TERMS: u64 = 1 << 20;
 
 impl<M: Machine> Replica<M> {
     pub(super) fn may_vote_for(&self, last: Position) -> bool {
@@ -82,7 +87,19 @@ impl<M: Machine> Replica<M> {
             tracing::warn!(group = %self.group, "proven on the operator's word");
             self.reports.retain(|&node, _| cx.links.is_in_touch(node));
             self.accept_reports(cx);
+            if self.has_lost && self.proof.is_some() && self.leader().is_none() {
+                self.give_up_loss(cx);
+            }
         }
+    }
+
+    /// A learner may still hold the lost entries. If their terms were used again, it would take new
+    /// entries for those, and nobody could tell that it had diverged.
+    fn give_up_loss(&mut self, cx: &mut Context<M>) {
+        let skipped = SKIPPED_TERMS + cx.jitter(self.group, SKIPPED_TERMS);
+        self.raft.become_follower(self.raft.term + skipped, raft::INVALID_ID);
+        self.collect(cx);
+        self.has_lost = false;
     }
 
     /// Whether it is unproven, or behind its floor.
@@ -103,7 +120,8 @@ impl<M: Machine> Replica<M> {
         }
         let (term, last, members) =
             (self.raft.term, self.tail().last(), self.state.applied.members.clone());
-        Some(Report { term, last, members, proposed_voters, leading: self.is_established() })
+        let (leading, has_lost) = (self.is_established(), self.has_lost);
+        Some(Report { term, last, members, proposed_voters, leading, has_lost })
     }
 
     /// An old disk also has old members. But a later change was logged by most of the voters before
@@ -131,14 +149,26 @@ impl<M: Machine> Replica<M> {
 
     fn conclude_survey(&mut self, cx: &mut Context<M>) {
         let knows_voters = !self.newest_members().placement.voters.is_empty();
-        if knows_voters && self.witnesses().iter().all(|node| self.reports.contains_key(node)) {
+        let has_heard_all = self.witnesses().iter().all(|node| self.reports.contains_key(node));
+        if knows_voters && has_heard_all && (self.finds_no_past() || !self.most_have_lost()) {
             self.accept_reports(cx);
         }
     }
 
+    /// Whether an entry may have been committed by voters that have all lost it.
+    fn most_have_lost(&self) -> bool {
+        self.newest_members().placement.has_majority(|voter| match voter == self.me() {
+            true => self.has_lost,
+            false => self.reports.get(&voter).is_some_and(|report| report.has_lost),
+        })
+    }
+
+    fn finds_no_past(&self) -> bool {
+        self.reports.values().map(|it| it.last).fold(self.tail().last(), Ord::max) <= FOUNDING
+    }
+
     fn accept_reports(&mut self, cx: &mut Context<M>) {
-        let best = self.reports.values().map(|it| it.last).fold(self.tail().last(), Ord::max);
-        if best <= FOUNDING && !cx.may_found {
+        if self.finds_no_past() && !cx.may_found {
             return;
         }
         if self.proof.is_none() {

@@ -11,7 +11,7 @@ use super::durability::Durability;
 use super::tail::Tail;
 use super::{Context, Replica};
 use crate::applier::Batch;
-use crate::layout::{Checkpoint, Record, state_keys};
+use crate::layout::{Checkpoint, FOUNDING, Record, state_keys};
 use crate::message::{Payload, Position};
 use crate::{Log, Machine};
 
@@ -41,6 +41,8 @@ impl<M: Machine> Replica<M> {
         let applied = checkpoint.applied.position;
         let tail = read_tail(log, group, &record, applied)?;
         let proof = record.proof.filter(|proof| proof.lineage == cx.lineage && tail.is_some());
+        let had_a_log = !record.terms.is_empty() || applied > FOUNDING;
+        let has_lost = record.has_lost || record.loss != cx.loss || (had_a_log && tail.is_none());
         let tail = tail.unwrap_or_else(|| Tail::after(applied));
         let stamps = tail.recent_from(applied.index + 1).filter_map(|e| Payload::stamp(&e.data));
         cx.shared.clock.observe(stamps.fold(checkpoint.applied.time, Ord::max));
@@ -52,7 +54,7 @@ impl<M: Machine> Replica<M> {
         let Record { term, vote, commit, .. } = record;
         let hard = HardState { term, vote, commit, ..Default::default() };
         let mut replica = Replica::new(cx, group, hard, tail, checkpoint);
-        replica.proof = proof;
+        (replica.proof, replica.has_lost) = (proof, has_lost);
         replica.last_generation = generations.into_iter().fold(in_use, Ord::max);
         replica.load(cx)?;
         let mut batch = Batch::new(cx.shared.clone());
@@ -85,6 +87,7 @@ impl<M: Machine> Replica<M> {
             shown: cx.shared.add_group(group),
             shown_seat: None,
             proof: None,
+            has_lost: cx.loss != 0,
             reports: BTreeMap::new(),
             reign: None,
             everywhere: 0,

@@ -3,9 +3,11 @@
 use tidewater_protocol::{Failure, NodeId};
 
 use super::cluster::{Cluster, TINY, placement};
-use super::script::FIRST;
+use super::script::{FIRST, LONG_MS};
 use crate::Placement;
 use crate::memory::Image;
+use crate::message::Message;
+use crate::node::Request;
 
 /// Starts the nodes that are new, and waits until all of `wanted` go by it.
 fn move_to(cluster: &mut Cluster, wanted: &Placement) {
@@ -100,7 +102,7 @@ fn an_emptied_founder_does_not_found_the_group_again_with_those_who_left() {
 }
 
 #[test]
-fn later_members_that_have_lost_their_disks_recover_from_the_one_that_has_not() {
+fn later_members_that_have_lost_their_disks_recover_from_the_third_on_the_operators_word() {
     let mut cluster = Cluster::of(1);
     move_to(&mut cluster, &placement(2, &[2, 3, 4], &[]));
     cluster.kill(1);
@@ -108,6 +110,17 @@ fn later_members_that_have_lost_their_disks_recover_from_the_one_that_has_not() 
     cluster.catch_up(2);
     (3..=4).for_each(|id| cluster.server(id).disks.restore(Image::default()));
     (2..=4).for_each(|id| cluster.start(id));
+    // They find each other, and so find that they may have been a majority with more than node 2 has.
+    cluster.tape = Some(Vec::new());
+    cluster.run(LONG_MS);
+    let tape = cluster.tape.take().unwrap();
+    for route in [(3, 4), (4, 3)] {
+        let parcels = tape.iter().filter(|parcel| (parcel.from, parcel.to) == route);
+        let mut sent = parcels.flat_map(|parcel| parcel.messages());
+        assert!(sent.any(|(_, message)| matches!(message, Message::Report(_))));
+    }
+    cluster.expect_no_service(&[2]);
+    cluster.ask(3, Request::Vouch);
     cluster.catch_up(4);
     assert_eq!(cluster.held(4, FIRST).unwrap(), ["precious"]);
 }

@@ -291,3 +291,52 @@ fn a_learner_applies_again_after_a_power_cut_all_that_it_had_applied() {
         assert_eq!(cluster.held(4, FIRST).unwrap().len(), count);
     }
 }
+
+#[test]
+fn a_majority_that_knows_of_its_losses_waits_for_an_operator() {
+    for (voters, harmed) in [(1, 1), (3, 2), (3, 3), (5, 3)] {
+        for harm in [Harm::OldDisk, Harm::NoLog] {
+            println!("{harmed} of {voters} voters, {harm:?}");
+            let mut cluster = Cluster::of(voters);
+            cluster.write("old");
+            cluster.run(1000);
+            let old: Vec<_> = (1..=harmed).map(|id| cluster.server(id).disks.image()).collect();
+            // This leaves no line for the witness to miss, which the voters cannot know.
+            (1..=voters).for_each(|id| cluster.start(id));
+            cluster.run(2000);
+            for (id, old) in (1..).zip(old) {
+                match harm {
+                    Harm::NoLog => {
+                        cluster.cut_power(id);
+                        cluster.server(id).disks.restore_log(Image::default());
+                    }
+                    _ => cluster.server(id).disks.restore(old),
+                }
+            }
+            // What they know outlasts a power cut, and with it the high-water marks.
+            for _ in 0..2 {
+                (1..=voters).for_each(|id| cluster.start(id));
+                cluster.expect_no_service(&cluster.ids());
+                (1..=voters).for_each(|id| cluster.cut_power(id));
+            }
+            (1..=voters).for_each(|id| cluster.start(id));
+            cluster.run(1000);
+            (1..=harmed).for_each(|id| cluster.ask(id, Request::Vouch));
+            cluster.expect(1, &["old"]);
+        }
+    }
+}
+
+#[test]
+fn a_loss_that_has_been_made_up_for_no_longer_counts() {
+    let mut cluster = Cluster::of(3);
+    cluster.write("before");
+    for emptied in 1..=3 {
+        cluster.server(emptied).disks.restore(Image::default());
+        cluster.start(emptied);
+        cluster.wait(|cluster| cluster.status(emptied).caught_up);
+        (1..=3).for_each(|id| cluster.cut_power(id));
+        (1..=3).for_each(|id| cluster.start(id));
+    }
+    cluster.expect(1, &["before"]);
+}

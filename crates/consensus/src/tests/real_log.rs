@@ -173,3 +173,22 @@ fn an_entry_that_is_damaged_while_the_log_is_open_is_not_read() {
     fs::write(&pair.files()[0], bytes).unwrap();
     assert_eq!(pair.real.read(group, 1..4, usize::MAX).unwrap().len(), 2);
 }
+
+#[test]
+fn damage_that_whole_writes_follow_is_not_taken_for_a_torn_write() {
+    let (mut pair, group) = (Pair::new(0), ShardId(0).into());
+    let mut ends = Vec::new();
+    for index in 1..=6 {
+        pair.write(group, index == 1, 1, index..index + 1);
+        ends.push(fs::read(&pair.files()[0]).unwrap().len());
+    }
+    let whole = fs::read(&pair.files()[0]).unwrap();
+    let is_noticed = |at: usize| {
+        let mut bytes = whole.clone();
+        bytes[at] ^= 1;
+        fs::write(&pair.files()[0], bytes).unwrap();
+        open(&pair.site).recover().unwrap().is_cut_short
+    };
+    assert!((ends[0]..ends[3]).all(is_noticed));
+    assert!(!(ends[4]..ends[5]).any(is_noticed));
+}

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use tidewater_check::Depth;
+use tidewater_consensus::memory::{Image, MemoryDisks};
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Cluster, Node, Shape};
 use tidewater_lab::history::Outcome;
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
-use tidewater_protocol::{NodeKind, User};
+use tidewater_protocol::node::Vouch;
+use tidewater_protocol::{NodeKind, Role, User};
 use tokio::time::sleep;
 
-use crate::{WEST, check};
+use crate::{EAST, WEST, check};
 
 /// Longer than any node waits for another.
 const A_WHILE: Duration = Duration::from_secs(6);
@@ -83,6 +86,79 @@ fn one_dead_learner_does_not_stop_two_that_restart_without_the_primary() {
         cluster.caller(WEST).await?.must("get /later").await?;
         nodes[2].start();
         cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+/// Two old disks and two whole ones look the same, so only an operator can say which they are.
+#[test]
+fn a_third_disk_that_is_empty_or_damaged_does_not_speak_for_the_other_two() {
+    for (old, harm) in [
+        (2, MemoryDisks::restore as fn(&MemoryDisks, Image)),
+        (2, MemoryDisks::restore_log),
+        (0, MemoryDisks::restore),
+        (0, MemoryDisks::restore_log),
+    ] {
+        check(0..4, two_regions(), async |cluster| {
+            let nodes = forget(cluster, old, Death::PowerCut).await?;
+            harm(&cluster.meta_disks(nodes[2].id), Image::default());
+            let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+            nodes.iter().for_each(Node::start);
+            let west = cluster.caller(WEST).await?;
+            let read = west.call_as(User::ROOT, "get /later".into(), A_WHILE).await;
+            assert_eq!(read.outcome, Outcome::RetryLater);
+            if old == 0 {
+                for node in &nodes[..2] {
+                    let address = &cluster.map().nodes[&node.id].address;
+                    cluster.observer.call(address, &Vouch).await.unwrap();
+                }
+                west.must("get /earlier").await?;
+            }
+            cluster.world.mend(cut);
+            cluster.until_caught_up().await
+        });
+    }
+}
+
+#[test]
+fn a_primary_that_is_rolled_back_waits_and_then_shows_who_has_diverged() {
+    check(0..4, two_regions(), async |cluster| {
+        let (east, voters) = (cluster.caller(EAST).await?, cluster.nodes(EAST, NodeKind::Meta));
+        let (map, learners) = (cluster.map(), cluster.nodes(WEST, NodeKind::Meta));
+        let diverged = async || east.client.status().await.unwrap().diverged.len();
+        east.must("put /earlier 1").await?;
+        let images: Vec<_> = voters.iter().map(|it| cluster.meta_disks(it.id).image()).collect();
+        // Their writes are kept out of the history, in which nothing is ever given up.
+        let (host, other) = (cluster.caller(EAST).await?, cluster.caller(EAST).await?);
+        host.client.put("/lost", "x").await.unwrap();
+        cluster.until_caught_up().await?;
+        assert_eq!(diverged().await, 0);
+
+        for (node, image) in voters.iter().zip(images) {
+            node.machine.stop(Death::Kill);
+            cluster.meta_disks(node.id).restore(image);
+        }
+        voters.iter().for_each(Node::start);
+        let read = east.call_as(User::ROOT, "get /earlier".into(), A_WHILE).await;
+        assert_eq!((read.outcome, diverged().await), (Outcome::RetryLater, learners.len()));
+
+        for node in &voters {
+            cluster.observer.call(&map.nodes[&node.id].address, &Vouch).await.unwrap();
+        }
+        // Now the primary's log is the longer one.
+        other.client.put("/new", "y").await.unwrap();
+        other.client.remove("/new").await.unwrap();
+        assert_eq!(diverged().await, learners.len());
+        let admin = cluster.caller_as(WEST, Role::Admin).await?.client;
+        let problems = tidewater_check::check(&admin, Depth::Presence).await.unwrap().problems;
+        let named = problems.iter().filter(|it| it.kind() == "diverged-node");
+        assert_eq!(named.count(), learners.len());
+
+        learners.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        learners.iter().for_each(|node| cluster.meta_disks(node.id).restore(Image::default()));
+        learners.iter().for_each(Node::start);
+        cluster.until_caught_up().await?;
+        assert_eq!(diverged().await, 0);
         Ok(())
     });
 }

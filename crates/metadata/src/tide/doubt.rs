@@ -2,7 +2,8 @@
 //!
 //! Unless most of a set still know the mark, it asks the primary for the time, and has no mark until the
 //! region has caught up with that. Only when the primary does not answer does it go by the disks, and
-//! then only by those of a whole set, so that one which is not old is enough.
+//! then only by those of a whole set, none of them empty or damaged, so that one which is not old is
+//! enough.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -19,6 +19,8 @@ pub struct Report {
     pub covered: Time,
     /// The mark that it had stored when it started.
     pub floor: Time,
+    /// Whether it has no mark, and knows that its disk lacks what it once held.
+    pub has_lost: bool,
 }
 
 #[derive(Debug)]
@@ -79,7 +81,10 @@ impl Mark {
         let reached = self.among_most(sets, |report| report.safe);
         // Most of each set knew of every answered write, so one of any majority still does.
         let most_know = |set| self.among_most(std::slice::from_ref(set), |it| it.mark) > Time::ZERO;
-        let hears_all = |set: &Vec<_>| set.iter().all(|node| self.reports.contains_key(node));
+        // An empty or damaged disk may have been the only one of its set that was not old.
+        let can_tell = |it: &Report| it.mark > Time::ZERO || (it.safe > Time::ZERO && !it.has_lost);
+        let hears_all =
+            |set: &Vec<_>| set.iter().all(|node| self.reports.get(node).is_some_and(can_tell));
         let found = if sets.iter().any(most_know) || self.doubt.is_dispelled_by(reached) {
             reached
         } else if reached > Time::ZERO && self.doubt.trusts_disks(sets.iter().any(hears_all), now) {
@@ -139,6 +144,18 @@ mod tests {
     }
 
     #[test]
+    fn a_whole_set_is_not_enough_without_most_of_every_other() {
+        let reports = [(4, 70, 0), (1, 90, 0), (2, 80, 0), (3, 75, 0), (5, 60, 0)];
+        assert_eq!(after(1000, &reports[..4]), 0);
+        assert_eq!(after(1000, &reports), 70);
+    }
+
+    #[test]
+    fn an_empty_disk_does_not_complete_a_set() {
+        assert_eq!(after(1000, &[(1, 90, 0), (2, 80, 0), (3, 0, 0), (4, 70, 0), (5, 60, 0)]), 0);
+    }
+
+    #[test]
     fn one_node_that_knows_a_mark_cannot_speak_for_its_set() {
         assert_eq!(after(1000, &[(1, 50, 40), (2, 5, 0)]), 0);
         assert_eq!(after(1, &[(1, 50, 40), (2, 90, 70)]), 70);
@@ -155,7 +172,7 @@ mod tests {
         let mut mark = Mark::new(Time::ZERO, now);
         let mut visible_after = |node, safe| {
             let report =
-                Report { safe: Time(safe), mark: Time(20), covered: Time(20), floor: Time::ZERO };
+                Report { safe: Time(safe), mark: Time(20), covered: Time(20), ..Report::default() };
             mark.handle_report(NodeId(node), report, &sets, now);
             mark.visible()
         };

@@ -105,6 +105,8 @@ impl Node {
         for round in self.id.0 as usize.. {
             applied.mark_unchanged();
             report.safe = self.safe_time();
+            report.has_lost = report.mark == Time::ZERO
+                && self.host.seats().borrow().values().any(|seat| seat.has_lost);
             self.update_tide(|tide, sets, now| {
                 tide.mark.handle_report(self.id, report, sets, now);
                 // Whatever this node reports, its next process must know, on any disk.

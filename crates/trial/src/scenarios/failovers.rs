@@ -151,7 +151,8 @@ async fn look(client: &Client) -> ClusterStatus {
         Some((id, timeout(STATUS_PATIENCE, status).await.ok()?.ok()?))
     };
     let answers = join_all(map.sets(RegionId::PRIMARY).iter().flatten().map(ask)).await;
-    ClusterStatus { nodes: answers.into_iter().flatten().collect(), map, storage: Vec::new() }
+    let (diverged, storage) = Default::default();
+    ClusterStatus { nodes: answers.into_iter().flatten().collect(), map, diverged, storage }
 }
 
 /// Waits for every group to be seen without a transaction or an intent, and says if one never is.

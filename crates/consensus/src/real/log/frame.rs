@@ -111,6 +111,17 @@ impl<'a> Frame<'a> {
     }
 }
 
+/// Whether any frame of `sequence` in `rest` is followed by a whole one. A write that was torn is the
+/// last, so such a pair beyond the end of a log shows damage.
+pub fn has_pair(rest: &[u8], sequence: Sequence) -> bool {
+    let heads = rest.windows(HEAD_BYTES).enumerate();
+    heads.filter(|(_, head)| sequence_in(head) == sequence).any(|(at, mut head)| {
+        let (checksum, _sequence) = (head.get_u64(), head.get_u32());
+        let end = at + HEAD_BYTES + head.get_u32() as usize + head.get_u32() as usize;
+        rest.get(end..).is_some_and(|next| Frame::decode(next, checksum).is_some())
+    })
+}
+
 pub fn sequence_in(head: &[u8]) -> Sequence {
     (&head[CHECKSUM_BYTES..]).get_u32()
 }

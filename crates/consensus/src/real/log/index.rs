@@ -74,9 +74,9 @@ impl Index {
         self.groups.values().all(|group| group.places.iter().all(Option::is_some))
     }
 
-    pub fn recovered(&self) -> Recovered {
+    pub fn recovered(&self, is_cut_short: bool) -> Recovered {
         let records = self.groups.iter().map(|(&group, it)| (group, it.record.clone()));
-        Recovered { header: self.header.clone(), records: records.collect() }
+        Recovered { header: self.header.clone(), records: records.collect(), is_cut_short }
     }
 
     pub fn place(&self, group: GroupId, index: u64) -> Option<Place> {

@@ -5,8 +5,8 @@
 //!
 //! The first frame of a segment speaks of every group. So the newest segment alone says what the log
 //! is, and the others only hold entries. Nothing is ever moved: a segment is free once its entries
-//! have been cut. Damage in the newest segment looks like a torn write, and makes the log an old one,
-//! which the high-water mark or the other voters will show.
+//! have been cut. Damage in the newest segment makes the log an old one. That is noticed here if whole
+//! frames follow it. If not it looks like a torn write, and only the high-water mark or other voters can tell.
 
 mod frame;
 mod index;
@@ -65,6 +65,8 @@ struct State {
     index: Index,
     used: BTreeMap<Sequence, Arc<Segment>>,
     free: Vec<Arc<Segment>>,
+    /// Whether the start found later writes that could not be used.
+    is_cut_short: bool,
     /// The highest name of a file.
     last_name: u64,
     /// Since the last tidying.
@@ -147,8 +149,12 @@ impl State {
             found.push((segment.claimed_sequence()?, Arc::new(segment)));
         }
         found.sort_by_key(|(sequence, _)| *sequence);
+        let last = found.last().map_or(0, |(sequence, _)| *sequence);
         for (sequence, segment) in found {
-            if state.replay(&fs::read(&segment.path)?)? {
+            let bytes = fs::read(&segment.path)?;
+            let (whole, rest) = bytes.split_at(state.replay(&bytes)?);
+            state.is_cut_short |= sequence == last && last > 0 && frame::has_pair(rest, sequence);
+            if !whole.is_empty() {
                 state.used.insert(sequence, segment);
             } else {
                 state.free.push(segment);
@@ -162,8 +168,8 @@ impl State {
         Ok(state)
     }
 
-    /// Adds the frames of one segment, and returns whether it has any.
-    fn replay(&mut self, bytes: &[u8]) -> Result<bool, Trouble> {
+    /// Adds the frames of one segment, and returns how many bytes they take.
+    fn replay(&mut self, bytes: &[u8]) -> Result<usize, Trouble> {
         let (mut offset, mut checksum) = (0, 0);
         while let Some(frame) = Frame::decode(&bytes[offset..], checksum) {
             let start = offset as u64;
@@ -172,7 +178,7 @@ impl State {
                 .add(frame, start)
                 .ok_or_else(|| Trouble::damage("a frame makes no sense"))?;
         }
-        Ok(offset > 0)
+        Ok(offset)
     }
 
     fn newest(&self) -> Sequence {
@@ -190,7 +196,8 @@ impl State {
 
 impl Log for FileLog {
     fn recover(&self) -> Result<Recovered, Fault> {
-        Ok(self.state.lock().index.recovered())
+        let state = self.state.lock();
+        Ok(state.index.recovered(state.is_cut_short))
     }
 
     fn read(&self, group: GroupId, indexes: Range<u64>, max: usize) -> Result<Vec<Entry>, Fault> {
