@@ -13,6 +13,9 @@ the code as it was then, and most come from a busy machine.
 - [confirming-reads](confirming-reads.md): one round for all groups, with a bare majority and no clock
 - [seals](seals.md): moving the time of idle shards without log entries
 - [no-majority](no-majority.md): when the other regions count the primary as unreachable
+- [applying](applying.md): where a write waited, and running entries beside the driver
+- [the-log-on-disk](the-log-on-disk.md): a ring of our own files, in place of raft-engine
+- [failover](failover.md): what a call waits for when a leader dies under load
 - [old-disks](old-disks.md): how a voter that may have forgotten something is proven before it counts
 - [damaged-disks](damaged-disks.md): turning a damaged log or store into an old or empty one
 - [deciding-with-all-the-facts](deciding-with-all-the-facts.md): two-phase commit in which shards report, and only the coordinator judges

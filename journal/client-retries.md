@@ -15,8 +15,8 @@ make every client send everything twice as soon as the cluster is busy, which is
 | **Watch the connection, not the call** | left after 300 ms of silence | left alone: it still answers pings |
 
 Only the last was built; the other rows are reasoning. A live node can still lose a request or be cut off from its
-peers, so each attempt also has a long patience, 1.25 s and doubling. The pause between rounds is a quarter of the wait
-so far, which adds at most a quarter to any wait and makes a long outage cheap.
+peers, so each attempt also has a long patience, 1.25 s and doubling. The pause between rounds is an eighth of the wait
+so far (a quarter when the figures below were taken), which adds at most that to any wait and makes a long outage cheap.
 
 ## Measured
 

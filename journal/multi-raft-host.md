@@ -88,4 +88,4 @@ In a profile of creates the store's lookups, memtable and compactions lead, and 
 ## What will limit it
 
 One task steps and applies all of a node's groups, on the runtime that also serves clients. A machine's read that
-misses the caches blocks that task. Applying on other threads is the next step, once a profile asks for it.
+misses the caches blocks that task. A profile did ask for it later, and entries are now [applied on other threads](applying.md).

@@ -1,0 +1,62 @@
+# Applying entries beside the driver
+
+## The problem
+
+`bench op create` did 47,000 a second and a call took 12 ms, yet no core and no thread was full. We guessed at the log's
+thread, or at Raft's cost for each group. Timers around each stage of the driver showed otherwise:
+
+| One voter of five, in each second | ms |
+|---|---|
+| applying | 607 |
+| the rest of the turn, and sending | 152 |
+| taking in envelopes, requests and results | 90 |
+| freeing the changes of a flush, in stalls of 10 ms | 50 (counted in the rows beside it) |
+| waiting | 118 |
+
+The driver was one task at about 90%. It moves between threads, so no thread showed it. A write passes three drivers'
+turns in a row, and each turn was mostly spent on other writes' entries. A log write took 0.25 ms of the 10.
+
+## The options
+
+| | |
+|---|---|
+| Apply in parallel within the turn, and wait | Not built. Acknowledgements would still wait for the slowest group. |
+| Tasks on the runtime | Not built. A task that the driver wakes tends to run on the driver's own thread, and a machine may block on the store. |
+| **Batches as blocking work, a group in one at a time** | 47,000 to 68,000 a second, at which the cores were full. |
+
+A batch answers its proposers and shows its effects itself, so neither they nor readers wait for another turn. The price is that
+a state can be ahead of what its replica knows. So the contents carry their own position, and flushes and snapshots take it from there.
+
+Waking a thread costs more than a few entries do, and in `main.toml` most turns have only a few. So the driver applies up to 8 itself,
+unless the store is reading from a disk. These are single runs on 13 cores of a busy machine, where the same binary varied by 20%:
+
+| | creates a second, against the usual setting in the same turn |
+|---|---|
+| up to 64 entries on the driver | 65,000 against 81,000 |
+| none on the driver | 86,000 against 97,000 |
+| batches of 16, six at once | 90,000 against 97,000 with 32 |
+| **batches of 64** | 103,000 against the same 97,000 |
+| no yield before a turn | 75,000 against 81,000 |
+
+## Not waiting for one's own disk
+
+A voter used to apply only what it had synced. But a committed entry is safe on a majority, and waiting made a leader's proposers, and
+a follower's readers, as slow as that one disk. A proven voter now applies all that is committed. Its state can thus reach the store
+ahead of its log, which recovery already had to expect after a snapshot. Entries stay in memory, and uncut, until they are synced here.
+Learners still wait, since they may show only what they would show again after a power cut. `tests/slow_disks.rs` shows the
+effect with a disk of 900 ms. We did not measure it on a real one.
+
+## Readers
+
+Readers block on a group's lock while a batch has it, which is for at most 64 entries. In `main.toml` at 120,000 a second a voter's
+threads were blocked 26 times a second, for 1 ms in all and 0.2 ms at most, so we left it. With every core full it is worse, since
+the holder is preempted: under `create`, 50 ms a second and up to 6 ms.
+
+Seals made each replica run the whole end of a turn several times for each seal. Sparing them that, with the other changes here,
+took that stage in `main.toml` from 99 to 26 ms a second.
+
+## What is left
+
+A create cost each replica about 23 µs on the busy machine: 6.6 in the machine, 4.3 to flush, 4.8 in the driver, 4.6 in the network,
+1 in the log, and the rest in waking threads. Two ideas were not built. Followers could apply late and in bulk, but only in groups
+that nobody reads, and real loads read all. Log writes could be spaced a millisecond apart, which a lone caller would pay for.
