@@ -1,7 +1,7 @@
 //! The part of a replica that the rest of the server sees.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
@@ -90,6 +90,8 @@ pub struct Group<M> {
     /// Follows the time that readers are shown.
     pub time: watch::Sender<Option<Time>>,
     pub standing: Mutex<Standing>,
+    /// Whether the replica has been told of late that it has readers.
+    pub is_read: AtomicBool,
 }
 
 impl<M> Group<M> {
@@ -137,8 +139,8 @@ impl<M> Shared<M> {
 
     pub fn add_group(&self, group: GroupId) -> Arc<Group<M>> {
         let blank = || {
-            let (contents, sealed_ns, time, standing) = Default::default();
-            Arc::new(Group { contents, sealed_ns, time, standing })
+            let (contents, sealed_ns, time, standing, is_read) = Default::default();
+            Arc::new(Group { contents, sealed_ns, time, standing, is_read })
         };
         self.groups[group.number() as usize].get_or_init(blank).clone()
     }

@@ -1,6 +1,7 @@
 //! The handle through which a server uses its replicas.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::confirmer::confirm_reads;
 use crate::driver::{Addresses, Driver};
-use crate::group::Shared;
+use crate::group::{Group, Shared};
 use crate::message::Envelope;
 use crate::node::{Node, Request};
 use crate::reads::{Ask, Reader, Reads};
@@ -142,6 +143,7 @@ impl<M: Machine> Host<M> {
         if planted::is(Bug::ReadWithoutConfirming) {
             return Ok(());
         }
+        self.for_reader(group)?;
         let (reply, outcome) = oneshot::channel();
         offer(&self.0.readers, (group, reply))?;
         outcome.await.unwrap_or(Err(Failure::Behind))
@@ -154,7 +156,7 @@ impl<M: Machine> Host<M> {
         group: GroupId,
         read: impl FnOnce(&M, &Overlay, Time) -> R,
     ) -> Result<R, Failure> {
-        self.0.shared.group(group)?.read(read)
+        self.for_reader(group)?.read(read)
     }
 
     /// Waits, without limit, until the group's log time is later than `time`, and returns it. Every
@@ -227,6 +229,15 @@ impl<M: Machine> Host<M> {
         let mut faults = self.0.fault.clone();
         let fault = faults.wait_for(Option::is_some).await.ok().and_then(|fault| fault.clone());
         fault.unwrap_or_else(|| Fault("the driver has gone".into()))
+    }
+
+    /// The group, which will now apply each entry at once.
+    fn for_reader(&self, group: GroupId) -> Result<&Group<M>, Failure> {
+        let shown = self.0.shared.group(group)?;
+        if !shown.is_read.load(Relaxed) && !shown.is_read.swap(true, Relaxed) {
+            drop(offer(&self.0.requests, Request::Hurry(group)));
+        }
+        Ok(shown)
     }
 
     /// A driver that has stopped has said why through [`Host::failed`].

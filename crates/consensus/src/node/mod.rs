@@ -21,6 +21,7 @@ use schedule::Schedule;
 /// What a [`Host`](crate::Host) asks of its node. Each is described at the host's method.
 pub enum Request<M: Machine> {
     Propose(GroupId, Proposal<M>),
+    Hurry(GroupId),
     Seal(Time),
     Place(GroupId, Placement),
     Status(oneshot::Sender<Vec<Status>>),
@@ -49,6 +50,11 @@ impl<M: Machine> Node<M> {
                 Some((replica, cx)) => replica.handle_proposal(cx, proposal),
                 None => proposal.fail(Failure::NotHere),
             },
+            Request::Hurry(group) => {
+                if let Some((replica, cx)) = self.wake(group) {
+                    replica.hurry(cx);
+                }
+            }
             Request::Seal(at_least) => self.seal(at_least),
             Request::Place(group, placement) => self.place(group, placement),
             Request::Status(reply) => {
@@ -116,7 +122,7 @@ impl<M: Machine> Node<M> {
             let replica = self.replicas.get_mut(&group).expect("a replica is never removed");
             replica.is_active = false;
             replica.advance(&mut self.cx);
-            self.schedule.note(group, replica);
+            self.schedule.note(&self.cx, group, replica);
         }
         if std::mem::take(&mut self.cx.has_applied) {
             self.cx.shared.applied.send_replace(());

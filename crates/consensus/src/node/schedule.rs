@@ -104,11 +104,14 @@ impl Schedule {
     }
 
     /// Notes what a replica has for the disks, and for a batch.
-    pub fn note<M: Machine>(&mut self, group: GroupId, replica: &mut Replica<M>) {
+    pub fn note<M: Machine>(&mut self, cx: &Context<M>, group: GroupId, replica: &mut Replica<M>) {
         if replica.needs_write() && !replace(&mut replica.is_due_a_write, true) {
             self.unwritten.push(group);
         }
-        if replica.needs_applying() && !replace(&mut replica.is_due_a_batch, true) {
+        if replica.needs_applying()
+            && !replica.is_gathering(cx)
+            && !replace(&mut replica.is_due_a_batch, true)
+        {
             self.unapplied.push_back(group);
         }
         if replica.needs_flush() {
@@ -141,6 +144,7 @@ impl<M: Machine> Node<M> {
         {
             let replica = self.replicas.get_mut(&group).expect("a replica is never removed");
             replica.is_due_a_batch = false;
+            replica.begin_gathering(&self.cx);
             replica.fill_batch(&mut batch, BATCH_ENTRIES);
         }
         schedule.batches += 1;

@@ -87,7 +87,7 @@ impl<M: Machine> Replica<M> {
 
     /// How many entries could be applied now. A committed entry is safe on a majority, so no proposer
     /// or reader need wait for this one disk. A proof and a learner's word do rest on it.
-    fn backlog(&self) -> u64 {
+    pub(super) fn backlog(&self) -> u64 {
         let ready = match (self.is_voter(), self.proof) {
             (true, Some(_)) => self.committed_index(),
             (true, None) => self.safe_index(),

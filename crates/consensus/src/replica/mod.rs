@@ -10,6 +10,7 @@ mod context;
 mod download;
 mod durability;
 mod election;
+mod gathering;
 mod proof;
 mod proposals;
 mod recovery;
@@ -55,6 +56,7 @@ pub struct Replica<M: Machine> {
     shown: Arc<Group<M>>,
     shown_seat: Option<Seat>,
     durability: durability::Durability,
+    gathering: gathering::Gathering,
 
     /// Nothing while the replica is unproven.
     proof: Option<Proof>,
@@ -115,6 +117,7 @@ impl<M: Machine> Replica<M> {
         self.steer(cx);
         self.retry_download(cx);
         self.expire_uploads(cx);
+        self.listen_for_readers(cx);
     }
 
     /// Ends a turn.

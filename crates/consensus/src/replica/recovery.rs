@@ -86,6 +86,7 @@ impl<M: Machine> Replica<M> {
             state,
             shown: cx.shared.add_group(group),
             shown_seat: None,
+            gathering: Default::default(),
             proof: None,
             has_lost: cx.loss != 0,
             reports: BTreeMap::new(),

@@ -147,3 +147,19 @@ fn readers_see_new_members_as_soon_as_the_entry_that_made_them() {
         assert_eq!(changes.range(..=applied).next_back(), Some(&members_index));
     }
 }
+
+#[test]
+fn entries_gather_at_a_follower_only_briefly_and_only_until_it_is_read() {
+    let mut cluster = Cluster::of(3);
+    let [_, read, unread] = cluster.cast();
+    ["a", "b"].into_iter().for_each(|line| _ = cluster.write(line));
+    cluster.run(5);
+    assert_eq!(cluster.held(read, FIRST).unwrap(), ["a"]);
+
+    let began_ms = cluster.now_ms;
+    assert_eq!(cluster.read(read).unwrap(), ["a", "b"]);
+    assert!(cluster.now_ms - began_ms < 10);
+    assert_eq!(cluster.held(unread, FIRST).unwrap(), ["a"]);
+    cluster.run(100);
+    assert_eq!(cluster.held(unread, FIRST).unwrap(), ["a", "b"]);
+}

@@ -158,6 +158,7 @@ impl Cluster {
 
     pub fn confirm(&mut self, id: u32, group: GroupId) -> Pending<()> {
         let (reader, outcome) = oneshot::channel();
+        self.ask(id, Request::Hurry(group));
         if let Some(process) = &mut self.server(id).process {
             process.reads.handle_reader(group, reader);
         }
