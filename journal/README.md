@@ -14,7 +14,7 @@ the code as it was then, and most come from a busy machine.
 - [seals](seals.md): moving the time of idle shards without log entries
 - [no-majority](no-majority.md): when the other regions count the primary as unreachable
 - [applying](applying.md): where a write waited, and running entries beside the driver
-- [the-log-on-disk](the-log-on-disk.md): a ring of our own files, in place of raft-engine
+- [the-log-on-disk](the-log-on-disk.md): raft-engine against a ring of our own files, and real disks
 - [failover](failover.md): what a call waits for when a leader dies under load
 - [old-disks](old-disks.md): how a voter that may have forgotten something is proven before it counts
 - [damaged-disks](damaged-disks.md): turning a damaged log or store into an old or empty one

@@ -10,9 +10,9 @@ thread, or at Raft's cost for each group. Timers around each stage of the driver
 | applying | 607 |
 | the rest of the turn, and sending | 152 |
 | taking in envelopes, requests and results | 90 |
-| freeing the changes of a flush, in stalls of 10 ms | 50 (counted in the rows beside it) |
-| waiting | 118 |
+| waiting, or yielding | 147 |
 
+Within those rows, 50 ms went to freeing the changes of flushes, in stalls of 10 ms. A job does that now.
 The driver was one task at about 90%. It moves between threads, so no thread showed it. A write passes three drivers'
 turns in a row, and each turn was mostly spent on other writes' entries. A log write took 0.25 ms of the 10.
 
@@ -46,6 +46,19 @@ ahead of its log, which recovery already had to expect after a snapshot. Entries
 Learners still wait, since they may show only what they would show again after a power cut. `tests/slow_disks.rs` shows the
 effect with a disk of 900 ms. We did not measure it on a real one.
 
+## Followers that nobody reads
+
+With 256 groups a batch has about one entry of each, and every entry finds its group's rows cold. Four of five replicas apply only
+so as to keep up. So a follower lets 12 entries of a group gather, for at most 100 ms, unless the group has been read there in
+the last two seconds. Any read ends it at once, and an entry after a quiet spell never waits. It does nothing for `main.toml`,
+where all groups are read. It is for loading data.
+
+| In turns, on 13 cores of a busy machine | creates a second | µs to apply an entry |
+|---|---|---|
+| at once | 80,000, 81,000, 84,000 | 11.0, 10.3, 10.0 |
+| **12 together** | 90,000, 81,000, 102,000 | 8.5, 8.2, 7.7 |
+| 32 together | 87,000 | 7.9 |
+
 ## Readers
 
 Readers block on a group's lock while a batch has it, which is for at most 64 entries. In `main.toml` at 120,000 a second a voter's
@@ -57,6 +70,7 @@ took that stage in `main.toml` from 99 to 26 ms a second.
 
 ## What is left
 
-A create cost each replica about 23 µs on the busy machine: 6.6 in the machine, 4.3 to flush, 4.8 in the driver, 4.6 in the network,
-1 in the log, and the rest in waking threads. Two ideas were not built. Followers could apply late and in bulk, but only in groups
-that nobody reads, and real loads read all. Log writes could be spaced a millisecond apart, which a lone caller would pay for.
+Before followers gathered, a quiet machine did 100,000 creates a second with 14.2 of its 16 cores busy, against a target of 130,000.
+So the limit is now CPU time. On the busy machine a create cost each replica about 24 µs: 6.6 in the machine, 4.3 to flush, 4.8 in the
+driver, 4.6 in the network, 1 or 2 in the log, and the rest in waking threads. Log writes could be spaced a millisecond apart to save
+wake-ups, but a lone caller would pay for that, so it was not built.

@@ -20,7 +20,10 @@ Now the forwarder waits until its own replica hears of a new leader, but no long
 | `SIGKILL`, after | 401 | 580 | 702 |
 | `SIGSTOP`, before, two runs | 553, 457 | 730, 646 | 802, 780 |
 | `SIGSTOP`, after | 444 | 673 | 740 |
+| `SIGKILL`, after, at 208,000 and 216,000 on a quiet machine | 415, 423 | 593, 605 | 717, 732 |
+| `SIGSTOP`, likewise | 465, 424 | 710, 676 | 789, 741 |
 
+The last two rows are 70% of the peak on 16 + 12 cores, with 100,000 files; the others have 50,000.
 These are too few runs to prove the gain. No run had an error, or a second below 90% of the rate. When the node came back, after 3 to
 15 s, the longest wait was 355 ms: a write from the north that meets a hand-over takes another round trip.
 

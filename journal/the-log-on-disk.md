@@ -1,0 +1,41 @@
+# The log on the disk: raft-engine, or files of our own
+
+## The problem
+
+raft-engine took 2 µs of CPU for each entry on each replica, of the 24 that `bench op create` may use, and a write to a real disk took
+over a millisecond. It grows its files with `fallocate` until it has some to reuse, and a sync of new blocks costs more:
+
+| 8 KiB and `fdatasync`, ext4 on a virtual disk, µs | median | slowest 1% |
+|---|---|---|
+| appended | 313 | 849 |
+| after `fallocate` | 243 | 595 |
+| over zeros | 129 | 532 |
+| over zeros, `O_DIRECT` | 125 | 346 |
+
+## The options
+
+We built a ring of 8 MiB files, filled with zeros in advance, with one checksummed frame for each write. The first frame of a file
+restated every group, so nothing was ever moved and no digest of records was needed. It is commit `709d96e`, with its tests.
+
+On a quiet machine, with 16 cores for the servers, three runs each in turn:
+
+| `bench op create` | raft-engine | our own |
+|---|---|---|
+| tmpfs, a second | 93,800, 100,500, 103,600 | 99,900, 103,500, 103,900 |
+| tmpfs, slowest 1% in ms | 13.2, 11.6, 10.2 | 9.9, 10.1, 10.3 |
+| a disk that all five voters share, a second | 79,400, 82,800, 85,400 | 82,400, 85,400, 83,600 |
+| that disk, slowest 1% in ms | 12.8, 13.1, 12.4 | 17.8, 16.3, 19.0 |
+
+**raft-engine stays.** Our own gained 3% or less, within the noise, for 550 more lines between an answer and its disk.
+
+## The wrong guess
+
+That a cheaper write would show. It *was* cheaper: in one run each on a busy machine, 97 against 144 µs on tmpfs, and 674 against 1,354
+on the disk. But one write serves all that has gathered, so a slower one only makes the batches larger, and the cores were full either way.
+The worse tail is probably the zeros, which were synced 8 MiB at a time. We did not check.
+
+## On a real disk
+
+Under `create` a voter made 350 to 480 synced writes a second with raft-engine, of 1.0 to 1.4 ms on average. The longest in a second took
+8 to 51 ms. We did not separate what flushes of the store, new files and the other voters on that disk add to it. A stall of one
+disk holds up nobody, since [a voter does not wait for its own](applying.md).
