@@ -12,6 +12,9 @@ use crate::Entry;
 /// Zeros are written in pieces, since the kernel would keep a larger write in larger pages.
 const ZEROS: &[u8] = &[0; 64 << 10];
 
+/// They are synced after so many pieces, since the log's own syncs queue behind them.
+const PIECES_PER_SYNC: u64 = 16;
+
 pub struct Segment {
     pub path: PathBuf,
     pub file: File,
@@ -25,7 +28,12 @@ impl Segment {
     /// A new file that will survive a power cut, with at least so many zeros.
     pub fn create(path: PathBuf, zero_bytes: u64) -> io::Result<Segment> {
         let mut file = File::create_new(&path)?;
-        (0..zero_bytes).step_by(ZEROS.len()).try_for_each(|_| file.write_all(ZEROS))?;
+        for piece in 1..=zero_bytes.div_ceil(ZEROS.len() as u64) {
+            file.write_all(ZEROS)?;
+            if piece.is_multiple_of(PIECES_PER_SYNC) {
+                file.sync_data()?;
+            }
+        }
         file.sync_all()?;
         File::open(path.parent().unwrap_or(&path))?.sync_all()?;
         Ok(Segment { path, file })
