@@ -17,6 +17,8 @@ snapshot.
 
 ## What the libraries hide
 
+The log has since become [our own](the-log-on-disk.md), so the last row is history.
+
 | Found by | What | Our check |
 |---|---|---|
 | Flipping bits | fjall panics on some damaged manifests, at every start. It stores their checksum but never checks it. | We check it first. |

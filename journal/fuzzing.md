@@ -28,7 +28,7 @@ corpus of about ten minutes before it. Overflow checks and debug assertions were
 | `config` | damaged hosts files, cluster files, node configurations and roles | 1,873,950 |
 
 `calls`, `replies` and `raft` found a simulated cluster for each input, which is why they try so few. They deserve
-hours. The files of `raft-engine` and `fjall` are not fuzzed: the tests of `consensus` and `store` flip bits in them.
+hours. The files of the log and of `fjall` are not fuzzed: the tests of `consensus` and `store` flip bits in them.
 
 ## What was found
 

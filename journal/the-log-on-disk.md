@@ -15,7 +15,7 @@ over a millisecond. It grows its files with `fallocate` until it has some to reu
 ## The options
 
 We built a ring of 8 MiB files, filled with zeros in advance, with one checksummed frame for each write. The first frame of a file
-restated every group, so nothing was ever moved and no digest of records was needed. It is commit `709d96e`, with its tests.
+restated every group, so nothing was ever moved and no digest of records was needed. The last commit with raft-engine is `3d44015`.
 
 On a quiet machine, with 16 cores for the servers, three runs each in turn:
 
@@ -26,16 +26,21 @@ On a quiet machine, with 16 cores for the servers, three runs each in turn:
 | a disk that all five voters share, a second | 79,400, 82,800, 85,400 | 82,400, 85,400, 83,600 |
 | that disk, slowest 1% in ms | 12.8, 13.1, 12.4 | 17.8, 16.3, 19.0 |
 
-**raft-engine stays.** Our own gained 3% or less, within the noise, for 550 more lines between an answer and its disk.
+Our own gained 3% or less, within the noise, for 550 more lines between an answer and its disk. On speed it would not have stayed, and
+we had begun to take it out. **It stays for another reason.** A voter has to [know when it has lost writes](old-disks.md), and our log can tell
+damage from a torn last write, by the whole frames that follow. raft-engine drops those without a word.
 
 ## The wrong guess
 
 That a cheaper write would show. It *was* cheaper: in one run each on a busy machine, 97 against 144 µs on tmpfs, and 674 against 1,354
 on the disk. But one write serves all that has gathered, so a slower one only makes the batches larger, and the cores were full either way.
-The worse tail is probably the zeros, which were synced 8 MiB at a time. We did not check.
+The worse tail is probably the zeros, which were synced 8 MiB at a time. They are now synced a megabyte at a time, which has not been measured.
 
 ## On a real disk
 
-Under `create` a voter made 350 to 480 synced writes a second with raft-engine, of 1.0 to 1.4 ms on average. The longest in a second took
-8 to 51 ms. We did not separate what flushes of the store, new files and the other voters on that disk add to it. A stall of one
-disk holds up nobody, since [a voter does not wait for its own](applying.md).
+Under `create` a voter made 350 to 480 synced writes a second with raft-engine, and the longest in a second took 8 to 51 ms.
+With our own it made 740, and the longest took 18 ms. We did not separate what flushes of the store, new files and the other voters on that disk add to it. A stall of one
+voter's disk need hold up nobody, since [it does not wait for its own](applying.md).
+
+On the quiet machine, with all three regions on one disk and 100,000 files, `main.toml` kept every wait bound at 150,000 a second, and its closed
+loop did 281,000 (one run of 4 s each).
