@@ -96,3 +96,24 @@ fn a_draft_does_not_vanish_while_it_is_saved() {
         "#,
     );
 }
+
+/// Those on one mount all have their answers before the kernel lets the first of them rename.
+#[test]
+fn of_many_equal_renames_by_long_paths_one_wins() {
+    Machine::new().python(
+        r#"
+        def rename(mount, source, target, flags):
+            paths = [f"{mount}/x/y/{path}".encode() for path in (source, target)]
+            return libc.renameat2(AT_FDCWD, paths[0], AT_FDCWD, paths[1], flags) and ctypes.get_errno()
+
+        libc, AT_FDCWD, NOREPLACE = ctypes.CDLL(None, use_errno=True), -100, 1
+        os.makedirs("a/x/y/todo"), os.mkdir("a/x/y/taken"), write("a/x/y/todo/f", b""), os.mkdir("a/x/y/todo/d")
+        for round in range(200):
+            way = [f"{place}/{'fd'[round & 1]}" for place in ("todo", "taken")]
+            for source, target in way, way[::-1]:
+                works = [lambda m=m: rename(m, source, target, round & 2 and NOREPLACE) for m in "aabb"]
+                errors = sorted(together(*random.sample(works, len(works))))
+                assert errors == [0] + [errno.ENOENT] * 3, (round, source, errors)
+        "#,
+    );
+}
