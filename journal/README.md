@@ -43,6 +43,8 @@ the code as it was then, and most come from a busy machine.
 - [many-clients](many-clients.md): what 40,000 clients cost in connections, memory and greetings
 - [detecting-close](detecting-close.md): how a mount knows that a close is the last
 - [stalled-reads](stalled-reads.md): why a mount waits, rather than say `EAGAIN` in the middle of a file
+- [mount-paths](mount-paths.md): one request for each system call, and why leases lost
+- [mount-speed](mount-speed.md): a mount beside CephFS, what helped, and what the kernel allows
 - [mount-inodes](mount-inodes.md): inodes, when files are replaced and the kernel may cache no name
 
 ## Testing and measuring

@@ -9,7 +9,7 @@ disk, but a reader on the writer's machine would get half a file where every oth
 
 **Round trips.** With no caching, the kernel looks up every component, and asks for attributes again after the last. We answer that second
 question from the lookup, for files, and do without `default_permissions`, which would ask it at every component. So a `stat` or an open
-is one request a component. Readdirplus saves nothing while names may not be cached, and is off.
+was one request a component, until [the scout](mount-paths.md). Readdirplus saves nothing while names may not be cached, and is off.
 
 **Numbers.** They come from the random part of the id, so every mount agrees. A writer chooses that id, and the page cache is kept by inode,
 so two entries share an inode only if their contents and their place agree. A draft needs its number before it has an id,
@@ -55,7 +55,7 @@ pages, 400,000 listed entries levelled off at 87 MB. The mount now has 8 threads
 **A mount must not call itself.** It once learned its device number from a plain `stat` of its root. An audit killed it during that call: the thread
 waited for its own dead process, so the connection never ended and callers hung until `umount -f`. It now asks only for what the kernel has cached.
 
-**Speed is not measured yet.** The only runs were on 32 cores at a load average above 200. There, one thread published 4 KiB in 3.4 ms and 2 MB in
+**Speed** has [its own page](mount-speed.md) now. The first runs were on 32 cores at a load average above 200. There, one thread published 4 KiB in 3.4 ms and 2 MB in
 14 ms, moved a file in 5 ms, and read one stream at 290 MB/s, with the cluster on tmpfs. A minute earlier the same runs took 2 to 10 times as long.
 
 **A detour that nobody takes.** The kernel walks a path again only once. If an `O_TRUNC` open had used that up in a race, the
@@ -65,3 +65,7 @@ An audit saw it after 30 of 30 such failed opens. A detour now leads only a thre
 **An unlink that removed nothing.** An unlink that found a draft waited for its close. If that close then failed, because another
 mount had taken the name, the unlink still said that it had removed the draft: 83 times in 1,733 races of an audit. It now goes
 on to the cluster whenever the draft has ended meanwhile, however it ended.
+
+**And one that removed two things.** The same test failed again on a busy machine, 6 times in 600. If another mount saved the name while an `O_EXCL` draft
+was open, its writer's unlink took the draft *and* that file, by the rule for a draft that replaces one. So a job that gave up a lock file could remove
+the winner's. The rule now holds only for a draft that does replace.
