@@ -54,7 +54,8 @@ impl Spares {
         }
         let capacity = bytes.next_multiple_of((1 << bytes.ilog2()) / SIZES_PER_DOUBLING);
         let mut shelf = self.0.lock();
-        let newest = shelf.oldest_first.iter().rposition(|spare| spare.capacity() == capacity);
+        let fits = |spare: &Vec<u8>| (bytes..2 * capacity).contains(&spare.capacity());
+        let newest = shelf.oldest_first.iter().rposition(fits);
         let spare = newest.and_then(|at| shelf.remove(at));
         drop(shelf);
         spare.unwrap_or_else(|| Vec::with_capacity(capacity))

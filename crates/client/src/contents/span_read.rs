@@ -90,7 +90,10 @@ impl BlockIo {
             if let Some(ask) = gather.asks.get(sent.len()) {
                 let DiskAt { node, disk } = disks[ask.index];
                 let peer = self.peer(map, node, ask.pages.len() * PAGE_BYTES);
-                let limit = self.latencies.limit(ask.pages.len()).max(self.patience.min_hedge);
+                if gather.asks.iter().any(|ask| ask.state == State::Late) {
+                    self.latencies.record_hedge(ask.pages.len());
+                }
+                let limit = self.latencies.limit(ask.pages.len(), self.patience.min_hedge);
                 let (number, at) = (sent.len(), Instant::now());
                 sent.push(Sent { peer: peer.clone(), at, due: at + limit });
                 let call =
