@@ -41,7 +41,7 @@ pub fn rebuild(
     wanted: &[usize],
 ) -> Option<Vec<Bytes>> {
     let any = known.iter().flatten().nth(geometry.data() - 1)?;
-    if geometry == Geometry::Copies {
+    if geometry == Geometry::Copies || wanted.is_empty() {
         return Some(vec![any.clone(); wanted.len()]);
     }
     let known: Vec<_> = known.iter().map(Option::as_deref).collect();

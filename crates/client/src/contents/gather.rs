@@ -3,6 +3,9 @@
 //! At first only the pages that hold the wanted bytes are asked for. When one of those reads fails or
 //! is late, the same pages of enough other blocks are asked for as well, and whichever way to the
 //! bytes is complete first is taken.
+//!
+//! Any blocks of a span give all of it, at the same cost in bytes. So a read of a whole span spares nodes
+//! that are busy, and that is what evens out the load when files are not equally popular.
 
 use std::ops::Range;
 
@@ -10,6 +13,9 @@ use bytes::Bytes;
 use tidewater_blocks::{Pages, Piece, pieces, rebuild};
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::volume::Geometry;
+
+/// A node is spared if it is this many times as slow as usual, and as the one that would stand in for it.
+const BUSY_SLOWNESS: f32 = 2.0;
 
 /// One read of one block.
 pub(super) struct Ask {
@@ -20,6 +26,8 @@ pub(super) struct Ask {
 
 #[derive(PartialEq, Eq)]
 pub(super) enum State {
+    /// It is not to be sent, as if it were late already.
+    Spared,
     Waiting,
     Late,
     Got(Pages),
@@ -40,23 +48,39 @@ impl Ask {
 pub(super) struct Gather {
     geometry: Geometry,
     wanted: Vec<Piece>,
-    /// The block that is preferred when there is a choice, so that readers spread over all disks.
-    favourite: usize,
+    /// The order in which blocks are preferred when there is a choice.
+    preference: Vec<usize>,
     /// The first are for the wanted pieces, in their order.
     pub asks: Vec<Ask>,
 }
 
 impl Gather {
-    pub fn new(span: SpanId, range: Range<usize>, random: u64) -> Gather {
-        let geometry = span.geometry;
-        let favourite = random as usize % geometry.width();
+    /// `slowness` says, for each block, how many times as long as usual its node has been taking.
+    pub fn new(span: SpanId, range: Range<usize>, slowness: &[f32], random: u64) -> Gather {
+        let (geometry, width) = (span.geometry, span.geometry.width());
+        // Among those that are not busy it is left to chance, so that readers spread over all disks.
+        let mut preference: Vec<_> = (0..width).map(|n| (random as usize % width + n) % width).collect();
+        let busyness = |index: usize| slowness[index].max(BUSY_SLOWNESS);
+        preference.sort_by(|&a, &b| busyness(a).total_cmp(&busyness(b)));
+
+        let is_whole = range.start == 0 && range.end >= span.len as usize;
         let mut wanted: Vec<_> = pieces(span, range).collect();
         if let (Geometry::Copies, [only]) = (geometry, &mut wanted[..]) {
-            only.index = favourite;
+            only.index = preference[0];
         }
         let ask =
             |piece: &Piece| Ask { index: piece.index, pages: piece.pages(), state: State::Waiting };
-        Gather { geometry, favourite, asks: wanted.iter().map(ask).collect(), wanted }
+        let mut asks: Vec<_> = wanted.iter().map(ask).collect();
+        if is_whole && geometry != Geometry::Copies && asks.len() == geometry.data() {
+            let is_data = |index: &&usize| **index < geometry.data();
+            let parity = preference.iter().filter(|index| !is_data(index));
+            for (&busy, &other) in preference.iter().rev().filter(is_data).zip(parity) {
+                if slowness[busy] > BUSY_SLOWNESS * slowness[other].max(1.0) {
+                    asks[busy].state = State::Spared;
+                }
+            }
+        }
+        Gather { geometry, preference, asks, wanted }
     }
 
     /// Adds a further read to [`Gather::asks`], if one would help.
@@ -73,9 +97,7 @@ impl Gather {
             let rules_out = |ask: &Ask| ask.covers(&pages) || ask.state == State::Failed;
             !self.asks_of(index).any(rules_out)
         };
-        let width = self.geometry.width();
-        let spares: Vec<_> =
-            (0..width).map(|n| (self.favourite + n) % width).filter(is_spare).collect();
+        let spares: Vec<_> = self.preference.iter().copied().filter(is_spare).collect();
         // When more are late than the spares could stand in for, everything is slow, and asking for
         // more would make it slower. Then only those that have failed are replaced.
         let needed = self.geometry.data();
@@ -106,7 +128,8 @@ impl Gather {
         if !pages.is_empty() && known.iter().flatten().count() < self.geometry.data() {
             return None;
         }
-        let arrived: Vec<_> = self.direct().map(|ask| ask.got(&ask.pages)).collect();
+        let arrived = |direct: &Ask| self.asks_of(direct.index).find_map(|ask| ask.got(&direct.pages));
+        let arrived: Vec<_> = self.direct().map(arrived).collect();
         let (geometry, wanted) = (self.geometry, self.wanted.clone());
         Some(move || {
             let absent = wanted.iter().zip(&arrived).filter(|(_, bytes)| bytes.is_none());
@@ -120,9 +143,9 @@ impl Gather {
         })
     }
 
-    /// The pages that cover every wanted piece whose own read is late or has failed.
+    /// The pages that cover every wanted piece whose own read is spared, is late or has failed.
     fn troubled_pages(&self) -> Option<Range<u32>> {
-        let troubled = self.direct().filter(|ask| matches!(ask.state, State::Late | State::Failed));
+        let troubled = self.direct().filter(|ask| !matches!(ask.state, State::Waiting | State::Got(_)));
         troubled.map(|ask| ask.pages.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
     }
 
@@ -130,7 +153,8 @@ impl Gather {
         self.asks[..self.wanted.len()].iter()
     }
 
+    /// The reads of a block that are sent.
     fn asks_of(&self, index: usize) -> impl Iterator<Item = &Ask> {
-        self.asks.iter().filter(move |ask| ask.index == index)
+        self.asks.iter().filter(move |ask| ask.index == index && ask.state != State::Spared)
     }
 }

@@ -1,4 +1,4 @@
-//! How long a read of a block usually takes, and so when one is late.
+//! How long a read of a block usually takes, and so when one is late and which nodes are busy.
 //!
 //! A fixed limit would be too long for flash and too short for a loaded cluster, where hedging every
 //! read adds to the load. So this follows TCP's estimate of a round trip, for each size of read.
@@ -9,6 +9,9 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_protocol::volume::DiskAt;
+use tidewater_protocol::{HashMap, NodeId};
+use tokio::time::Instant;
 
 /// Each class of reads is four times as long as the last, up to the longest block.
 const CLASSES: usize = 7;
@@ -25,6 +28,12 @@ const CREDIT_PAGES: usize = 1024;
 /// How many times as long a reader waits while it is beyond that.
 const PATIENCE_IN_DEBT: u32 = 8;
 
+/// No one read counts as more than this many times as slow as usual.
+const MAX_SLOWNESS: f32 = 8.0;
+
+/// A node that has not been read from for this long is taken to be as fast as any, and so is tried again.
+const SLOWNESS_LASTS: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct Latencies(Mutex<State>);
 
@@ -33,6 +42,8 @@ struct State {
     estimates: [Option<Estimate>; CLASSES],
     /// How many pages are yet to be read to pay for past hedges.
     owed_pages: usize,
+    /// How many times as long as usual each node's latest reads took, and when the last was.
+    slowness: HashMap<NodeId, (f32, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -45,14 +56,40 @@ fn class(pages: usize) -> usize {
     (pages.max(1).ilog(4) as usize).min(CLASSES - 1)
 }
 
+impl State {
+    fn slowness(&self, node: NodeId, now: Instant) -> f32 {
+        let known = self.slowness.get(&node).filter(|&&(_, as_of)| now < as_of + SLOWNESS_LASTS);
+        known.map_or(1.0, |&(slowness, _)| slowness)
+    }
+
+    fn note(&mut self, node: NodeId, slowness: f32) {
+        let now = Instant::now();
+        let blend = (self.slowness(node, now) * 3.0 + slowness.min(MAX_SLOWNESS)) / 4.0;
+        self.slowness.insert(node, (blend, now));
+    }
+}
+
 impl Latencies {
-    pub fn record(&self, pages: usize, took: Duration) {
-        let State { estimates, owed_pages } = &mut *self.0.lock();
-        *owed_pages = owed_pages.saturating_sub(pages);
+    pub fn record(&self, node: NodeId, pages: usize, took: Duration) {
+        let state = &mut *self.0.lock();
+        state.owed_pages = state.owed_pages.saturating_sub(pages);
         let first = Estimate { mean: took, deviation: took / 2 };
-        let Estimate { mean, deviation } = estimates[class(pages)].get_or_insert(first);
+        let Estimate { mean, deviation } = state.estimates[class(pages)].get_or_insert(first);
         *deviation = (*deviation * 7 + mean.abs_diff(took)) / 8;
         *mean = (*mean * 15 + took) / 16;
+        let usual = Duration::from_micros(1).max(*mean);
+        state.note(node, took.div_duration_f32(usual));
+    }
+
+    /// Notes a read that may never be recorded, since it will not be waited for.
+    pub fn record_late(&self, node: NodeId) {
+        self.0.lock().note(node, MAX_SLOWNESS);
+    }
+
+    /// How many times as long as usual a read from each of these disks is likely to take.
+    pub fn slowness(&self, disks: &[DiskAt]) -> Vec<f32> {
+        let (state, now) = (self.0.lock(), Instant::now());
+        disks.iter().map(|at| state.slowness(at.node, now)).collect()
     }
 
     /// Notes that so many pages were asked for only because others were late.
@@ -78,8 +115,8 @@ fn a_reader_that_has_hedged_much_is_patient_until_it_has_read_much_more() {
     latencies.record_hedge(CREDIT_PAGES);
     assert_eq!(latencies.limit(1, least), least);
     latencies.record_hedge(2);
-    latencies.record(2 * PAGES_PER_HEDGED_PAGE - 1, Duration::ZERO);
+    latencies.record(NodeId(1), 2 * PAGES_PER_HEDGED_PAGE - 1, Duration::ZERO);
     assert_eq!(latencies.limit(1, least), least * PATIENCE_IN_DEBT);
-    latencies.record(1, Duration::ZERO);
+    latencies.record(NodeId(1), 1, Duration::ZERO);
     assert_eq!(latencies.limit(1, least), least);
 }

@@ -10,7 +10,7 @@ use tidewater_blocks::CodedSpan;
 use tidewater_net::Peer;
 use tidewater_protocol::block::{PAGE_BYTES, ReadBlock, Refusal, ReportDamage, SpanId};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{ClusterMap, Failure};
+use tidewater_protocol::{ClusterMap, Failure, NodeId};
 use tokio::time::{Instant, timeout_at};
 
 use super::gather::{Gather, State};
@@ -30,6 +30,7 @@ pub struct Unreadable {
 
 /// What is known of a read that was sent.
 struct Sent {
+    node: NodeId,
     peer: Result<Peer, Failure>,
     at: Instant,
     due: Instant,
@@ -84,7 +85,7 @@ impl BlockIo {
         range: Range<usize>,
         errors: &mut Vec<(usize, BlockError)>,
     ) -> Option<impl FnOnce() -> Vec<Bytes> + use<>> {
-        let mut gather = Gather::new(span, range, self.env.random());
+        let mut gather = Gather::new(span, range, &self.latencies.slowness(disks), self.env.random());
         let (mut sent, mut answers) = (Vec::new(), FuturesUnordered::new());
         while !gather.is_hopeless() {
             if let Some(ask) = gather.asks.get(sent.len()) {
@@ -95,12 +96,14 @@ impl BlockIo {
                 }
                 let limit = self.latencies.limit(ask.pages.len(), self.patience.min_hedge);
                 let (number, at) = (sent.len(), Instant::now());
-                sent.push(Sent { peer: peer.clone(), at, due: at + limit });
+                sent.push(Sent { node, peer: peer.clone(), at, due: at + limit });
                 let call =
                     ReadBlock { disk, block: span.block(ask.index), pages: ask.pages.clone() };
-                answers.push(async move {
-                    (number, async { self.read_pages(map, (node, &peer?), call).await }.await)
-                });
+                if ask.state != State::Spared {
+                    answers.push(async move {
+                        (number, async { self.read_pages(map, (node, &peer?), call).await }.await)
+                    });
+                }
                 continue;
             }
             let look = self.mark_late(&mut gather, &sent);
@@ -115,7 +118,8 @@ impl BlockIo {
                 let ask = &mut gather.asks[number];
                 ask.state = match answer {
                     Ok(pages) => {
-                        self.latencies.record(ask.pages.len(), sent[number].at.elapsed());
+                        let Sent { node, at, .. } = sent[number];
+                        self.latencies.record(node, ask.pages.len(), at.elapsed());
                         State::Got(pages)
                     }
                     Err(error) => {
@@ -138,6 +142,7 @@ impl BlockIo {
         {
             if sent.due <= now || sent.peer.as_ref().is_ok_and(is_silent) {
                 ask.state = State::Late;
+                self.latencies.record_late(sent.node);
             } else {
                 look = look.min(sent.due);
             }

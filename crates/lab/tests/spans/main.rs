@@ -118,6 +118,33 @@ fn when_every_disk_is_slow_a_whole_read_does_not_add_to_the_load() {
 }
 
 #[test]
+fn whole_reads_spare_a_busy_node_unless_they_need_it() {
+    for geometry in [Geometry::Narrow, Geometry::Wide] {
+        Rack::run(0, geometry, async |rack| {
+            let (span, bytes) = rack.stored_span().await;
+            let time_reads = async || {
+                let (began, before) = (Instant::now(), rack.io.requests());
+                for _ in 0..20 {
+                    assert_eq!(rack.read(&span, 0..bytes.len()).await.unwrap(), bytes);
+                }
+                (began.elapsed() / 20, (rack.io.requests() - before) / 20)
+            };
+            time_reads().await;
+            rack.shelves[1].machine.set_disk_latency(60..=60);
+            time_reads().await;
+            let (took, requests) = time_reads().await;
+            assert!(took < Duration::from_millis(10), "{took:?}");
+            assert_eq!(requests, geometry.data() as u64);
+
+            for parity in geometry.data()..geometry.width() {
+                rack.inflict(Fault::Dead(Death::Kill), &span, parity);
+            }
+            time_reads().await;
+        });
+    }
+}
+
+#[test]
 fn damage_is_reported_and_a_false_report_is_ignored() {
     for harm in Harm::ALL {
         Rack::run(0, Geometry::Narrow, async |rack| {
