@@ -69,6 +69,9 @@ pub trait WrittenFile {
     /// Gives the room of some bytes back to the device. They then read as zeros.
     fn punch(&mut self, range: Range<usize>) -> io::Result<()>;
 
+    /// Cuts it off at `len`, if it is longer.
+    fn truncate(&mut self, len: usize) -> io::Result<()>;
+
     /// Makes its bytes durable.
     fn sync(&mut self) -> io::Result<()>;
 }
@@ -180,6 +183,10 @@ impl WrittenFile for File {
     fn punch(&mut self, range: Range<usize>) -> io::Result<()> {
         let how = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         Ok(rustix::fs::fallocate(&*self, how, range.start as u64, range.len() as u64)?)
+    }
+
+    fn truncate(&mut self, len: usize) -> io::Result<()> {
+        self.set_len(self.metadata()?.len().min(len as u64))
     }
 
     fn sync(&mut self) -> io::Result<()> {

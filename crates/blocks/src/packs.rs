@@ -109,6 +109,14 @@ impl Packs {
         forgive(ErrorKind::UnexpectedEof, file.read(0..TABLE_BYTES))
     }
 
+    /// The blocks of the index that a segment's table names, in the order of their bytes.
+    fn living(&self, segment: u32) -> io::Result<Vec<(BlockId, Spot)>> {
+        let table = self.table(segment)?;
+        let index = self.index.read();
+        let is_live = |&(block, spot): &_| index.get(&block) == Some(&Place { segment, spot });
+        Ok(segment::contents(&table).filter(is_live).collect())
+    }
+
     pub fn len(&self) -> usize {
         self.index.read().len()
     }
@@ -242,8 +250,9 @@ impl Packs {
     fn bury(&self, segments: &mut Segments) -> io::Result<()> {
         let (Segments { live, dead, next, .. }, mut outcome) = (segments, Ok(()));
         dead.retain(|&segment, blocks| {
-            let buried = if live.contains_key(&segment) {
-                forgive(ErrorKind::NotFound, self.clear(segment, blocks))
+            let buried = if let Some(&live) = live.get(&segment) {
+                let cleared = self.clear(segment, blocks);
+                forgive(ErrorKind::NotFound, cleared.and_then(|()| self.trim(segment, live, next)))
             } else {
                 next.take_if(|next| next.segment == segment);
                 let removed = forgive(ErrorKind::NotFound, self.files.remove(&path_of(segment)));
@@ -265,12 +274,22 @@ impl Packs {
         forgive(ErrorKind::Unsupported, blocks.iter().try_for_each(&mut punch))
     }
 
+    /// Cuts a segment off after its last block, unless damage to its table leaves that in doubt.
+    fn trim(&self, segment: u32, live: usize, next: &mut Option<Place>) -> io::Result<()> {
+        let blocks = self.living(segment)?;
+        let Some(&(block, spot)) = blocks.last().filter(|_| blocks.len() == live) else {
+            return Ok(());
+        };
+        self.files.edit(&path_of(segment))?.truncate(spot.bytes(block).end)?;
+        if let Some(next) = next.as_mut().filter(|next| next.segment == segment) {
+            next.spot = next.spot.moved_to(spot.after(block));
+        }
+        Ok(())
+    }
+
     /// Stores a segment's blocks again, as they are. One that was damaged still shows it.
     fn evacuate(&self, segments: &mut Segments, segment: u32) -> io::Result<()> {
-        let mut live: Vec<_> = segment::contents(&self.table(segment)?).collect();
-        live.retain(|&(block, spot)| {
-            self.index.read().get(&block) == Some(&Place { segment, spot })
-        });
+        let live = self.living(segment)?;
         if live.iter().map(|&(block, _)| block.span.block_bytes()).sum::<usize>() > SPARSE_BYTES {
             return Ok(());
         }

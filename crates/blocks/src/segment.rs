@@ -38,6 +38,11 @@ impl Spot {
         Spot { slot: self.slot + 1, page: (self.pages(block).end / PAGE_BYTES) as u32 }
     }
 
+    /// The same slot, with its bytes where those of `other` are.
+    pub(crate) fn moved_to(self, other: Spot) -> Spot {
+        Spot { page: other.page, ..self }
+    }
+
     /// How many slots there are from this one on.
     pub(crate) fn slots_left(self) -> usize {
         SLOTS - usize::from(self.slot)

@@ -253,6 +253,29 @@ fn a_power_cut_while_a_batch_is_written_or_a_segment_is_emptied_loses_nothing() 
 }
 
 #[test]
+fn a_power_cut_while_the_end_of_a_segment_is_used_again_loses_nothing() {
+    for seed in 0..SEEDS / 4 {
+        for operations in 0.. {
+            let files = Files::new(seed);
+            let disk = open(&files, 1).unwrap();
+            let (old, mut new) = (pack(&disk, 0..12).unwrap(), None);
+            let was_stopped = stop_after(&files, operations, || {
+                _ = disk.erase(&old[2..]);
+                new = pack(&disk, 20..24);
+            });
+            files.cut_power();
+            let disk = open(&files, 1).unwrap();
+            for id in [&old[..2], &new.unwrap_or_default(), &listed(&disk)].concat() {
+                assert_eq!(disk.read_block(id), Ok(block(id.span.number, SHORT)));
+            }
+            if !was_stopped {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
 fn an_erasure_that_failed_is_completed_by_its_repeat_even_on_a_full_device() {
     for operations in 0.. {
         let files = Files::new(0);

@@ -414,6 +414,17 @@ impl WrittenFile for Handle {
         Ok(())
     }
 
+    /// What is cut off is gone at once, which is the worst that can happen to it.
+    fn truncate(&mut self, len: usize) -> io::Result<()> {
+        drop(self.0.operate()?);
+        let file = &mut *self.1.lock();
+        file.bytes.truncate(len);
+        file.synced_len = file.synced_len.min(len);
+        file.overwritten.retain(|&start, _| start < len);
+        file.overwritten.iter_mut().for_each(|(start, sector)| sector.truncate(len - start));
+        Ok(())
+    }
+
     fn sync(&mut self) -> io::Result<()> {
         drop(self.0.operate()?);
         self.1.lock().sync();
