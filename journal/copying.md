@@ -4,7 +4,7 @@
 
 Shards are shared out among a region's live storage nodes, each of which follows its shards' chores. If that node also
 did the copying, one busy directory or one large file would use one machine's link, and a reader would have to know who
-holds a shard just now. So each span has a *courier*, picked from the map by its id. Followers and readers both ask
+holds a shard just now. So each span has a *courier*, picked from the map by its id ([a short one](small-files.md) by its shard). Followers and readers both ask
 it, and it makes one trip for all of them. Two followers that both think a shard theirs still cause one copy.
 
 Readers are answered from the courier's memory, and not told to read the disks again. That works while those are dead or

@@ -46,8 +46,9 @@ the machine. Measured again one after another, at a load average of 32 to 41, th
 
 The first row was the wrong guess: resting after each span does nothing while 64 spans take turns at it.
 
-Yielding makes repair slow on a busy cluster, and the allowance is for a node, however many disks it has. So a volume
-that one more failure would cost data does not yield at all.
+Yielding makes repair slow on a busy cluster, so a volume that one more failure would cost data does not yield at all.
+At first the allowance was for a node, and its scrub read one disk at a time, so a node of a hundred disks would have been a
+hundred times too slow. Both are now for each disk. That is reasoning: the runs above had one disk a node.
 
 ## Leftovers
 

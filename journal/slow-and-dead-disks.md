@@ -18,6 +18,7 @@ blocks are late than parity could replace, nothing more is asked for, since then
 
 **There is no table of suspects.** A connection already knows how long its server has been silent, and fails calls at once while it
 is down. A disk that hangs behind a live node is not remembered, so each read that meets it pays one hedge.
+(Since then readers do [note which nodes are slow](crowds.md), for two seconds.)
 
 Whole spans are read ahead, up to 80 MiB, once a run of reads is a 32nd as long as they are. A first read never
 fetches more than it needs.

@@ -65,7 +65,7 @@ At a load average near 75, and before buffers were reused, single runs gave up t
 ## Known limits
 
 - A boot lists every block, and each page of a listing reads its volume's whole directory. That suits thousands of
-  blocks a volume. Hundreds of millions a disk will need packed segments, which is what `BlockStore` is there for.
+  blocks a volume. Short blocks have since been [packed](packed-blocks.md).
 - Blocks that vanish behind a running node's back are counted as used until it restarts.
 - CRC32C stops accidents, not forgery. At first somebody who might write, and might read a file, could plant other bytes
   with the same checksums where one of its blocks had not arrived yet. Now the random part of a file's id is the hash of

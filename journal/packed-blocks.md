@@ -1,0 +1,51 @@
+# Blocks: a file for each, or packed
+
+## The problem
+
+At first every block was a file: create, write, sync, rename, sync the directory. A small file is nine blocks in three
+regions, so nine new inodes and 18 syncs. In the baseline's `main.toml` the storage nodes took 4.6 cores for 800 files a
+second. That was on tmpfs. On ext4 it was far worse, as the table shows.
+
+## What was built
+
+A segment is a file with a table of 1,024 slots and then the blocks, each on a page of its own. Whatever arrives while a disk
+syncs is its next batch. The bytes are synced, and then the slots.
+
+- **Two syncs for a batch, not one.** With one, a power cut could keep a slot and tear its bytes, so a boot would have to
+  read the end of the newest segment, and a failed write would need the same care. With two, a slot is never wrong, the index
+  holds only what is durable, and there is no recovery at all. One sync was not built.
+- **A table in front, not a header for each block.** A boot reads 64 KiB of each segment and none of the data. A damaged slot
+  costs one block, where a damaged header in a chain would hide all after it.
+- **Holes, not tombstones.** Erasing clears a slot and punches out the pages, so it needs no room on a full disk and frees
+  the room at once. Nothing is copied until a segment is down to 128 blocks and 8 MiB, and then only to save its table.
+- **No file is kept open.** A segment that was deleted behind the node's back would otherwise go on taking writes.
+
+## Measured
+
+The same binary with the limit for packing changed, on 16 cores of a 32-core VM whose other half was busy with builds, which also
+shared its disk. Servers had 10 cores and the load 6. Runs are of 2 or 3 s, and each figure is one run. "Files" is the
+store as it was up to commit `PARENT`, and "all" is `a7277fd` with `MAX_PACKED_BYTES` raised.
+
+TABLE
+
+## The choice
+
+**Blocks up to 256 KiB are packed, and longer ones keep their files.** That takes in every span that is kept as copies, and at 10+4
+the median file of 2 MB. Beyond it packing gains little, and it costs memory: about 87 bytes a block. A disk of 20 TB holds five million full
+blocks, and a node may have a hundred disks. Long blocks in files also need no common queue.
+
+With a million packed blocks, a disk opened in 1.5 s with a cold cache (ext4, a build with little optimisation) and its index took 87 MB.
+Beyond two million, short blocks get files too. So the index and the tables that a boot reads have a bound.
+
+## What failed
+
+- **A segment's length did not shrink.** Its holes were free, but the test that passes three times the capacity through a cluster
+  adds up the lengths of files, as an operator might. Segments are now cut off after their last block. Holes in the middle still count
+  in `ls -l`, so copy a disk with a tool that keeps them.
+- We expected tmpfs to show the gain. It hides most of it.
+
+## Known limits
+
+- A boot still lists the name of every long block.
+- The index says that a block is there until a read or the scrub finds otherwise, even if its segment has been deleted.
+- On a file system that copies on write, clearing a slot needs a little room. Where holes cannot be punched, room comes back only with whole segments.
