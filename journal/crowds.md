@@ -34,7 +34,7 @@ The second row was the wrong guess. With four lenders for each of ten blocks, so
 A client notes how slow each node has lately been. A read of a whole span takes parity in place of a block whose node is twice as slow as usual
 and as its stand-in. That moves no more bytes. A short read would have to fetch ten times as many, and never does it.
 
-Hedges now have a budget too, of 2% of what is read. A reader that has spent it waits eight times as long before it calls a read late.
+Hedges now have a budget too, of 2% of what is read. A reader that has spent it waits five times as long before it calls a read late or a node silent.
 
 `bulk.toml` on 32 nodes of 400 Mbit/s, for 10 s after 2 s of warming up, one run each:
 

@@ -24,14 +24,29 @@ syncs is its next batch. The bytes are synced, and then the slots.
 
 The same binary with the limit for packing changed, on 16 cores of a 32-core VM whose other half was busy with builds, which also
 shared its disk. Servers had 10 cores and the load 6. Runs are of 2 or 3 s, and each figure is one run. "Files" is the
-store as it was up to commit `PARENT`, and "all" is `a7277fd` with `MAX_PACKED_BYTES` raised.
+store as it was up to commit `9e3226d`, and "more" is `a7277fd` with `MAX_PACKED_BYTES` raised.
 
-TABLE
+| | files | up to 256 KiB packed | more packed |
+|---|---|---|---|
+| ext4: `write` at 10+4 (blocks of 200 KB), MB/s | 178, 291 | 1,182, 1,055 | |
+| ext4: `write` at 4+2 (500 KB), MB/s | | 1,104, 1,111 | up to 1 MiB: 1,185, 1,257 |
+| ext4: 1,000 small publishes a second, storage cores; slowest 1% | 7.8; 332 ms | 3.2; 23 ms | |
+| ext4: `main.toml` at 100,000 a second, the same | 2.9; 35 ms | 2.5; 45 ms | |
+| ext4: `read`, from the cache, MB/s | 7,539 | 7,084 | |
+| tmpfs: `write` at 10+4, MB/s; storage cores | 2,621, 2,988; 7.6, 8.0 | 2,928, 3,058; 6.9, 7.3 | |
+| tmpfs: 2,500 small publishes a second | 6.1; 59 ms | 3.8; 19 ms | |
+| tmpfs: `main.toml` at 100,000 a second | 2.2; 14 ms | 1.8; 31 ms | |
+| tmpfs: `read`, MB/s | 6,605 | 6,628 | |
+| tmpfs: `bulk.toml` at half scale, MB/s read | 4,440 | 4,912 | all: 5,848 |
+
+Packing wins by far where many short blocks are written to a real disk. At `main.toml`'s 500 files a second it saves a sixth of the
+storage nodes' CPU, and the slowest publishes were slower in both of its runs, which we have not explained. In `bulk.toml` the load's cores were full,
+and we have not repeated it to see whether packing everything really gains there. It was not run on ext4, for want of room.
 
 ## The choice
 
 **Blocks up to 256 KiB are packed, and longer ones keep their files.** That takes in every span that is kept as copies, and at 10+4
-the median file of 2 MB. Beyond it packing gains little, and it costs memory: about 87 bytes a block. A disk of 20 TB holds five million full
+the median file of 2 MB. Beyond it packing gained a tenth in writing, and it costs memory: about 87 bytes a block. A disk of 20 TB holds five million full
 blocks, and a node may have a hundred disks. Long blocks in files also need no common queue.
 
 With a million packed blocks, a disk opened in 1.5 s with a cold cache (ext4, a build with little optimisation) and its index took 87 MB.

@@ -26,7 +26,7 @@ const PAGES_PER_HEDGED_PAGE: usize = 50;
 const CREDIT_PAGES: usize = 1024;
 
 /// How many times as long a reader waits while it is beyond that.
-const PATIENCE_IN_DEBT: u32 = 8;
+const PATIENCE_IN_DEBT: u32 = 5;
 
 /// No one read counts as more than this many times as slow as usual.
 const MAX_SLOWNESS: f32 = 8.0;
@@ -57,6 +57,10 @@ fn class(pages: usize) -> usize {
 }
 
 impl State {
+    fn patience(&self) -> u32 {
+        if self.owed_pages > CREDIT_PAGES * PAGES_PER_HEDGED_PAGE { PATIENCE_IN_DEBT } else { 1 }
+    }
+
     fn slowness(&self, node: NodeId, now: Instant) -> f32 {
         let known = self.slowness.get(&node).filter(|&&(_, as_of)| now < as_of + SLOWNESS_LASTS);
         known.map_or(1.0, |&(slowness, _)| slowness)
@@ -104,8 +108,12 @@ impl Latencies {
         let state = self.0.lock();
         let usual = state.estimates[class(pages)];
         let limit = usual.map_or(FIRST_LIMIT, |usual| usual.mean * 3 + usual.deviation * 4);
-        let is_in_debt = state.owed_pages > CREDIT_PAGES * PAGES_PER_HEDGED_PAGE;
-        limit.max(least) * if is_in_debt { PATIENCE_IN_DEBT } else { 1 }
+        limit.max(least) * state.patience()
+    }
+
+    /// After how long a silence a node's reads are late. On full links TCP starves some connections.
+    pub fn silence_limit(&self, usual: Duration) -> Duration {
+        usual * self.0.lock().patience()
     }
 }
 

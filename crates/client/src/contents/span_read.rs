@@ -135,7 +135,8 @@ impl BlockIo {
     /// Marks the reads that are overdue or whose nodes are silent, and says when to look again.
     fn mark_late(&self, gather: &mut Gather, sent: &[Sent]) -> Instant {
         let now = Instant::now();
-        let is_silent = |peer: &Peer| peer.silence() >= self.patience.read_silence;
+        let silence_limit = self.latencies.silence_limit(self.patience.read_silence);
+        let is_silent = |peer: &Peer| peer.silence() >= silence_limit;
         let mut look = now + LOOK_INTERVAL;
         for (ask, sent) in
             gather.asks.iter_mut().zip(sent).filter(|(ask, _)| ask.state == State::Waiting)
