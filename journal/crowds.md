@@ -40,10 +40,13 @@ Hedges now have a budget too, of 2% of what is read. A reader that has spent it 
 
 | | links used | idlest link | verified, of all links |
 |---|---|---|---|
-| lending and the budget | 94% | 72% | 71% |
+| lending, and a budget for late reads | 94% | 72% | 71% |
 | and sparing | 98% | 81% | 73% |
+| the same for 14 s, after 14 s, with 64 calls in flight and not 96 | 96% | 87% | 74% |
+| and the budget covers silence too | 87% | 64% | 83% |
 
-BULK
+We first put the gap between sent and verified down to bytes that had been read ahead, but a longer run did not close it. It was hedging: with a
+short queue on a full link TCP starves some connections for over 300 ms, and a silent node was hedged around whatever the budget said.
 
-On 8 nodes of 1,600 Mbit/s the budget took the verified share from 81 to 83%, which is within the noise. It is kept for its bound, and not for that.
+On 8 nodes of 1,600 Mbit/s, before sparing and that last change, the verified share was 83%.
 None of this has been run on separate machines, or on 128 nodes.

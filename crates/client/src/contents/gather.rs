@@ -59,7 +59,8 @@ impl Gather {
     pub fn new(span: SpanId, range: Range<usize>, slowness: &[f32], random: u64) -> Gather {
         let (geometry, width) = (span.geometry, span.geometry.width());
         // Among those that are not busy it is left to chance, so that readers spread over all disks.
-        let mut preference: Vec<_> = (0..width).map(|n| (random as usize % width + n) % width).collect();
+        let mut preference: Vec<_> =
+            (0..width).map(|n| (random as usize % width + n) % width).collect();
         let busyness = |index: usize| slowness[index].max(BUSY_SLOWNESS);
         preference.sort_by(|&a, &b| busyness(a).total_cmp(&busyness(b)));
 
@@ -128,7 +129,8 @@ impl Gather {
         if !pages.is_empty() && known.iter().flatten().count() < self.geometry.data() {
             return None;
         }
-        let arrived = |direct: &Ask| self.asks_of(direct.index).find_map(|ask| ask.got(&direct.pages));
+        let arrived =
+            |direct: &Ask| self.asks_of(direct.index).find_map(|ask| ask.got(&direct.pages));
         let arrived: Vec<_> = self.direct().map(arrived).collect();
         let (geometry, wanted) = (self.geometry, self.wanted.clone());
         Some(move || {
@@ -145,7 +147,8 @@ impl Gather {
 
     /// The pages that cover every wanted piece whose own read is spared, is late or has failed.
     fn troubled_pages(&self) -> Option<Range<u32>> {
-        let troubled = self.direct().filter(|ask| !matches!(ask.state, State::Waiting | State::Got(_)));
+        let troubled =
+            self.direct().filter(|ask| !matches!(ask.state, State::Waiting | State::Got(_)));
         troubled.map(|ask| ask.pages.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
     }
 

@@ -100,7 +100,8 @@ impl Latencies {
     pub fn record_hedge(&self, pages: usize) {
         let owed = &mut self.0.lock().owed_pages;
         // A debt that grew without end would outlast the overload that made it.
-        *owed = (*owed + pages * PAGES_PER_HEDGED_PAGE).min(4 * CREDIT_PAGES * PAGES_PER_HEDGED_PAGE);
+        *owed =
+            (*owed + pages * PAGES_PER_HEDGED_PAGE).min(4 * CREDIT_PAGES * PAGES_PER_HEDGED_PAGE);
     }
 
     /// After how long a read of that many pages is late, which is never less than `least`.

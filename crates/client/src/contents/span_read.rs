@@ -85,7 +85,8 @@ impl BlockIo {
         range: Range<usize>,
         errors: &mut Vec<(usize, BlockError)>,
     ) -> Option<impl FnOnce() -> Vec<Bytes> + use<>> {
-        let mut gather = Gather::new(span, range, &self.latencies.slowness(disks), self.env.random());
+        let mut gather =
+            Gather::new(span, range, &self.latencies.slowness(disks), self.env.random());
         let (mut sent, mut answers) = (Vec::new(), FuturesUnordered::new());
         while !gather.is_hopeless() {
             if let Some(ask) = gather.asks.get(sent.len()) {
