@@ -59,6 +59,8 @@ one. It would be worth another try together with a confirmer for each thread.
 
 - **Our own TLS records.** In `bench op read`, copies were 6% of the storage nodes' time and 17% of the client's, and at most
   two thirds of the client's could go. That does not pay for putting cryptography into this repository.
+- **Blocking work on the thread that had work last.** tokio passes it round some 15 threads a node, so their caches were
+  guessed to be cold. It was built, and in two runs each of `main.toml` at 200,000 a second no kind of node's CPU differed by 3%.
 - **Calls without a timer each.** Timers were about 5% of a client.
 - **The relay** took 2 to 3% of all the cluster's CPU in `main.toml`, two thirds of it in the kernel.
 
