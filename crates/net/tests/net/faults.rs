@@ -58,6 +58,20 @@ async fn a_dead_server_loses_sent_calls_and_is_found_again() {
 }
 
 #[tokio::test]
+async fn calls_that_have_begun_run_to_their_end_without_their_connection() {
+    let fixture = Fixture::new();
+    let peer = fixture.peer(&Role::Host);
+    let short = peer.call_with(&Wait(()), Bytes::new());
+    let long = peer.call_with(&Wait(()), vec![0; 1 << 20].into());
+    fixture.until_waits(2).await;
+
+    drop(fixture.server);
+    assert_eq!((short.await, long.await), (Err(Failure::Lost), Err(Failure::Lost)));
+    fixture.service.gate.send_replace(true);
+    eventually(async || fixture.service.ended_waits.load(SeqCst) == 2).await;
+}
+
+#[tokio::test]
 async fn a_silent_link_fails_its_calls_then_fails_fast_then_heals() {
     let fixture = Fixture::new();
     let (peer, cut) = proxied(&fixture, Duration::ZERO).await;

@@ -61,6 +61,7 @@ struct Service {
     gate: watch::Sender<bool>,
     let_go: watch::Sender<u32>,
     waits: AtomicUsize,
+    ended_waits: AtomicUsize,
     notes: parking_lot::Mutex<Vec<u32>>,
 }
 
@@ -68,6 +69,7 @@ impl Service {
     async fn wait(self: Arc<Self>, _: Context, _: Wait) -> Result<(), Failure> {
         self.waits.fetch_add(1, SeqCst);
         self.gate.subscribe().wait_for(|&open| open).await.unwrap();
+        self.ended_waits.fetch_add(1, SeqCst);
         Ok(())
     }
 
