@@ -126,6 +126,9 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
         DIRS.put(state, id, &Some(dir));
         Ok(())
     };
+    // Most names that end are those of files, and looking for one here would miss every cache.
+    let ends_a_link =
+        effects.iter().any(|effect| matches!(effect, Effect::RemoveDir(_) | Effect::BreakPaths(_)));
     for effect in effects {
         match effect {
             Effect::MakeDir(id, access) => {
@@ -136,17 +139,20 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
                 CHILDREN.put(state, &(*parent, name.clone()), id);
                 update(state, id, &|dir| Dir { parent: *parent, ..dir })?;
             }
-            Effect::Remove(parent, name) | Effect::MoveOut(parent, name) => {
-                if child(state, *parent, name)?.is_some() {
-                    CHILDREN.delete(state, &(*parent, name.clone()));
-                }
+            Effect::Remove(parent, name) | Effect::MoveOut(parent, name) if ends_a_link => {
+                CHILDREN.delete(state, &(*parent, name.clone()));
             }
             Effect::RemoveDir(id) => DIRS.put(state, id, &None),
             Effect::ChangeDir(id, access, _) => {
                 update(state, id, &|dir| Dir { access: *access, ..dir })?
             }
             Effect::BreakPaths(id) => update(state, id, &|dir| Dir { broke: time, ..dir })?,
-            Effect::Put(..) | Effect::Amend(..) | Effect::Reclaim(_) | Effect::Record(..) => {}
+            Effect::Put(..)
+            | Effect::Remove(..)
+            | Effect::MoveOut(..)
+            | Effect::Amend(..)
+            | Effect::Reclaim(_)
+            | Effect::Record(..) => {}
         }
     }
     Ok(())
