@@ -20,6 +20,8 @@ pub enum Bug {
     AcceptLatePrepare,
     /// A new leader of the coordinator drops the intents of transactions that were decided.
     ForgetDecisions,
+    /// A shard keeps the intents that an earlier leader of the coordinator left undecided.
+    SkipSweep,
     /// A cached path is trusted after a directory on it has moved.
     TrustStalePath,
     /// A directory's move is not told to the shards of the directories below it.

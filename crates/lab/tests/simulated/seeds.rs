@@ -62,6 +62,7 @@ tests! {
     catches_read_past_intent: is_caught(Bug::ReadPastIntent),
     catches_accept_late_prepare: is_caught(Bug::AcceptLatePrepare),
     catches_forget_decisions: is_caught(Bug::ForgetDecisions),
+    catches_skip_sweep: is_caught(Bug::SkipSweep),
     catches_trust_stale_path: is_caught(Bug::TrustStalePath),
     catches_miss_subdirectories: is_caught(Bug::MissSubdirectories),
     catches_miss_grown_subtree: is_caught(Bug::MissGrownSubtree),

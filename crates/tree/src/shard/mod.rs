@@ -9,6 +9,7 @@ mod read;
 mod youngest;
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Steps, Vote};
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::write::{Mutate, Op, Outcome};
@@ -215,7 +216,7 @@ impl Shard {
                 self.carry_out(state, settle.time, settle.effects)?;
             }
         }
-        if steps.sweep {
+        if steps.sweep && !planted::is(Bug::SkipSweep) {
             self.intents.sweep(state, steps.reign);
         }
         let mut votes = Vec::new();
