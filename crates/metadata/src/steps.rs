@@ -1,8 +1,8 @@
 //! Taking the coordinator's batches of steps to the shards' leaders.
 //!
-//! All that is ready for the shards of one node goes in one call, and only a few calls to a node are
-//! under way at once. So a lone step leaves at once, and under load they travel in waves. A batch that
-//! fails takes a *detour*, on its own, for as long as that takes.
+//! All that is ready for the shards of one node goes in one call, a *wave*. While little is under way
+//! to that node a wave leaves at once. Otherwise it waits and grows, and so makes fewer log entries. A batch
+//! that fails takes a *detour*, on its own, for as long as that takes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,8 +23,9 @@ use crate::node::Node;
 /// The pause before something that must succeed is tried again.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-/// The most waves that are under way to one node.
-const MAX_WAVES: usize = 2;
+/// A node gets no further wave while this many waves, or this many steps, are under way to it.
+const BUSY_WAVES: usize = 4;
+const BUSY_STEPS: usize = 64;
 
 /// A wave takes no more batches once it has this many steps, which keeps its votes within one message.
 const FULL_WAVE_STEPS: usize = 1024;
@@ -50,9 +51,26 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 pub struct Deliveries<'a> {
     node: &'a Node,
     under_way: FuturesUnordered<BoxFuture<'a, Returned>>,
-    waves: HashMap<NodeId, usize>,
+    loads: HashMap<NodeId, Load>,
     /// A shard gets no new batch while it has any of these.
     detours: HashMap<ShardId, usize>,
+}
+
+/// What is under way to one node.
+#[derive(Default)]
+struct Load {
+    waves: usize,
+    steps: usize,
+}
+
+impl Load {
+    fn is_busy(&self) -> bool {
+        self.waves >= BUSY_WAVES || self.steps >= BUSY_STEPS
+    }
+}
+
+fn count_steps(batches: &[Steps]) -> usize {
+    batches.iter().map(|steps| steps.settles.len() + steps.prepares.len()).sum()
 }
 
 enum Returned {
@@ -62,8 +80,8 @@ enum Returned {
 
 impl<'a> Deliveries<'a> {
     pub fn new(node: &'a Node) -> Deliveries<'a> {
-        let (under_way, waves, detours) = Default::default();
-        Deliveries { node, under_way, waves, detours }
+        let (under_way, loads, detours) = Default::default();
+        Deliveries { node, under_way, loads, detours }
     }
 
     /// Sends all that `driver` has for the nodes that can take a wave.
@@ -71,7 +89,7 @@ impl<'a> Deliveries<'a> {
         let mut waves: HashMap<NodeId, (Vec<Steps>, usize)> = HashMap::default();
         for shard in driver.ready() {
             let leader = self.node.likely_leader(shard.into());
-            if self.waves.get(&leader).is_some_and(|&waves| waves >= MAX_WAVES)
+            if self.loads.get(&leader).is_some_and(Load::is_busy)
                 || self.detours.get(&shard).is_some_and(|&detours| detours > 0)
             {
                 continue;
@@ -82,7 +100,9 @@ impl<'a> Deliveries<'a> {
             }
         }
         for (leader, (batches, _)) in waves {
-            *self.waves.entry(leader).or_default() += 1;
+            let load = self.loads.entry(leader).or_default();
+            load.waves += 1;
+            load.steps += count_steps(&batches);
             self.under_way.push(self.node.send_wave(leader, Wave(batches)).boxed());
         }
     }
@@ -99,7 +119,9 @@ impl<'a> Deliveries<'a> {
     fn handle(&mut self, driver: &mut Driver, returned: Returned) {
         match returned {
             Returned::Wave(leader, Wave(batches), mut replies) => {
-                *self.waves.entry(leader).or_default() -= 1;
+                let load = self.loads.entry(leader).or_default();
+                load.waves -= 1;
+                load.steps -= count_steps(&batches);
                 replies.resize(batches.len(), None);
                 for (steps, reply) in batches.into_iter().zip(replies) {
                     match reply {
