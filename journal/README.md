@@ -19,6 +19,7 @@ the code as it was then, and most come from a busy machine.
 - [old-disks](old-disks.md): how a voter that may have forgotten something is proven before it counts
 - [damaged-disks](damaged-disks.md): turning a damaged log or store into an old or empty one
 - [deciding-with-all-the-facts](deciding-with-all-the-facts.md): two-phase commit in which shards report, and only the coordinator judges
+- [logging-only-decisions](logging-only-decisions.md): two log rounds for a transaction, and clearing the intents that a dead leader leaves
 - [directory-moves](directory-moves.md): why a directory's move need visit only the shards below it
 - [path-misses](path-misses.md): a read by an unknown path in one request, with no replica set in the middle
 - [history-and-listings](history-and-listings.md): where ended versions go, and what a listing promises

@@ -49,3 +49,19 @@ directory moves, and needs no lock.
 
 Two bugs are planted. `MissSubdirectories` visits only the shard of the directory itself, and `MissGrownSubtree` leaves out the
 second walk. The simulator's clusters have 2 to 8 shards and trees four deep, so both the walk and its giving up occur.
+The first is caught by seed 0. The second needs a race, and was caught by seed 252 when this was written.
+
+## Measured
+
+Five voters on 13 cores of a busy machine, one run each. `bench run` with only `move_directory` in its mix moves 64 directories
+between two parents. Patches that were not kept gave those directories subdirectories, and forced all shards for the first row.
+
+| Below the directory | one at a time: median | 32 in flight | CPU for each, at 32 |
+|---|---|---|---|
+| nothing, but all shards are visited, as before | 4.4 ms | 971/s | 11.6 ms |
+| nothing | 1.6 ms | 6,558/s | 1.2 ms |
+| 16 directories | 2.3 ms | 3,097/s | 3.0 ms |
+| 200 directories, so all shards | 4.3 ms | 961/s | 11.5 ms |
+
+In `main.toml` at 60,000 a second the median directory move in the primary took 7.4 ms with all shards, and 3.3 and 2.7 without.
+The waits of the other operations did not change by more than the noise.

@@ -1,0 +1,81 @@
+# The coordinator logs only its decisions
+
+## The problem
+
+`move` and `mkdir` ran at about 11,000 a second, at 50 ms a call and with no core full ([baseline](baseline.md)). Each
+transaction logged a *begin* of its own, and every replica of the coordinator queued it, worked out its locks, and wrote its
+row again in each phase. A client waited for three log rounds in a row: begin, prepare, decide.
+
+## Options
+
+- **Log begin before the prepares.** A new leader finds every transaction in the log, and drives it on. It is on main as far as
+  commit `d5ea7fb`.
+- **Log begin alongside the prepares.** Two rounds. But a shard can then hold an intent whose begin was never committed, so a
+  new leader must be able to clear intents that it has no record of. Once it can, the begin has no use: a client whose
+  leader dies asks again anyway. So we built this option **with no begin at all** (`282715d`).
+
+## How an intent without a record is cleared
+
+A leader's first entry begins its *reign*, which is named by that entry's index. A transaction's id is a reign and a number.
+
+1. Decisions of an earlier reign that are logged after that entry do nothing. So the transactions that are in the state when it
+   is applied are all that those reigns will ever have decided.
+2. The new leader settles those. When a shard has confirmed its share, its next batch says *sweep*, and it drops whatever
+   intents of earlier reigns are left. A shard with no share is swept in the first round. No shard waits for another.
+3. Batches are numbered within a reign, and a shard takes prepares only from the latest that it has had. A settle or a sweep is
+   always in a later batch than the prepare that it ends, so a late prepare is refused. This one number took the place of a floor
+   and a row for each settled transaction, and it lets several batches to one shard be under way.
+
+No clock is involved. The price is two log rounds after each election, and one entry in each shard.
+
+A request can now pass the horizon before its decision. It is then answered "expired" and not run, so a deposed leader may
+answer repeats from its own state without logging anything.
+
+## Measured
+
+Five voters on 13 cores and the load on 3, beside other people's builds. The same binary differs by 25% between runs, so only
+runs that took turns are compared. To compare the idea alone, "begin first" here is the new code with a patch, which was not
+kept, that logs begins in batches and stores a row for each. Medians are in ms.
+
+| | begin first | decisions only |
+|---|---|---|
+| `move-hot`, 16 in flight | 5,308 and 5,177/s, median 2.9 | 6,748 and 6,995/s, median 2.3 and 2.2 |
+| the same on a disk | 3,131/s, median 4.6 | 4,119/s, median 3.5 |
+| `move`, 512 in flight | 26,190 and 26,159/s | 35,307 and 32,400/s |
+| the same on a disk | 23,157/s | 25,561/s |
+| `main.toml` at 60,000/s, scale 0.02: a move in the primary, median and slowest 1% | 3.5 and 6.6 | 2.9 and 5.8; 2.8 and 4.8 |
+| the same, a move from the west | 80.4 and 87.2 | 79.1 and 86.7; 78.8 and 86.0 |
+
+The whole change, one run each. The second binary also has some minutes of other work on the log and the store.
+
+| | `d5ea7fb` | `282715d` |
+|---|---|---|
+| `move` | 12,925/s at 574 µs of CPU | 40,612/s at 254 |
+| `mkdir` | 10,064/s at 709 | 29,652/s at 352 |
+| `move-hot`, 16 in flight | 3,986/s | 5,345/s |
+
+`tidewater-trial failovers` killed 10 leaders, 7 of them the coordinator's, under 5,000 moves a second. Every move was
+answered, each file ended in one directory, and no intent was left. The simulator catches three planted bugs in this:
+`ForgetDecisions`, `SkipSweep` and `AcceptLatePrepare`.
+
+## Waves
+
+All steps for the shards of one node travel in one call. We tried limits of 1, 2 and 4 calls under way to a node, three times.
+
+| Limit | µs of CPU for a `move` | for a `mkdir` | median of `move-hot` at 16 in flight, once |
+|---|---|---|---|
+| 1 | 298, 295, 304 | 352, 329, 346 | 2.7 |
+| 2 | 414, 281, 354 | 381, 350, 412 | 3.4 |
+| 4 | 380, 344, 421 | 434, 407, 397 | 2.4 |
+
+One is the cheapest under load, since each shard's entry holds more, and four seems the quickest without. The row for two is
+mostly noise. So up to four go out, but none while 64 steps are under way.
+
+## Not built
+
+- **A mkdir with no prepare on the new directory's shard.** The parent's intent could hold the tide mark until that shard has
+  made the directory. That is three entries for four, but the client could not be answered before it, and the intent would last
+  a round longer.
+- **A file move decided by its target's shard,** with no coordinator. It also takes two rounds, and would need its own answers to
+  deadlock and recovery. In the profile of `282715d` at 40,000 moves a second, applying the coordinator's log took a fifth of a core on
+  each replica, so the coordinator is not yet the ceiling.
