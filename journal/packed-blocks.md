@@ -37,16 +37,16 @@ store as it was up to commit `9e3226d`, and "more" is `a7277fd` with `MAX_PACKED
 | tmpfs: 2,500 small publishes a second | 6.1; 59 ms | 3.8; 19 ms | |
 | tmpfs: `main.toml` at 100,000 a second | 2.2; 14 ms | 1.8; 31 ms | |
 | tmpfs: `read`, MB/s | 6,605 | 6,628 | |
-| tmpfs: `bulk.toml` at half scale, MB/s read | 4,440 | 4,912 | all: 5,848 |
+| tmpfs: `bulk.toml` at half scale, MB/s read | 4,440 | 4,912, 4,451 | all: 5,848, 4,903 |
 
 Packing wins by far where many short blocks are written to a real disk. At `main.toml`'s 500 files a second it saves a sixth of the
 storage nodes' CPU, and the slowest publishes were slower in both of its runs, which we have not explained. In `bulk.toml` the load's cores were full,
-and we have not repeated it to see whether packing everything really gains there. It was not run on ext4, for want of room.
+and packing everything was ahead both times, though the storage nodes' CPU for each byte was lower only once. It was not run on ext4, for want of room.
 
 ## The choice
 
 **Blocks up to 256 KiB are packed, and longer ones keep their files.** That takes in every span that is kept as copies, and at 10+4
-the median file of 2 MB. Beyond it packing gained a tenth in writing, and it costs memory: about 87 bytes a block. A disk of 20 TB holds five million full
+the median file of 2 MB. Beyond it packing gained a tenth or two, and it costs memory: about 87 bytes a block. A disk of 20 TB holds five million full
 blocks, and a node may have a hundred disks. Long blocks in files also need no common queue.
 
 With a million packed blocks, a disk opened in 1.5 s with a cold cache (ext4, a build with little optimisation) and its index took 87 MB.
