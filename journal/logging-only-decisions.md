@@ -71,6 +71,20 @@ All steps for the shards of one node travel in one call. We tried limits of 1, 2
 One is the cheapest under load, since each shard's entry holds more, and four seems the quickest without. The row for two is
 mostly noise. So up to four go out, but none while 64 steps are under way.
 
+## Where that leaves us
+
+`scripts/bench` on a quiet machine, at `c88cd65`: 16 cores for the servers, tmpfs, runs of 3 seconds. The two columns took turns.
+
+| Per second | 2 threads a node, the default | 4 threads | target |
+|---|---|---|---|
+| `move` | 37,338, 34,068, 32,028 | 33,229, 37,670, 37,511 | 35,000 |
+| `mkdir` | 33,425, 34,504, 33,201 | 33,592, 34,905, 33,555 | 35,000 |
+| `move-hot` | 31,324, 31,897, 28,511 | 25,994, 27,437, 27,349 | 20,000 |
+
+So `move` is about at its target, and `mkdir` 5% short. Only 10 or 11 cores are busy: calls still wait for each other, and we have
+not found where. The limit of 64 steps was reasoned, and not compared with others on that machine. With one thread a node, on the
+busy machine, `move` and `mkdir` made only 20,000 to 28,000.
+
 ## Not built
 
 - **A mkdir with no prepare on the new directory's shard.** The parent's intent could hold the tide mark until that shard has
