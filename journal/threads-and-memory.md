@@ -46,7 +46,7 @@ build and were not kept. `main.toml` was at a tenth of its size. At 500,000 a se
 
 **More threads than the load needs make each call dearer.** The guess is that tasks wander between cores, and that a reader's
 confirmation crosses from one to another and back. So a metadata node of a dev cluster gets a third of the threads that it
-had. On a machine of its own it still gets one for each core, since it must be able to use them all.
+had, and at least two: with one, `move` and `mkdir` fell from 33,000 or more a second to 27,000 or fewer. On a machine of its own it still gets one for each core, since it must be able to use them all.
 
 **mimalloc stays, and keeps free memory for 30 seconds** instead of one. Its rows above are within the noise, but three
 profiles showed the kernel clearing huge pages for it: up to a fifth of a storage node's time. `MIMALLOC_PURGE_DELAY` overrides this.

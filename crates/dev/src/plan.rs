@@ -18,6 +18,9 @@ use crate::relay::{Link, RelayConfig};
 /// The names of the regions, the primary first.
 pub const REGIONS: [&str; 3] = ["east", "west", "north"];
 
+/// With one thread, the node that coordinates does a third fewer moves.
+const MIN_META_THREADS: usize = 2;
+
 /// What a new cluster is made of. Counts of nodes are for each region.
 #[derive(Debug, Clone)]
 pub struct Shape {
@@ -176,7 +179,7 @@ impl Shape {
         // third of it, since their calls cost more with each thread (journal/threads-and-memory.md).
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         config.threads = NonZeroUsize::new(match config.disks.is_empty() {
-            true => cores.div_ceil(3 * self.meta_nodes),
+            true => cores.div_ceil(3 * self.meta_nodes).max(MIN_META_THREADS),
             false => cores.div_ceil(self.storage_nodes),
         });
     }
