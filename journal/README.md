@@ -58,6 +58,7 @@ the code as it was then, and most come from a busy machine.
 - [fault-runner](fault-runner.md): checking the promises on real processes
 - [bugs-on-real-processes](bugs-on-real-processes.md): what the fault runner has found
 - [fuzzing](fuzzing.md): hostile bytes from clients, peers and disks
+- [counting-calls](counting-calls.md): metrics that cost a call next to nothing
 - [online-check](online-check.md): finding damage in a cluster while it changes
 - [dev-cluster](dev-cluster.md): three regions on one machine
 - [benchmark](benchmark.md): load that does the same work each time, and checks every answer

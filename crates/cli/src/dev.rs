@@ -37,7 +37,7 @@ enum Action {
     #[command(after_help = "Example:\n  tidewater dev nodes /tmp/tw --json")]
     Nodes {
         dir: PathBuf,
-        /// Print [{"name", "region", "role", "pid", "data_dir", "address"}]
+        /// Print [{"name", "region", "role", "pid", "data_dir", "address", "http"}]
         #[arg(long)]
         json: bool,
     },
@@ -147,7 +147,8 @@ impl Dev {
             Action::Down { dir } => open(&dir)?.down().await,
             Action::Nodes { dir, json: true } => output::json(&open(&dir)?.nodes()),
             Action::Nodes { dir, json: false } => {
-                let head = ["NAME", "REGION", "ROLE", "PID", "ADDRESS", "DATA"].map(String::from);
+                let head =
+                    ["NAME", "REGION", "ROLE", "PID", "ADDRESS", "HTTP", "DATA"].map(String::from);
                 output::table([head].into_iter().chain(open(&dir)?.nodes().into_iter().map(row)))
             }
             Action::Start { dir, node } => open(&dir)?.start(&node).await,
@@ -158,7 +159,15 @@ impl Dev {
     }
 }
 
-fn row(DevNode { name, region, role, pid, data_dir, address }: DevNode) -> [String; 6] {
+fn row(DevNode { name, region, role, pid, data_dir, address, http }: DevNode) -> [String; 7] {
     let role = if role == NodeKind::Meta { "meta" } else { "storage" };
-    [name, region, role.into(), or_dash(pid), address, data_dir.display().to_string()]
+    [
+        name,
+        region,
+        role.into(),
+        or_dash(pid),
+        address,
+        or_dash(http),
+        data_dir.display().to_string(),
+    ]
 }

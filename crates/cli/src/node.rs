@@ -11,9 +11,10 @@ use tidewater_consensus::{Limits, OpenError};
 use tidewater_deploy::{Disk, NodeConfig, Work};
 use tidewater_keeper::StorageNode;
 use tidewater_metadata::MetadataServer;
-use tidewater_net::Env;
+use tidewater_net::{Env, Task};
 use tidewater_storage::{DiskConfig, Storage};
 use tidewater_store::Fault;
+use tidewater_watch::{Monitor, Watched};
 
 use crate::process::{Exit, block_on_threads, stop_signal};
 
@@ -21,6 +22,9 @@ const DEFAULT_CACHE: ByteSize = ByteSize::mib(512);
 
 /// If the whole cluster is stopping, there is nobody to hand over to.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The task that serves the `http` address, if the node has one.
+type Monitoring = Result<Option<Task>>;
 
 /// Run a metadata or storage node in the foreground, until SIGTERM
 #[derive(clap::Args)]
@@ -38,9 +42,10 @@ impl Node {
         let work = config.work()?;
         let ended = block_on_threads(config.threads, async {
             let env = Env::real(&config.cluster)?;
+            let monitor = start_monitor(&env, &config).await;
             match work {
-                Work::Meta(data_dir) => serve_metadata(&env, &config, data_dir).await,
-                Work::Storage(disks) => serve_storage(&env, &config, disks).await,
+                Work::Meta(data_dir) => serve_metadata(&env, &config, data_dir, monitor).await,
+                Work::Storage(disks) => serve_storage(&env, &config, disks, monitor).await,
             }
         });
         match (ended, work) {
@@ -55,7 +60,28 @@ impl Node {
     }
 }
 
-async fn serve_metadata(env: &Env, config: &NodeConfig, data_dir: &Path) -> Result<()> {
+/// It starts first, so that a node that takes long to recover can say so. Its error is
+/// raised last, since a node that is already running is better told that its disks are in use.
+async fn start_monitor(env: &Env, config: &NodeConfig) -> Monitoring {
+    let Some(http) = &config.http else { return Ok(None) };
+    let node = Watched {
+        cluster: config.cluster.id,
+        id: config.id()?,
+        name: config.name.clone(),
+        region: config.region.clone(),
+        address: config.listen.clone(),
+        disks: config.disks.len(),
+    };
+    let monitor = Monitor::start(env, http, node).await;
+    Ok(Some(monitor.with_context(|| format!("cannot listen at {http}, the `http` address"))?))
+}
+
+async fn serve_metadata(
+    env: &Env,
+    config: &NodeConfig,
+    data_dir: &Path,
+    monitor: Monitoring,
+) -> Result<()> {
     use tidewater_metadata::{Config, StartError};
 
     let (node, cache) = (config.id()?, config.cache.unwrap_or(DEFAULT_CACHE));
@@ -75,6 +101,7 @@ async fn serve_metadata(env: &Env, config: &NodeConfig, data_dir: &Path) -> Resu
         Err(StartError::Config(mistake)) => Err(Exit::usage(mistake))?,
         Err(other) => Err(other)?,
     };
+    let _monitor = monitor?;
     let stopped = announce(config)?;
     tokio::select! {
         fault = server.failed() => return Err(fault.into()),
@@ -84,7 +111,12 @@ async fn serve_metadata(env: &Env, config: &NodeConfig, data_dir: &Path) -> Resu
     Ok(())
 }
 
-async fn serve_storage(env: &Env, config: &NodeConfig, disks: &[Disk]) -> Result<()> {
+async fn serve_storage(
+    env: &Env,
+    config: &NodeConfig,
+    disks: &[Disk],
+    monitor: Monitoring,
+) -> Result<()> {
     let disks = disks.iter().map(|disk| DiskConfig::local(&disk.path, disk.size.as_u64()));
     let disks = disks.collect::<Result<_, _>>().map_err(Exit::usage)?;
     let storage = Storage::open(env, config.cluster.id, disks).await.map_err(Exit::usage)?;
@@ -92,6 +124,7 @@ async fn serve_storage(env: &Env, config: &NodeConfig, disks: &[Disk]) -> Result
     let metadata = config.cluster.region(Some(&config.region))?.metadata.clone();
     let _node = StorageNode::start(env, config.id()?, listen, storage, &config.region, metadata)
         .with_context(|| format!("cannot listen at {listen}"))?;
+    let _monitor = monitor?;
     announce(config)?.await;
     Ok(())
 }

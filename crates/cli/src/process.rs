@@ -47,6 +47,10 @@ pub fn prepare(is_server: bool) {
     let format = tracing_subscriber::fmt::layer().with_writer(io::stderr);
     // A log that cannot be written, as on a full disk, must not stop the process.
     let format = format.with_ansi(io::stderr().is_terminal()).log_internal_errors(false);
+    let format = match std::env::var("TIDEWATER_LOG_FORMAT").as_deref() {
+        Ok("json") => format.json().flatten_event(true).boxed(),
+        _ => format.boxed(),
+    };
     tracing_subscriber::registry().with(format).with(wanted.unwrap_or(usual)).init();
 
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);

@@ -55,6 +55,8 @@ pub struct Host {
     pub address: String,
     /// What it binds to, if not that address.
     pub listen: Option<String>,
+    /// The `host:port` that it binds to for `/metrics` and `/health`, if it is to serve those.
+    pub http: Option<String>,
     /// Where it keeps its replicas.
     pub data_dir: Option<PathBuf>,
     /// Where it keeps blocks.
@@ -142,6 +144,7 @@ impl Host {
         }
         check_address("address", &self.address)?;
         self.listen.iter().try_for_each(|listen| check_address("listen", listen))?;
+        self.http.iter().try_for_each(|http| check_address("http", http))?;
         Ok(crate::Work::new(&self.name, self.data_dir.as_deref(), &self.disks)?.kind())
     }
 }

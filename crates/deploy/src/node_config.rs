@@ -20,6 +20,8 @@ pub struct NodeConfig {
     pub region: String,
     /// The `host:port` that it binds to.
     pub listen: String,
+    /// The `host:port` that it binds to for `/metrics` and `/health`, if it is to serve those.
+    pub http: Option<String>,
     /// How many threads answer calls. The default is one for each core.
     pub threads: Option<NonZeroUsize>,
     /// Where a metadata node keeps its replicas.
@@ -88,6 +90,7 @@ impl NodeConfig {
             name: host.name.clone(),
             region: map.regions[usize::from(region.0)].name.clone(),
             listen: host.listen.clone().unwrap_or_else(|| host.address.clone()),
+            http: host.http.clone(),
             threads: None,
             data_dir: host.data_dir.clone(),
             cache: None,
@@ -130,6 +133,7 @@ impl NodeConfig {
             return Err(ConfigError::key("founding", "it is the map of another cluster"));
         }
         self.founding.validate().map_err(|problem| ConfigError::key("founding", problem))?;
+        self.http.iter().try_for_each(|http| check_address("http", http))?;
         check_address("listen", &self.listen)
     }
 }

@@ -51,6 +51,8 @@ pub struct DevNode {
     pub data_dir: PathBuf,
     /// Where it listens.
     pub address: String,
+    /// Where it serves `/metrics` and `/health`.
+    pub http: Option<String>,
 }
 
 impl DevCluster {
@@ -90,6 +92,7 @@ impl DevCluster {
             pid: self.process(&node.name).pid(),
             data_dir: node.data_dir.clone(),
             address: node.address.clone(),
+            http: node.http.clone(),
         };
         self.planned().iter().map(describe).collect()
     }

@@ -80,6 +80,7 @@ pub struct PlannedNode {
     pub region: String,
     pub kind: NodeKind,
     pub address: String,
+    pub http: Option<String>,
     pub data_dir: PathBuf,
 }
 
@@ -94,8 +95,9 @@ impl PlannedNode {
         let own = data_dir.strip_prefix(path.with_file_name("..")).ok();
         let data_dir =
             own.map_or(Some(data_dir.into()), |own| Some(path.ancestors().nth(2)?.join(own)))?;
-        let (id, NodeConfig { name, region, listen: address, .. }) = (config.id().ok()?, config);
-        Some(PlannedNode { id, name, region, kind, address, data_dir })
+        let (id, NodeConfig { name, region, listen: address, http, .. }) =
+            (config.id().ok()?, config);
+        Some(PlannedNode { id, name, region, kind, address, http, data_dir })
     }
 }
 
@@ -118,7 +120,7 @@ impl Shape {
         let region = |&name: &&str| {
             let meta = (1..=self.meta_nodes).map(|number| (number, NodeKind::Meta));
             let storage = (1..=self.storage_nodes).map(|number| (number, NodeKind::Storage));
-            let host = |(number, kind)| Ok(self.host(name, kind, number, addresses.next()?));
+            let host = |(number, kind)| self.host(name, kind, number, addresses);
             let nodes = meta.chain(storage).map(host).collect::<Result<_>>()?;
             Ok(RegionHosts { name: name.into(), nodes })
         };
@@ -134,14 +136,21 @@ impl Shape {
         })
     }
 
-    fn host(&self, region: &str, kind: NodeKind, number: usize, address: String) -> Host {
+    fn host(
+        &self,
+        region: &str,
+        kind: NodeKind,
+        number: usize,
+        addresses: &mut Addresses,
+    ) -> Result<Host> {
         let is_meta = kind == NodeKind::Meta;
         let name = format!("{region}-{}-{number}", if is_meta { "meta" } else { "storage" });
         // It is relative to the node's file, so that the whole directory can be moved.
         let data_dir = Path::new("../data").join(&name);
         let disk = |n| Disk { path: data_dir.join(format!("disk-{n}")), size: self.disk_size };
         let disks = if is_meta { Vec::new() } else { (1..=self.disks).map(disk).collect() };
-        Host { name, address, listen: None, data_dir: is_meta.then_some(data_dir), disks }
+        let (address, http) = (addresses.next()?, Some(addresses.next()?));
+        Ok(Host { name, address, listen: None, http, data_dir: is_meta.then_some(data_dir), disks })
     }
 
     /// A way through the relay from each region to each node of the others.

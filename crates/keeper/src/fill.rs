@@ -110,7 +110,20 @@ impl Keeper {
         if self.on_disk(place.disk, move |disk| disk.confirm(block, Epoch::ANY)).await.is_ok() {
             return Ok(());
         }
-        self.mend(place, span, self.read_abroad(block, origin)).await
+        self.mend_from_abroad(place, span, origin).await
+    }
+
+    /// The last resort, for a block of a saved file that this region could not rebuild.
+    pub async fn mend_from_abroad(
+        &self,
+        place: Place,
+        span: SpanId,
+        origin: RegionId,
+    ) -> Result<(), Setback> {
+        let mended =
+            self.mend(place, span, self.read_abroad(span.block(place.index), origin)).await;
+        self.mending.lock().failed_repairs += u64::from(mended.is_err());
+        mended
     }
 
     /// Stores the block that `read` gives, behind users unless one more failure would lose data.
@@ -122,7 +135,11 @@ impl Keeper {
     ) -> Result<(), Setback> {
         let work = async {
             let block = read.await?;
-            self.on_disk(place.disk, move |disk| disk.replace(&block, Epoch::ANY)).await
+            self.on_disk(place.disk, move |disk| disk.replace(&block, Epoch::ANY)).await?;
+            let mut mending = self.mending.lock();
+            mending.restored_blocks += 1;
+            mending.restored_bytes += span.block_bytes() as u64;
+            Ok(())
         };
         let (geometry, site) = self.mirror.site(place.volume, self.region)?;
         match self.margin(geometry, &site) {

@@ -14,6 +14,7 @@ use tidewater_client::contents::BlockIo;
 use tidewater_net::{Peer, Peers};
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
+use tidewater_protocol::vitals::Mending;
 use tidewater_protocol::{Call, DiskId, Failure, GroupId, NodeId, RegionId, VolumeId};
 use tidewater_storage::{Storage, Urgency};
 use tokio::time::{sleep, timeout};
@@ -77,6 +78,7 @@ pub struct Keeper {
     working: Mutex<Vec<DiskId>>,
     /// The disks that have been compared with their peers since the boot.
     pub checked: Mutex<BTreeSet<DiskId>>,
+    pub mending: Mutex<Mending>,
     volume_locks: Vec<tokio::sync::Mutex<()>>,
 }
 
@@ -94,6 +96,7 @@ impl Keeper {
             pace: Pace::new(&storage.disks()),
             working: Mutex::default(),
             checked: Mutex::default(),
+            mending: Mutex::default(),
             volume_locks: (0..VOLUME_LOCKS).map(|_| Default::default()).collect(),
             client,
             storage,
@@ -118,16 +121,9 @@ impl Keeper {
 
     async fn beat(self: Arc<Self>) {
         loop {
-            let usage = self.storage.usage().await;
-            *self.working.lock() = usage.iter().map(|&(id, _)| id).collect();
-            let disks = usage.into_iter().map(|(id, usage)| DiskReport {
-                id,
-                capacity_bytes: usage.capacity_bytes,
-                used_bytes: usage.used_bytes,
-                room_bytes: usage.room_bytes,
-                checked: self.checked.lock().contains(&id),
-            });
-            let heartbeat = Heartbeat { node: self.node, disks: disks.collect() };
+            let disks = disk_reports(&self.storage, Some(&self)).await;
+            *self.working.lock() = disks.iter().map(|disk| disk.id).collect();
+            let heartbeat = Heartbeat { node: self.node, disks };
             let map = self.client.map();
             let replicas = map.region_ids().flat_map(|id| map.replicas(GroupId::Registry, id));
             for replica in replicas.filter_map(|&node| self.peer(node).ok()) {
@@ -187,4 +183,16 @@ impl Keeper {
     pub async fn lock_volume(&self, volume: VolumeId) -> tokio::sync::MutexGuard<'_, ()> {
         self.volume_locks[volume.0 as usize % VOLUME_LOCKS].lock().await
     }
+}
+
+/// How the disks that work are. None has been checked before there is a keeper.
+pub async fn disk_reports(storage: &Storage, keeper: Option<&Keeper>) -> Vec<DiskReport> {
+    let reports = storage.usage().await.into_iter().map(|(id, usage)| DiskReport {
+        id,
+        capacity_bytes: usage.capacity_bytes,
+        used_bytes: usage.used_bytes,
+        room_bytes: usage.room_bytes,
+        checked: keeper.is_some_and(|keeper| keeper.checked.lock().contains(&id)),
+    });
+    reports.collect()
 }

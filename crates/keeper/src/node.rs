@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_client::{Client, Settings};
-use tidewater_net::{Env, Server, Task, serve};
+use tidewater_net::{Env, Server, Task, Traffic, serve};
 use tidewater_protocol::registry::Summons;
+use tidewater_protocol::vitals::{Duties, NodeVitals, Vitals};
 use tidewater_protocol::{Failure, NodeId, NodeKind, User};
 use tidewater_storage::Storage;
 use tokio::time::sleep;
 
-use crate::keeper::Keeper;
+use crate::keeper::{Keeper, disk_reports};
 
 /// How long one of the keeper's calls to the metadata nodes goes on trying. Its loops try again.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -49,6 +50,10 @@ impl StorageNode {
         router.on(&started, |started, _, call| async move {
             started.get().ok_or(Failure::Unreachable)?.copy_span(call).await
         });
+        let watched = (env.clone(), router.traffic(), storage.clone(), started.clone());
+        router.on(&watched, |(env, traffic, storage, started), _, Vitals| async move {
+            Ok(vitals(&env, &traffic, &storage, started.get().map(Arc::as_ref)).await)
+        });
         let addresses = Arc::new(Mutex::new(metadata));
         let (summoned, known) = (started.clone(), addresses.clone());
         router.on_notice(move |_, Summons(map)| match (summoned.get(), map.nodes.get(&id)) {
@@ -67,6 +72,24 @@ impl StorageNode {
             started.get_or_init(|| keeper).run().await;
         });
         Ok(StorageNode { _server: server, _keeper: keeper })
+    }
+}
+
+async fn vitals(
+    env: &Env,
+    traffic: &Traffic,
+    storage: &Storage,
+    keeper: Option<&Keeper>,
+) -> NodeVitals {
+    let disks = disk_reports(storage, keeper).await;
+    let mending = keeper.map(|keeper| *keeper.mending.lock()).unwrap_or_default();
+    NodeVitals {
+        uptime: traffic.uptime(),
+        calls: traffic.tallies(),
+        expiries: env.platform().expiries(),
+        duties: Duties::Storage { disks, damaged_blocks: storage.damaged_blocks(), mending },
+        wall_clock: env.wall_time(),
+        clock: keeper.map(|keeper| keeper.client.now()),
     }
 }
 

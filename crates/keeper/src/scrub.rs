@@ -72,7 +72,10 @@ impl Keeper {
         let span = block.span;
         let read = self.on_disk(place.disk, move |disk| disk.read_block(block).map(drop));
         match self.pace.behind_users(place.disk, span, read).await {
-            Err(Setback::Disk(Refusal::Damaged)) => self.mend_block(place.disk, block).await?,
+            Err(Setback::Disk(Refusal::Damaged)) => {
+                self.storage.note_damage(place.disk, block);
+                self.mend_block(place.disk, block).await?;
+            }
             Err(Setback::Disk(Refusal::Missing)) => return Ok(()),
             other => other?,
         }
@@ -112,7 +115,7 @@ impl Keeper {
         };
         for ((found, right), &at) in found.iter().zip(right.blocks()).zip(&site.disks) {
             if found.as_ref().is_some_and(|found| found != right.data()) {
-                tracing::warn!(block = ?right.id(), "a block disagrees with the rest of its span");
+                self.storage.note_damage(at.disk, right.id());
                 self.replace_block(at, right).await?;
             }
         }
@@ -142,10 +145,8 @@ impl Keeper {
         }
         // A block that is merely missing may not have arrived yet, and is the courier's to bring.
         self.on_disk(disk, move |disk| disk.confirm(block, Epoch::ANY)).await?;
-        match self.origin_if_saved(span).await? {
-            Some(origin) => self.mend(place, span, self.read_abroad(block, origin)).await,
-            None => Err(Setback::TooFewBlocks),
-        }
+        let origin = self.origin_if_saved(span).await?.ok_or(Setback::TooFewBlocks)?;
+        self.mend_from_abroad(place, span, origin).await
     }
 }
 

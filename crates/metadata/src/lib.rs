@@ -20,6 +20,7 @@ mod steps;
 mod tide;
 mod transactions;
 mod upkeep;
+mod vitals;
 mod writes;
 
 use std::sync::Arc;
@@ -84,6 +85,7 @@ impl MetadataServer {
             upkeep::routes,
             registry::routes,
             status::routes,
+            vitals::routes,
         ] {
             routes(&node, &mut router);
         }

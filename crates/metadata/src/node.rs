@@ -23,6 +23,7 @@ use crate::routing::Leaders;
 use crate::seals::Seals;
 use crate::tide::Tide;
 use crate::transactions::Requests;
+use crate::vitals::ShardCounts;
 use crate::{Config, StartError, map};
 
 /// How far ahead of this node's clock a client's time may be, and still be waited for.
@@ -46,6 +47,7 @@ pub struct Node {
     pub seals: Seals,
     pub tide: watch::Sender<Tide>,
     pub requests: Requests,
+    pub reads: ShardCounts,
     /// What it has found out about the cluster's past, for as long as it holds none itself.
     pub past: RwLock<Past>,
     pub map: RwLock<Arc<ClusterMap>>,
@@ -82,6 +84,7 @@ impl Node {
             seals: Seals::default(),
             tide: watch::Sender::new(tide),
             requests: Requests::default(),
+            reads: ShardCounts::new(map.shards),
             past: RwLock::new(Past::UnusedHere),
             map: RwLock::new(map),
             news: watch::Sender::default(),

@@ -58,6 +58,7 @@ impl Node {
         let scope = query.scope();
         authorize(&context, &scope.user)?;
         let shard = self.shards.of(scope.dir.id);
+        self.reads.count(shard);
         let when = self.in_region(scope.when)?;
         match when {
             When::Latest { seen } if self.is_known_stale(shard, &scope.dir, seen) => {

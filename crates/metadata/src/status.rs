@@ -47,8 +47,10 @@ impl Node {
 
     async fn status(self: Arc<Self>, _: Context, _: Status) -> Result<NodeStatus, Failure> {
         let replicas = self.host.status().await.into_iter().filter_map(|status| {
+            let mut oldest_intent = None;
             let work = self.host.read(status.group, |machine, state, _| match machine {
                 Machine::Shard(shard) => {
+                    oldest_intent = shard.oldest_intent();
                     let uncopied = shard.files().uncopied(state, self.region).ok()?;
                     Some((shard.intents(), shard.files().backlog_bytes().to_vec(), uncopied))
                 }
@@ -67,6 +69,7 @@ impl Node {
                 time: status.time,
                 log: status.log,
                 pending: pending as u32,
+                oldest_intent,
                 backlog_bytes,
                 uncopied,
             })

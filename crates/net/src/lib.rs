@@ -23,6 +23,7 @@ mod router;
 mod server;
 mod session;
 mod tls;
+mod traffic;
 mod waiting;
 
 pub use cluster_file::{ClusterFile, ConfigError, RegionEntry, Routes, check_address, read_toml};
@@ -35,3 +36,4 @@ pub use platform::{
 pub use router::{Context, Router};
 pub use server::{Server, serve};
 pub use tls::{Authority, frames_over};
+pub use traffic::Traffic;

@@ -36,6 +36,11 @@ pub trait Platform: Send + Sync + 'static {
     /// It fails with [`Failure::Untrusted`] if trying again is pointless, and otherwise with
     /// [`Failure::Unreachable`].
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Connection, Failure>>;
+
+    /// When the credentials that callers have shown expire, the soonest first, and for which roles.
+    fn expiries(&self) -> Vec<(Time, String)> {
+        Vec::new()
+    }
 }
 
 /// A source of authenticated connections.

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use tidewater_protocol::{Call, Failure, Method, Role, codec};
 use tokio::sync::watch;
 
-use crate::Frame;
+use crate::{Frame, Traffic};
 
 /// The longest call from a user: twice the save of a file with the most spans. A decoded call can take
 /// twenty times the memory of its bytes.
@@ -44,6 +44,7 @@ pub struct Router {
     calls: Table<Handling>,
     notices: Table<()>,
     pub(crate) news: Option<watch::Receiver<Bytes>>,
+    pub(crate) traffic: Arc<Traffic>,
 }
 
 impl Router {
@@ -103,6 +104,11 @@ impl Router {
     pub fn announce(&mut self, news: watch::Receiver<Bytes>) -> &mut Router {
         self.news = Some(news);
         self
+    }
+
+    /// The counts of the calls that it will answer.
+    pub fn traffic(&self) -> Arc<Traffic> {
+        self.traffic.clone()
     }
 
     pub(crate) fn call(&self, role: &Arc<Role>, frame: Frame) -> Result<Handling, Failure> {

@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use tidewater_protocol::{Failure, Role, codec};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::budget::{Budget, Charge};
 use crate::crowd::Seat;
@@ -18,6 +19,7 @@ use crate::exchange::{End, Outbox, exchange};
 use crate::pulse::Pulse;
 use crate::repeats::Repeats;
 use crate::router::Handled;
+use crate::traffic::{Answered, Ticket};
 use crate::waiting::{Started, Waiting};
 use crate::{Connection, Env, Frame, FrameKind, Router};
 
@@ -52,6 +54,7 @@ pub async fn converse(
         repeats: Repeats::default(),
         pulse: Pulse::new(),
         waiting: Waiting::default(),
+        answered: Vec::new(),
         charge: budget.charge(0, 0),
         budget,
     };
@@ -97,6 +100,8 @@ struct Session<'a> {
     repeats: Repeats,
     pulse: Pulse,
     waiting: Waiting,
+    /// Those of this turn, which are counted together at its end.
+    answered: Vec<Answered>,
     budget: Arc<Budget>,
     /// For all that are waiting.
     charge: Charge,
@@ -112,17 +117,18 @@ impl End for Session<'_> {
         if self.pulse.is_due(&frames) {
             self.outbox.push(Frame::empty(FrameKind::Pong, 0));
         }
+        let arrived = Instant::now();
         for frame in frames {
             if self.repeats.is_new(frame.id) {
-                self.handle(frame);
+                self.handle(frame, arrived);
             }
         }
     }
 
     fn advance(&mut self, context: &mut Context<'_>) {
         let mut answers = 0;
-        while let Poll::Ready((id, result)) = self.waiting.poll_next(context) {
-            self.answer(id, result);
+        while let Poll::Ready((ticket, result)) = self.waiting.poll_next(context) {
+            self.answer(ticket, result);
             answers += 1;
             if answers == ANSWERS_IN_A_TURN {
                 context.waker().wake_by_ref();
@@ -136,11 +142,13 @@ impl End for Session<'_> {
 impl Session<'_> {
     fn settle(&mut self) {
         self.charge.set(self.waiting.calls(), self.waiting.bytes());
+        self.router.traffic.count(&mut self.answered);
+        self.answered.shrink_to(ANSWERS_IN_A_TURN);
     }
 
-    fn handle(&mut self, frame: Frame) {
+    fn handle(&mut self, frame: Frame, arrived: Instant) {
         match frame.kind {
-            FrameKind::Call => self.start(frame),
+            FrameKind::Call => self.start(frame, arrived),
             FrameKind::Ping => self.outbox.push(Frame::empty(FrameKind::Pong, frame.id)),
             FrameKind::Notice => {
                 if let Err(failure) = self.router.notice(&self.role, frame) {
@@ -151,27 +159,30 @@ impl Session<'_> {
         }
     }
 
-    fn start(&mut self, frame: Frame) {
-        let (id, bytes) = (frame.id, frame.size_bytes());
+    fn start(&mut self, frame: Frame, arrived: Instant) {
+        let ticket = Ticket { id: frame.id, method: frame.method, arrived };
+        let bytes = frame.size_bytes();
         if !self.budget.has_room(bytes) {
-            return self.answer(id, Err(Failure::Busy));
+            return self.answer(ticket, Err(Failure::Busy));
         }
         let handling = match self.router.call(&self.role, frame) {
             Ok(handling) if bytes >= INLINE_BYTES => Box::pin(self.env.spawn_owned(handling)),
             Ok(handling) => handling,
-            Err(failure) => return self.answer(id, Err(failure)),
+            Err(failure) => return self.answer(ticket, Err(failure)),
         };
-        if let Some((id, result)) = self.waiting.start(Started { id, bytes, handling }) {
-            self.answer(id, result);
+        if let Some((ticket, result)) = self.waiting.start(Started { ticket, bytes, handling }) {
+            self.answer(ticket, result);
         }
     }
 
-    fn answer(&self, id: u64, result: Handled) {
+    fn answer(&mut self, ticket: Ticket, result: Handled) {
+        let id = ticket.id;
         let reply = result.and_then(|(message, payload)| {
             Frame::check_size(message.len(), payload.len())?;
             let payload = self.charge_until_sent(payload)?;
             Ok(Frame { message, payload, ..Frame::empty(FrameKind::Reply, id) })
         });
+        self.answered.push(Answered::new(ticket, reply.as_ref().err()));
         self.outbox.push(reply.unwrap_or_else(|failure| Frame {
             message: codec::encode_shared(&failure),
             ..Frame::empty(FrameKind::Failure, id)

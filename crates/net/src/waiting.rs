@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::task::unconstrained;
 
 use crate::router::{Handled, Handling};
+use crate::traffic::Ticket;
 
 /// The slots that a burst has left behind are given up beyond this many.
 const IDLE_SLOTS: usize = 256;
@@ -26,9 +27,9 @@ pub struct Waiting {
     due: VecDeque<usize>,
 }
 
-/// A call, by its id and size, and its running handler.
+/// A call, by its ticket and size, and its running handler.
 pub struct Started {
-    pub id: u64,
+    pub ticket: Ticket,
     pub bytes: usize,
     pub handling: Handling,
 }
@@ -72,7 +73,7 @@ impl Waiting {
     }
 
     /// Runs the handler until it ends or waits. [`Waiting::poll_next`] must be called after this.
-    pub fn start(&mut self, call: Started) -> Option<(u64, Handled)> {
+    pub fn start(&mut self, call: Started) -> Option<(Ticket, Handled)> {
         let slot = self.free.pop().unwrap_or_else(|| {
             let waker = SlotWaker { slot: self.slots.len(), woken: self.woken.clone() };
             self.slots.push(Slot { call: None, waker: Arc::new(waker).into() });
@@ -83,8 +84,8 @@ impl Waiting {
         self.resume(slot)
     }
 
-    /// The id and the result of a call that has ended.
-    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<(u64, Handled)> {
+    /// The ticket and the result of a call that has ended.
+    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<(Ticket, Handled)> {
         if self.due.is_empty() {
             std::mem::swap(&mut self.due, &mut self.woken.lock().slots);
         }
@@ -105,16 +106,16 @@ impl Waiting {
         Poll::Pending
     }
 
-    fn resume(&mut self, slot: usize) -> Option<(u64, Handled)> {
+    fn resume(&mut self, slot: usize) -> Option<(Ticket, Handled)> {
         let Slot { call, waker } = &mut self.slots[slot];
         // tokio lets a task do only so much in a turn, and that is needed for sending the answers.
         let mut handling = unconstrained(&mut call.as_mut()?.handling);
         let Poll::Ready(result) = handling.poll_unpin(&mut Context::from_waker(waker)) else {
             return None;
         };
-        let Started { id, bytes, .. } = call.take()?;
+        let Started { ticket, bytes, .. } = call.take()?;
         self.bytes -= bytes;
         self.free.push(slot);
-        Some((id, result))
+        Some((ticket, result))
     }
 }

@@ -65,7 +65,7 @@ macro_rules! methods {
 }
 
 methods! {
-    // Any metadata node. Storage nodes answer the last too.
+    // Any metadata node. Storage nodes answer the last two as well.
     1 Hello: Reader,
     2 Status: Reader,
     3 Instant: Reader,
@@ -73,6 +73,7 @@ methods! {
     5 Vouch: Admin,
     6 FoundEmpty: Admin,
     7 AskPast: Node,
+    9 Vitals: Admin,
 
     // The tree.
     10 Resolve: Reader,

@@ -22,6 +22,7 @@ pub mod registry;
 mod time;
 pub mod txn;
 pub mod upkeep;
+pub mod vitals;
 pub mod volume;
 pub mod write;
 

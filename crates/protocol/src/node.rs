@@ -92,6 +92,8 @@ pub struct ReplicaStatus {
     pub log: Outline,
     /// A shard's intents, or the coordinator's transactions that are decided and not yet settled.
     pub pending: u32,
+    /// When the oldest of a shard's intents was logged.
+    pub oldest_intent: Option<Time>,
     /// For each region, the bytes of this shard's files that have yet to be copied there.
     pub backlog_bytes: Vec<u64>,
     /// The numbers of this shard's chores from the first that the node's region may still have to

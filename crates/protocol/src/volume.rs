@@ -207,6 +207,10 @@ pub struct RegionHealth {
     pub volumes: u32,
     /// How many of those list a disk that is silent, or has not checked its blocks since it booted.
     pub degraded_volumes: u32,
+    /// How many of the degraded ones have lost as many disks as they can bear, or more.
+    pub endangered_volumes: u32,
+    /// How many of those have lost more, and cannot be read from this region's disks.
+    pub unreadable_volumes: u32,
     /// How many have a successor being filled: for repair, rebalancing or draining.
     pub moving_volumes: u32,
 }

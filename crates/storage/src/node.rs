@@ -89,6 +89,7 @@ pub struct Storage {
     pub(crate) leftovers: Mutex<Leftovers>,
     pub(crate) crowds: Mutex<Crowds>,
     user_calls: AtomicU64,
+    damaged_blocks: AtomicU64,
 }
 
 pub(crate) struct Drive {
@@ -130,6 +131,7 @@ impl Storage {
             leftovers: Mutex::default(),
             crowds: Mutex::default(),
             user_calls: 0.into(),
+            damaged_blocks: 0.into(),
         }))
     }
 
@@ -183,10 +185,24 @@ impl Storage {
         loop {
             let (disk, block) = self.suspects.next().await;
             let check = self.on_disk(disk, Urgency::Background, move |disk| disk.read_block(block));
-            if let Err(Refusal::Damaged | Refusal::Missing) = check.await {
-                return (disk, block);
+            match check.await {
+                Err(Refusal::Damaged) => self.note_damage(disk, block),
+                Err(Refusal::Missing) => {}
+                _ => continue,
             }
+            return (disk, block);
         }
+    }
+
+    /// Logs and counts a block that was found with wrong bytes.
+    pub fn note_damage(&self, disk: DiskId, block: BlockId) {
+        tracing::warn!(%disk, ?block, "a block is damaged");
+        self.damaged_blocks.fetch_add(1, Relaxed);
+    }
+
+    /// How often that has happened.
+    pub fn damaged_blocks(&self) -> u64 {
+        self.damaged_blocks.load(Relaxed)
     }
 
     /// The blocks that have come to look left over since the last call. Their files are all closed.

@@ -36,6 +36,9 @@ pub struct Add {
     /// What it binds to, if not that address
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<String>,
+    /// Where it serves /metrics and /health
+    #[arg(long, value_name = "ADDRESS")]
+    http: Option<String>,
     /// For a metadata node, where it keeps its replicas
     #[arg(long, value_name = "PATH", required_unless_present = "disk", conflicts_with = "disk")]
     data_dir: Option<PathBuf>,
@@ -46,8 +49,9 @@ pub struct Add {
 
 impl Add {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let Add { name, address, listen, data_dir, disk: disks } = self;
-        let host = Host { name: name.clone(), address: address.clone(), listen, data_dir, disks };
+        let Add { name, address, listen, http, data_dir, disk: disks } = self;
+        let host =
+            Host { name: name.clone(), address: address.clone(), listen, http, data_dir, disks };
         let (deployment, mut map) = (deployment(cluster.options)?, cluster.next_map().await?);
         if let Some(node) = map.nodes.values().find(|it| it.name == name || it.address == address) {
             bail!(refusal(format!("there is a node {} at {} already", node.name, node.address)));

@@ -191,6 +191,13 @@ pub fn run(mut command: Command, stdin: &[u8]) -> Ended {
     Ended { code: output.status.code(), stdout: output.stdout, stderr }
 }
 
+/// The usual places, after the one where `scripts/test` installs its tools.
+pub fn search_path() -> String {
+    let variable = |name| std::env::var(name).unwrap_or_default();
+    let cache = std::env::var("XDG_CACHE_HOME").unwrap_or(format!("{}/.cache", variable("HOME")));
+    format!("{cache}/tidewater-tests/bin:{}", variable("PATH"))
+}
+
 /// Waits until `condition` holds.
 #[track_caller]
 pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {

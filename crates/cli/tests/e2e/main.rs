@@ -12,6 +12,7 @@ mod keeping;
 mod library;
 mod metadata_faults;
 mod mistakes;
+mod monitoring;
 mod mount;
 mod roles;
 mod transfers;

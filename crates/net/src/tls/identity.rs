@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::authority::{NODE_NAME, role_in};
+use super::expiries::Expiries;
 use super::socket::Socket;
 use crate::{ClusterFile, ConfigError};
 
@@ -32,6 +33,7 @@ pub type Stream = TlsStream<Socket>;
 /// A process's credential, and the authority that it trusts.
 pub struct Identity {
     pub role: Role,
+    pub expiries: Expiries,
     cluster: ClusterId,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -71,7 +73,7 @@ impl Identity {
         server.send_tls13_tickets = 0;
 
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Identity { role, cluster: file.id, connector, acceptor })
+        Ok(Identity { role, expiries: Expiries::default(), cluster: file.id, connector, acceptor })
     }
 
     /// The dialer's side of the handshake.
@@ -89,6 +91,9 @@ impl Identity {
         let mut stream = self.acceptor.accept(Socket::new(tcp)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let role = self.role_of(stream.get_ref().1)?;
+        if let Some([certificate, ..]) = stream.get_ref().1.peer_certificates() {
+            self.expiries.note(certificate, &role, super::wall_time());
+        }
         stream.write_u8(WELCOME).await?;
         stream.flush().await?;
         Ok((stream.into(), role))

@@ -1,6 +1,7 @@
 //! The real platform: tokio's tasks, the system's clock, and frames over TLS over TCP.
 
 mod authority;
+mod expiries;
 mod framing;
 mod identity;
 mod listener;
@@ -56,8 +57,7 @@ impl Platform for RealPlatform {
     }
 
     fn wall_time(&self) -> Time {
-        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Time::ZERO + since_epoch
+        wall_time()
     }
 
     fn random(&self) -> u64 {
@@ -84,4 +84,12 @@ impl Platform for RealPlatform {
             })
         })
     }
+
+    fn expiries(&self) -> Vec<(Time, String)> {
+        self.identity.expiries.after(wall_time())
+    }
+}
+
+fn wall_time() -> Time {
+    Time::ZERO + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -98,7 +98,7 @@ impl Survey<'_> {
         let mut degraded = BTreeSet::<VolumeId>::new();
         for disk in self.catalog.disks_in(region) {
             let heard = self.census.heard(disk.at);
-            let answers = if cut_off { !heard.is_dead(self.map) } else { !heard.is_silent() };
+            let answers = self.answers(disk.at, cut_off);
             if answers {
                 health.disks += 1;
                 let report = self.report(disk);
@@ -115,8 +115,11 @@ impl Survey<'_> {
             site.is_some_and(|site| site.successors.iter().any(|next| next.rebuilds))
         };
         degraded.extend(self.catalog.moving(region).filter(rebuilding));
-        let code = self.code();
+        let margins = degraded.iter().filter_map(|&id| self.margin(id, region, cut_off));
+        let (margins, code): (Vec<_>, _) = (margins.collect(), self.code());
         RegionHealth {
+            endangered_volumes: margins.iter().filter(|&&margin| margin <= 0).count() as u32,
+            unreadable_volumes: margins.iter().filter(|&&margin| margin < 0).count() as u32,
             ready: self.is_ready(region),
             available_bytes: room_bytes / code.width() as u64 * code.data() as u64,
             volumes: Geometry::ALL.map(|each| self.catalog.sites(region, each) as u32).iter().sum(),
@@ -124,6 +127,19 @@ impl Survey<'_> {
             moving_volumes: self.catalog.moving(region).count() as u32,
             ..health
         }
+    }
+
+    fn answers(&self, at: DiskAt, cut_off: bool) -> bool {
+        let heard = self.census.heard(at);
+        if cut_off { !heard.is_dead(self.map) } else { !heard.is_silent() }
+    }
+
+    /// How many more of its disks in `region` a volume can lose.
+    fn margin(&self, id: VolumeId, region: RegionId, cut_off: bool) -> Option<isize> {
+        let volume = self.catalog.volume(id)?;
+        let disks = volume.sites.get(&region)?.disks.iter();
+        let lost = disks.filter(|&&at| !self.answers(at, cut_off)).count();
+        Some(volume.geometry.parity() as isize - lost as isize)
     }
 
     fn is_ready(&self, region: RegionId) -> bool {

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
-use crate::harness::{Cluster, PATIENCE, PROGRAM};
+use crate::harness::{Cluster, PATIENCE, PROGRAM, search_path};
 
 const ONE_REGION: &str = "--regions 1 --storage-nodes 6 --shards 8";
 
@@ -141,13 +141,6 @@ fn wait(child: &mut Child, patience: Duration) -> Option<ExitStatus> {
         std::thread::sleep(Duration::from_millis(10));
     }
     child.try_wait().unwrap()
-}
-
-/// The usual places, after the one where `scripts/test` installs its tools.
-fn search_path() -> String {
-    let variable = |name| std::env::var(name).unwrap_or_default();
-    let cache = std::env::var("XDG_CACHE_HOME").unwrap_or(format!("{}/.cache", variable("HOME")));
-    format!("{cache}/tidewater-tests/bin:{}", variable("PATH"))
 }
 
 /// Only root can act as other users. Anyone else is told that the test checked nothing.

@@ -1,0 +1,36 @@
+//! When the credentials that a server has been shown run out.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{Role, Time};
+
+/// Only those that expire soonest are remembered.
+const MAX_REMEMBERED: usize = 32;
+
+/// A credential stays until it has expired: a mount shows its own once, and may then run for months.
+#[derive(Default)]
+pub struct Expiries(Mutex<BTreeSet<(Time, String)>>);
+
+impl Expiries {
+    /// Notes a certificate that has been accepted, unless it lasts beyond all reckoning.
+    pub fn note(&self, certificate: &[u8], role: &Role, now: Time) {
+        let Some(expiry) = expiry(certificate) else { return };
+        let mut known = self.0.lock();
+        known.retain(|&(expiry, _)| expiry > now);
+        known.insert((expiry, role.to_string()));
+        if known.len() > MAX_REMEMBERED {
+            known.pop_last();
+        }
+    }
+
+    pub fn after(&self, now: Time) -> Vec<(Time, String)> {
+        self.0.lock().iter().filter(|&&(expiry, _)| expiry > now).cloned().collect()
+    }
+}
+
+fn expiry(certificate: &[u8]) -> Option<Time> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    let seconds = u64::try_from(certificate.validity().not_after.timestamp()).ok()?;
+    seconds.checked_mul(1_000_000_000).map(Time)
+}

@@ -1,0 +1,89 @@
+//! How many calls a server has answered, and how long they waited.
+//!
+//! A connection reads the clock once for the calls that came together, and once for those that it
+//! answers together. It counts those into its thread's own tallies, so no cache line is shared.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use thread_local::ThreadLocal;
+use tidewater_protocol::Failure;
+use tidewater_protocol::vitals::Tally;
+use tokio::time::Instant;
+
+/// The counts of one server.
+pub struct Traffic {
+    started: Instant,
+    /// By the method's number. Only whoever adds them up ever contends for a lock.
+    tallies: ThreadLocal<Mutex<Vec<Tally>>>,
+}
+
+/// A call that has arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct Ticket {
+    pub id: u64,
+    pub method: u8,
+    pub arrived: Instant,
+}
+
+/// A call that has been answered, and has yet to be counted.
+pub(crate) struct Answered {
+    ticket: Ticket,
+    has_failed: bool,
+    was_busy: bool,
+}
+
+impl Answered {
+    pub fn new(ticket: Ticket, failure: Option<&Failure>) -> Answered {
+        Answered {
+            ticket,
+            has_failed: failure.is_some(),
+            was_busy: matches!(failure, Some(Failure::Busy)),
+        }
+    }
+}
+
+impl Default for Traffic {
+    fn default() -> Traffic {
+        Traffic { started: Instant::now(), tallies: ThreadLocal::new() }
+    }
+}
+
+impl Traffic {
+    /// For how long it has been counting.
+    pub fn uptime(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// The calls so far, by the number of their method.
+    pub fn tallies(&self) -> BTreeMap<u8, Tally> {
+        let mut sums = BTreeMap::<u8, Tally>::new();
+        for thread in &self.tallies {
+            for (method, tally) in (0..=u8::MAX).zip(thread.lock().iter()) {
+                if tally.calls() > 0 {
+                    sums.entry(method).and_modify(|sum| *sum = sum.plus(tally)).or_insert(*tally);
+                }
+            }
+        }
+        sums
+    }
+
+    /// Counts these calls as answered now, and empties the list.
+    pub(crate) fn count(&self, answered: &mut Vec<Answered>) {
+        if answered.is_empty() {
+            return;
+        }
+        let (now, mut tallies) = (Instant::now(), self.tallies.get_or_default().lock());
+        for Answered { ticket, has_failed, was_busy } in answered.drain(..) {
+            let method = usize::from(ticket.method);
+            if method >= tallies.len() {
+                tallies.resize(method + 1, Tally::default());
+            }
+            let tally = &mut tallies[method];
+            tally.count((now - ticket.arrived).as_micros() as u64);
+            tally.failures += u64::from(has_failed);
+            tally.busy += u64::from(was_busy);
+        }
+    }
+}
