@@ -79,7 +79,7 @@ impl Node {
             shards: map.shards,
             host: Host::start(env, map::host_config(config), disks, &peers, load).await?,
             leaders: Leaders::default(),
-            paths: KnownPaths::default(),
+            paths: KnownPaths::new(config.limits.cache_bytes),
             regions: Regions::new(map.regions.len()),
             seals: Seals::default(),
             tide: watch::Sender::new(tide),

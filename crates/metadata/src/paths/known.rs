@@ -7,9 +7,10 @@ use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use tidewater_protocol::by_path::Link;
 use tidewater_protocol::{DirId, Name, Time, Timed};
 
-/// About three million directories. Memory is taken only as it is needed.
-const CAPACITY_BYTES: u64 = 320 << 20;
-const EXPECTED_LINKS: usize = 1 << 20;
+/// From ten thousand directories to about three million. Memory is taken only as it is needed.
+const MIN_BYTES: u64 = 1 << 20;
+const MAX_BYTES: u64 = 320 << 20;
+const BYTES_PER_EXPECTED_LINK: u64 = 320;
 const LOCKS: usize = 16;
 
 /// Each link with a time at which the coordinator had it.
@@ -34,20 +35,20 @@ impl Weighter<(DirId, Name), Timed<Link>> for InBytes {
     }
 }
 
-impl Default for KnownPaths {
-    fn default() -> KnownPaths {
+impl KnownPaths {
+    /// It grows to about `bytes`, so that a node with little memory can be told so.
+    pub fn new(bytes: u64) -> KnownPaths {
+        let bytes = bytes.clamp(MIN_BYTES, MAX_BYTES);
         let options = OptionsBuilder::new()
             .shards(LOCKS)
-            .estimated_items_capacity(EXPECTED_LINKS)
-            .weight_capacity(CAPACITY_BYTES)
+            .estimated_items_capacity((bytes / BYTES_PER_EXPECTED_LINK) as usize)
+            .weight_capacity(bytes)
             .build();
         let options = options.expect("both capacities are given");
         let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
         KnownPaths(Cache::with_options(options, InBytes, hasher, lifecycle))
     }
-}
 
-impl KnownPaths {
     /// The links along the whole of `names`, and a time by which none of them had ended.
     pub fn chain(&self, names: &[Name]) -> Option<Timed<Vec<Link>>> {
         let mut chain = Timed { time: Time::MAX, value: Vec::with_capacity(names.len()) };
@@ -94,7 +95,7 @@ mod tests {
 
     /// Knows at time 10 that `/a/b` leads through directory 1 to directory 2.
     fn known() -> (KnownPaths, [Name; 2]) {
-        let (known, names) = (KnownPaths::default(), ["a", "b"].map(|it| Name::new(it).unwrap()));
+        let (known, names) = (KnownPaths::new(0), ["a", "b"].map(|it| Name::new(it).unwrap()));
         known.learn(&names, &[link(1, 5), link(2, 5)], Time(10));
         (known, names)
     }
