@@ -67,6 +67,15 @@ impl Client {
     /// Everything below the directory at `path` at one instant. A directory comes just before what
     /// it holds. The timeout is for each page.
     pub async fn list_tree(&self, path: impl AsPath) -> Result<Timed<Vec<TreeEntry>>> {
+        self.list_levels(path, usize::MAX).await
+    }
+
+    /// Like [`Client::list_tree`], but only so many levels down. The directory's entries are the first.
+    pub async fn list_levels(
+        &self,
+        path: impl AsPath,
+        levels: usize,
+    ) -> Result<Timed<Vec<TreeEntry>>> {
         let snapshot = self.snapshot().await?;
         let top = snapshot.list(path).await?;
         let time = top.time;
@@ -78,9 +87,12 @@ impl Client {
             (Vec::new(), Vec::new(), FuturesUnordered::new());
         let mut next = Some((Vec::new(), Ok(top)));
         while let Some((prefix, listing)) = next {
+            let level = 1 + prefix.iter().filter(|&&byte| byte == b'/').count();
             for (name, listed) in listing?.entries {
                 let path = [&prefix, name.as_bytes()].concat();
-                if let Listed::Directory(dir) = listed {
+                if let Listed::Directory(dir) = listed
+                    && level < levels
+                {
                     unlisted.push(([&path, &b"/"[..]].concat(), dir));
                 }
                 tree.push(TreeEntry { path, listed });

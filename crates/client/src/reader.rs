@@ -80,12 +80,26 @@ impl Reader {
 
     /// Reads `len` bytes from `offset` on. It returns fewer only at the end of the file.
     pub async fn read_at(&self, offset: u64, len: usize) -> Result<Bytes> {
+        let (mut all, len) = (Bytes::new(), self.file.size.saturating_sub(offset).min(len as u64));
+        self.read_with(offset, len as usize, |stretch| append(&mut all, stretch, len as usize))
+            .await?;
+        Ok(all)
+    }
+
+    /// Like [`Reader::read_at`], but gives the stretches to `take` in order, and joins none of them.
+    pub async fn read_with(
+        &self,
+        offset: u64,
+        len: usize,
+        mut take: impl FnMut(Bytes),
+    ) -> Result<()> {
         let start = offset.min(self.file.size);
         let end = start.saturating_add(len as u64).min(self.file.size);
         match &self.body {
-            Body::Inline(bytes) => Ok(bytes.slice(start as usize..end as usize)),
-            Body::Stored(download) => download.read_at(start..end).await,
+            Body::Inline(bytes) => take(bytes.slice(start as usize..end as usize)),
+            Body::Stored(download) => download.read_at(start..end, take).await?,
         }
+        Ok(())
     }
 
     /// Reads the next stretch of the file, or nothing at its end. This is the fastest way through a

@@ -16,7 +16,6 @@ use tidewater_net::Task;
 use tidewater_protocol::{Failure, FileId, Layout};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::append;
 use super::stored_file::StoredFile;
 use crate::{Client, Error, Result};
 
@@ -67,20 +66,19 @@ impl Download {
         Ok(Download { file, ends, ahead: Mutex::default(), streamed_crc: 0 })
     }
 
-    /// Reads a range that is within the file.
-    pub async fn read_at(&self, range: Range<u64>) -> Result<Bytes> {
+    /// Reads a range that is within the file, and gives its stretches to `take` in order.
+    pub async fn read_at(&self, range: Range<u64>, mut take: impl FnMut(Bytes)) -> Result<()> {
         if range.is_empty() {
-            return Ok(Bytes::new());
+            return Ok(());
         }
         self.follow(&range);
         let numbers = self.number_at(range.start)..=self.number_at(range.end - 1);
-        let len = (range.end - range.start) as usize;
         let parts = stream::iter(numbers).map(|number| self.read_part(number, range.clone()));
-        let join = async |mut all, stretches: Vec<Bytes>| {
-            stretches.into_iter().for_each(|stretch| append(&mut all, stretch, len));
-            Ok(all)
-        };
-        parts.buffered(PARALLEL_SPANS).try_fold(Bytes::new(), join).await
+        let mut parts = parts.buffered(PARALLEL_SPANS);
+        while let Some(stretches) = parts.try_next().await? {
+            stretches.into_iter().for_each(&mut take);
+        }
+        Ok(())
     }
 
     /// For a caller that reads the file from start to end: the stretch at `position`, never copied.
