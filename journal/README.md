@@ -52,6 +52,7 @@ the code as it was then, and most come from a busy machine.
 - [mount-paths](mount-paths.md): one request for each system call, and why leases lost
 - [mount-speed](mount-speed.md): a mount beside CephFS, what helped, and what the kernel allows
 - [mount-inodes](mount-inodes.md): inodes, when files are replaced and the kernel may cache no name
+- [python](python.md): forks, a `with` block that raises, and reads that copy once
 
 ## Testing and measuring
 

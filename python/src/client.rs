@@ -1,0 +1,152 @@
+//! The calls on paths.
+
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use tidewater_client::{Client as Connected, ClusterFile, Error, Result};
+
+use crate::errors::{about, value_or_error};
+use crate::info::{self, Info};
+use crate::process::{PerProcess, wait};
+use crate::reader::Reader;
+use crate::writer::Writer;
+
+const PARALLEL_OPENS: usize = 256;
+
+/// The way to one region of a cluster. Each process connects at its first call, as a new client.
+#[pyclass(frozen, module = "tidewater._native")]
+pub struct Client {
+    file: ClusterFile,
+    region: Option<String>,
+    timeout: Duration,
+    connected: PerProcess<OnceLock<Connected>>,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(cluster: PathBuf, region: Option<String>, timeout: Duration) -> PyResult<Client> {
+        let file = ClusterFile::load(&cluster)
+            .and_then(|file| file.region(region.as_deref()).map(drop).map(|()| file))
+            .map_err(|error| PyValueError::new_err(error.to_string()))?;
+        Ok(Client { file, region, timeout, connected: PerProcess::new() })
+    }
+
+    fn stat<'py>(&self, py: Python<'py>, path: OsString, follow: bool) -> PyResult<Info<'py>> {
+        let client = self.reading(py, &path)?;
+        let stat = match follow {
+            true => call(py, &path, client.stat(path.as_bytes())),
+            false => call(py, &path, client.lstat(path.as_bytes())),
+        };
+        info::of_stat(py, &path, stat?)
+    }
+
+    fn list_dir<'py>(&self, py: Python<'py>, path: OsString) -> PyResult<Vec<Info<'py>>> {
+        let listing = call(py, &path, self.reading(py, &path)?.list(path.as_bytes()))?;
+        let entries = listing.entries.into_iter();
+        entries.map(|(name, listed)| info::of_listed(py, &path, name.as_bytes(), listed)).collect()
+    }
+
+    fn list_tree<'py>(
+        &self,
+        py: Python<'py>,
+        path: OsString,
+        levels: Option<usize>,
+    ) -> PyResult<Vec<Info<'py>>> {
+        let (client, levels) = (self.reading(py, &path)?, levels.unwrap_or(usize::MAX));
+        let tree = call(py, &path, client.list_levels(path.as_bytes(), levels))?.value.into_iter();
+        tree.map(|entry| info::of_listed(py, &path, &entry.path, entry.listed)).collect()
+    }
+
+    fn open<'py>(&self, py: Python<'py>, paths: Vec<OsString>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        let Some(first) = paths.first() else { return Ok(Vec::new()) };
+        let client = self.reading(py, first)?;
+        let opening: Vec<_> = paths.iter().map(|path| Reader::open(&client, path)).collect();
+        let opened: Vec<_> = wait(py, stream::iter(opening).buffered(PARALLEL_OPENS).collect())?;
+        let readers = opened.into_iter().map(|reader| Bound::new(py, reader?));
+        Ok(readers.map(|reader| value_or_error(py, reader)).collect())
+    }
+
+    fn create(&self, py: Python<'_>, path: OsString, replace: bool) -> PyResult<Writer> {
+        let mut writer = call(py, &path, self.writing(py, &path)?.create(path.as_bytes()))?;
+        writer.set_replace(replace);
+        Ok(Writer::new(path, writer))
+    }
+
+    fn make_dir(&self, py: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {
+        call(py, &path, self.writing(py, &path)?.make_dir(path.as_bytes(), mode)).map(drop)
+    }
+
+    fn make_dir_all(&self, py: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {
+        call(py, &path, self.writing(py, &path)?.make_dir_all(path.as_bytes(), mode)).map(drop)
+    }
+
+    fn remove(&self, py: Python<'_>, path: OsString) -> PyResult<()> {
+        call(py, &path, self.writing(py, &path)?.remove(path.as_bytes())).map(drop)
+    }
+
+    fn remove_dir(&self, py: Python<'_>, path: OsString) -> PyResult<()> {
+        call(py, &path, self.writing(py, &path)?.remove_dir(path.as_bytes())).map(drop)
+    }
+
+    fn remove_all(&self, py: Python<'_>, path: OsString) -> PyResult<()> {
+        call(py, &path, self.writing(py, &path)?.remove_all(path.as_bytes())).map(drop)
+    }
+
+    fn rename(&self, py: Python<'_>, path: OsString, to: OsString, replace: bool) -> PyResult<()> {
+        let (client, from) = (self.writing(py, &path)?, path.as_bytes());
+        let renamed = match replace {
+            true => call(py, &path, client.rename(from, to.as_bytes())),
+            false => call(py, &path, client.rename_no_replace(from, to.as_bytes())),
+        };
+        renamed.map(drop).or_else(|error| error.value(py).setattr("filename2", to).and(Err(error)))
+    }
+
+    fn symlink(&self, py: Python<'_>, target: OsString, path: OsString) -> PyResult<()> {
+        let client = self.writing(py, &path)?;
+        call(py, &path, client.symlink(target.as_bytes(), path.as_bytes())).map(drop)
+    }
+
+    fn chmod(&self, py: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {
+        call(py, &path, self.writing(py, &path)?.chmod(path.as_bytes(), mode)).map(drop)
+    }
+
+    fn sync(&self, py: Python<'_>) -> PyResult<()> {
+        let root = OsStr::new("/");
+        call(py, root, self.reading(py, root)?.sync()).map(drop)
+    }
+}
+
+impl Client {
+    fn reading(&self, py: Python<'_>, path: &OsStr) -> PyResult<Connected> {
+        self.connect(py)?.map_err(about(path))
+    }
+
+    fn writing(&self, py: Python<'_>, path: &OsStr) -> PyResult<Connected> {
+        self.connect(py)?.map_err(Error::before_write).map_err(about(path))
+    }
+
+    /// Threads that come at once each connect, so none waits out another's timeout. The first wins.
+    fn connect(&self, py: Python<'_>) -> PyResult<Result<Connected>> {
+        let connected = self.connected.get(py, || Ok(OnceLock::new()))?;
+        if let Some(client) = connected.get() {
+            return Ok(Ok(client.clone()));
+        }
+        let new = wait(py, Connected::from_file(&self.file, self.region.as_deref(), self.timeout))?;
+        Ok(new.map(|new| connected.get_or_init(|| new).clone()))
+    }
+}
+
+fn call<T: Send>(
+    py: Python<'_>,
+    path: &OsStr,
+    work: impl Future<Output = Result<T>> + Send,
+) -> PyResult<T> {
+    wait(py, work)?.map_err(about(path))
+}

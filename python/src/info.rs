@@ -1,0 +1,52 @@
+//! What fsspec calls info: the attributes of an entry, in a dictionary.
+
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+use tidewater_client::{Id, Kind, Listed, Stat, Time};
+
+pub type Info<'py> = Bound<'py, PyDict>;
+
+pub fn of_stat<'py>(py: Python<'py>, path: &OsStr, stat: Stat) -> PyResult<Info<'py>> {
+    let info = least(py, path, stat.kind, stat.size)?;
+    info.set_item(intern!(py, "mode"), stat.access.mode)?;
+    info.set_item(intern!(py, "uid"), stat.access.uid)?;
+    info.set_item(intern!(py, "gid"), stat.access.gid)?;
+    info.set_item(intern!(py, "mtime"), stat.times.mtime_ns as f64 / 1e9)?;
+    if let Id::File(id) = stat.id {
+        info.set_item(intern!(py, "id"), id.to_string())?;
+    }
+    Ok(info)
+}
+
+/// A listing has no attributes of directories: those are kept on their own shards.
+pub fn of_listed<'py>(
+    py: Python<'py>,
+    dir: &OsStr,
+    below: &[u8],
+    listed: Listed,
+) -> PyResult<Info<'py>> {
+    let path = OsString::from(Path::new(dir).join(OsStr::from_bytes(below)));
+    match listed {
+        Listed::Directory(_) => least(py, &path, Kind::Directory, 0),
+        Listed::File(file) => of_stat(py, &path, Stat::of_file(file, Time::ZERO)),
+    }
+}
+
+fn least<'py>(py: Python<'py>, path: &OsStr, kind: Kind, size: u64) -> PyResult<Info<'py>> {
+    let kind = match kind {
+        Kind::Directory => intern!(py, "directory"),
+        Kind::File => intern!(py, "file"),
+        Kind::Symlink => intern!(py, "link"),
+        Kind::Special(_) => intern!(py, "other"),
+    };
+    let info = PyDict::new(py);
+    info.set_item(intern!(py, "name"), path)?;
+    info.set_item(intern!(py, "type"), kind)?;
+    info.set_item(intern!(py, "size"), size)?;
+    Ok(info)
+}

@@ -1,0 +1,16 @@
+//! `tidewater._native`: the Rust client, with calls that block. `tidewater/_native.pyi` has their
+//! Python signatures, and the modules beside it make an fsspec file system of them.
+
+mod client;
+mod errors;
+mod info;
+mod process;
+mod reader;
+mod writer;
+
+// Python forks with the GIL in hand, so a lock that is only taken under it is never inherited locked.
+#[pyo3::pymodule(gil_used = true)]
+mod _native {
+    #[pymodule_export]
+    use crate::{client::Client, reader::Reader, reader::read_ranges, writer::Writer};
+}

@@ -1,0 +1,71 @@
+//! Writing. Dropping a writer saves nothing.
+
+use std::ffi::OsString;
+use std::slice;
+
+use bytes::Bytes;
+use pyo3::buffer::PyBuffer;
+use pyo3::exceptions::PyTypeError;
+use pyo3::prelude::*;
+use tokio::sync::{Mutex, MutexGuard};
+
+use crate::errors::{about, os_error};
+use crate::process::{Unshared, wait};
+
+/// The client stores pieces of this length without copying them again.
+const PIECE_BYTES: usize = 4 << 20;
+
+type Slot = Option<tidewater_client::Writer>;
+
+/// A file that is being written. Each call takes the client's writer out, and only a write that went
+/// through puts it back. So no file is saved with bytes missing, however a call ended.
+#[pyclass(frozen, module = "tidewater._native")]
+pub struct Writer {
+    path: OsString,
+    slot: Unshared<Mutex<Slot>>,
+}
+
+#[pymethods]
+impl Writer {
+    #[getter]
+    fn inherited(&self) -> bool {
+        self.slot.get().is_none()
+    }
+
+    fn write(&self, py: Python<'_>, buffer: PyBuffer<u8>) -> PyResult<()> {
+        if !buffer.is_c_contiguous() {
+            return Err(PyTypeError::new_err("the buffer must be contiguous"));
+        }
+        let bytes: &[u8] = match buffer.len_bytes() {
+            0 => &[],
+            // SAFETY: `buffer` keeps that many bytes in place. As with any `write`, it is the
+            // caller's duty to keep other threads from changing them.
+            len => unsafe { slice::from_raw_parts(buffer.buf_ptr().cast(), len) },
+        };
+        wait(py, async {
+            let (mut writer, mut slot) = self.take().await?;
+            for piece in bytes.chunks(PIECE_BYTES) {
+                writer.write(Bytes::copy_from_slice(piece)).await.map_err(about(&self.path))?;
+            }
+            *slot = Some(writer);
+            Ok(())
+        })?
+    }
+
+    fn save(&self, py: Python<'_>) -> PyResult<()> {
+        wait(py, async { self.take().await?.0.close().await.map(drop).map_err(about(&self.path)) })?
+    }
+}
+
+impl Writer {
+    pub fn new(path: OsString, writer: tidewater_client::Writer) -> Writer {
+        Writer { path, slot: Unshared::new(Mutex::new(Some(writer))) }
+    }
+
+    async fn take(&self) -> PyResult<(tidewater_client::Writer, MutexGuard<'_, Slot>)> {
+        let bad = |why| os_error(libc::EBADF, why, &self.path);
+        let mut slot =
+            self.slot.get().ok_or_else(|| bad("opened by another process"))?.lock().await;
+        Ok((slot.take().ok_or_else(|| bad("an earlier write failed"))?, slot))
+    }
+}

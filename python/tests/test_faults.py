@@ -1,0 +1,147 @@
+"""What Python sees while nodes are paused, cut off or killed."""
+
+import errno
+import os
+import random
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import fsspec
+import pytest
+from workers import FORK, PATIENCE_SECONDS, forked
+
+
+@pytest.fixture
+def hasty(cluster):
+    return fsspec.filesystem("tidewater", timeout=1)
+
+
+def errno_of(call):
+    with pytest.raises(OSError) as raised:
+        call()
+    return raised.value.errno
+
+
+def until_served(call):
+    """Repeats a call that does no harm twice, for as long as the cluster cannot serve it."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while True:
+        try:
+            return call()
+        except OSError as error:
+            is_outage = error.errno in (errno.EAGAIN, errno.EROFS, errno.ETIMEDOUT)
+            if not is_outage or time.monotonic() > deadline:
+                raise
+            time.sleep(0.05)
+
+
+@contextmanager
+def interrupted():
+    """The signal comes from a Python thread, which runs only if the block has given up the GIL."""
+    timer = threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT))
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt):
+        timer.start()
+        yield
+    signal.signal(signal.SIGINT, before)
+
+
+def test_an_outage_never_looks_like_a_missing_file(cluster, hasty, home, path):
+    until_served(lambda: hasty.touch(path))
+    calls = [
+        lambda: hasty.exists(path),
+        lambda: hasty.isfile(path),
+        lambda: hasty.isdir(home),
+        lambda: hasty.find(home),
+        lambda: hasty.glob(f"{home}/*"),
+        lambda: list(hasty.walk(home)),
+        lambda: hasty.cat([path], on_error="omit"),
+    ]
+    with cluster.paused("meta"), ThreadPoolExecutor(len(calls) + 2) as pool:
+        sent = pool.submit(errno_of, lambda: hasty.rm_file(f"{home}/none"))
+        unsent = pool.submit(errno_of, lambda: hasty.open(f"{home}/new", "xb"))
+        assert list(pool.map(errno_of, calls)) == [errno.EAGAIN] * len(calls)
+        assert (sent.result(), unsent.result()) == (errno.ETIMEDOUT, errno.EROFS)
+
+
+def test_a_region_that_is_cut_off_reads_and_refuses_writes(cluster, home, path):
+    west = fsspec.filesystem("tidewater", region="west", timeout=3)
+    until_served(lambda: (west.sync(), west.pipe(path, b"before")))
+    cluster.dev("cut", "west")
+    try:
+        # The first may be sent before the region has noticed.
+        assert errno_of(lambda: west.touch(f"{home}/first")) in (errno.ETIMEDOUT, errno.EROFS)
+        assert errno_of(lambda: west.pipe(path, b"after")) == errno.EROFS
+        assert west.cat(path) == b"before"
+    finally:
+        cluster.dev("heal")
+
+
+def test_a_failed_read_loses_no_bytes_and_a_failed_write_saves_none(
+    cluster, hasty, long_file, path
+):
+    source, data = long_file
+    reader, writer = until_served(lambda: (hasty.open(source), hasty.open(path, "wb")))
+    head = until_served(lambda: reader.read(10))
+    with cluster.paused("storage"):
+        assert errno_of(lambda: reader.read(1 << 20)) == errno.EAGAIN
+        assert errno_of(lambda: writer.write(data * 2)) == errno.EROFS
+    assert head + until_served(lambda: reader.read(1 << 20)) == data[: 10 + (1 << 20)]
+    assert errno_of(writer.close) == errno.EROFS
+    assert not until_served(lambda: hasty.exists(path))
+
+
+def test_ctrl_c_ends_a_call_that_would_wait_for_a_day(cluster, long_file, path):
+    fs, (source, data) = fsspec.filesystem("tidewater", timeout=86_400), long_file
+    writer = fs.open(path, "wb")
+    with cluster.paused("storage"):
+        with interrupted():
+            fs.cat(source)
+        with interrupted():
+            writer.write(data * 2)
+    with cluster.paused("meta"), interrupted():
+        fs.info(source)
+    assert errno_of(writer.close) == errno.ECANCELED
+    assert not fs.exists(path)
+    assert fs.cat(source) == data
+
+
+def test_forked_workers_publish_and_read_while_nodes_are_killed(cluster, fs, home):
+    workers, done = range(6), FORK.Event()
+    published = FORK.Array("i", len(workers), lock=False)
+    fs.mkdir(f"{home}/shared")
+
+    def contents(name):
+        draw = random.Random(name)
+        return draw.randbytes(draw.choice([10, 5_000, 300_000]))
+
+    def work(worker):
+        while not done.is_set():
+            name = f"{worker}-{published[worker]}"
+            fs.pipe_file(f"{home}/{name}", contents(name), mode="create")
+            fs.rename(f"{home}/{name}", f"{home}/shared/{name}", replace=False)
+            published[worker] += 1
+            names = [f"{other}-{count - 1}" for other, count in enumerate(published) if count]
+            paths = [f"{home}/shared/{name}" for name in names]
+            assert fs.cat_ranges(paths, None, None) == list(map(contents, names))
+
+    def wait_for_progress():
+        before, deadline = published[:], time.monotonic() + PATIENCE_SECONDS
+        while any(now < then + 5 for now, then in zip(published, before)):
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+
+    with forked(work, workers):
+        for pair in zip(cluster.nodes("meta"), cluster.nodes("storage")):
+            wait_for_progress()
+            for node in pair:
+                os.kill(node["pid"], signal.SIGKILL)
+            wait_for_progress()
+            cluster.dev("up")
+        done.set()
+    names = [f"{worker}-{number}" for worker in workers for number in range(published[worker])]
+    wanted = {f"{home}/shared/{name}": contents(name) for name in names}
+    assert fs.cat(home, recursive=True) == wanted

@@ -1,0 +1,109 @@
+"""Paths, listings, moves, and the errors that are a definite no."""
+
+import errno
+
+import fsspec
+import pytest
+
+
+@pytest.fixture
+def tree(fs, home):
+    fs.makedirs(f"{home}/dir/deep")
+    fs.pipe({f"{home}/{name}": name.encode() for name in ("file", "dir/a", "dir/deep/b")})
+    return home
+
+
+def below(top, paths):
+    return [path.removeprefix(f"{top}/") for path in paths]
+
+
+def test_a_url_has_no_host(fs, tree):
+    for prefix in ("tidewater://", "tidewater:///", "/", ""):
+        assert fs.cat(f"{prefix}{tree[1:]}/file") == b"file"
+    assert tree in fs.ls("tidewater://", detail=False)
+    assert fs.glob(f"{tree[:-1]}?") == [tree]
+
+
+def test_a_name_need_not_be_utf_8(fs, home):
+    paths = [f"{home}/é ?", f"{home}/\udcff"]
+    for path in paths:
+        fs.touch(path)
+    assert fs.ls(home, detail=False) == paths
+
+
+def test_listings_agree(fs, tree):
+    assert below(tree, fs.find(tree)) == ["dir/a", "dir/deep/b", "file"]
+    assert below(tree, fs.find(tree, maxdepth=2)) == ["dir/a", "file"]
+    assert fs.find(f"{tree}/file", detail=True) == {f"{tree}/file": fs.info(f"{tree}/file")}
+    assert fs.ls(tree)[1] == fs.ls(f"{tree}/file")[0] == fs.info(f"{tree}/file")
+    assert fs.find(f"{tree}/none") == list(fs.walk(f"{tree}/none")) == []
+    walked = [(tree, ["dir"], ["file"]), (f"{tree}/dir", ["deep"], ["a"])]
+    assert list(fs.walk(tree, maxdepth=2)) == walked
+    assert list(fs.walk(tree, topdown=False)) == [(f"{tree}/dir/deep", [], ["b"]), *walked[::-1]]
+    assert fs.du(tree) == 19
+
+
+def test_links_are_shown_as_their_targets_but_not_entered(fs, tree):
+    for name, target in {"to-file": "file", "to-top": ".", "to-none": "none"}.items():
+        fs.symlink(target, f"{tree}/{name}")
+    links = [info["type"] for info in fs.ls(tree) if info.get("islink")]
+    assert links == ["file", "link", "directory"]
+    assert len(list(fs.walk(tree))) == 3
+    assert fs.lexists(f"{tree}/to-none") and not fs.exists(f"{tree}/to-none")
+    fs.rm(f"{tree}/to-*", recursive=True)
+    assert below(tree, fs.find(tree)) == ["dir/a", "dir/deep/b", "file"]
+
+
+def test_a_move_keeps_the_very_file(fs, tree):
+    file_id = fs.info(f"{tree}/file")["id"]
+    fs.mv(f"{tree}/file", f"{tree}/dir")
+    fs.mv(f"{tree}/dir/[af]*", f"{tree}/dir/deep/")
+    fs.mv(f"{tree}/dir/deep", f"{tree}/moved")
+    assert below(tree, fs.find(tree)) == ["moved/a", "moved/b", "moved/file"]
+    assert fs.info(f"{tree}/moved/file")["id"] == file_id
+
+
+@pytest.mark.parametrize(
+    ("call", "number"),
+    [
+        (lambda fs, top: fs.cat(f"{top}/none"), errno.ENOENT),
+        (lambda fs, top: fs.ls(f"{top}/none"), errno.ENOENT),
+        (lambda fs, top: fs.rm(f"{top}/none", recursive=True), errno.ENOENT),
+        (lambda fs, top: fs.touch(f"{top}/file/below"), errno.ENOTDIR),
+        (lambda fs, top: fs.mkdir(f"{top}/a/b", create_parents=False), errno.ENOENT),
+        (lambda fs, top: fs.mkdir(f"{top}/dir"), errno.EEXIST),
+        (lambda fs, top: fs.makedirs(f"{top}/file", exist_ok=True), errno.EEXIST),
+        (lambda fs, top: fs.rename(f"{top}/file", f"{top}/dir/a", replace=False), errno.EEXIST),
+        (lambda fs, top: fs.open(f"{top}/dir"), errno.EISDIR),
+        (lambda fs, top: fs.rm(f"{top}/dir"), errno.EISDIR),
+        (lambda fs, top: fs.info(f"{top}/file/below"), errno.ENOTDIR),
+        (lambda fs, top: fs.rmdir(f"{top}/dir"), errno.ENOTEMPTY),
+        (lambda fs, top: fs.mv(f"{top}/dir", f"{top}/dir/deep"), errno.EINVAL),
+        (lambda fs, top: fs.touch(f"{top}/{'n' * 256}"), errno.ENAMETOOLONG),
+        (lambda fs, top: fs.open(f"{top}/file", "ab"), errno.ENOTSUP),
+    ],
+)
+def test_a_definite_no_is_the_usual_error(fs, tree, call, number):
+    before = fs.find(tree, withdirs=True, detail=True)
+    with pytest.raises(type(OSError(number, ""))) as raised:
+        call(fs, tree)
+    assert raised.value.errno == number and raised.value.filename.startswith(tree)
+    assert fs.find(tree, withdirs=True, detail=True) == before
+
+
+def test_an_empty_path_does_not_remove_everything(fs, tree):
+    with pytest.raises(OSError):
+        fs.rm("", recursive=True)
+    assert fs.exists(tree)
+
+
+def test_options(fs, home):
+    with pytest.raises(FileNotFoundError):
+        fsspec.filesystem("tidewater", auto_mkdir=False).touch(f"{home}/a/b/c")
+    fs.touch(f"{home}/a/b/c")
+    fs.chmod(f"{home}/a/b/c", 0o600)
+    west = fsspec.filesystem("tidewater", region="west")
+    west.sync()
+    assert west.info(f"{home}/a/b/c")["mode"] == 0o600
+    with pytest.raises(ValueError, match="no region `south`"):
+        fsspec.filesystem("tidewater", region="south")

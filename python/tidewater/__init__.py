@@ -1,0 +1,7 @@
+"""An fsspec file system for ``tidewater://`` URLs."""
+
+from ._filesystem import TidewaterFileSystem
+from ._reading import FileReader
+from ._writing import FileWriter, UnsavedFileWarning
+
+__all__ = ["FileReader", "FileWriter", "TidewaterFileSystem", "UnsavedFileWarning"]

@@ -1,0 +1,396 @@
+"""The file system: fsspec's calls, in terms of the client's."""
+
+import errno
+import os
+import posixpath
+import shutil
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta
+from functools import lru_cache
+from glob import has_magic
+from typing import TYPE_CHECKING, Any
+
+from fsspec.callbacks import DEFAULT_CALLBACK, Callback
+from fsspec.compression import compr
+from fsspec.core import get_compression
+from fsspec.spec import AbstractFileSystem
+
+from . import _native
+from ._errors import ABSENT, before_write, os_error, unwrap
+from ._reading import FileReader
+from ._writing import Compressing, FileWriter
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
+
+Path = str | os.PathLike[str]
+Info = dict[str, Any]
+Offsets = Sequence[int | None] | int | None
+
+DIRECTORY_MODE = 0o755
+MAX_SHARED_CLIENTS = 16
+
+
+@lru_cache(MAX_SHARED_CLIENTS)
+def _shared_client(cluster: str, region: str | None, timeout: float, _: int) -> _native.Client:
+    """fsspec makes a file system for each thread, and they should share connections and caches.
+
+    The last argument is the cluster file's time, so that a new credential gets a new client.
+    """
+    return _native.Client(cluster, region, timedelta(seconds=timeout))
+
+
+class TidewaterFileSystem(AbstractFileSystem):
+    """One region of a Tidewater cluster. It may be shared by threads, forked and pickled.
+
+    Parameters
+    ----------
+    cluster:
+        The cluster file, with addresses and a credential. By default `$TIDEWATER_CLUSTER`.
+    region:
+        The region to talk to. By default `$TIDEWATER_REGION`, or else the file's first.
+    timeout:
+        For how many seconds each call goes on trying.
+    auto_mkdir:
+        Whether writing a file makes the directories above it.
+    """
+
+    protocol = "tidewater"
+    root_marker = "/"
+
+    def __init__(
+        self,
+        cluster: Path | None = None,
+        region: str | None = None,
+        timeout: float = 30,
+        auto_mkdir: bool = True,
+        **options: Any,
+    ) -> None:
+        super().__init__(**options)
+        cluster = cluster or os.environ.get("TIDEWATER_CLUSTER")
+        if not cluster:
+            raise ValueError("no cluster file: pass `cluster`, or set TIDEWATER_CLUSTER")
+        cluster = os.path.abspath(cluster)
+        region = region or os.environ.get("TIDEWATER_REGION") or None
+        self._client = _shared_client(cluster, region, timeout, os.stat(cluster).st_mtime_ns)
+        self.auto_mkdir = auto_mkdir
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        """A URL has no host: `tidewater://a/b`, `tidewater:///a/b` and `a/b` are all `/a/b`."""
+        if isinstance(path, list):
+            return [cls._strip_protocol(each) for each in path]
+        return "/" + super()._strip_protocol(path).lstrip("/")
+
+    def sync(self) -> None:
+        """Waits until this region shows all that the primary had at the call."""
+        self._client.sync()
+
+    # Looking. fsspec's own versions take any error for "not there", an outage too.
+
+    def info(self, path: Path, **_: Any) -> Info:
+        return self._client.stat(self._strip_protocol(path), follow=True)
+
+    def exists(self, path: Path, **_: Any) -> bool:
+        return self._type(path) is not None
+
+    def lexists(self, path: Path, **_: Any) -> bool:
+        return self._type(path, follow=False) is not None
+
+    def isdir(self, path: Path) -> bool:
+        return self._type(path) == "directory"
+
+    def isfile(self, path: Path) -> bool:
+        return self._type(path) == "file"
+
+    def modified(self, path: Path) -> datetime:
+        return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
+
+    def ls(self, path: Path, detail: bool = True, **_: Any) -> list[Any]:
+        try:
+            infos = self._client.list_dir(self._strip_protocol(path))
+        except NotADirectoryError:
+            infos = [self.info(path)]
+        return [self._through_link(info) if detail else info["name"] for info in infos]
+
+    def find(
+        self,
+        path: Path,
+        maxdepth: int | None = None,
+        withdirs: bool = False,
+        detail: bool = False,
+        **_: Any,
+    ) -> Any:
+        """Lists a subtree as it was at one instant. Links to directories are not entered."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
+        top: str = self._strip_protocol(path)
+        try:
+            infos = self._client.list_tree(top, maxdepth)
+            infos.append({"name": top, "type": "directory", "size": 0})
+        except (FileNotFoundError, NotADirectoryError):
+            infos = list(filter(None, [self._info_if_any(top)]))
+        infos = sorted(map(self._through_link, infos), key=lambda info: info["name"])
+        found = {info["name"]: info for info in infos if withdirs or info["type"] != "directory"}
+        return found if detail else list(found)
+
+    def walk(
+        self,
+        path: Path,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: str | Callable[[OSError], object] = "omit",
+        **options: Any,
+    ) -> Iterator[Any]:
+        """By default this leaves out a directory that has gone, but none that cannot be read."""
+        on_error = _raise_unless_absent if on_error == "omit" else on_error
+        for top, dirs, files in super().walk(path, 1, True, on_error, **options):
+            if topdown:
+                yield top, dirs, files
+            for name in dirs if maxdepth is None or maxdepth > 1 else ():
+                below = posixpath.join(top, name)
+                if self._type(below, follow=False) == "directory":
+                    yield from self.walk(
+                        below, maxdepth and maxdepth - 1, topdown, on_error, **options
+                    )
+            if not topdown:
+                yield top, dirs, files
+
+    def _info_if_any(self, path: Path, follow: bool = True) -> Info | None:
+        try:
+            return self._client.stat(self._strip_protocol(path), follow)
+        except OSError as error:
+            _raise_unless_absent(error)
+            return None
+
+    def _type(self, path: Path, follow: bool = True) -> str | None:
+        info = self._info_if_any(path, follow)
+        return info["type"] if info else None
+
+    def _through_link(self, info: Info) -> Info:
+        """Shows a link as what it leads to, or a dataset would leave out a linked file."""
+        if info["type"] != "link":
+            return info
+        return (self._info_if_any(info["name"]) or info) | {"islink": True}
+
+    # Reading.
+
+    def cat_file(
+        self, path: Path, start: int | None = None, end: int | None = None, **_: Any
+    ) -> bytes:
+        return unwrap(self.cat_ranges([path], start, end)[0])
+
+    def cat_ranges(
+        self,
+        paths: Sequence[Path],
+        starts: Offsets,
+        ends: Offsets,
+        max_gap: int | None = None,
+        on_error: str = "return",
+        **_: Any,
+    ) -> list[bytes | OSError]:
+        """Reads many ranges at once. All those of one path come from one version of the file."""
+        names: list[str] = [self._strip_protocol(path) for path in paths]
+        wanted = zip(names, _for_each(starts, names), _for_each(ends, names), strict=True)
+        distinct = list(dict.fromkeys(names))
+        readers = dict(zip(distinct, self._client.open(distinct), strict=True))
+        ranges = []
+        for name, start, end in wanted:
+            if isinstance(reader := readers[name], _native.Reader):
+                within = range(reader.size)[start:end]
+                ranges.append((reader, within.start, len(within)))
+        read = iter(_native.read_ranges(ranges))
+        results = [it if isinstance(it := readers[name], OSError) else next(read) for name in names]
+        return results if on_error == "return" else [unwrap(result) for result in results]
+
+    def cat(
+        self,
+        path: Path | list[Path],
+        recursive: bool = False,
+        on_error: str = "raise",
+        start: int | None = None,
+        end: int | None = None,
+        **options: Any,
+    ) -> Any:
+        """Reads one file, or many at once into a dictionary."""
+        paths = self.expand_path(path, recursive=recursive, **options) if path != [] else []
+        if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
+            return self.cat_file(path, start, end)
+        found = {}
+        for name, result in zip(paths, self.cat_ranges(paths, start, end), strict=True):
+            if isinstance(result, IsADirectoryError) and recursive:
+                continue
+            if isinstance(result, OSError) and on_error == "omit":
+                _raise_unless_absent(result)
+            else:
+                found[name] = unwrap(result) if on_error == "raise" else result
+        return found
+
+    # Opening and writing.
+
+    def open(
+        self,
+        path: Path,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: dict[str, Any] | None = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        """Opens a file to read (`r`), to create or replace (`w`), or only to create (`x`)."""
+        if mode in ("wb", "xb") and (codec := get_compression(os.fspath(path), compression)):
+            return Compressing(super().open(path, mode, **options), compr[codec])
+        return super().open(path, mode, block_size, cache_options, compression, **options)
+
+    def _open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        autocommit: bool = True,
+        cache_options: dict[str, Any] | None = None,
+        cache_type: str = "readahead",
+        **_: Any,
+    ) -> FileReader | FileWriter:
+        if mode == "rb":
+            return FileReader(self, path, block_size, cache_type, cache_options)
+        if mode not in ("wb", "xb"):
+            raise os_error(errno.ENOTSUP, path, f"a file is written once, so has no mode {mode!r}")
+        # This only spares the caller the work of writing. The save decides, atomically.
+        with before_write():
+            if mode == "xb" and self.lexists(path):
+                raise os_error(errno.EEXIST, path)
+        if self.auto_mkdir:
+            self._make_parents(path)
+        return FileWriter(self, path, mode, autocommit)
+
+    def pipe_file(
+        self, path: Path, value: "ReadableBuffer", mode: str = "overwrite", **_: Any
+    ) -> None:
+        with self._create(path, mode) as file:
+            file.write(value)
+
+    def put_file(
+        self,
+        lpath: Path,
+        rpath: Path,
+        callback: Callback = DEFAULT_CALLBACK,
+        mode: str = "overwrite",
+        **_: Any,
+    ) -> None:
+        if os.path.isdir(lpath):
+            return self.makedirs(rpath, exist_ok=True)
+        with open(lpath, "rb") as source:
+            callback.set_size(os.fstat(source.fileno()).st_size)
+            with self._create(rpath, mode) as target:
+                while piece := source.read(self.blocksize):
+                    callback.relative_update(target.write(piece))
+
+    def cp_file(self, path1: Path, path2: Path, **_: Any) -> None:
+        try:
+            source = self.open(path1)
+        except IsADirectoryError:
+            return self.makedirs(path2, exist_ok=True)
+        with source, self.open(path2, "wb") as target:
+            shutil.copyfileobj(source, target, self.blocksize)
+
+    def _create(self, path: Path, mode: str) -> Any:
+        if mode not in ("create", "overwrite"):
+            raise ValueError(f"mode must be 'create' or 'overwrite', not {mode!r}")
+        return self.open(path, "xb" if mode == "create" else "wb")
+
+    # Changing the tree.
+
+    def mkdir(
+        self, path: Path, create_parents: bool = True, mode: int = DIRECTORY_MODE, **_: Any
+    ) -> None:
+        try:
+            self._client.make_dir(self._strip_protocol(path), mode)
+        except FileNotFoundError:
+            if not create_parents:
+                raise
+            self._make_parents(path)
+            self._client.make_dir(self._strip_protocol(path), mode)
+
+    def makedirs(self, path: Path, exist_ok: bool = False) -> None:
+        if not exist_ok:
+            return self.mkdir(path)
+        # Libraries call this before each file. A read is cheaper than a mkdir that says "exists".
+        with before_write():
+            if not self.isdir(path):
+                self._client.make_dir_all(self._strip_protocol(path), DIRECTORY_MODE)
+
+    def _make_parents(self, path: Path) -> None:
+        # If a file is in the way, the call that follows says so, with the right errno.
+        with suppress(FileExistsError):
+            self.makedirs(self._parent(path), exist_ok=True)
+
+    def rmdir(self, path: Path) -> None:
+        self._client.remove_dir(self._strip_protocol(path))
+
+    def rm_file(self, path: Path) -> None:
+        self._client.remove(self._strip_protocol(path))
+
+    def rm(
+        self, path: Path | list[Path], recursive: bool = False, maxdepth: int | None = None
+    ) -> None:
+        by_levels = recursive and maxdepth is not None
+        with before_write():
+            paths = self.expand_path(path, by_levels, maxdepth) if path != [] else []
+        for each in reversed(paths):
+            try:
+                self.rm_file(each)
+            except IsADirectoryError:
+                if not recursive:
+                    raise
+                (self._client.remove_dir if by_levels else self._client.remove_all)(each)
+
+    def rename(self, path1: Path, path2: Path, replace: bool = True, **_: Any) -> None:
+        """Gives a file or directory exactly the path `path2`, atomically, as `os.rename` does."""
+        self._client.rename(self._strip_protocol(path1), self._strip_protocol(path2), replace)
+
+    def mv(
+        self,
+        path1: Path | list[Path],
+        path2: Path | list[Path],
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        **_: Any,
+    ) -> None:
+        """Moves as `mv` does: into `path2` if that is a directory. Each move is one `rename`."""
+        if maxdepth is not None:
+            raise ValueError("a directory moves whole, so there is no maxdepth")
+        with before_write():
+            moves = self._moves(path1, path2)
+        for source, target in moves:
+            self.rename(source, target)
+
+    def _moves(self, path1: Path | list[Path], path2: Path | list[Path]) -> list[tuple[Path, Path]]:
+        if isinstance(path2, list):
+            return list(zip(path1 if isinstance(path1, list) else [path1], path2, strict=True))
+        if not isinstance(path1, list) and not has_magic(os.fspath(path1)):
+            is_same = self._strip_protocol(path1) == self._strip_protocol(path2)
+            if is_same or not (os.fspath(path2).endswith("/") or self.isdir(path2)):
+                return [(path1, path2)]
+        into, sources = self._strip_protocol(path2), self.expand_path(path1)
+        targets = [posixpath.join(into, posixpath.basename(source)) for source in sources]
+        if len(set(targets)) < len(targets):
+            raise ValueError(f"two of these would get the same name in {into}")
+        return list(zip(sources, targets, strict=True))
+
+    def symlink(self, target: Path, path: Path) -> None:
+        """Makes a symbolic link at `path`. The target is stored as it is given."""
+        self._client.symlink(os.fspath(target), self._strip_protocol(path))
+
+    def chmod(self, path: Path, mode: int) -> None:
+        self._client.chmod(self._strip_protocol(path), mode)
+
+
+def _raise_unless_absent(error: OSError) -> None:
+    if error.errno not in ABSENT:
+        raise error
+
+
+def _for_each(offsets: Offsets, paths: list[str]) -> Sequence[int | None]:
+    return offsets if hasattr(offsets, "__len__") else [offsets] * len(paths)  # type: ignore
