@@ -4,6 +4,7 @@ import errno
 import os
 import random
 import signal
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -39,12 +40,19 @@ def until_served(call):
 
 
 @contextmanager
-def interrupted():
-    """The signal comes from a Python thread, which runs only if the block has given up the GIL."""
-    timer = threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT))
+def interrupted_in(function):
+    """Sends Ctrl-C once the block has been in `function` for a while. It comes from a Python
+    thread, which runs only if the block has given up the GIL."""
+
+    def interrupt(thread):
+        while sys._current_frames()[thread].f_code.co_name != function:
+            time.sleep(0.01)
+        time.sleep(0.3)
+        os.kill(os.getpid(), signal.SIGINT)
+
     before = signal.signal(signal.SIGINT, signal.default_int_handler)
     with pytest.raises(KeyboardInterrupt):
-        timer.start()
+        threading.Thread(target=interrupt, args=[threading.get_ident()], daemon=True).start()
         yield
     signal.signal(signal.SIGINT, before)
 
@@ -98,11 +106,11 @@ def test_ctrl_c_ends_a_call_that_would_wait_for_a_day(cluster, long_file, path):
     fs, (source, data) = fsspec.filesystem("tidewater", timeout=86_400), long_file
     writer = fs.open(path, "wb")
     with cluster.paused("storage"):
-        with interrupted():
+        with interrupted_in("cat_ranges"):
             fs.cat(source)
-        with interrupted():
+        with interrupted_in("_send"):
             writer.write(data * 2)
-    with cluster.paused("meta"), interrupted():
+    with cluster.paused("meta"), interrupted_in("info"):
         fs.info(source)
     assert errno_of(writer.close) == errno.ECANCELED
     assert not fs.exists(path)
