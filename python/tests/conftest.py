@@ -24,6 +24,12 @@ class Cluster:
         line = [BINARY, "dev", command, self.directory, *arguments]
         return subprocess.run(line, check=True, stdout=subprocess.PIPE).stdout
 
+    def issue(self, role):
+        """A cluster file with a credential for `role`."""
+        file = self.directory / f"{role}.toml"
+        subprocess.run([BINARY, "issue", self.directory, role, file], check=True)
+        return file
+
     def nodes(self, role):
         """The primary region's nodes of one role."""
         nodes = json.loads(self.dev("nodes", "--json"))

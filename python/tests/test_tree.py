@@ -107,3 +107,12 @@ def test_options(fs, home):
     assert west.info(f"{home}/a/b/c")["mode"] == 0o600
     with pytest.raises(ValueError, match="no region `south`"):
         fsspec.filesystem("tidewater", region="south")
+
+
+def test_a_credential_acts_as_its_user(cluster, fs, tree):
+    fs.chmod(f"{tree}/file", 0o600)
+    stranger = fsspec.filesystem("tidewater", cluster=cluster.issue("user:54321:54321"))
+    assert stranger.cat(f"{tree}/dir/a") == b"dir/a"
+    for call in (stranger.cat, stranger.touch, stranger.rm):
+        with pytest.raises(PermissionError):
+            call(f"{tree}/file")
