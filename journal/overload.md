@@ -4,9 +4,18 @@ The goal: while twice the peak is offered, at least 80% of the peak is still ser
 
 ## Too many calls
 
-`scripts/bench BINARY overload` offers twice what the closed loop does. On a busy machine the closed loop did 154,000 a second.
-Then 223,000 were served with the usual 12,288 in flight, and 281,000 with 200,000 in flight, with no errors. A queue makes
-batches larger, and so calls cheaper. A client leaves a busy node alone for as long as it answers pings. Nothing had to be added.
+`scripts/bench BINARY overload`, once, for 3 seconds each, on a quiet machine with 16 cores for the servers, built with fat LTO:
+
+| | a second | of the peak | requests an operation |
+|---|---|---|---|
+| the peak: a closed loop with 12,288 in flight | 855,000 | | |
+| twice that offered, 12,288 in flight | 692,000 | 81% | 1.02 |
+| twice that offered, 200,000 in flight | 587,000 | **69%** | 1.64 |
+
+**The flood misses the goal.** The only errors were calls that the generator never sent, but many requests were repeats. Why
+was not looked into. Servers shed nothing before 16,384 calls wait on a connection, or 65,536 in all.
+
+A first measurement showed 145% and 182%. It took the usual closed loop for the peak, and that mostly waits for other regions.
 
 ## Too many packets
 

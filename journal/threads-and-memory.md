@@ -55,6 +55,17 @@ profiles showed the kernel clearing huge pages for it: up to a fifth of a storag
 machine its unbatched lookups cost the same (126 µs against 124). A connection that is tied to a thread cannot leave a busy
 one. It would be worth another try together with a confirmer for each thread.
 
+## Link-time optimisation
+
+On the quiet machine, three short runs of each in turn:
+
+| | build | `lookup` | `main.toml`, closed loop | inside the bounds at 300,000 | at 400,000 |
+|---|---|---|---|---|---|
+| thin | 65 s | 559,000, 478,000, 536,000 | 308,000, 391,000, 392,000 | 2 of 3 | 2 of 3 |
+| fat | 220 s | 651,000, 633,000, 647,000 | 363,000, 386,000, 421,000 | 3 of 3 | 1 of 3 |
+
+Thin stays, since the main job gains nothing clear. `CARGO_PROFILE_RELEASE_LTO=fat` gives the other.
+
 ## Not done
 
 - **Our own TLS records.** In `bench op read`, copies were 6% of the storage nodes' time and 17% of the client's, and at most
@@ -62,7 +73,8 @@ one. It would be worth another try together with a confirmer for each thread.
 - **Blocking work on the thread that had work last.** tokio passes it round some 15 threads a node, so their caches were
   guessed to be cold. It was built, and in two runs each of `main.toml` at 200,000 a second no kind of node's CPU differed by 3%.
 - **Calls without a timer each.** Timers were about 5% of a client.
-- **The relay** took 2 to 3% of all the cluster's CPU in `main.toml`, two thirds of it in the kernel.
+- **The relay** took 2 to 3% of all the cluster's CPU in `main.toml`, two thirds of it in the kernel. A round trip of
+  60 ms took 61.4 to 66.6 through it, with a median of 62.6 in 30 tries. Its timers round up to a millisecond each way.
 
 ## What a lone call costs
 
