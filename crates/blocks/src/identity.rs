@@ -10,7 +10,10 @@ use tidewater_protocol::{ClusterId, DiskId};
 use crate::{FileSystem, block_files, epochs, packs};
 
 /// The version of everything on a disk: its names, its checksums and its erasure code.
-const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
+
+/// A file that the node may keep on a disk, which is none of the disk's business.
+pub const REVOKED_FILE: &str = "revoked";
 
 const PREFIX: &str = "tidewater-";
 
@@ -20,9 +23,11 @@ const PREFIX: &str = "tidewater-";
 pub enum OpenError {
     #[error("it belongs to cluster {0}")]
     OtherCluster(String),
-    #[error("it has format {0}, and this version reads only format {FORMAT}")]
+    #[error("it has format {0}, and this version reads only format {FORMAT}; run the release that wrote it")]
     OtherFormat(String),
-    #[error("it is neither empty nor one disk: it holds `{0}`")]
+    #[error("its segment {0} is not of format {FORMAT}; run the release that wrote it")]
+    OtherSegment(String),
+    #[error("it is neither empty nor one disk: it holds `{0}`; give it a directory of its own")]
     Stray(String),
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -44,18 +49,21 @@ pub(crate) fn establish(
     let names = files.list(".")?;
     let mut marks = names.iter().filter(|name| name.starts_with(PREFIX));
     let is_stray = |name: &&String| {
-        ![block_files::DIR, packs::DIR, epochs::DIR, "lost+found"].contains(&&***name)
+        ![block_files::DIR, packs::DIR, epochs::DIR, REVOKED_FILE, "lost+found"].contains(&&***name)
     };
     let disk = match (marks.next(), marks.next(), names.iter().find(is_stray)) {
-        (Some(mark), None, _) => parse(mark, cluster)?,
+        (Some(mark), None, _) => Some(parse(mark, cluster)?),
         (_, Some(stray), _) | (_, _, Some(stray)) => return Err(OpenError::Stray(stray.clone())),
-        (None, None, None) => {
-            files.create(&file_name(cluster, fresh))?.sync()?;
-            fresh
-        }
+        (None, None, None) => None,
     };
+    if let Some(segment) = packs::of_another_format(files)? {
+        return Err(OpenError::OtherSegment(segment));
+    }
+    if disk.is_none() {
+        files.create(&file_name(cluster, fresh))?.sync()?;
+    }
     files.sync_dir(".")?;
-    Ok(disk)
+    Ok(disk.unwrap_or(fresh))
 }
 
 fn parse(mark: &str, cluster: ClusterId) -> Result<DiskId, OpenError> {

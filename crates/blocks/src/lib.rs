@@ -22,7 +22,7 @@ mod store;
 pub use code::rebuild;
 pub use disk::Disk;
 pub use file_system::{FileSystem, LocalDirectory, OpenFile, Wait, WrittenFile};
-pub use identity::OpenError;
+pub use identity::{OpenError, REVOKED_FILE};
 pub use pages::{Block, Pages, crc32c, crc32c_extend};
 pub use space::Usage;
 pub use span::{CodedSpan, Piece, pieces};

@@ -19,11 +19,12 @@ use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, VolumeId};
 
 use crate::file_system::forgive;
+use crate::identity::FORMAT;
 use crate::pages::Extent;
 use crate::segment::{self, SLOT_BYTES, SLOTS, Spot, TABLE_BYTES};
 use crate::{Block, FileSystem, Wait, WrittenFile};
 
-/// The directory that holds the segments, each named by its number.
+/// The directory that holds the segments, each named by its number and its format, as in `12.v3`.
 pub(crate) const DIR: &str = "packs";
 
 /// A segment that erasures leave with no more blocks than this is emptied, if they are not too long.
@@ -60,7 +61,19 @@ struct Segments {
 type Record<'a> = (BlockId, [&'a [u8]; 2]);
 
 fn path_of(segment: u32) -> String {
-    format!("{DIR}/{segment}")
+    format!("{DIR}/{segment}.v{FORMAT}")
+}
+
+fn number_in(name: &str) -> Option<u32> {
+    name.split_once(".v")?.0.parse().ok()
+}
+
+/// A segment that this program cannot read. It would look empty, and so be removed. The format is in
+/// the name, where no rot reaches it, and where it stays if the disk loses its identity.
+pub(crate) fn of_another_format(files: &dyn FileSystem) -> io::Result<Option<String>> {
+    let names = forgive(ErrorKind::NotFound, files.list(DIR))?;
+    let mut paths = names.iter().filter_map(|it| Some((number_in(it)?, format!("{DIR}/{it}"))));
+    Ok(paths.find(|(number, path)| *path != path_of(*number)).map(|(_, path)| path))
 }
 
 /// An id that sorts before all blocks of a volume, and after those of the volumes before.
@@ -73,8 +86,7 @@ impl Packs {
     /// Reads the tables, and clears away what a crash left.
     pub fn open(files: Arc<dyn FileSystem>) -> io::Result<Packs> {
         forgive(ErrorKind::AlreadyExists, files.make_dir(DIR))?;
-        let parse = |name: &String| name.parse().ok().filter(|it: &u32| it.to_string() == *name);
-        let mut numbers: Vec<_> = files.list(DIR)?.iter().filter_map(parse).collect();
+        let mut numbers: Vec<_> = files.list(DIR)?.iter().filter_map(|it| number_in(it)).collect();
         numbers.sort_unstable();
         let packs = Packs { files, index: RwLock::default(), segments: Mutex::default() };
         let mut segments = packs.segments.lock();

@@ -63,12 +63,23 @@ fn a_directory_that_is_not_ours_to_use_is_refused() {
     assert!(matches!(refusal(2), OpenError::OtherCluster(_)));
 
     let [mark, later, stray] =
-        ["tidewater-2-0000000000000001-0000000000000001", "tidewater-3-x", "thesis.tex"]
+        ["tidewater-3-0000000000000001-0000000000000001", "tidewater-99-x", "thesis.tex"]
             .map(|name| dir.path().join(name));
     fs::rename(mark, &later).unwrap();
     assert!(matches!(refusal(1), OpenError::OtherFormat(_)));
     fs::rename(later, stray).unwrap();
     assert!(matches!(refusal(1), OpenError::Stray(_)));
+}
+
+#[test]
+fn a_segment_of_another_format_is_refused_and_kept_even_on_a_disk_without_identity() {
+    let dir = tempdir().unwrap();
+    let later = dir.path().join("packs/1.v99");
+    fs::create_dir(dir.path().join("packs")).unwrap();
+    fs::write(&later, "what a later release wrote").unwrap();
+    let refusal = open_as(dir.path(), 1, 1, 0).err().unwrap().to_string();
+    assert!(refusal.contains("segment packs/1.v99 is not of format"), "{refusal}");
+    assert!(later.exists() && fs::read_dir(dir.path()).unwrap().count() == 1);
 }
 
 #[test]
@@ -166,7 +177,7 @@ fn a_file_of_two_megabytes_costs_little_more_than_its_parity() {
             }
             // A segment's table is shared by a thousand blocks.
             let allocated = |path: &PathBuf| {
-                let table = if path.ends_with("packs/1") { TABLE_BYTES as u64 } else { 0 };
+                let table = if path.ends_with("packs/1.v3") { TABLE_BYTES as u64 } else { 0 };
                 path.metadata().unwrap().size().next_multiple_of(4096) - table
             };
             let used: u64 = block_files(dir.path()).iter().map(allocated).sum();

@@ -68,6 +68,9 @@ impl Issue {
             bail!(Exit::usage(format!("{} exists already", self.file.display())));
         }
         let expires = self.valid_for.map(|valid_for| SystemTime::now() + valid_for);
-        Ok(write_toml(&self.file, &Deployment::at(&self.dir).issue(&self.role, expires)?)?)
+        let holder = self.file.display().to_string();
+        let file = Deployment::at(&self.dir).issue(&self.role, &holder, expires)?;
+        write_toml(&self.file, &file)?;
+        output::lines([format!("Wrote {holder}. Its serial is {}.", file.serial()?)])
     }
 }

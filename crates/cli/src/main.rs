@@ -19,6 +19,7 @@ mod options;
 mod output;
 mod process;
 mod put;
+mod revoked;
 mod status;
 mod times;
 mod transfer;

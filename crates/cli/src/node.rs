@@ -17,6 +17,7 @@ use tidewater_store::Fault;
 use tidewater_watch::{Monitor, Watched};
 
 use crate::process::{Exit, block_on_threads, stop_signal};
+use crate::revoked;
 
 const DEFAULT_CACHE: ByteSize = ByteSize::mib(512);
 
@@ -93,6 +94,7 @@ async fn serve_metadata(
         Err(error @ (OpenError::Fault(_) | OpenError::Io { .. })) => Err(error)?,
         Err(mistake) => Err(Exit::usage(mistake))?,
     };
+    let _writing = revoked::recall(env, config).await?;
     let (listen, map) = (config.listen.clone(), config.founding.clone());
     let settings = Config { node, listen, map, limits };
     let server = match MetadataServer::start(env, settings, disks).await {
@@ -107,7 +109,10 @@ async fn serve_metadata(
         fault = server.failed() => return Err(fault.into()),
         _ = stopped => tracing::info!("handing over, to stop"),
     }
-    let _ = tokio::time::timeout(HAND_OVER_PATIENCE, server.hand_over()).await;
+    match tokio::time::timeout(HAND_OVER_PATIENCE, server.hand_over()).await {
+        Ok(()) => tracing::info!("it leads nothing any more that another could"),
+        Err(_) => tracing::warn!("stopping before every leadership was handed over"),
+    }
     Ok(())
 }
 
@@ -120,6 +125,7 @@ async fn serve_storage(
     let disks = disks.iter().map(|disk| DiskConfig::local(&disk.path, disk.size.as_u64()));
     let disks = disks.collect::<Result<_, _>>().map_err(Exit::usage)?;
     let storage = Storage::open(env, config.cluster.id, disks).await.map_err(Exit::usage)?;
+    let _writing = revoked::recall(env, config).await?;
     let listen = &config.listen;
     let metadata = config.cluster.region(Some(&config.region))?.metadata.clone();
     let _node = StorageNode::start(env, config.id()?, listen, storage, &config.region, metadata)

@@ -80,7 +80,7 @@ impl Client {
             sequence: 0.into(),
             requests: 0.into(),
             clock: Clock::new(reading),
-            routing: Routing::new(welcome, &region, addresses, affinity)?,
+            routing: Routing::new(welcome, &region, addresses, affinity, env.revocations().clone())?,
             pace: Pace::default(),
             paths: Default::default(),
             contents: Contents::new(env.clone(), peers.clone()),

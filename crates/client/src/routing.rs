@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_net::{Peer, Peers};
+use tidewater_net::{Peer, Peers, Revocations};
 use tidewater_protocol::node::Welcome;
 use tidewater_protocol::{
     ClusterId, ClusterMap, Failure, GroupId, HashMap, NodeId, NodeKind, RegionId, ShardCount,
@@ -42,6 +42,8 @@ pub(crate) struct Routing {
     /// The addresses that the client began with. They may outlive every node of its map.
     seeds: Vec<String>,
     connected: Instant,
+    /// Told of each map, so that the process neither trusts nor serves what has been revoked.
+    revocations: Arc<Revocations>,
     state: Mutex<State>,
 }
 
@@ -79,12 +81,14 @@ impl Routing {
         region: &str,
         seeds: Vec<String>,
         affinity: usize,
+        revocations: Arc<Revocations>,
     ) -> Result<Routing> {
         let map = welcome.map.take().filter(|map| map.validate().is_ok());
         let map = map.ok_or_else(|| Error::Config("the cluster sent no valid map".into()))?;
         let unknown = || Error::Config(format!("the cluster has no region `{region}`"));
         let (region, shards) = (map.region_named(region).ok_or_else(unknown)?, map.shards);
-        let cluster = map.cluster;
+        let (cluster, connected) = (map.cluster, Instant::now());
+        revocations.add(&map.revoked);
         let state = Mutex::new(State {
             map: Arc::new(map),
             leaders: vec![None; shards.groups().count()],
@@ -95,7 +99,7 @@ impl Routing {
             last_used: Instant::now(),
         });
         let routing =
-            Routing { cluster, region, shards, affinity, seeds, connected: Instant::now(), state };
+            Routing { cluster, region, shards, affinity, seeds, connected, revocations, state };
         routing.learn(welcome);
         Ok(routing)
     }
@@ -112,6 +116,7 @@ impl Routing {
                 && !map.sets(self.region).is_empty()
         };
         if is_better(&map) {
+            self.revocations.add(&map.revoked);
             state.shunned.retain(|node, _| map.nodes.contains_key(node));
             state.known.clear();
             state.map = Arc::new(map);

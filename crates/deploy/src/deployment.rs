@@ -1,5 +1,6 @@
 //! The directory that holds a cluster's authority and the files that it has issued.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -7,11 +8,12 @@ use std::time::SystemTime;
 
 use serde::Serialize;
 use tidewater_net::{Authority, ClusterFile, ConfigError, RegionEntry, read_toml};
-use tidewater_protocol::{ClusterId, ClusterMap, NodeId, NodeKind, Role};
+use tidewater_protocol::{ClusterId, ClusterMap, NodeId, NodeKind, Role, Serial};
 
-use crate::{Disk, Host, Hosts, NodeConfig};
+use crate::{Disk, Host, Hosts, Issued, NodeConfig};
 
-/// A directory with `cluster.toml`, `authority.key`, and `nodes/NAME.toml` for each node.
+/// A directory with `cluster.toml`, `authority.key`, `nodes/NAME.toml` for each node, and
+/// `issued/SERIAL.toml` for each credential.
 #[derive(Debug, Clone)]
 pub struct Deployment(PathBuf);
 
@@ -46,17 +48,21 @@ impl Deployment {
         }
         let map = hosts.map(ClusterId(rand::random()))?;
         let authority = Authority::generate(map.cluster)?;
-        let nodes = self.0.join("nodes");
-        std::fs::create_dir_all(&nodes).map_err(|error| ConfigError::file(&nodes, error))?;
+        for dir in ["nodes", "issued"].map(|name| self.0.join(name)) {
+            std::fs::create_dir_all(&dir).map_err(|error| ConfigError::file(&dir, error))?;
+        }
         write_secret(&self.authority_key(), &authority.key())?;
         for (id, region, host) in hosts.nodes() {
             let cluster = authority.issue(&Role::Node(id), None, entries(&map))?;
+            self.record(&cluster, &host.name, None)?;
             let mut config = NodeConfig::new(host, region, &map, cluster);
             adjust(&mut config);
             write_toml(&self.node_config(&host.name), &config)?;
         }
+        let admin = authority.issue(&Role::Admin, None, entries(&map))?;
+        self.record(&admin, "cluster.toml", None)?;
         // This comes last, so that a founding that was interrupted can be done again.
-        write_toml(&self.cluster_file(), &authority.issue(&Role::Admin, None, entries(&map))?)?;
+        write_toml(&self.cluster_file(), &admin)?;
         Ok(map)
     }
 
@@ -67,9 +73,18 @@ impl Deployment {
 
     /// Writes the configuration of a node that `map` has just gained.
     pub fn add_node(&self, id: NodeId, host: &Host, map: &ClusterMap) -> Result<(), ConfigError> {
-        let cluster = self.issue(&Role::Node(id), None)?;
+        let cluster = self.issue(&Role::Node(id), &host.name, None)?;
         let config = NodeConfig::new(host, map.nodes[&id].region, map, cluster);
         write_toml(&self.node_config(&host.name), &config)
+    }
+
+    /// Gives a node a new credential, which it takes up when it is next started. Returns the old serial.
+    pub fn renew(&self, name: &str) -> Result<Serial, ConfigError> {
+        let path = self.node_config(name);
+        let mut config: NodeConfig = read_toml(&path)?;
+        let old = config.cluster.serial()?;
+        config.cluster.credential = self.issue(&Role::Node(config.id()?), name, None)?.credential;
+        write_toml(&path, &config).map(|()| old)
     }
 
     /// Gives a storage node another disk, which it takes up when it is next started.
@@ -101,22 +116,42 @@ impl Deployment {
 
     /// The configuration files of all nodes.
     pub fn node_configs(&self) -> Result<Vec<PathBuf>, ConfigError> {
-        let dir = self.0.join("nodes");
+        self.files_in("nodes")
+    }
+
+    /// Every credential that was issued here.
+    pub fn issued(&self) -> Result<BTreeMap<Serial, Issued>, ConfigError> {
+        let read = |path: PathBuf| {
+            let serial = path.file_stem().unwrap_or_default().to_string_lossy().parse();
+            Ok((serial.map_err(|error| ConfigError::file(&path, error))?, read_toml(&path)?))
+        };
+        self.files_in("issued")?.into_iter().map(read).collect()
+    }
+
+    fn record(&self, file: &ClusterFile, holder: &str, expires: Option<SystemTime>) -> Result<(), ConfigError> {
+        let path = self.0.join(format!("issued/{}.toml", file.serial()?));
+        write_toml(&path, &Issued::new(file, holder, expires)?)
+    }
+
+    fn files_in(&self, name: &str) -> Result<Vec<PathBuf>, ConfigError> {
+        let dir = self.0.join(name);
         let files = std::fs::read_dir(&dir).map_err(|error| ConfigError::file(&dir, error))?;
         let paths = files.flatten().map(|file| file.path());
         Ok(paths.filter(|path| path.extension().is_some_and(|it| it == "toml")).collect())
     }
 
-    /// Makes a cluster file with a new credential.
+    /// Makes a cluster file with a new credential, and records that `holder` has it.
     pub fn issue(
         &self,
         role: &Role,
+        holder: &str,
         expires: Option<SystemTime>,
     ) -> Result<ClusterFile, ConfigError> {
         let (admin, path) = (ClusterFile::load(&self.cluster_file())?, self.authority_key());
         let key =
             std::fs::read_to_string(&path).map_err(|error| ConfigError::file(&path, error))?;
-        Authority::with_key(&admin, &key)?.issue(role, expires, admin.regions)
+        let file = Authority::with_key(&admin, &key)?.issue(role, expires, admin.regions)?;
+        self.record(&file, holder, expires).map(|()| file)
     }
 }
 

@@ -92,6 +92,7 @@ impl Hosts {
             care: self.care()?,
             regions: Vec::new(),
             nodes,
+            revoked: Default::default(),
         };
         for (index, region) in self.regions.iter().enumerate() {
             let meta = map.nodes_in(RegionId(index as u8), NodeKind::Meta).map(|(id, _)| id);

@@ -5,8 +5,10 @@
 
 mod deployment;
 mod hosts;
+mod issued;
 mod node_config;
 
 pub use deployment::{Deployment, write_toml};
 pub use hosts::{Host, Hosts, RegionHosts};
+pub use issued::Issued;
 pub use node_config::{Disk, NodeConfig, Work};

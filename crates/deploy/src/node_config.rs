@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use tidewater_net::{ClusterFile, ConfigError, check_address, read_toml};
+use tidewater_net::{ClusterFile, ConfigError, Format, check_address, read_toml};
 use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId, Role};
 
 use crate::Host;
@@ -14,6 +14,8 @@ use crate::Host;
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
+    /// The version of this file's layout.
+    pub format: Format,
     /// The node's name.
     pub name: String,
     /// The name of its region.
@@ -87,6 +89,7 @@ impl NodeConfig {
         cluster: ClusterFile,
     ) -> Self {
         NodeConfig {
+            format: Format,
             name: host.name.clone(),
             region: map.regions[usize::from(region.0)].name.clone(),
             listen: host.listen.clone().unwrap_or_else(|| host.address.clone()),

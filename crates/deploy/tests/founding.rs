@@ -33,7 +33,7 @@ fn every_node_gets_its_own_credential_and_the_same_map() {
     let Work::Storage(disks) = storage.work().unwrap() else { panic!("it has disks") };
     assert_eq!((disks[0].path.to_str(), disks[0].size.as_u64()), (Some("/mnt/a"), 8 << 40));
     assert_eq!(ClusterFile::load(&deployment.cluster_file()).unwrap().role().unwrap(), Role::Admin);
-    assert_eq!(deployment.issue(&Role::Host, None).unwrap().role().unwrap(), Role::Host);
+    assert_eq!(deployment.issue(&Role::Host, "mounts", None).unwrap().role().unwrap(), Role::Host);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_client::{Client, Settings};
 use tidewater_net::{Env, Server, Task, Traffic, serve};
+use tidewater_protocol::node::ListRevoked;
 use tidewater_protocol::registry::Summons;
 use tidewater_protocol::vitals::{Duties, NodeVitals, Vitals};
 use tidewater_protocol::{Failure, NodeId, NodeKind, User};
@@ -54,6 +55,7 @@ impl StorageNode {
         router.on(&watched, |(env, traffic, storage, started), _, Vitals| async move {
             Ok(vitals(&env, &traffic, &storage, started.get().map(Arc::as_ref)).await)
         });
+        router.on(env.revocations(), async |known, _, ListRevoked| Ok(known.list()));
         let addresses = Arc::new(Mutex::new(metadata));
         let (summoned, known) = (started.clone(), addresses.clone());
         router.on_notice(move |_, Summons(map)| match (summoned.get(), map.nodes.get(&id)) {

@@ -21,6 +21,7 @@ impl Node {
         loop {
             if let Some(map) = self.newer_map().await {
                 tracing::info!(version = map.version, "the cluster map has changed");
+                self.env.revocations().add(&map.revoked);
                 self.news.send_replace(codec::encode(&map).into());
                 *self.map.write() = Arc::new(map);
                 self.place_groups().await;

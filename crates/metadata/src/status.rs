@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::node::{Hello, NodeStatus, ReplicaStatus, Status, Vouch, Welcome};
+use tidewater_protocol::node::{Hello, ListRevoked, NodeStatus, ReplicaStatus, Status, Vouch, Welcome};
 use tidewater_protocol::{Failure, Time};
 
 use crate::machine::Machine;
@@ -18,6 +18,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         .on(node, Node::hello)
         .on(node, Node::status)
         .on(node, Node::vouch)
+        .on(node.env.revocations(), async |known, _, ListRevoked| Ok(known.list()))
         .on(node, Node::region_mark);
 }
 

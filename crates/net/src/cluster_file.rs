@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{ClusterId, Role};
+use tidewater_protocol::{ClusterId, Role, Serial};
 
 use crate::tls::Identity;
 
@@ -16,6 +16,8 @@ pub type Routes = BTreeMap<String, String>;
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
+    /// The version of this file's layout.
+    pub format: Format,
     /// The cluster's id.
     #[serde(with = "as_text")]
     pub id: ClusterId,
@@ -28,6 +30,34 @@ pub struct ClusterFile {
     /// Addresses that this process reaches by way of others.
     #[serde(default, skip_serializing_if = "Routes::is_empty")]
     pub routes: Routes,
+}
+
+/// The `format` key of the files that Tidewater writes. It has one value, and any other is refused.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub struct Format;
+
+impl Format {
+    const VERSION: u32 = 1;
+}
+
+impl From<Format> for u32 {
+    fn from(_: Format) -> u32 {
+        Format::VERSION
+    }
+}
+
+impl TryFrom<u32> for Format {
+    type Error = String;
+    fn try_from(found: u32) -> Result<Format, String> {
+        match found {
+            Format::VERSION => Ok(Format),
+            _ => Err(format!(
+                "it has format {found}, but this program only knows format {}; run the release that wrote it",
+                Format::VERSION
+            )),
+        }
+    }
 }
 
 /// Where a client of one region starts.
@@ -75,8 +105,15 @@ impl ConfigError {
 
 /// Reads any TOML file, with errors that name the file and show the bad line.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    #[derive(Deserialize)]
+    struct Head {
+        #[serde(rename = "format")]
+        _format: Option<Format>,
+    }
     let text = std::fs::read_to_string(path).map_err(|error| ConfigError::file(path, error))?;
-    toml::from_str(&text).map_err(|error| ConfigError::file(path, error.to_string().trim_end()))
+    // The format comes first, since a later one will have keys that are unknown here.
+    let parsed = toml::from_str::<Head>(&text).and_then(|_| toml::from_str(&text));
+    parsed.map_err(|error| ConfigError::file(path, error.to_string().trim_end()))
 }
 
 impl ClusterFile {
@@ -89,7 +126,12 @@ impl ClusterFile {
 
     /// The role that the credential proves.
     pub fn role(&self) -> Result<Role, ConfigError> {
-        Ok(Identity::new(self)?.role)
+        Ok(Identity::new(self, Default::default())?.role)
+    }
+
+    /// The serial by which the credential can be revoked.
+    pub fn serial(&self) -> Result<Serial, ConfigError> {
+        Ok(Identity::new(self, Default::default())?.serial)
     }
 
     /// The region of that name, or else the first.

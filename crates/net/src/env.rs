@@ -8,16 +8,19 @@ use tidewater_protocol::Time;
 use tokio::sync::oneshot;
 
 use crate::tls::RealPlatform;
-use crate::{ClusterFile, ConfigError, Platform};
+use crate::{ClusterFile, ConfigError, Platform, Revocations};
 
 /// The machine that this code runs on, real or simulated. Cheap to clone.
 #[derive(Clone)]
-pub struct Env(Arc<dyn Platform>);
+pub struct Env {
+    platform: Arc<dyn Platform>,
+    revocations: Arc<Revocations>,
+}
 
 impl Env {
     /// Runs on the given platform.
     pub fn new(platform: Arc<dyn Platform>) -> Env {
-        Env(platform)
+        Env { platform, revocations: Arc::default() }
     }
 
     /// Runs on the current tokio runtime and real sockets, with the file's credential and routes.
@@ -25,12 +28,13 @@ impl Env {
     /// # Panics
     /// Outside a tokio runtime. The handle itself can then be used from any thread.
     pub fn real(file: &ClusterFile) -> Result<Env, ConfigError> {
-        Ok(Env(Arc::new(RealPlatform::new(file)?)))
+        let revocations = Arc::<Revocations>::default();
+        Ok(Env { platform: Arc::new(RealPlatform::new(file, revocations.clone())?), revocations })
     }
 
     /// Runs a task until it ends by itself.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.0.spawn(Box::pin(task));
+        self.platform.spawn(Box::pin(task));
     }
 
     /// Runs a task until it ends or its handle is dropped.
@@ -57,23 +61,28 @@ impl Env {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Task<T> {
         let (result, handle) = oneshot::channel();
-        self.0.spawn_blocking(Box::new(move || drop(result.send(work()))));
+        self.platform.spawn_blocking(Box::new(move || drop(result.send(work()))));
         Task(Some(handle))
     }
 
     /// This machine's wall clock, which may jump either way.
     pub fn wall_time(&self) -> Time {
-        self.0.wall_time()
+        self.platform.wall_time()
     }
 
     /// A uniformly random number.
     pub fn random(&self) -> u64 {
-        self.0.random()
+        self.platform.random()
+    }
+
+    /// The credentials that this process refuses. Only real connections have any.
+    pub fn revocations(&self) -> &Arc<Revocations> {
+        &self.revocations
     }
 
     /// The platform behind it, for another that wraps this one.
     pub fn platform(&self) -> &dyn Platform {
-        &*self.0
+        &*self.platform
     }
 }
 

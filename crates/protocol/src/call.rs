@@ -118,6 +118,7 @@ methods! {
     67 Drain: Admin,
     68 Succeed: Node,
     69 Release: Node,
+    70 ListRevoked: Admin,
     79 Summons: Node,
 
     // Storage nodes: 80 and up.

@@ -64,6 +64,10 @@ id! {
     /// One life of one disk. Drawn at random when it is found empty.
     DiskId(u64), "{:016x}"
 }
+id! {
+    /// One credential: the serial number of its certificate. Drawn at random when it is issued.
+    Serial(u64), "{:016x}"
+}
 
 /// A transaction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -78,6 +82,14 @@ impl std::str::FromStr for ClusterId {
     type Err = std::num::ParseIntError;
     fn from_str(hex: &str) -> Result<ClusterId, Self::Err> {
         u64::from_str_radix(hex, 16).map(ClusterId)
+    }
+}
+
+impl std::str::FromStr for Serial {
+    type Err = &'static str;
+    fn from_str(hex: &str) -> Result<Serial, Self::Err> {
+        let number = u64::from_str_radix(hex, 16).ok().filter(|_| hex.len() == 16);
+        number.map(Serial).ok_or("a serial is 16 hexadecimal digits")
     }
 }
 

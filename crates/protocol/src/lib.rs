@@ -34,7 +34,7 @@ pub use entry::{
 };
 pub use error::{Failure, No};
 pub use ids::{
-    ClientId, ClusterId, DirId, DiskId, FileId, GroupId, NodeId, RegionId, Reign, ShardCount,
+    ClientId, ClusterId, DirId, DiskId, FileId, GroupId, NodeId, RegionId, Reign, Serial, ShardCount,
     ShardId, TxnId, VolumeId,
 };
 pub use map::{ClusterMap, Node, NodeKind, Region};

@@ -1,12 +1,12 @@
 //! The cluster map: which nodes there are, and which of them hold which groups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::registry::Care;
-use crate::{ClusterId, GroupId, NodeId, RegionId, ShardCount};
+use crate::{ClusterId, GroupId, NodeId, RegionId, Serial, ShardCount};
 
 /// The shape of a cluster. The registry keeps it; everyone else caches it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub struct ClusterMap {
     pub regions: Vec<Region>,
     /// Every node.
     pub nodes: BTreeMap<NodeId, Node>,
+    /// The credentials that nobody may accept. None ever leaves this set.
+    pub revoked: BTreeSet<Serial>,
 }
 
 /// One region.
@@ -62,6 +64,9 @@ pub enum NodeKind {
 impl ClusterMap {
     /// The retention period of a new cluster.
     pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+
+    /// The most credentials that can be revoked. Every client is sent them all.
+    pub const MAX_REVOKED: usize = 16_384;
 
     /// Every region's id.
     pub fn region_ids(&self) -> impl Iterator<Item = RegionId> + Clone + use<> {
@@ -111,6 +116,9 @@ impl ClusterMap {
         }
         if self.nodes.contains_key(&NodeId(0)) {
             return Err("node ids start at 1".into());
+        }
+        if self.revoked.len() > ClusterMap::MAX_REVOKED {
+            return Err(format!("at most {} credentials can be revoked", ClusterMap::MAX_REVOKED));
         }
         let names = self.nodes.values().map(|node| &node.name);
         if names.collect::<crate::HashSet<_>>().len() != self.nodes.len() {

@@ -1,10 +1,11 @@
 //! Calls about the cluster as a whole, which any metadata node answers.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, GroupId, NodeId, RegionId, Time, call};
+use crate::{ClusterMap, GroupId, NodeId, RegionId, Serial, Time, call};
 
 /// Asks for what a client needs to begin, or to find its way again.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +151,11 @@ call!(Vouch => ());
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundEmpty;
 call!(FoundEmpty => ());
+
+/// Asks a node of either kind which credentials it refuses.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListRevoked;
+call!(ListRevoked => BTreeSet<Serial>);
 
 /// Asks a node of either kind whether it has seen the cluster in use.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,3 +11,4 @@ mod leftovers;
 mod node;
 
 pub use node::{DiskConfig, StartError, Storage, Urgency};
+pub use tidewater_blocks::REVOKED_FILE;

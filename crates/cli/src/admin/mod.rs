@@ -1,16 +1,20 @@
 //! `admin`: changing what a running cluster is made of.
 
+mod credentials;
 mod disks;
+mod health;
 mod nodes;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures::future::join_all;
 use tidewater_client::Client;
 use tidewater_deploy::Deployment;
-use tidewater_protocol::node::{BadMap, SetMap};
-use tidewater_protocol::{ClusterMap, GroupId, NodeId};
-use tokio::time::sleep;
+use tidewater_protocol::node::{BadMap, ListRevoked, SetMap};
+use tidewater_protocol::{ClusterMap, GroupId, NodeId, Serial};
+use tokio::time::{sleep, timeout};
 
 use crate::options::Options;
 use crate::process::Exit;
@@ -18,13 +22,16 @@ use crate::times::duration;
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
+/// How long one node gets to answer, on any continent.
+const CALL_PATIENCE: Duration = Duration::from_secs(3);
+
 /// How often a command starts, if each time the map is changed under it.
 const MAX_STARTS: usize = 5;
 
 /// Shorter settings would fail calls that are merely under way.
 const MIN_SETTING: Duration = Duration::from_secs(1);
 
-/// Add, drain, replace and remove nodes and disks, and change settings
+/// Add, drain, replace and remove nodes and disks, revoke credentials, and change settings
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin drain east-storage-3")]
 pub struct Admin {
@@ -43,6 +50,10 @@ enum Command {
     Remove(nodes::Remove),
     Vouch(nodes::Vouch),
     Set(Set),
+    WaitHealthy(health::WaitHealthy),
+    Credentials(credentials::Credentials),
+    Revoke(credentials::Revoke),
+    Renew(credentials::Renew),
 }
 
 impl Admin {
@@ -72,6 +83,10 @@ impl Command {
             Command::Remove(command) => command.run(&cluster().await?).await,
             Command::Vouch(command) => command.run(&cluster().await?).await,
             Command::Set(command) => command.run(&cluster().await?).await,
+            Command::WaitHealthy(command) => command.run(options).await,
+            Command::Credentials(command) => command.run(&cluster().await?).await,
+            Command::Revoke(command) => command.run(&cluster().await?).await,
+            Command::Renew(command) => command.run(&deployment(options)?),
         }
     }
 }
@@ -139,6 +154,16 @@ impl Cluster<'_> {
             Err(BadMap::Invalid(reason)) => bail!(refusal(reason)),
         };
         Ok(verdict?)
+    }
+
+    /// Every node of either kind by its name, and what it refuses, if it answers.
+    async fn roll_call(&self) -> Vec<(String, Option<BTreeSet<Serial>>)> {
+        let map = self.client.map();
+        let asked = map.nodes.iter().map(async |(&id, node)| {
+            let answer = self.client.peers().node(id, &node.address).call(&ListRevoked);
+            (node.name.clone(), timeout(CALL_PATIENCE, answer).await.ok().and_then(Result::ok))
+        });
+        join_all(asked).await
     }
 
     async fn map_of_version(&self, at_least: u64) -> Result<ClusterMap> {

@@ -14,5 +14,7 @@ mod metadata_faults;
 mod mistakes;
 mod monitoring;
 mod mount;
+mod revocation;
 mod roles;
+mod rolling_restart;
 mod transfers;

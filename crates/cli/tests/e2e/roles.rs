@@ -60,7 +60,7 @@ fn an_expired_or_foreign_credential_is_bad_configuration() {
     let cluster = Cluster::small();
     let write = |name, file| tidewater_deploy::write_toml(&cluster.local(name), &file).unwrap();
     let yesterday = SystemTime::now() - Duration::from_secs(24 * 60 * 60);
-    let expired = cluster.dev.deployment().issue(&Role::Admin, Some(yesterday)).unwrap();
+    let expired = cluster.dev.deployment().issue(&Role::Admin, "late", Some(yesterday)).unwrap();
     let stranger = tidewater_net::Authority::generate(expired.id).unwrap();
     write("foreign", stranger.issue(&Role::Admin, None, expired.regions.clone()).unwrap());
     write("expired", expired);

@@ -19,17 +19,17 @@ use crate::Disks;
 pub use log::{FileLog, Ring};
 
 /// The version of all that a data directory holds.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum OpenError {
-    #[error("{} is in use by another process", .0.display())]
+    #[error("{} is in use by another process; is this node running already?", .0.display())]
     InUse(PathBuf),
-    #[error("{} belongs to {found}, not to {expected}", .directory.display())]
+    #[error("{} belongs to {found}, not to {expected}; give each node a directory of its own", .directory.display())]
     NotOurs { directory: PathBuf, found: String, expected: String },
-    #[error("{} has format {found}, but this program only knows format {FORMAT}", .directory.display())]
+    #[error("{} has format {found}, but this program only knows format {FORMAT}; run the release that wrote it", .directory.display())]
     UnknownFormat { directory: PathBuf, found: String },
     #[error("cannot use {}: {error}", .path.display())]
     Io { path: PathBuf, error: io::Error },

@@ -110,6 +110,7 @@ impl Shape {
             care: self.care,
             regions: REGION_NAMES[..self.regions].iter().map(region).collect(),
             nodes: Default::default(),
+            revoked: Default::default(),
         };
         for region in map.region_ids() {
             let is_primary = region == RegionId::PRIMARY;

@@ -90,6 +90,7 @@ impl Rack {
             care: Care::DEV,
             regions: Vec::new(),
             nodes: Default::default(),
+            revoked: Default::default(),
         };
         let (mut shelves, mut disks) = (Vec::new(), Vec::new());
         for node in (1..=geometry.width() as u32).map(NodeId) {

@@ -8,9 +8,9 @@ use rcgen::{
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use tidewater_protocol::{ClusterId, Role};
+use tidewater_protocol::{ClusterId, Role, Serial};
 
-use crate::{ClusterFile, ConfigError, RegionEntry, Routes};
+use crate::{ClusterFile, ConfigError, Format, RegionEntry, Routes};
 
 /// The name in every node's certificate. Nodes are told apart by their ids, not by host names.
 pub const NODE_NAME: &str = "node.tidewater.invalid";
@@ -60,6 +60,8 @@ impl Authority {
     ) -> Result<ClusterFile, ConfigError> {
         let mut params = timeless_params(format!("Tidewater {role}"));
         params.not_after = expires.map_or(params.not_after, Into::into);
+        // With these top bits it takes exactly eight bytes in the certificate.
+        params.serial_number = Some((rand::random::<u64>() >> 2 | 1 << 62).into());
         let uri = format!("{}{role}", uri_prefix(self.cluster));
         params.subject_alt_names.push(SanType::URI(uri.try_into().map_err(cannot_sign)?));
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
@@ -71,6 +73,7 @@ impl Authority {
         let key = generate_key()?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(cannot_sign)?;
         Ok(ClusterFile {
+            format: Format,
             id: self.cluster,
             authority: self.certificate.clone(),
             credential: certificate.pem() + &key.serialize_pem(),
@@ -80,11 +83,13 @@ impl Authority {
     }
 }
 
-/// The role that a certificate gives its holder in `cluster`. This does not check its signature.
-pub fn role_in(cluster: ClusterId, certificate: &CertificateDer) -> Option<Role> {
+/// The role that a certificate gives its holder in `cluster`, and its serial. This does not check its
+/// signature.
+pub fn holder_of(cluster: ClusterId, certificate: &CertificateDer) -> Option<(Role, Serial)> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
     let prefix = uri_prefix(cluster);
-    certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(&prefix)?.parse().ok())
+    let role = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(&prefix)?.parse().ok())?;
+    Some((role, Serial(u64::from_be_bytes(*certificate.serial().last_chunk()?))))
 }
 
 /// The library's default curve, P-384, makes a handshake twice as dear.

@@ -8,47 +8,64 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig};
-use tidewater_protocol::{ClusterId, Role};
+use tidewater_protocol::{ClusterId, Role, Serial};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::authority::{NODE_NAME, role_in};
+use super::authority::{NODE_NAME, holder_of};
 use super::expiries::Expiries;
 use super::socket::Socket;
-use crate::{ClusterFile, ConfigError};
+use crate::revocations::Revocable;
+use crate::{ClusterFile, ConfigError, Revocations};
 
 /// The version of the frames and of the messages in them, agreed by ALPN.
-const WIRE_VERSION: &[u8] = b"tidewater/1";
+/// Messages do not describe themselves, so any change to the encoding of one must raise it.
+pub const WIRE_VERSION: &str = "tidewater/2";
 
 /// In TLS 1.3 a dialer finishes before the server has judged its certificate. It waits for this
 /// byte, so that a refused credential is not mistaken for a call lost on the way.
 const WELCOME: u8 = b'~';
 
+/// Sent in its place to a dialer whose credential has been revoked.
+const REVOKED: u8 = b'!';
+
 /// How much is encrypted before it is written to the socket.
 const WRITE_BYTES: usize = 256 << 10;
 
-pub type Stream = TlsStream<Socket>;
+pub type Stream = Revocable<TlsStream<Socket>>;
+
+/// Whose credential stood in the way of a connection.
+#[derive(Debug, thiserror::Error)]
+enum Revoked {
+    #[error("refused our credential: it has been revoked (serial {0}); ask for a new cluster file")]
+    Ours(Serial),
+    #[error("has a credential that has been revoked (serial {0})")]
+    Theirs(Serial),
+}
 
 /// A process's credential, and the authority that it trusts.
 pub struct Identity {
     pub role: Role,
     pub expiries: Expiries,
+    pub serial: Serial,
     cluster: ClusterId,
+    revocations: Arc<Revocations>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
 
 impl Identity {
-    pub fn new(file: &ClusterFile) -> Result<Identity, ConfigError> {
-        let roots = roots(&file.authority).map_err(|error| ConfigError::key("authority", error))?;
-        Identity::trusting(roots, file).map_err(|error| ConfigError::key("credential", error))
+    pub fn new(file: &ClusterFile, revocations: Arc<Revocations>) -> Result<Identity, ConfigError> {
+        let blame = |key| move |error| ConfigError::key(key, format!("{error}; copy the file again, whole"));
+        let roots = roots(&file.authority).map_err(blame("authority"))?;
+        Identity::trusting(roots, file, revocations).map_err(blame("credential"))
     }
 
-    fn trusting(roots: Arc<RootCertStore>, file: &ClusterFile) -> anyhow::Result<Identity> {
+    fn trusting(roots: Arc<RootCertStore>, file: &ClusterFile, revocations: Arc<Revocations>) -> anyhow::Result<Identity> {
         let certificate = CertificateDer::from_pem_slice(file.credential.as_bytes())?;
         let key = PrivateKeyDer::from_pem_slice(file.credential.as_bytes())?;
-        let Some(role) = role_in(file.id, &certificate) else {
+        let Some((role, serial)) = holder_of(file.id, &certificate) else {
             anyhow::bail!("it was not issued for cluster {}", file.id);
         };
         let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
@@ -61,7 +78,7 @@ impl Identity {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
-        client.alpn_protocols = vec![WIRE_VERSION.to_vec()];
+        client.alpn_protocols = vec![WIRE_VERSION.into()];
         client.resumption = rustls::client::Resumption::disabled();
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
@@ -69,11 +86,11 @@ impl Identity {
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(vec![certificate], key)?;
-        server.alpn_protocols = vec![WIRE_VERSION.to_vec()];
+        server.alpn_protocols = vec![WIRE_VERSION.into()];
         server.send_tls13_tickets = 0;
 
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Identity { role, expiries: Expiries::default(), cluster: file.id, connector, acceptor })
+        Ok(Identity { role, serial, expiries: Expiries::default(), cluster: file.id, revocations, connector, acceptor })
     }
 
     /// The dialer's side of the handshake.
@@ -81,30 +98,43 @@ impl Identity {
         let name = ServerName::try_from(NODE_NAME).map_err(io::Error::other)?;
         let mut stream = self.connector.connect(name, Socket::new(tcp)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
-        let role = self.role_of(stream.get_ref().1)?;
-        stream.read_u8().await?;
-        Ok((stream.into(), role))
+        let (role, serial) = self.other_end(stream.get_ref().1)?;
+        let admitted = self.revocations.admit(serial, TlsStream::from(stream));
+        let mut stream = admitted.map_err(|_| io::Error::other(Revoked::Theirs(serial)))?;
+        match stream.read_u8().await? {
+            REVOKED => Err(io::Error::other(Revoked::Ours(self.serial))),
+            _ => Ok((stream, role)),
+        }
     }
 
     /// The server's side of the handshake.
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<(Stream, Role)> {
         let mut stream = self.acceptor.accept(Socket::new(tcp)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
-        let role = self.role_of(stream.get_ref().1)?;
+        let (role, serial) = self.other_end(stream.get_ref().1)?;
         if let Some([certificate, ..]) = stream.get_ref().1.peer_certificates() {
             self.expiries.note(certificate, &role, super::wall_time());
         }
-        stream.write_u8(WELCOME).await?;
-        stream.flush().await?;
-        Ok((stream.into(), role))
+        match self.revocations.admit(serial, TlsStream::from(stream)) {
+            Ok(mut stream) => {
+                stream.write_u8(WELCOME).await?;
+                stream.flush().await?;
+                Ok((stream, role))
+            }
+            Err(mut stream) => {
+                stream.write_u8(REVOKED).await?;
+                stream.flush().await?;
+                Err(io::Error::other(Revoked::Theirs(serial)))
+            }
+        }
     }
 
-    fn role_of(&self, peer: &rustls::CommonState) -> io::Result<Role> {
-        if peer.alpn_protocol() != Some(WIRE_VERSION) {
+    fn other_end(&self, peer: &rustls::CommonState) -> io::Result<(Role, Serial)> {
+        if peer.alpn_protocol() != Some(WIRE_VERSION.as_bytes()) {
             return Err(io::Error::other(rustls::Error::NoApplicationProtocol));
         }
         let certificate = peer.peer_certificates().and_then(<[_]>::first);
-        certificate.and_then(|certificate| role_in(self.cluster, certificate)).ok_or_else(|| {
+        certificate.and_then(|certificate| holder_of(self.cluster, certificate)).ok_or_else(|| {
             io::Error::other(rustls::Error::from(CertificateError::ApplicationVerificationFailure))
         })
     }
@@ -121,12 +151,15 @@ pub fn explain_distrust(error: &io::Error) -> Option<String> {
     use AlertDescription as Alert;
     use rustls::Error::{AlertReceived, InvalidCertificate, NoApplicationProtocol};
 
+    if let Some(revoked) = error.get_ref()?.downcast_ref::<Revoked>() {
+        return Some(revoked.to_string());
+    }
     Some(match error.get_ref()?.downcast_ref::<rustls::Error>()? {
         InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature) => {
             "belongs to another cluster: its certificate is from another authority".into()
         }
         InvalidCertificate(problem) => format!("has a bad certificate: {problem}"),
-        AlertReceived(Alert::CertificateExpired) => "refused our credential: it has expired".into(),
+        AlertReceived(Alert::CertificateExpired) => "refused our credential: it has expired; ask for a new cluster file".into(),
         AlertReceived(Alert::UnknownCA | Alert::DecryptError) => {
             "refused our credential: it is from another authority".into()
         }
@@ -136,7 +169,7 @@ pub fn explain_distrust(error: &io::Error) -> Option<String> {
             | Alert::UnsupportedCertificate),
         ) => format!("refused our credential: {alert:?}"),
         AlertReceived(Alert::NoApplicationProtocol) | NoApplicationProtocol => {
-            format!("does not speak wire version {}", WIRE_VERSION.escape_ascii())
+            format!("does not speak wire version {WIRE_VERSION}; run the same release at both ends")
         }
         _ => return None,
     })

@@ -19,9 +19,9 @@ use tokio::runtime::Handle;
 
 pub use authority::Authority;
 pub use framing::connection as frames_over;
-pub use identity::Identity;
+pub use identity::{Identity, WIRE_VERSION};
 
-use crate::{ClusterFile, ConfigError, Connection, Listener, Platform, Routes};
+use crate::{ClusterFile, ConfigError, Connection, Listener, Platform, Revocations, Routes};
 
 /// The most that is kept of the buffers that long frames arrived in.
 const MAX_SPARE_BYTES: usize = 96 << 20;
@@ -34,8 +34,8 @@ pub struct RealPlatform {
 }
 
 impl RealPlatform {
-    pub fn new(file: &ClusterFile) -> Result<RealPlatform, ConfigError> {
-        let identity = Arc::new(Identity::new(file)?);
+    pub fn new(file: &ClusterFile, revocations: Arc<Revocations>) -> Result<RealPlatform, ConfigError> {
+        let identity = Arc::new(Identity::new(file, revocations)?);
         let (routes, spares) = (file.routes.clone(), Spares::new(MAX_SPARE_BYTES));
         Ok(RealPlatform { runtime: Handle::current(), identity, routes, spares })
     }

@@ -139,7 +139,7 @@ async fn garbage_and_oversized_frames_close_only_their_own_connection() {
         header(1, Method::Hello, 1, u32::MAX, 0),
         header(1, Method::Hello, 1, 0, MAX_PAYLOAD_BYTES as u32 + 1),
     ] {
-        let mut stream = raw(&fixture, "tidewater/1").await.unwrap();
+        let mut stream = raw(&fixture, tidewater_net::WIRE_VERSION).await.unwrap();
         stream.write_all(&bytes).await.unwrap();
         until_closed(stream).await;
     }
@@ -153,7 +153,7 @@ async fn strangers_and_stallers_are_dropped_while_others_are_served() {
     let mute = TcpStream::connect(fixture.server.address()).await.unwrap();
     let mut browser = TcpStream::connect(fixture.server.address()).await.unwrap();
     browser.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
-    let mut staller = raw(&fixture, "tidewater/1").await.unwrap();
+    let mut staller = raw(&fixture, tidewater_net::WIRE_VERSION).await.unwrap();
     staller.write_all(&header(1, Method::Hello, 1, 0, 1 << 20)).await.unwrap();
 
     echo(&fixture.peer(&Role::Host)).await.unwrap();
@@ -163,7 +163,7 @@ async fn strangers_and_stallers_are_dropped_while_others_are_served() {
 #[tokio::test]
 async fn a_repeated_frame_runs_once() {
     let fixture = Fixture::new();
-    let mut stream = raw(&fixture, "tidewater/1").await.unwrap();
+    let mut stream = raw(&fixture, tidewater_net::WIRE_VERSION).await.unwrap();
     let (call, ping) = (header(1, Method::Status, 1, 0, 0), header(3, Method::Hello, 2, 0, 0));
     stream.write_all(&[call.clone(), call, ping].concat()).await.unwrap();
     stream.read_u8().await.unwrap();
@@ -173,7 +173,7 @@ async fn a_repeated_frame_runs_once() {
 #[tokio::test]
 async fn a_caller_that_never_reads_is_no_longer_read() {
     let fixture = Fixture::new();
-    let mut stream = raw(&fixture, "tidewater/1").await.unwrap();
+    let mut stream = raw(&fixture, tidewater_net::WIRE_VERSION).await.unwrap();
     let mut ids = 1..;
     let flood = async {
         for _ in 0..2000 {

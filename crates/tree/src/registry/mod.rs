@@ -107,6 +107,9 @@ fn check_successor(old: &ClusterMap, new: &ClusterMap) -> Result<(), String> {
     {
         return Err("a cluster keeps its id, its shards and its regions".into());
     }
+    if !new.revoked.is_superset(&old.revoked) {
+        return Err("a credential that was revoked stays so".into());
+    }
     for (id, node) in &new.nodes {
         if old.nodes.get(id).is_some_and(|was| (was.region, was.kind) != (node.region, node.kind)) {
             return Err(format!("node {} cannot change its region or its kind", node.name));

@@ -42,6 +42,7 @@ impl World {
             care: Care::DEV,
             regions: machines.iter().map(region).collect(),
             nodes: BTreeMap::new(),
+            revoked: Default::default(),
         };
         let (state, catalog, census, nodes, unheard) = Default::default();
         let mut world = World { map, state, catalog, census, nodes, unheard, random: 7 };

@@ -61,6 +61,7 @@ impl World {
             care: Care::DEV,
             regions: vec![region("east"), region("west")],
             nodes: BTreeMap::new(),
+            revoked: Default::default(),
         };
         let (shards, coordinator, leader, entries) = Default::default();
         let mut world = World { map, shards, coordinator, leader, entries };

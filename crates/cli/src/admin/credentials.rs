@@ -1,0 +1,168 @@
+//! `admin credentials`, `revoke` and `renew`.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use jiff::Timestamp;
+use serde::Serialize;
+use tidewater_deploy::{Deployment, Issued, NodeConfig};
+use tidewater_net::ClusterFile;
+use tidewater_protocol::Serial;
+use tokio::time::{Instant, sleep};
+
+use super::{Cluster, POLL_PERIOD, refusal};
+use crate::output::{self, or_dash};
+use crate::process::Exit;
+
+/// List the credentials that were issued from this directory, and all that are revoked
+#[derive(Clone, clap::Args)]
+#[command(after_help = "Example:\n  tidewater --cluster deploy/cluster.toml admin credentials")]
+pub struct Credentials {
+    /// Print [{"serial", "state", "role", "holder", "issued", "expires"}]. What is unknown is null
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Credential<'a> {
+    serial: String,
+    state: &'static str,
+    role: Option<&'a str>,
+    holder: Option<&'a str>,
+    issued: Option<Timestamp>,
+    expires: Option<Timestamp>,
+}
+
+impl Credentials {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let issued = super::deployment(cluster.options)?.issued()?;
+        let revoked = cluster.next_map().await?.revoked;
+        let serials: BTreeSet<_> = issued.keys().chain(&revoked).collect();
+        let describe = |serial: &Serial| Credential::new(*serial, issued.get(serial), revoked.contains(serial));
+        let mut all: Vec<_> = serials.into_iter().map(describe).collect();
+        all.sort_by_key(|credential| credential.issued);
+        if self.json {
+            return output::json(&all);
+        }
+        let head = ["SERIAL", "STATE", "ROLE", "HOLDER", "ISSUED", "EXPIRES"].map(String::from);
+        output::table([head].into_iter().chain(all.iter().map(Credential::row)))
+    }
+}
+
+impl Credential<'_> {
+    fn new(serial: Serial, record: Option<&Issued>, is_revoked: bool) -> Credential<'_> {
+        let expires = record.and_then(|record| record.expires);
+        Credential {
+            serial: serial.to_string(),
+            state: match expires {
+                _ if is_revoked => "revoked",
+                Some(expires) if expires < Timestamp::now() => "expired",
+                _ => "valid",
+            },
+            role: record.map(|record| record.role.as_str()),
+            holder: record.map(|record| record.holder.as_str()),
+            issued: record.map(|record| record.issued),
+            expires,
+        }
+    }
+
+    fn row(&self) -> [String; 6] {
+        let day = |time: Option<Timestamp>| or_dash(time.map(|time| time.strftime("%F")));
+        let (role, holder) = (or_dash(self.role), or_dash(self.holder));
+        [self.serial.clone(), self.state.into(), role, holder, day(self.issued), day(self.expires)]
+    }
+}
+
+/// Revoke credentials for good, and wait until every node that answers has closed their connections
+#[derive(Clone, clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin revoke alice.toml 5f0c93a1d2e4b677")]
+pub struct Revoke {
+    /// Each as its cluster file, or as its serial from `admin credentials`
+    #[arg(required = true, value_name = "FILE|SERIAL")]
+    credentials: Vec<String>,
+    /// Take a serial that this directory has no record of, or that a node's file here still holds
+    #[arg(long)]
+    force: bool,
+}
+
+impl Revoke {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let serials = self.credentials.iter().map(|it| self.serial_of(cluster, it));
+        let serials = serials.collect::<Result<BTreeSet<_>>>()?;
+        let mut map = cluster.next_map().await?;
+        if !serials.is_subset(&map.revoked) {
+            map.revoked.extend(&serials);
+            cluster.set_map(map).await?;
+        }
+        let deadline = Instant::now() + cluster.options.timeout;
+        loop {
+            let mut unaware = cluster.roll_call().await;
+            unaware.retain(|(_, known)| !known.as_ref().is_some_and(|it| serials.is_subset(it)));
+            let names = unaware.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", ");
+            if unaware.is_empty() {
+                return output::lines(["Revoked, on every node."]);
+            } else if unaware.iter().all(|(_, known)| known.is_none()) {
+                return output::lines([format!("Revoked. These did not answer, and will hear of it when they are back: {names}.")]);
+            } else if Instant::now() >= deadline {
+                bail!(Exit(75, format!("revoked, but these have not heard of it yet: {names}")));
+            }
+            sleep(POLL_PERIOD / 2).await;
+        }
+    }
+
+    fn serial_of(&self, cluster: &Cluster<'_>, given: &str) -> Result<Serial> {
+        let (own, deployment) = (cluster.options.cluster_file()?, cluster.options.deployment());
+        let serial = match given.parse() {
+            Ok(serial) => {
+                if let Some(deployment) = &deployment && !self.force && !deployment.issued()?.contains_key(&serial) {
+                    bail!(refusal(format!("{serial} was not issued here; see `admin credentials`, or add --force")));
+                }
+                serial
+            }
+            Err(_) => {
+                let of_node = |error| NodeConfig::load(given.as_ref()).map(|it| it.cluster).or(Err(error));
+                let file = ClusterFile::load(Path::new(given)).or_else(of_node)?;
+                if file.id != own.id {
+                    bail!(refusal(format!("{given} is for cluster {}, not for this one", file.id)));
+                }
+                file.serial()?
+            }
+        };
+        if serial == own.serial()? {
+            bail!(refusal(format!("{given} is what this command is using; issue another admin credential, and use that")));
+        }
+        match deployment {
+            Some(deployment) if !self.force => refuse_if_in_use(&deployment, serial).map(|()| serial),
+            _ => Ok(serial),
+        }
+    }
+}
+
+fn refuse_if_in_use(deployment: &Deployment, serial: Serial) -> Result<()> {
+    for path in deployment.node_configs()? {
+        let NodeConfig { name, cluster, .. } = NodeConfig::load(&path)?;
+        if cluster.serial()? == serial {
+            bail!(refusal(format!("that would cut {name} off; run `admin renew {name}` first, or add --force")));
+        }
+    }
+    Ok(())
+}
+
+/// Write a new credential into a node's configuration, so that its old one can be revoked
+#[derive(Clone, clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin renew east-storage-3")]
+pub struct Renew {
+    /// The node
+    node: String,
+}
+
+impl Renew {
+    pub fn run(self, deployment: &Deployment) -> Result<()> {
+        let (old, config) = (deployment.renew(&self.node)?, deployment.node_config(&self.node));
+        output::lines([
+            format!("Copy {} to the node, and restart it.", config.display()),
+            format!("Then run `tidewater admin revoke {old}`."),
+        ])
+    }
+}

@@ -1,0 +1,106 @@
+//! `admin wait-healthy`: telling when the next node of a rolling restart may go.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use tidewater_client::ClusterStatus;
+use tidewater_protocol::registry::Heartbeat;
+use tidewater_protocol::volume::Geometry;
+use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
+use tokio::time::{Instant, sleep};
+
+use super::{Cluster, POLL_PERIOD, node_named};
+use crate::options::Options;
+use crate::process::Exit;
+
+/// Wait until any one node can be stopped: all answer, all have caught up, and no volume is degraded
+///
+/// After --timeout it says what is amiss, and exits with 75.
+#[derive(Clone, clap::Args)]
+#[command(after_help = "Example:\n  ssh m1 systemctl restart tidewater-node@m1 && \
+                        tidewater admin wait-healthy --timeout 10m")]
+pub struct WaitHealthy {
+    /// A node that is known to be down. Its replica set must be able to spare another, and its
+    /// volumes must have been rebuilt
+    #[arg(long, value_name = "NODE")]
+    without: Vec<String>,
+}
+
+/// For each group, the last entry that any replica had applied when the wait began.
+type Goals = BTreeMap<GroupId, u64>;
+
+impl WaitHealthy {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let deadline = Instant::now() + options.timeout;
+        let cluster = Cluster { client: options.reader().await?, options };
+        let map = cluster.client.map();
+        let down = self.without.iter().map(|name| node_named(&map, name));
+        let down = down.collect::<Result<Vec<_>, _>>()?;
+        let (mut goals, mut all_answer_since) = (Goals::new(), None);
+        loop {
+            let asked = Instant::now();
+            let (status, mut absent) = tokio::join!(cluster.client.status(), cluster.roll_call());
+            absent.retain(|(name, answer)| answer.is_none() && !self.without.contains(name));
+            all_answer_since = all_answer_since.or(Some(Instant::now())).filter(|_| absent.is_empty());
+            let mut troubles: Vec<_> = absent.iter().map(|(name, _)| format!("{name} does not answer")).collect();
+            match status {
+                Ok(status) => troubles.extend(troubles_in(&status, &down, &mut goals)),
+                Err(error) => troubles.push(error.to_string()),
+            }
+            // Until its first heartbeat, the registry knows a restarted storage node as it was before.
+            let is_current = all_answer_since.is_some_and(|since| asked >= since + Heartbeat::PERIOD);
+            if troubles.is_empty() && is_current {
+                return Ok(());
+            }
+            if !troubles.is_empty() && Instant::now() >= deadline {
+                bail!(Exit(75, format!("not healthy:\n  {}", troubles.join("\n  "))));
+            }
+            sleep(POLL_PERIOD / 5).await;
+        }
+    }
+}
+
+fn troubles_in(status: &ClusterStatus, down: &[NodeId], goals: &mut Goals) -> Vec<String> {
+    let map = &status.map;
+    for group in map.shards.groups() {
+        if let Some(applied) = status.replicas(group).map(|replica| replica.log.applied.1).max() {
+            goals.entry(group).or_insert(applied);
+        }
+    }
+    let meta = map.nodes.iter().filter(|(id, node)| node.kind == NodeKind::Meta && !down.contains(id));
+    let of_nodes = meta.filter_map(|(&id, node)| Some(format!("{} {}", node.name, node_trouble(status, id, goals)?)));
+    let of_regions = map.region_ids().zip(&map.regions).filter_map(|(id, region)| {
+        Some(format!("{} {}", region.name, region_trouble(status, id, down)?))
+    });
+    of_nodes.chain(of_regions).collect()
+}
+
+fn node_trouble(status: &ClusterStatus, id: NodeId, goals: &Goals) -> Option<&'static str> {
+    let Some(said) = status.nodes.get(&id) else { return Some("has not said how it is") };
+    let is_behind = said.replicas.iter().any(|it| Some(&it.log.applied.1) < goals.get(&it.group));
+    if status.diverged.contains_key(&id) {
+        Some("has diverged from the primary")
+    } else if is_behind || !said.catching_up(id, &status.map).is_empty() {
+        Some("is catching up")
+    } else {
+        said.replicas.iter().any(|it| it.leader.is_none()).then_some("has a group without a leader")
+    }
+}
+
+fn region_trouble(status: &ClusterStatus, id: RegionId, down: &[NodeId]) -> Option<String> {
+    let is_short = |set: &Vec<NodeId>| {
+        let gone = set.iter().filter(|node| down.contains(node)).count();
+        gone > 0 && 2 * (gone + 1) >= set.len()
+    };
+    if status.map.sets(id).iter().any(is_short) {
+        return Some("has a replica set that cannot spare another node".into());
+    }
+    if status.map.nodes_in(id, NodeKind::Storage).count() < Geometry::Copies.width() {
+        return None;
+    }
+    match status.degraded_volumes(id) {
+        Some(0) => None,
+        Some(count) => Some(format!("has {count} degraded volumes")),
+        None => Some("has not said how its storage is".into()),
+    }
+}

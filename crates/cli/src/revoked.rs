@@ -1,0 +1,91 @@
+//! What a node does so that it accepts no revoked credential in its first moments either.
+//!
+//! A running node hears of revocations with each new map. One that starts has no map yet, so before it
+//! listens it reads those that it has written down, and asks the metadata nodes for any that it missed.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidewater_deploy::{NodeConfig, Work};
+use tidewater_net::{Env, Peers, Task};
+use tidewater_protocol::node::ListRevoked;
+use tidewater_protocol::{Failure, Serial};
+use tidewater_storage::REVOKED_FILE;
+
+/// How long a start waits for silent nodes. A region that is cut off has to serve all the same.
+const ASK_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Finds out what is revoked. The tasks go on writing that into each of the node's directories.
+pub async fn recall(env: &Env, config: &NodeConfig) -> Result<Vec<Task>> {
+    let (files, own_answers) = match config.work()? {
+        Work::Meta(data_dir) => (vec![data_dir.join(REVOKED_FILE)], 1),
+        Work::Storage(disks) => (disks.iter().map(|disk| disk.path.join(REVOKED_FILE)).collect(), 0),
+    };
+    env.revocations().add(&config.founding.revoked);
+    let tasks = files.into_iter().map(|path| {
+        let written = read(&path);
+        env.revocations().add(&written);
+        env.spawn_owned(keep_writing(env.clone(), path, written))
+    });
+    let tasks = tasks.collect();
+    let majority = config.cluster.region(Some(&config.region))?.metadata.len() / 2 + 1;
+    let asking = ask_around(env, config, (majority - own_answers).max(1));
+    _ = tokio::time::timeout(ASK_PATIENCE, asking).await;
+    Ok(tasks)
+}
+
+/// Asks every metadata node, until `wanted` of this region have answered or nobody is left.
+async fn ask_around(env: &Env, config: &NodeConfig, mut wanted: usize) {
+    let (peers, mut answers) = (Peers::new(env.clone()), FuturesUnordered::new());
+    for region in &config.cluster.regions {
+        for address in &region.metadata {
+            let answer = peers.at(address).call(&ListRevoked);
+            answers.push(async move { (region.name == config.region, answer.await) });
+        }
+    }
+    while wanted > 0 && let Some((is_near, answer)) = answers.next().await {
+        match answer {
+            Ok(serials) => {
+                env.revocations().add(&serials);
+                wanted -= usize::from(is_near);
+            }
+            Err(failure @ Failure::Untrusted(_)) => tracing::error!("{failure}"),
+            Err(_) => {}
+        }
+    }
+}
+
+async fn keep_writing(env: Env, path: PathBuf, mut written: BTreeSet<Serial>) {
+    let mut known = env.revocations().subscribe();
+    while let Ok(new) = known.wait_for(|all| all.len() > written.len()).await.map(|all| &*all - &written) {
+        written.extend(&new);
+        let path = path.clone();
+        let write = move || {
+            if let Err(error) = append(&path, &new) {
+                tracing::warn!(path = %path.display(), %error, "cannot write down a revocation");
+            }
+        };
+        env.blocking(write).await;
+    }
+}
+
+/// The file has a serial on each line, so damage to one costs no other.
+fn read(path: &Path) -> BTreeSet<Serial> {
+    let bytes = fs::read(path).unwrap_or_default();
+    String::from_utf8_lossy(&bytes).lines().filter_map(|line| line.parse().ok()).collect()
+}
+
+fn append(path: &Path, serials: &BTreeSet<Serial>) -> io::Result<()> {
+    // Each begins its own line, in case the last write was torn.
+    let text: String = serials.iter().map(|serial| format!("\n{serial}")).collect();
+    let mut file = File::options().append(true).create(true).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    File::open(path.parent().unwrap_or(path))?.sync_all()
+}

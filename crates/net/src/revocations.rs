@@ -1,0 +1,113 @@
+//! The credentials that a process refuses, and the closing of connections that were made with them.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tidewater_protocol::Serial;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::{oneshot, watch};
+
+/// All the revocations that a process has heard of. They only ever grow, so news may come in any order.
+#[derive(Default)]
+pub struct Revocations {
+    serials: watch::Sender<BTreeSet<Serial>>,
+    /// Who is at the other end of each connection. Dropping the sender closes it.
+    connections: Mutex<Vec<(Serial, oneshot::Sender<()>)>>,
+}
+
+impl Revocations {
+    /// Refuses these too from now on, as callers and as servers, and closes their connections.
+    pub fn add(&self, serials: &BTreeSet<Serial>) {
+        if !serials.is_subset(&self.serials.borrow()) {
+            let mut connections = self.connections.lock();
+            connections.retain(|(serial, _)| !serials.contains(serial));
+            self.serials.send_modify(|known| known.extend(serials));
+        }
+    }
+
+    /// The credentials that are refused.
+    pub fn list(&self) -> BTreeSet<Serial> {
+        self.serials.borrow().clone()
+    }
+
+    /// Follows the list as it grows.
+    pub fn subscribe(&self) -> watch::Receiver<BTreeSet<Serial>> {
+        self.serials.subscribe()
+    }
+
+    /// Ties `stream` to the credential at its other end, or gives it back if that is revoked.
+    pub(crate) fn admit<S>(&self, serial: Serial, stream: S) -> Result<Revocable<S>, S> {
+        let mut connections = self.connections.lock();
+        if self.serials.borrow().contains(&serial) {
+            return Err(stream);
+        }
+        if connections.len() == connections.capacity() {
+            connections.retain(|(_, closer)| !closer.is_closed());
+            let open = connections.len();
+            connections.reserve(open);
+        }
+        let (closer, revoked) = oneshot::channel();
+        connections.push((serial, closer));
+        Ok(Revocable { stream, revoked: Some(revoked) })
+    }
+}
+
+/// A stream that fails once the other end's credential is revoked. Looking costs no shared memory.
+pub struct Revocable<S> {
+    stream: S,
+    revoked: Option<oneshot::Receiver<()>>,
+}
+
+impl<S: Unpin> Revocable<S> {
+    fn checked(&mut self, context: &mut Context<'_>) -> io::Result<Pin<&mut S>> {
+        self.revoked.take_if(|revoked| revoked.poll_unpin(context).is_ready());
+        match self.revoked {
+            Some(_) => Ok(Pin::new(&mut self.stream)),
+            None => Err(io::Error::other("its credential has been revoked")),
+        }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Revocable<S> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.get_mut().checked(context)?.poll_read(context, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Revocable<S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().checked(context)?.poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().checked(context)?.poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_mut().checked(context)?.poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.get_mut().stream).poll_shutdown(context)
+    }
+}
