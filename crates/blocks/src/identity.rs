@@ -23,7 +23,9 @@ const PREFIX: &str = "tidewater-";
 pub enum OpenError {
     #[error("it belongs to cluster {0}")]
     OtherCluster(String),
-    #[error("it has format {0}, and this version reads only format {FORMAT}; run the release that wrote it")]
+    #[error(
+        "it has format {0}, and this version reads only format {FORMAT}; run the release that wrote it"
+    )]
     OtherFormat(String),
     #[error("its segment {0} is not of format {FORMAT}; run the release that wrote it")]
     OtherSegment(String),

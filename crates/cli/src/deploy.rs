@@ -4,8 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
-use tidewater_deploy::{Deployment, write_toml};
-use tidewater_net::read_toml;
+use tidewater_deploy::{Deployment, Hosts, write_toml};
 use tidewater_protocol::Role;
 
 use crate::output;
@@ -36,7 +35,7 @@ pub struct Init {
 impl Init {
     pub fn run(self) -> Result<()> {
         let deployment = Deployment::at(&self.dir);
-        let map = deployment.found(&read_toml(&self.hosts)?, |_| {})?;
+        let map = deployment.found(&Hosts::load(&self.hosts)?, |_| {})?;
         output::lines([
             format!("Founded cluster {} with {} nodes.", map.cluster, map.nodes.len()),
             format!("Copy {} to each node,", deployment.node_config("NAME").display()),

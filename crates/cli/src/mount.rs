@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use tidewater_mount as mount;
 
 use crate::options::Options;
-use crate::process::{Exit, block_on_threads, stop_signal};
+use crate::process::{Exit, block_on_threads, notify_ready, stop_signal};
 
 /// A mount shares its machine with the jobs, and the allocator keeps megabytes for each thread.
 const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
@@ -58,6 +58,7 @@ impl Mount {
             mounted.map_err(|e| Exit::usage(format!("cannot mount {}: {e}", dir.display())))?;
         // Whoever started it may be waiting for this line, or may have stopped listening.
         drop(writeln!(std::io::stdout(), "mounted at {}", dir.display()));
+        notify_ready();
         mounted.serve(async { drop(stop.await) }).await.context("the mount failed")
     }
 }

@@ -16,7 +16,7 @@ use tidewater_storage::{DiskConfig, Storage};
 use tidewater_store::Fault;
 use tidewater_watch::{Monitor, Watched};
 
-use crate::process::{Exit, block_on_threads, stop_signal};
+use crate::process::{Exit, block_on_threads, notify_ready, stop_signal};
 use crate::revoked;
 
 const DEFAULT_CACHE: ByteSize = ByteSize::mib(512);
@@ -56,7 +56,7 @@ impl Node {
                 tracing::error!(%error, "starting again, to set the damage aside");
                 Err(start_again()?.into())
             }
-            (ended, _) => ended,
+            (ended, _) => ended.with_context(|| self.config.display().to_string()),
         }
     }
 }
@@ -91,8 +91,11 @@ async fn serve_metadata(
     let limits = Limits { cache_bytes: cache.as_u64() - blocks_bytes, ..Limits::default() };
     let disks = match tidewater_consensus::open(data_dir, config.cluster.id, node, blocks_bytes) {
         Ok(disks) => disks,
-        Err(error @ (OpenError::Fault(_) | OpenError::Io { .. })) => Err(error)?,
-        Err(mistake) => Err(Exit::usage(mistake))?,
+        Err(error @ OpenError::Fault(_)) => Err(error)?,
+        Err(error @ OpenError::Io { .. }) => {
+            Err(error).context("`data_dir` must be a directory that this user can write")?
+        }
+        Err(mistake) => Err(Exit::usage(mistake)).context("`data_dir`")?,
     };
     let _writing = revoked::recall(env, config).await?;
     let (listen, map) = (config.listen.clone(), config.founding.clone());
@@ -101,7 +104,7 @@ async fn serve_metadata(
         Ok(server) => server,
         Err(StartError::Fault(fault)) => Err(fault)?,
         Err(StartError::Config(mistake)) => Err(Exit::usage(mistake))?,
-        Err(other) => Err(other)?,
+        Err(StartError::Listen(listen, error)) => Err(error).context(cannot_listen(&listen))?,
     };
     let _monitor = monitor?;
     let stopped = announce(config)?;
@@ -123,22 +126,32 @@ async fn serve_storage(
     monitor: Monitoring,
 ) -> Result<()> {
     let disks = disks.iter().map(|disk| DiskConfig::local(&disk.path, disk.size.as_u64()));
-    let disks = disks.collect::<Result<_, _>>().map_err(Exit::usage)?;
-    let storage = Storage::open(env, config.cluster.id, disks).await.map_err(Exit::usage)?;
+    let disks = disks.collect::<Result<_, _>>().map_err(Exit::usage).context("`disks`")?;
+    let storage = Storage::open(env, config.cluster.id, disks)
+        .await
+        .map_err(Exit::usage)
+        .context("`disks`")?;
     let _writing = revoked::recall(env, config).await?;
     let listen = &config.listen;
     let metadata = config.cluster.region(Some(&config.region))?.metadata.clone();
     let _node = StorageNode::start(env, config.id()?, listen, storage, &config.region, metadata)
-        .with_context(|| format!("cannot listen at {listen}"))?;
+        .with_context(|| cannot_listen(listen))?;
     let _monitor = monitor?;
     announce(config)?.await;
     Ok(())
+}
+
+fn cannot_listen(address: &str) -> String {
+    format!(
+        "cannot listen at {address}; `listen` must be a free port at an address of this machine, or at 0.0.0.0"
+    )
 }
 
 /// Says that the node is serving, and returns a future for the signal to stop.
 fn announce(config: &NodeConfig) -> Result<impl Future<Output = Exit> + use<>> {
     let stopped = stop_signal()?;
     tracing::info!(node = config.name, cluster = %config.cluster.id, at = config.listen, "serving");
+    notify_ready();
     Ok(stopped)
 }
 

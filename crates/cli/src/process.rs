@@ -109,6 +109,13 @@ pub fn stop_signal() -> io::Result<impl Future<Output = Exit>> {
     })
 }
 
+/// Tells systemd, if that started this process, that what depends on it may start.
+pub fn notify_ready() {
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot tell systemd that this is ready");
+    }
+}
+
 /// Prints why a command failed, and returns its exit code.
 pub fn report(error: &anyhow::Error) -> ExitCode {
     let code = if let Some(error) = error.downcast_ref::<tidewater_client::Error>() {

@@ -25,7 +25,9 @@ const ASK_PATIENCE: Duration = Duration::from_secs(2);
 pub async fn recall(env: &Env, config: &NodeConfig) -> Result<Vec<Task>> {
     let (files, own_answers) = match config.work()? {
         Work::Meta(data_dir) => (vec![data_dir.join(REVOKED_FILE)], 1),
-        Work::Storage(disks) => (disks.iter().map(|disk| disk.path.join(REVOKED_FILE)).collect(), 0),
+        Work::Storage(disks) => {
+            (disks.iter().map(|disk| disk.path.join(REVOKED_FILE)).collect(), 0)
+        }
     };
     env.revocations().add(&config.founding.revoked);
     let tasks = files.into_iter().map(|path| {
@@ -49,7 +51,9 @@ async fn ask_around(env: &Env, config: &NodeConfig, mut wanted: usize) {
             answers.push(async move { (region.name == config.region, answer.await) });
         }
     }
-    while wanted > 0 && let Some((is_near, answer)) = answers.next().await {
+    while wanted > 0
+        && let Some((is_near, answer)) = answers.next().await
+    {
         match answer {
             Ok(serials) => {
                 env.revocations().add(&serials);
@@ -63,7 +67,9 @@ async fn ask_around(env: &Env, config: &NodeConfig, mut wanted: usize) {
 
 async fn keep_writing(env: Env, path: PathBuf, mut written: BTreeSet<Serial>) {
     let mut known = env.revocations().subscribe();
-    while let Ok(new) = known.wait_for(|all| all.len() > written.len()).await.map(|all| &*all - &written) {
+    while let Ok(new) =
+        known.wait_for(|all| all.len() > written.len()).await.map(|all| &*all - &written)
+    {
         written.extend(&new);
         let path = path.clone();
         let write = move || {

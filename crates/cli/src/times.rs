@@ -2,15 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use jiff::Timestamp;
 use tidewater_client::{Client, Time};
-
-/// Parses a duration such as `30s`, `500ms`, `1h 30m` or `7d`.
-pub fn duration(text: &str) -> Result<Duration> {
-    let span: jiff::Span = text.parse().ok().context("expected a duration such as 30s or 10m")?;
-    Ok(span.to_duration(jiff::SpanRelativeTo::days_are_24_hours())?.try_into()?)
-}
+pub use tidewater_deploy::parse_duration as duration;
 
 /// A time as a user gives it: in RFC 3339, or as in `10m ago`.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -44,7 +44,10 @@ impl Deployment {
         mut adjust: impl FnMut(&mut NodeConfig),
     ) -> Result<ClusterMap, ConfigError> {
         if self.cluster_file().exists() {
-            return Err(ConfigError::file(&self.0, "it holds a cluster already"));
+            return Err(ConfigError::file(
+                &self.0,
+                "it holds a cluster already; name a new directory",
+            ));
         }
         let map = hosts.map(ClusterId(rand::random()))?;
         let authority = Authority::generate(map.cluster)?;
@@ -128,7 +131,12 @@ impl Deployment {
         self.files_in("issued")?.into_iter().map(read).collect()
     }
 
-    fn record(&self, file: &ClusterFile, holder: &str, expires: Option<SystemTime>) -> Result<(), ConfigError> {
+    fn record(
+        &self,
+        file: &ClusterFile,
+        holder: &str,
+        expires: Option<SystemTime>,
+    ) -> Result<(), ConfigError> {
         let path = self.0.join(format!("issued/{}.toml", file.serial()?));
         write_toml(&path, &Issued::new(file, holder, expires)?)
     }
@@ -147,6 +155,11 @@ impl Deployment {
         holder: &str,
         expires: Option<SystemTime>,
     ) -> Result<ClusterFile, ConfigError> {
+        if !self.exists() {
+            let problem =
+                "it holds no authority.key; name the directory that `tidewater init` wrote";
+            return Err(ConfigError::file(&self.0, problem));
+        }
         let (admin, path) = (ClusterFile::load(&self.cluster_file())?, self.authority_key());
         let key =
             std::fs::read_to_string(&path).map_err(|error| ConfigError::file(&path, error))?;

@@ -1,18 +1,19 @@
 //! The list of machines that a cluster is founded on.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use jiff::SignedDuration;
 use serde::Deserialize;
-use tidewater_net::{ConfigError, check_address};
+use tidewater_net::{ConfigError, check_address, read_toml};
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::{
     ClusterId, ClusterMap, Node, NodeId, NodeKind, Region, RegionId, ShardCount,
 };
 
 use crate::Disk;
+use crate::duration::setting;
 
 /// The contents of a hosts file.
 #[derive(Debug, Clone, Deserialize)]
@@ -24,13 +25,17 @@ pub struct Hosts {
     /// they divide evenly, and otherwise all of a region's.
     pub replicas: Option<usize>,
     /// How long removed and replaced files are kept.
-    pub retention: Option<SignedDuration>,
+    #[serde(default, deserialize_with = "setting")]
+    pub retention: Option<Duration>,
     /// How long a disk may be silent before it is rebuilt on others.
-    pub repair_grace: Option<SignedDuration>,
+    #[serde(default, deserialize_with = "setting")]
+    pub repair_grace: Option<Duration>,
     /// How long a file may stay open.
-    pub abandon_after: Option<SignedDuration>,
+    #[serde(default, deserialize_with = "setting")]
+    pub abandon_after: Option<Duration>,
     /// How often every block is read and checked.
-    pub scrub_period: Option<SignedDuration>,
+    #[serde(default, deserialize_with = "setting")]
+    pub scrub_period: Option<Duration>,
     /// The regions, the primary first.
     pub regions: Vec<RegionHosts>,
 }
@@ -67,6 +72,15 @@ pub struct Host {
 impl Hosts {
     const DEFAULT_SHARDS: u16 = 256;
 
+    /// Reads and checks a hosts file.
+    pub fn load(path: &Path) -> Result<Hosts, ConfigError> {
+        let advice =
+            "Settings come first, then each [[regions]] with its nodes. See etc/hosts.toml.";
+        let hosts: Hosts = read_toml(path).map_err(|error| error.advise(advice))?;
+        hosts.map(ClusterId(0)).map_err(|error| ConfigError::file(path, error))?;
+        Ok(hosts)
+    }
+
     /// Every node, with its id and its region.
     pub(crate) fn nodes(&self) -> impl Iterator<Item = (NodeId, RegionId, &Host)> {
         let regions = self.regions.iter().enumerate();
@@ -88,8 +102,8 @@ impl Hosts {
             cluster,
             version: 1,
             shards: self.shards.unwrap_or(default_shards),
-            retention: duration("retention", self.retention, ClusterMap::DEFAULT_RETENTION)?,
-            care: self.care()?,
+            retention: self.retention.unwrap_or(ClusterMap::DEFAULT_RETENTION),
+            care: self.care(),
             regions: Vec::new(),
             nodes,
             revoked: Default::default(),
@@ -103,13 +117,13 @@ impl Hosts {
         Ok(map)
     }
 
-    fn care(&self) -> Result<Care, ConfigError> {
+    fn care(&self) -> Care {
         let Care { repair_grace, abandon_after, scrub_period } = Care::DEFAULT;
-        Ok(Care {
-            repair_grace: duration("repair_grace", self.repair_grace, repair_grace)?,
-            abandon_after: duration("abandon_after", self.abandon_after, abandon_after)?,
-            scrub_period: duration("scrub_period", self.scrub_period, scrub_period)?,
-        })
+        Care {
+            repair_grace: self.repair_grace.unwrap_or(repair_grace),
+            abandon_after: self.abandon_after.unwrap_or(abandon_after),
+            scrub_period: self.scrub_period.unwrap_or(scrub_period),
+        }
     }
 
     fn sets(&self, region: &str, meta: &[NodeId]) -> Result<Vec<Vec<NodeId>>, ConfigError> {
@@ -117,7 +131,9 @@ impl Hosts {
         let usual = [5, 3].into_iter().find(|&size| count.is_multiple_of(size));
         let size = self.replicas.or(usual).unwrap_or(count);
         if size == 0 || !count.is_multiple_of(size) {
-            let problem = format!("{region}'s {count} metadata nodes make no sets of {size}");
+            let problem = format!(
+                "{region}'s {count} metadata nodes make no sets of {size}; list a multiple of that"
+            );
             return Err(ConfigError::key("replicas", problem));
         }
         Ok(meta.chunks(size).map(<[_]>::to_vec).collect())
@@ -127,7 +143,9 @@ impl Hosts {
         let check = |key, mut values: Vec<&String>| {
             values.sort();
             let twice = values.windows(2).find(|pair| pair[0] == pair[1]);
-            twice.map_or(Ok(()), |pair| Err(ConfigError::key(key, format!("`{}` twice", pair[0]))))
+            twice.map_or(Ok(()), |pair| {
+                Err(ConfigError::key(key, format!("`{}` twice; give each its own", pair[0])))
+            })
         };
         check("name", self.regions.iter().map(|region| &region.name).collect())?;
         check("name", self.nodes().map(|(_, _, host)| &host.name).collect())?;
@@ -144,17 +162,15 @@ impl Host {
             return Err(ConfigError::key("name", problem));
         }
         check_address("address", &self.address)?;
+        if self.address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified()) {
+            let problem = format!(
+                "nobody can dial `{}`; put it in `listen`, and the machine's own name here",
+                self.address
+            );
+            return Err(ConfigError::key("address", problem));
+        }
         self.listen.iter().try_for_each(|listen| check_address("listen", listen))?;
         self.http.iter().try_for_each(|http| check_address("http", http))?;
         Ok(crate::Work::new(&self.name, self.data_dir.as_deref(), &self.disks)?.kind())
     }
-}
-
-fn duration(
-    key: &'static str,
-    given: Option<SignedDuration>,
-    default: Duration,
-) -> Result<Duration, ConfigError> {
-    given
-        .map_or(Ok(default), |given| given.try_into().map_err(|error| ConfigError::key(key, error)))
 }

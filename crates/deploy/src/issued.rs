@@ -22,7 +22,11 @@ pub struct Issued {
 }
 
 impl Issued {
-    pub(crate) fn new(file: &ClusterFile, holder: &str, expires: Option<SystemTime>) -> Result<Issued, ConfigError> {
+    pub(crate) fn new(
+        file: &ClusterFile,
+        holder: &str,
+        expires: Option<SystemTime>,
+    ) -> Result<Issued, ConfigError> {
         let expires = expires.map(Timestamp::try_from).transpose();
         Ok(Issued {
             format: Format,

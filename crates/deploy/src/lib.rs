@@ -4,11 +4,13 @@
 //! with an authority, an administrator's cluster file, and a [`NodeConfig`] for each node.
 
 mod deployment;
+mod duration;
 mod hosts;
 mod issued;
 mod node_config;
 
 pub use deployment::{Deployment, write_toml};
+pub use duration::{MIN_SETTING, parse_duration};
 pub use hosts::{Host, Hosts, RegionHosts};
 pub use issued::Issued;
 pub use node_config::{Disk, NodeConfig, Work};

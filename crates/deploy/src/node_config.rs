@@ -10,6 +10,9 @@ use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId, Role};
 
 use crate::Host;
 
+/// A smaller size is a number whose unit was forgotten.
+const MIN_DISK_SIZE: ByteSize = ByteSize::mib(1);
+
 /// A node's configuration. It holds a private key, so it is a secret.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -42,7 +45,7 @@ pub struct NodeConfig {
 
 /// One disk of a storage node.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, expecting = r#"a disk such as { path = "/mnt/a", size = "8TiB" }"#)]
 pub struct Disk {
     /// A directory on it.
     pub path: PathBuf,
@@ -68,8 +71,12 @@ impl<'a> Work<'a> {
     ) -> Result<Work<'a>, ConfigError> {
         match (data_dir, disks) {
             (Some(data_dir), []) => Ok(Work::Meta(data_dir)),
-            (None, [_, ..]) => Ok(Work::Storage(disks)),
-            _ => Err(ConfigError::key("data_dir", format!("{name} needs either this or `disks`"))),
+            (None, [_, ..]) => check_disks(name, disks).map(|()| Work::Storage(disks)),
+            _ => {
+                let problem =
+                    format!("{name} needs either this or `disks`; for both, list two nodes");
+                Err(ConfigError::key("data_dir", problem))
+            }
         }
     }
 
@@ -79,6 +86,22 @@ impl<'a> Work<'a> {
             Work::Storage(_) => NodeKind::Storage,
         }
     }
+}
+
+fn check_disks(node: &str, disks: &[Disk]) -> Result<(), ConfigError> {
+    for (index, Disk { path, size }) in disks.iter().enumerate() {
+        let disk = format!("{} of {node}", path.display());
+        if *size < MIN_DISK_SIZE {
+            return Err(ConfigError::key(
+                "size",
+                format!("{disk} has only {size}; give a unit, as in \"8TiB\""),
+            ));
+        }
+        if disks[..index].iter().any(|earlier| earlier.path == *path) {
+            return Err(ConfigError::key("disks", format!("{disk} is listed twice; list it once")));
+        }
+    }
+    Ok(())
 }
 
 impl NodeConfig {
@@ -105,7 +128,8 @@ impl NodeConfig {
 
     /// Reads and checks a configuration. Its relative paths start at the file's directory.
     pub fn load(path: &Path) -> Result<NodeConfig, ConfigError> {
-        let mut config: NodeConfig = read_toml(path)?;
+        let advice = "A node needs its nodes/NAME.toml from `tidewater init`. Keys that you add go above the first [table].";
+        let mut config: NodeConfig = read_toml(path).map_err(|error| error.advise(advice))?;
         config.check().map_err(|error| ConfigError::file(path, error))?;
         let disks = config.disks.iter_mut().map(|disk| &mut disk.path);
         for relative in disks.chain(&mut config.data_dir) {
@@ -118,7 +142,10 @@ impl NodeConfig {
     pub fn id(&self) -> Result<NodeId, ConfigError> {
         match self.cluster.role()? {
             Role::Node(id) => Ok(id),
-            role => Err(ConfigError::key("credential", format!("it is for {role}, not a node"))),
+            role => Err(ConfigError::key(
+                "credential",
+                format!("it is for {role}, not a node; use nodes/NAME.toml from `tidewater init`"),
+            )),
         }
     }
 
@@ -131,9 +158,14 @@ impl NodeConfig {
         self.cluster.check()?;
         self.cluster.region(Some(&self.region))?;
         self.id()?;
-        self.work()?;
+        if matches!(self.work()?, Work::Storage(_)) && self.cache.is_some() {
+            return Err(ConfigError::key("cache", "only a metadata node has one; remove it"));
+        }
         if self.founding.cluster != self.cluster.id {
-            return Err(ConfigError::key("founding", "it is the map of another cluster"));
+            return Err(ConfigError::key(
+                "founding",
+                "it is the map of another cluster; copy the file again, whole",
+            ));
         }
         self.founding.validate().map_err(|problem| ConfigError::key("founding", problem))?;
         self.http.iter().try_for_each(|http| check_address("http", http))?;

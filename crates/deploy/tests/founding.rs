@@ -66,7 +66,7 @@ fn metadata_nodes_are_dealt_into_sets() {
 fn an_error_names_the_bad_key() {
     for (from, to, expected) in [
         ("shards = 256", "shards = 0", "1 to 4096 shards"),
-        ("\"24h\"", "\"-24h\"", "`retention`"),
+        ("\"24h\"", "\"-24h\"", "retention = "),
         ("east-meta-2", "east-meta-1", "`name`: `east-meta-1` twice"),
         ("east-meta-2", "../up", "`name`"),
         ("m2.east.example:7100", "m2.east.example", "`address`"),

@@ -128,10 +128,10 @@ impl Shape {
         Ok(Hosts {
             shards: Some(shards.map_err(|problem| ConfigError::key("shards", problem))?),
             replicas: self.replicas,
-            retention: self.retention.map(TryInto::try_into).transpose()?,
-            repair_grace: Some(self.care.repair_grace.try_into()?),
-            abandon_after: Some(self.care.abandon_after.try_into()?),
-            scrub_period: Some(self.care.scrub_period.try_into()?),
+            retention: self.retention,
+            repair_grace: Some(self.care.repair_grace),
+            abandon_after: Some(self.care.abandon_after),
+            scrub_period: Some(self.care.scrub_period),
             regions: REGIONS[..self.regions].iter().map(region).collect::<Result<_>>()?,
         })
     }

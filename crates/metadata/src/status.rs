@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::node::{Hello, ListRevoked, NodeStatus, ReplicaStatus, Status, Vouch, Welcome};
+use tidewater_protocol::node::{
+    Hello, ListRevoked, NodeStatus, ReplicaStatus, Status, Vouch, Welcome,
+};
 use tidewater_protocol::{Failure, Time};
 
 use crate::machine::Machine;

@@ -101,6 +101,13 @@ impl ConfigError {
     pub fn file(path: &Path, problem: impl ToString) -> ConfigError {
         ConfigError::File { path: path.to_owned(), problem: problem.to_string() }
     }
+
+    /// Adds a line that says what to do.
+    pub fn advise(mut self, advice: &str) -> ConfigError {
+        let (ConfigError::File { problem, .. } | ConfigError::Key { problem, .. }) = &mut self;
+        *problem = format!("{problem}\n{advice}");
+        self
+    }
 }
 
 /// Reads any TOML file, with errors that name the file and show the bad line.
@@ -119,7 +126,8 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
 impl ClusterFile {
     /// Reads and checks a cluster file.
     pub fn load(path: &Path) -> Result<ClusterFile, ConfigError> {
-        let file: ClusterFile = read_toml(path)?;
+        let advice = "A client needs the cluster.toml from `tidewater init`, or a file from `tidewater issue`.";
+        let file: ClusterFile = read_toml(path).map_err(|error| error.advise(advice))?;
         file.check().map_err(|error| ConfigError::file(path, error))?;
         Ok(file)
     }
@@ -161,9 +169,13 @@ impl ClusterFile {
 
 /// Checks that the value of `key` has the form `host:port`.
 pub fn check_address(key: &'static str, address: &str) -> Result<(), ConfigError> {
+    let is_host = |host: &str| !host.is_empty() && !host.contains(['/', ' ']);
     match address.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
-        _ => Err(ConfigError::key(key, format!("`{address}` is not of the form host:port"))),
+        Some((host, port)) if is_host(host) && port.parse::<u16>().is_ok() => Ok(()),
+        _ => Err(ConfigError::key(
+            key,
+            format!("`{address}` is not of the form host:port, as in 10.0.0.1:7100"),
+        )),
     }
 }
 

@@ -28,7 +28,9 @@ mod tls;
 mod traffic;
 mod waiting;
 
-pub use cluster_file::{ClusterFile, ConfigError, Format, RegionEntry, Routes, check_address, read_toml};
+pub use cluster_file::{
+    ClusterFile, ConfigError, Format, RegionEntry, Routes, check_address, read_toml,
+};
 pub use env::{Env, Task};
 pub use peer::{Peer, Peers};
 pub use platform::{

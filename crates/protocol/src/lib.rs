@@ -34,8 +34,8 @@ pub use entry::{
 };
 pub use error::{Failure, No};
 pub use ids::{
-    ClientId, ClusterId, DirId, DiskId, FileId, GroupId, NodeId, RegionId, Reign, Serial, ShardCount,
-    ShardId, TxnId, VolumeId,
+    ClientId, ClusterId, DirId, DiskId, FileId, GroupId, NodeId, RegionId, Reign, Serial,
+    ShardCount, ShardId, TxnId, VolumeId,
 };
 pub use map::{ClusterMap, Node, NodeKind, Region};
 pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};

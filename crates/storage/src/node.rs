@@ -73,7 +73,7 @@ impl DiskConfig {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum StartError {
-    #[error("disk {0} is in use by another process")]
+    #[error("disk {0} is in use by another process; is this node running already?")]
     InUse(String),
     #[error("disk {0} is a copy of another disk of this node")]
     Duplicate(String),

@@ -39,7 +39,9 @@ impl Credentials {
         let issued = super::deployment(cluster.options)?.issued()?;
         let revoked = cluster.next_map().await?.revoked;
         let serials: BTreeSet<_> = issued.keys().chain(&revoked).collect();
-        let describe = |serial: &Serial| Credential::new(*serial, issued.get(serial), revoked.contains(serial));
+        let describe = |serial: &Serial| {
+            Credential::new(*serial, issued.get(serial), revoked.contains(serial))
+        };
         let mut all: Vec<_> = serials.into_iter().map(describe).collect();
         all.sort_by_key(|credential| credential.issued);
         if self.json {
@@ -99,11 +101,14 @@ impl Revoke {
         loop {
             let mut unaware = cluster.roll_call().await;
             unaware.retain(|(_, known)| !known.as_ref().is_some_and(|it| serials.is_subset(it)));
-            let names = unaware.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", ");
+            let names =
+                unaware.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", ");
             if unaware.is_empty() {
                 return output::lines(["Revoked, on every node."]);
             } else if unaware.iter().all(|(_, known)| known.is_none()) {
-                return output::lines([format!("Revoked. These did not answer, and will hear of it when they are back: {names}.")]);
+                return output::lines([format!(
+                    "Revoked. These did not answer, and will hear of it when they are back: {names}."
+                )]);
             } else if Instant::now() >= deadline {
                 bail!(Exit(75, format!("revoked, but these have not heard of it yet: {names}")));
             }
@@ -115,13 +120,19 @@ impl Revoke {
         let (own, deployment) = (cluster.options.cluster_file()?, cluster.options.deployment());
         let serial = match given.parse() {
             Ok(serial) => {
-                if let Some(deployment) = &deployment && !self.force && !deployment.issued()?.contains_key(&serial) {
-                    bail!(refusal(format!("{serial} was not issued here; see `admin credentials`, or add --force")));
+                if let Some(deployment) = &deployment
+                    && !self.force
+                    && !deployment.issued()?.contains_key(&serial)
+                {
+                    bail!(refusal(format!(
+                        "{serial} was not issued here; see `admin credentials`, or add --force"
+                    )));
                 }
                 serial
             }
             Err(_) => {
-                let of_node = |error| NodeConfig::load(given.as_ref()).map(|it| it.cluster).or(Err(error));
+                let of_node =
+                    |error| NodeConfig::load(given.as_ref()).map(|it| it.cluster).or(Err(error));
                 let file = ClusterFile::load(Path::new(given)).or_else(of_node)?;
                 if file.id != own.id {
                     bail!(refusal(format!("{given} is for cluster {}, not for this one", file.id)));
@@ -130,10 +141,14 @@ impl Revoke {
             }
         };
         if serial == own.serial()? {
-            bail!(refusal(format!("{given} is what this command is using; issue another admin credential, and use that")));
+            bail!(refusal(format!(
+                "{given} is what this command is using; issue another admin credential, and use that"
+            )));
         }
         match deployment {
-            Some(deployment) if !self.force => refuse_if_in_use(&deployment, serial).map(|()| serial),
+            Some(deployment) if !self.force => {
+                refuse_if_in_use(&deployment, serial).map(|()| serial)
+            }
             _ => Ok(serial),
         }
     }
@@ -143,7 +158,9 @@ fn refuse_if_in_use(deployment: &Deployment, serial: Serial) -> Result<()> {
     for path in deployment.node_configs()? {
         let NodeConfig { name, cluster, .. } = NodeConfig::load(&path)?;
         if cluster.serial()? == serial {
-            bail!(refusal(format!("that would cut {name} off; run `admin renew {name}` first, or add --force")));
+            bail!(refusal(format!(
+                "that would cut {name} off; run `admin renew {name}` first, or add --force"
+            )));
         }
     }
     Ok(())

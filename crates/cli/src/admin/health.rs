@@ -41,14 +41,17 @@ impl WaitHealthy {
             let asked = Instant::now();
             let (status, mut absent) = tokio::join!(cluster.client.status(), cluster.roll_call());
             absent.retain(|(name, answer)| answer.is_none() && !self.without.contains(name));
-            all_answer_since = all_answer_since.or(Some(Instant::now())).filter(|_| absent.is_empty());
-            let mut troubles: Vec<_> = absent.iter().map(|(name, _)| format!("{name} does not answer")).collect();
+            all_answer_since =
+                all_answer_since.or(Some(Instant::now())).filter(|_| absent.is_empty());
+            let mut troubles: Vec<_> =
+                absent.iter().map(|(name, _)| format!("{name} does not answer")).collect();
             match status {
                 Ok(status) => troubles.extend(troubles_in(&status, &down, &mut goals)),
                 Err(error) => troubles.push(error.to_string()),
             }
             // Until its first heartbeat, the registry knows a restarted storage node as it was before.
-            let is_current = all_answer_since.is_some_and(|since| asked >= since + Heartbeat::PERIOD);
+            let is_current =
+                all_answer_since.is_some_and(|since| asked >= since + Heartbeat::PERIOD);
             if troubles.is_empty() && is_current {
                 return Ok(());
             }
@@ -67,8 +70,11 @@ fn troubles_in(status: &ClusterStatus, down: &[NodeId], goals: &mut Goals) -> Ve
             goals.entry(group).or_insert(applied);
         }
     }
-    let meta = map.nodes.iter().filter(|(id, node)| node.kind == NodeKind::Meta && !down.contains(id));
-    let of_nodes = meta.filter_map(|(&id, node)| Some(format!("{} {}", node.name, node_trouble(status, id, goals)?)));
+    let meta =
+        map.nodes.iter().filter(|(id, node)| node.kind == NodeKind::Meta && !down.contains(id));
+    let of_nodes = meta.filter_map(|(&id, node)| {
+        Some(format!("{} {}", node.name, node_trouble(status, id, goals)?))
+    });
     let of_regions = map.region_ids().zip(&map.regions).filter_map(|(id, region)| {
         Some(format!("{} {}", region.name, region_trouble(status, id, down)?))
     });

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::future::join_all;
 use tidewater_client::Client;
-use tidewater_deploy::Deployment;
+use tidewater_deploy::{Deployment, MIN_SETTING};
 use tidewater_protocol::node::{BadMap, ListRevoked, SetMap};
 use tidewater_protocol::{ClusterMap, GroupId, NodeId, Serial};
 use tokio::time::{sleep, timeout};
@@ -27,9 +27,6 @@ const CALL_PATIENCE: Duration = Duration::from_secs(3);
 
 /// How often a command starts, if each time the map is changed under it.
 const MAX_STARTS: usize = 5;
-
-/// Shorter settings would fail calls that are merely under way.
-const MIN_SETTING: Duration = Duration::from_secs(1);
 
 /// Add, drain, replace and remove nodes and disks, revoke credentials, and change settings
 #[derive(clap::Args)]

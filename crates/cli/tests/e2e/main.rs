@@ -6,6 +6,7 @@ mod check;
 mod commands;
 mod contents;
 mod demo;
+mod deployment;
 mod dev;
 mod harness;
 mod keeping;

@@ -100,7 +100,11 @@ fn credentials_are_listed_and_revoked_by_serial_but_not_by_mistake() {
 
     let admin = cluster.client("east");
     let map = admin.map();
-    let pardon = SetMap(ClusterMap { version: map.version + 1, revoked: Default::default(), ..(*map).clone() });
+    let pardon = SetMap(ClusterMap {
+        version: map.version + 1,
+        revoked: Default::default(),
+        ..(*map).clone()
+    });
     let verdict = cluster.block_on(admin.call_leader(GroupId::Registry, &pardon)).unwrap();
     assert!(verdict.unwrap_err().to_string().contains("stays so"));
 }

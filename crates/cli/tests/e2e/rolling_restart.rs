@@ -25,9 +25,13 @@ fn restart_under_load(cluster: &Cluster, plan: &Plan, left: &mut Vec<String>) ->
     let (file, progress) = (cluster.dev.cluster_file().unwrap(), Progress::default());
     std::thread::scope(|scope| {
         let job = scope.spawn(|| cluster.block_on(tidewater_bench::run(&file, plan, &progress)));
-        eventually("the load has begun", || job.is_finished() || progress.snapshot().phase >= Phase::WarmingUp);
+        eventually("the load has begun", || {
+            job.is_finished() || progress.snapshot().phase >= Phase::WarmingUp
+        });
         let began = Instant::now();
-        while began.elapsed() < RUN - MARGIN && let Some(name) = left.pop() {
+        while began.elapsed() < RUN - MARGIN
+            && let Some(name) = left.pop()
+        {
             stop(cluster, &name);
             cluster.start(&name);
             cluster.ok("admin wait-healthy --timeout 2m");
@@ -39,7 +43,8 @@ fn restart_under_load(cluster: &Cluster, plan: &Plan, left: &mut Vec<String>) ->
 
 #[test]
 fn restarting_every_node_of_three_regions_fails_no_call() {
-    let cluster = Cluster::up("--meta-nodes 3 --storage-nodes 4 --disks 1 --shards 16 --repair-grace 15m");
+    let cluster =
+        Cluster::up("--meta-nodes 3 --storage-nodes 4 --disks 1 --shards 16 --repair-grace 15m");
     let plan = |only| Plan {
         top: "/job".into(),
         seed: 1,
@@ -51,12 +56,17 @@ fn restarting_every_node_of_three_regions_fails_no_call() {
         ..Plan::new(Workload::parse(MAIN_JOB, 0.005).unwrap())
     };
     let file = cluster.dev.cluster_file().unwrap();
-    cluster.block_on(tidewater_bench::run(&file, &plan(Stage::SetUp), &Progress::default())).unwrap();
+    cluster
+        .block_on(tidewater_bench::run(&file, &plan(Stage::SetUp), &Progress::default()))
+        .unwrap();
     let mut left: Vec<_> = cluster.dev.nodes().into_iter().rev().map(|node| node.name).collect();
     while !left.is_empty() {
         let report = restart_under_load(&cluster, &plan(Stage::Load), &mut left);
         let waits: Vec<_> = report.timeline.iter().map(|it| it.longest_wait_ms as u32).collect();
-        eprintln!("{:.0} calls/s; the longest wait of each second, in ms: {waits:?}", report.ops_per_s);
+        eprintln!(
+            "{:.0} calls/s; the longest wait of each second, in ms: {waits:?}",
+            report.ops_per_s
+        );
         assert!(report.audited && report.errors == 0 && report.wrong_answers == 0, "{report}");
     }
     cluster.ok("check --contents");
@@ -70,7 +80,11 @@ fn a_node_that_is_stopped_has_handed_over_and_holds_up_the_next() {
     let log = std::fs::read_to_string(cluster.dev.log_file("east-meta-1")).unwrap();
     assert!(log.contains("leads nothing any more"), "{log}");
     cluster.fails("admin wait-healthy --timeout 3s", 75, "east-meta-1 does not answer");
-    cluster.fails("admin wait-healthy --timeout 3s --without east-meta-1", 75, "cannot spare another");
+    cluster.fails(
+        "admin wait-healthy --timeout 3s --without east-meta-1",
+        75,
+        "cannot spare another",
+    );
     cluster.start("east-meta-1");
     stop(&cluster, "east-storage-2");
     cluster.fails("admin wait-healthy --timeout 3s", 75, "east-storage-2 does not answer");

@@ -21,6 +21,9 @@ pub use log::{FileLog, Ring};
 /// The version of all that a data directory holds.
 const FORMAT: u32 = 8;
 
+/// What a data directory may hold, each with any extension. The process keeps `revoked` there.
+const OWN_NAMES: [&str; 6] = ["identity", "lock", "log", "store", "revoked", "lost+found"];
+
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -31,6 +34,8 @@ pub enum OpenError {
     NotOurs { directory: PathBuf, found: String, expected: String },
     #[error("{} has format {found}, but this program only knows format {FORMAT}; run the release that wrote it", .directory.display())]
     UnknownFormat { directory: PathBuf, found: String },
+    #[error("{} is not Tidewater's, and holds `{stray}`; give the node an empty directory", .directory.display())]
+    Occupied { directory: PathBuf, stray: String },
     #[error("cannot use {}: {error}", .path.display())]
     Io { path: PathBuf, error: io::Error },
     #[error(transparent)]
@@ -46,6 +51,7 @@ pub fn open(
     cache_bytes: u64,
 ) -> Result<Disks, OpenError> {
     fs::create_dir_all(directory).map_err(at(directory))?;
+    check_unoccupied(directory)?;
     let lock = lock(directory)?;
     check_identity(directory, &format!("node {node} of cluster {cluster}"))?;
     let [log, store] = wards(directory);
@@ -77,6 +83,18 @@ fn wards(directory: &Path) -> [Ward; 2] {
 
 fn at(path: &Path) -> impl Fn(io::Error) -> OpenError {
     |error| OpenError::Io { path: path.to_owned(), error }
+}
+
+/// In a directory such as `/var`, somebody else's `log` would be taken for a damaged one.
+fn check_unoccupied(directory: &Path) -> Result<(), OpenError> {
+    let entries = fs::read_dir(directory).map_err(at(directory))?.flatten();
+    let names: Vec<_> = entries.map(|it| it.file_name().to_string_lossy().into_owned()).collect();
+    let was_opened = names.iter().any(|name| name == "identity");
+    let is_ours = |name: &str| OWN_NAMES.contains(&name.split('.').next().unwrap_or(name));
+    match names.into_iter().find(|name| !was_opened && !is_ours(name)) {
+        Some(stray) => Err(OpenError::Occupied { directory: directory.to_owned(), stray }),
+        None => Ok(()),
+    }
 }
 
 fn lock(directory: &Path) -> Result<File, OpenError> {

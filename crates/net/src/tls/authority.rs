@@ -88,7 +88,8 @@ impl Authority {
 pub fn holder_of(cluster: ClusterId, certificate: &CertificateDer) -> Option<(Role, Serial)> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
     let prefix = uri_prefix(cluster);
-    let role = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(&prefix)?.parse().ok())?;
+    let role =
+        certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(&prefix)?.parse().ok())?;
     Some((role, Serial(u64::from_be_bytes(*certificate.serial().last_chunk()?))))
 }
 

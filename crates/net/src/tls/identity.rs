@@ -57,12 +57,18 @@ pub struct Identity {
 
 impl Identity {
     pub fn new(file: &ClusterFile, revocations: Arc<Revocations>) -> Result<Identity, ConfigError> {
-        let blame = |key| move |error| ConfigError::key(key, format!("{error}; copy the file again, whole"));
+        let blame = |key| {
+            move |error| ConfigError::key(key, format!("{error}; copy the file again, whole"))
+        };
         let roots = roots(&file.authority).map_err(blame("authority"))?;
         Identity::trusting(roots, file, revocations).map_err(blame("credential"))
     }
 
-    fn trusting(roots: Arc<RootCertStore>, file: &ClusterFile, revocations: Arc<Revocations>) -> anyhow::Result<Identity> {
+    fn trusting(
+        roots: Arc<RootCertStore>,
+        file: &ClusterFile,
+        revocations: Arc<Revocations>,
+    ) -> anyhow::Result<Identity> {
         let certificate = CertificateDer::from_pem_slice(file.credential.as_bytes())?;
         let key = PrivateKeyDer::from_pem_slice(file.credential.as_bytes())?;
         let Some((role, serial)) = holder_of(file.id, &certificate) else {
@@ -90,7 +96,15 @@ impl Identity {
         server.send_tls13_tickets = 0;
 
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Identity { role, serial, expiries: Expiries::default(), cluster: file.id, revocations, connector, acceptor })
+        Ok(Identity {
+            role,
+            serial,
+            expiries: Expiries::default(),
+            cluster: file.id,
+            revocations,
+            connector,
+            acceptor,
+        })
     }
 
     /// The dialer's side of the handshake.
@@ -159,7 +173,9 @@ pub fn explain_distrust(error: &io::Error) -> Option<String> {
             "belongs to another cluster: its certificate is from another authority".into()
         }
         InvalidCertificate(problem) => format!("has a bad certificate: {problem}"),
-        AlertReceived(Alert::CertificateExpired) => "refused our credential: it has expired; ask for a new cluster file".into(),
+        AlertReceived(Alert::CertificateExpired) => {
+            "refused our credential: it has expired; ask for a new cluster file".into()
+        }
         AlertReceived(Alert::UnknownCA | Alert::DecryptError) => {
             "refused our credential: it is from another authority".into()
         }

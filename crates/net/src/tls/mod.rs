@@ -34,7 +34,10 @@ pub struct RealPlatform {
 }
 
 impl RealPlatform {
-    pub fn new(file: &ClusterFile, revocations: Arc<Revocations>) -> Result<RealPlatform, ConfigError> {
+    pub fn new(
+        file: &ClusterFile,
+        revocations: Arc<Revocations>,
+    ) -> Result<RealPlatform, ConfigError> {
         let identity = Arc::new(Identity::new(file, revocations)?);
         let (routes, spares) = (file.routes.clone(), Spares::new(MAX_SPARE_BYTES));
         Ok(RealPlatform { runtime: Handle::current(), identity, routes, spares })

@@ -186,3 +186,23 @@ async fn a_caller_that_never_reads_is_no_longer_read() {
     assert!(flood.await.is_err(), "the server took 360 MB of pings whose answers nobody read");
     echo(&fixture.peer(&Role::Host)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_dialer_is_told_that_the_server_speaks_another_wire_version() {
+    /// All that a server of another release sends: the TLS alert `no_application_protocol`.
+    const ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 120];
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let env = Env::real(&Fixture::new().file(&Role::Host)).unwrap();
+    let peer = Peers::new(env).at(&listener.local_addr().unwrap().to_string());
+    let refuse = async {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        stream.write_all(&ALERT).await.unwrap();
+        stream
+    };
+    let (answer, _stream) = tokio::join!(echo(&peer), refuse);
+    let expected = format!("wire version {}; run the same release", tidewater_net::WIRE_VERSION);
+    assert!(
+        matches!(&answer, Err(Failure::Untrusted(why)) if why.contains(&expected)),
+        "{answer:?}"
+    );
+}
