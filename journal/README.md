@@ -43,6 +43,8 @@ the code as it was then, and most come from a busy machine.
 ## Clients and the network
 
 - [calls-over-tls](calls-over-tls.md): frames, pings and certificates
+- [revocation](revocation.md): a list in the map, and what a node does before it listens
+- [rolling-restarts](rolling-restarts.md): when the next node may go, and what calls waited
 - [threads-and-memory](threads-and-memory.md): where a call runs, on how many threads, and with which allocator
 - [overload](overload.md): twice the peak, and a network that is short of packets
 - [client-retries](client-retries.md): how long a client waits, and when it asks again

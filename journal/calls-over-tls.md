@@ -24,7 +24,7 @@ pings just as well, and a learner that was catching up would have been hung up o
 
 **Certificates are valid from 1970 to 9999** unless an expiry is asked for. The promises must hold when a
 wall clock jumps, and with any ordinary period a wrong clock locks its machine out. The price is that
-a leaked credential stays valid: there is no revocation.
+a leaked credential stayed valid, until [revocation](revocation.md) came.
 
 **Only one cipher suite, with rustls' own record layer.** Taking the keys out of rustls and decrypting
 straight into the payload would save copies, but would put cryptography into this repository. Not tried.
