@@ -8,7 +8,8 @@ that it must not use.
 - **The client.** Two processes would number their requests alike under one id, and get each other's outcomes.
 - **The runtime.** Its threads are gone, and its epoll set is shared, so even dropping a socket harms the parent.
 - **The random generator.** `rand`'s is per thread, and is not reseeded by a fork. Siblings that each connect afresh would
-  still draw the same client id, and the same file ids.
+  still draw the same client id, and the same file ids. With our reseeding taken out, the test in which nine processes save 130
+  files found 22.
 
 So all that belongs to a process is tagged with a count of forks, and a child neither uses nor drops what has another
 count. A pid would do nearly as well, but can come again in a grandchild. The price is that a child keeps its parent's
