@@ -1,22 +1,22 @@
 //! Visiting the blocks of every span that should be in the region.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_blocks::{Block, CodedSpan};
 use tidewater_client::{Client, Result};
 use tidewater_protocol::block::{BlockId, ReadBlock, Refusal, SpanId};
-use tidewater_protocol::volume::{DiskAt, GetVolumes, Site, Volume};
-use tidewater_protocol::{Failure, GroupId, VolumeId};
-use tokio::sync::Semaphore;
+use tidewater_protocol::inspect::Row;
+use tidewater_protocol::volume::{DiskAt, Geometry, GetVolumes, Site, Volume};
+use tidewater_protocol::{Failure, FileId, GroupId, Span, VolumeId};
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{sleep, timeout};
 
-use crate::tree::Tree;
-use crate::{Damage, Depth, Findings, Problem};
+use crate::{Damage, Depth, Problem};
 
-const SPANS_AT_ONCE: usize = 64;
+const SPANS_AT_ONCE: usize = 512;
 
 /// The most bytes of spans that are being read whole. Their parity comes on top.
 const BYTES_AT_ONCE: usize = 128 << 20;
@@ -25,64 +25,66 @@ const BYTES_AT_ONCE: usize = 128 << 20;
 const PATIENCE: Duration = Duration::from_secs(10);
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
 
-pub async fn visit(
-    client: &Client,
-    tree: &Tree,
-    depth: Depth,
-    findings: &mut Findings,
-) -> Result<()> {
-    let records = tree.records.iter().filter(|(_, (_, is_here))| *is_here);
-    let spans = records.flat_map(|(&file, (layout, _))| {
-        layout.spans.iter().enumerate().map(move |(number, &span)| (file, number, span))
-    });
-    let spans: Vec<_> = spans.collect();
-    let volumes = &volumes(client, spans.iter().map(|(_, _, span)| span.volume)).await?;
-    let visitor = &Visitor { client, depth, room: Semaphore::new(BYTES_AT_ONCE) };
-
-    let visits = stream::iter(spans).map(|(file, number, span)| async move {
-        let site = volumes
-            .get(&span.volume)
-            .and_then(|it| Some((it.geometry, it.sites.get(&client.region())?)));
-        let damage = match site {
-            Some((geometry, site)) => {
-                visitor.span(SpanId::new(file, number, span, geometry), site).await
-            }
-            None => vec![Damage::NoSite],
-        };
-        let problem =
-            move |damage| Problem::Span { file, span: number, volume: span.volume, damage };
-        (site.map_or(0, |(geometry, _)| geometry.width()), damage.into_iter().map(problem))
-    });
-    let mut visits = visits.buffer_unordered(SPANS_AT_ONCE);
-    while let Some((blocks, problems)) = visits.next().await {
-        findings.blocks += blocks as u64;
-        findings.problems.extend(problems);
-    }
-    Ok(())
-}
-
-async fn volumes(
-    client: &Client,
-    wanted: impl Iterator<Item = VolumeId>,
-) -> Result<BTreeMap<VolumeId, Volume>> {
-    let mut volumes = BTreeMap::new();
-    for around in wanted.collect::<BTreeSet<_>>() {
-        if !volumes.contains_key(&around) {
-            let call = GetVolumes { region: client.region(), around };
-            let page = client.call_replica(GroupId::Registry, &call).await?;
-            volumes.extend(page.into_iter().map(|volume| (volume.id, volume)));
-        }
-    }
-    Ok(volumes)
-}
-
-struct Visitor<'a> {
+pub struct Visitor<'a> {
     client: &'a Client,
     depth: Depth,
+    turns: Semaphore,
     room: Semaphore,
+    volumes: Mutex<BTreeMap<VolumeId, Volume>>,
 }
 
 impl Visitor<'_> {
+    pub fn new(client: &Client, depth: Depth) -> Visitor<'_> {
+        let (turns, room) = (Semaphore::new(SPANS_AT_ONCE), Semaphore::new(BYTES_AT_ONCE));
+        Visitor { client, depth, turns, room, volumes: Mutex::default() }
+    }
+
+    /// Visits the blocks of the records among `rows`. Returns how many there are, and what is wrong.
+    pub async fn visit(&self, rows: Vec<&Row>) -> Result<(u64, Vec<Problem>)> {
+        let mut spans = Vec::new();
+        for row in rows.into_iter().filter(|_| self.depth != Depth::Tree) {
+            if let Row::Record { file, layout, is_here: true } = row {
+                spans.extend(layout.spans.iter().enumerate().map(|(n, &span)| (*file, n, span)));
+            }
+        }
+        let visits = stream::iter(spans).map(|(file, n, span)| self.span_of(file, n, span));
+        let mut visits = visits.buffer_unordered(SPANS_AT_ONCE);
+        let (mut blocks, mut problems) = (0, Vec::new());
+        while let Some((width, found)) = visits.try_next().await? {
+            blocks += width as u64;
+            problems.extend(found);
+        }
+        Ok((blocks, problems))
+    }
+
+    async fn span_of(
+        &self,
+        file: FileId,
+        number: usize,
+        span: Span,
+    ) -> Result<(usize, Vec<Problem>)> {
+        let _turn = self.turns.acquire().await;
+        let (width, damage) = match self.site(span.volume).await? {
+            Some((geometry, site)) => (
+                geometry.width(),
+                self.span(SpanId::new(file, number, span, geometry), &site).await,
+            ),
+            None => (0, vec![Damage::NoSite]),
+        };
+        let problem = |damage| Problem::Span { file, span: number, volume: span.volume, damage };
+        Ok((width, damage.into_iter().map(problem).collect()))
+    }
+
+    async fn site(&self, id: VolumeId) -> Result<Option<(Geometry, Site)>> {
+        let (mut volumes, region) = (self.volumes.lock().await, self.client.region());
+        if !volumes.contains_key(&id) {
+            let call = GetVolumes { region, around: id };
+            let page = self.client.call_replica(GroupId::Registry, &call).await?;
+            volumes.extend(page.into_iter().map(|volume| (volume.id, volume)));
+        }
+        Ok(volumes.get(&id).and_then(|it| Some((it.geometry, it.sites.get(&region)?.clone()))))
+    }
+
     async fn span(&self, span: SpanId, site: &Site) -> Vec<Damage> {
         if !span.is_valid() {
             return vec![Damage::Inconsistent];

@@ -1,12 +1,16 @@
 //! Checks one region of a running cluster. It changes nothing, and needs an admin's credential.
 //!
-//! It reads the rows of every shard and of the coordinator, puts together the tree of one instant, and
-//! then visits every block. Much may change meanwhile: a file is purged, or a volume is repaired. So
+//! It reads the rows of every shard and of the coordinator, judges the tree of one instant, and visits
+//! every block on the way. Much may change meanwhile: a file is purged, or a volume is repaired. So
 //! whatever looks wrong is looked for again in a second pass, and only what both find is a problem.
+//!
+//! The first pass keeps a few bytes of each file, enough to suspect it. The second keeps the suspects whole.
 
 mod blocks;
+mod pass;
 mod problem;
 mod rows;
+mod sieve;
 mod tree;
 
 use std::collections::BTreeSet;
@@ -23,6 +27,8 @@ const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(1);
 /// How closely blocks are looked at.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Depth {
+    /// None is visited.
+    Tree,
     /// Each must be there, up to its last page.
     Presence,
     /// Each is read whole, and compared with its checksums, its span's and its parity.
@@ -44,22 +50,22 @@ pub struct Findings {
 
 /// Checks the region of `client`.
 pub async fn check(client: &Client, depth: Depth) -> Result<Findings> {
-    let first = pass(client, depth).await?;
-    if first.problems.is_empty() {
-        return Ok(first);
+    let (mut findings, suspects) = pass::run(client, depth, None).await?;
+    findings.problems.extend(diverged(client).await?);
+    if findings.problems.is_empty() && suspects.is_empty() {
+        return Ok(findings);
     }
     sleep(PAUSE_BETWEEN_PASSES).await;
-    let second = pass(client, depth).await?;
-    Ok(Findings { problems: &first.problems & &second.problems, ..second })
+    let (mut second, _) = pass::run(client, depth, Some(&suspects)).await?;
+    second.problems.extend(diverged(client).await?);
+    second.problems.retain(|it| it.follows_suspicion() || findings.problems.contains(it));
+    second.problems.extend(findings.problems.take(&Problem::TooMany));
+    Ok(Findings { blocks: findings.blocks, ..second })
 }
 
-async fn pass(client: &Client, depth: Depth) -> Result<Findings> {
-    let tree = rows::read(client).await?;
-    let mut findings = tree.findings();
-    blocks::visit(client, &tree, depth, &mut findings).await?;
+async fn diverged(client: &Client) -> Result<Vec<Problem>> {
     let status = client.status().await?;
     let diverged = status.diverged.keys().map(|id| &status.map.nodes[id]);
     let here = diverged.filter(|node| node.region == client.region());
-    findings.problems.extend(here.map(|node| Problem::Diverged { node: node.name.clone() }));
-    Ok(findings)
+    Ok(here.map(|node| Problem::Diverged { node: node.name.clone() }).collect())
 }

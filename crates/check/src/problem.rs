@@ -26,6 +26,8 @@ pub enum Problem {
     Garbled { path: String },
     #[error("{node} has applied writes that the primary has lost, so their trees differ")]
     Diverged { node: String },
+    #[error("so many blocks are missing or damaged that the rest were not visited")]
+    TooMany,
     #[error("span {span} of file {file}, in volume {volume}: {damage}")]
     Span { file: FileId, span: usize, volume: VolumeId, damage: Damage },
 }
@@ -47,6 +49,12 @@ pub enum Damage {
 }
 
 impl Problem {
+    /// Whether it is of a kind that the first pass, which keeps no file's name, may only have suspected.
+    pub(crate) fn follows_suspicion(&self) -> bool {
+        use Problem::*;
+        matches!(self, ListedTwice { .. } | Garbled { .. } | BadRecord { .. } | Unlisted { .. })
+    }
+
     /// A word for scripts.
     pub fn kind(&self) -> &'static str {
         match self {
@@ -59,6 +67,7 @@ impl Problem {
             Problem::BadRecord { .. } => "bad-record",
             Problem::Unlisted { .. } => "unlisted-file",
             Problem::Diverged { .. } => "diverged-node",
+            Problem::TooMany => "too-many",
             Problem::Garbled { .. } => "garbled-file",
             Problem::Span { damage: Damage::NoSite | Damage::Missing(_), .. } => "missing-block",
             Problem::Span { damage: Damage::Damaged(_), .. } => "damaged-block",

@@ -1,12 +1,14 @@
 //! The tree of one instant, put together from rows, and what is wrong with it.
+//!
+//! It holds every directory, but of the files only the suspects.
 
 use std::collections::BTreeSet;
 
 use tidewater_blocks::crc32c;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::{
-    Access, Contents, DirId, Entry, FileId, HashMap, HashSet, Layout, MAX_DEPTH, Name, ShardId,
-    Time,
+    Access, Contents, DirId, Entry, File, FileId, HashMap, HashSet, Layout, MAX_DEPTH, Name,
+    ShardId, Time,
 };
 
 use crate::{Findings, Problem};
@@ -16,15 +18,18 @@ type Place = (DirId, Name);
 #[derive(Default)]
 pub struct Tree {
     time: Time,
+    files: u64,
     pub stranded: Vec<ShardId>,
     /// Each directory's permissions, and whether they are still the newest.
     dirs: HashMap<DirId, (Access, bool)>,
-    entries: HashMap<Place, Entry>,
+    subdirectories: HashMap<Place, DirId>,
+    /// One file of each directory that has any. It stands for all, if the directory does not exist.
+    first_files: HashMap<DirId, Name>,
+    suspects: HashMap<Place, File>,
     /// Each directory that the coordinator has, and where, unless that has changed since.
     links: HashMap<DirId, Option<(Place, Access)>>,
-    /// Each record, and whether its blocks should be in this region.
-    pub records: HashMap<FileId, (Layout, bool)>,
-    /// The files that anything mentions, at any time.
+    records: HashMap<FileId, Layout>,
+    /// The suspects that anything mentions, at any time.
     owned: HashSet<FileId>,
 }
 
@@ -33,79 +38,96 @@ impl Tree {
         Tree { time, ..Tree::default() }
     }
 
-    pub fn add(&mut self, row: Row) {
+    pub fn add(&mut self, is_suspect: bool, row: Row) {
         match row {
             Row::Dir { id, access, since, until } if (since..until).contains(&self.time) => {
                 self.dirs.insert(id, (access, until == Time::MAX));
             }
             Row::Dir { .. } => {}
             Row::Entry { dir, name, found, until } => {
-                if let Entry::File(file) = &found.entry
-                    && matches!(file.contents, Contents::Stored(_))
-                {
-                    self.owned.insert(file.id);
-                }
-                if (found.since..until).contains(&self.time) {
-                    self.entries.insert((dir, name), found.entry);
+                let is_listed = (found.since..until).contains(&self.time);
+                match found.entry {
+                    Entry::File(file) => self.add_file((dir, name), file, is_listed, is_suspect),
+                    Entry::Directory(id) if is_listed => {
+                        self.subdirectories.insert((dir, name), id);
+                    }
+                    Entry::Directory(_) => {}
                 }
             }
             Row::Link { id, parent, name, access, since } => {
                 self.links.insert(id, (since <= self.time).then_some(((parent, name), access)));
             }
-            Row::Record { file, layout, is_here } => {
-                drop(self.records.insert(file, (layout, is_here)))
-            }
+            Row::Record { .. } | Row::Unrelayed(_) if !is_suspect => {}
+            Row::Record { file, layout, .. } => drop(self.records.insert(file, layout)),
             Row::Unrelayed(file) => drop(self.owned.insert(file)),
         }
+    }
+
+    fn add_file(&mut self, place: Place, file: File, is_listed: bool, is_suspect: bool) {
+        if is_suspect && matches!(file.contents, Contents::Stored(_)) {
+            self.owned.insert(file.id);
+        }
+        if is_listed {
+            self.files += 1;
+            self.first_files.entry(place.0).or_insert_with(|| place.1.clone());
+            if is_suspect {
+                self.suspects.insert(place, file);
+            }
+        }
+    }
+
+    fn exists(&self, dir: DirId) -> bool {
+        dir == DirId::ROOT || self.dirs.contains_key(&dir)
     }
 
     pub fn findings(&self) -> Findings {
         let stranded = self.stranded.iter().map(|&shard| Problem::StrandedIntent { shard });
         let mut problems: BTreeSet<_> = stranded.collect();
-        let paths = Paths::of(&self.entries);
+        let paths = &Paths::of(&self.subdirectories);
         if problems.is_empty() {
-            problems.extend(self.listed_twice(&paths));
-            problems.extend(
-                self.entries.iter().filter_map(|(at, it)| self.check_entry(&paths, at, it)),
-            );
-            problems.extend(self.check_dirs(&paths));
+            problems.extend(self.listed_twice(paths));
+            let subdirectories = self.subdirectories.iter();
+            problems.extend(subdirectories.filter_map(|(at, &it)| self.check_name(paths, at, it)));
+            problems
+                .extend(self.suspects.iter().filter_map(|(at, it)| self.check_file(paths, at, it)));
+            problems.extend(self.check_dirs(paths));
+            let orphans = self.first_files.iter().filter(|(dir, _)| !self.exists(**dir));
+            let orphans = orphans.map(|(&dir, name)| paths.to(&(dir, name.clone())));
+            problems.extend(orphans.map(|path| Problem::Orphan { path }));
             let unlisted = self.records.keys().filter(|file| !self.owned.contains(file));
             problems.extend(unlisted.map(|&file| Problem::Unlisted { file }));
         }
-        let (entries, directories) = (self.entries.len() as u64, paths.0.len() as u64);
-        Findings { directories, files: entries - directories, blocks: 0, problems }
+        Findings { directories: paths.0.len() as u64, files: self.files, blocks: 0, problems }
     }
 
     fn listed_twice(&self, paths: &Paths) -> Vec<Problem> {
-        let mut files = HashMap::default();
-        let twice = self.entries.iter().filter_map(|(place, entry)| {
-            let other = match entry {
-                Entry::File(file) => files.insert(file.id, place)?,
-                Entry::Directory(dir) => Some(paths.0[dir]).filter(|&other| other != place)?,
-            };
-            let mut paths = [place, other].map(|place| paths.to(place));
+        let mut seen = HashMap::default();
+        let files =
+            self.suspects.iter().filter_map(|(at, file)| Some([at, seen.insert(file.id, at)?]));
+        let dirs = self.subdirectories.iter().map(|(at, dir)| [at, paths.0[dir]]);
+        let twice = files.chain(dirs.filter(|[a, b]| a != b)).map(|places| {
+            let mut paths = places.map(|place| paths.to(place));
             paths.sort();
-            Some(Problem::ListedTwice { paths })
+            Problem::ListedTwice { paths }
         });
         twice.collect()
     }
 
-    fn check_entry(&self, paths: &Paths, place: &Place, entry: &Entry) -> Option<Problem> {
-        let path = || paths.to(place);
-        if place.0 != DirId::ROOT && !self.dirs.contains_key(&place.0) {
-            return Some(Problem::Orphan { path: path() });
+    fn check_name(&self, paths: &Paths, place: &Place, dir: DirId) -> Option<Problem> {
+        if !self.exists(place.0) {
+            return Some(Problem::Orphan { path: paths.to(place) });
         }
-        let file = match entry {
-            Entry::Directory(dir) if self.dirs.contains_key(dir) => return None,
-            Entry::Directory(_) => return Some(Problem::Dangling { path: path() }),
-            Entry::File(file) => file,
-        };
+        (!self.dirs.contains_key(&dir)).then(|| Problem::Dangling { path: paths.to(place) })
+    }
+
+    fn check_file(&self, paths: &Paths, place: &Place, file: &File) -> Option<Problem> {
+        let path = || paths.to(place);
         match &file.contents {
             Contents::Inline { bytes, crc } => {
                 (crc32c(bytes) != *crc).then(|| Problem::Garbled { path: path() })
             }
             Contents::Stored(stored) => {
-                let agrees = self.records.get(&file.id).is_some_and(|(layout, _)| {
+                let agrees = self.records.get(&file.id).is_some_and(|layout| {
                     layout.size() == stored.size && stored.layout.iter().all(|it| it == layout)
                 });
                 (!agrees).then(|| Problem::BadRecord { path: path() })
@@ -137,13 +159,11 @@ impl Tree {
 struct Paths<'a>(HashMap<DirId, &'a Place>);
 
 impl<'a> Paths<'a> {
-    fn of(entries: &'a HashMap<Place, Entry>) -> Paths<'a> {
+    fn of(subdirectories: &'a HashMap<Place, DirId>) -> Paths<'a> {
         let mut places = HashMap::default();
-        for (place, entry) in entries {
-            if let Entry::Directory(dir) = entry {
-                let first = places.entry(*dir).or_insert(place);
-                *first = place.min(first);
-            }
+        for (place, dir) in subdirectories {
+            let first = places.entry(*dir).or_insert(place);
+            *first = place.min(first);
         }
         Paths(places)
     }

@@ -19,6 +19,9 @@ pub struct Check {
     /// Read every block, and compare it with its checksums and its parity
     #[arg(long)]
     contents: bool,
+    /// Check only the tree, and visit no blocks, which is far quicker
+    #[arg(long, conflicts_with = "contents")]
+    tree_only: bool,
     /// Print one JSON value
     #[arg(long)]
     json: bool,
@@ -52,7 +55,11 @@ impl Check {
             Some(name) => vec![file.region(Some(name))?],
             None => file.regions.iter().collect(),
         };
-        let depth = if self.contents { Depth::Contents } else { Depth::Presence };
+        let depth = match (self.tree_only, self.contents) {
+            (true, _) => Depth::Tree,
+            (_, true) => Depth::Contents,
+            _ => Depth::Presence,
+        };
         let checks = regions.iter().map(|region| async move {
             let client = Client::from_file(file, Some(&region.name), options.timeout).await;
             let findings = async { tidewater_check::check(&client?, depth).await };

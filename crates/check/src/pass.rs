@@ -1,0 +1,118 @@
+//! One reading of every row, and of the blocks that they lead to.
+
+use std::collections::BTreeSet;
+use std::sync::{Mutex, MutexGuard};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_client::{Client, Result};
+use tidewater_protocol::inspect::Row;
+use tidewater_protocol::read::Found;
+use tidewater_protocol::{Entry, FileId, GroupId, Time, node};
+
+use crate::blocks::Visitor;
+use crate::rows::{Page, Pages};
+use crate::sieve::{Sieve, Suspects};
+use crate::tree::Tree;
+use crate::{Depth, Findings, Problem};
+
+const GROUPS_AT_ONCE: usize = 16;
+
+/// No more blocks are visited once so many are wrong. A dead node has one of nearly every file.
+const MAX_DAMAGED_BLOCKS: usize = 100_000;
+
+struct Pass<'a> {
+    client: &'a Client,
+    time: Time,
+    visitor: Visitor<'a>,
+    /// What the first pass suspected, if this is the second.
+    suspects: Option<&'a Suspects>,
+    seen: Mutex<Seen>,
+}
+
+struct Seen {
+    tree: Tree,
+    sieve: Sieve,
+    blocks: u64,
+    damage: BTreeSet<Problem>,
+}
+
+/// Without `suspects`, sieves every file. With them, looks closely at those alone.
+pub async fn run(
+    client: &Client,
+    depth: Depth,
+    suspects: Option<&Suspects>,
+) -> Result<(Findings, Suspects)> {
+    let instant = node::Instant { seen: client.seen() };
+    let time = client.call_replica(GroupId::Coordinator, &instant).await?;
+    let (tree, sieve) = (Tree::at(time), Sieve::at(time));
+    let seen = Mutex::new(Seen { tree, sieve, blocks: 0, damage: BTreeSet::new() });
+    let pass = Pass { client, time, visitor: Visitor::new(client, depth), suspects, seen };
+    let groups = client.map().shards.groups().filter(|&group| group != GroupId::Registry);
+    let reads = stream::iter(groups).map(|group| pass.read(group));
+    reads.buffer_unordered(GROUPS_AT_ONCE).try_collect::<()>().await?;
+    Ok(pass.seen.into_inner().expect("a panic ends the check").conclude())
+}
+
+impl Pass<'_> {
+    fn seen(&self) -> MutexGuard<'_, Seen> {
+        self.seen.lock().expect("a panic ends the check")
+    }
+
+    async fn read(&self, group: GroupId) -> Result<()> {
+        let mut pages = Pages::of(self.client, group, self.time);
+        loop {
+            match (pages.next().await?, group) {
+                (Page::Rows(rows), _) => self.take(rows).await?,
+                (Page::Stranded, GroupId::Shard(shard)) => {
+                    self.seen().tree.stranded.push(shard);
+                    return Ok(());
+                }
+                (Page::Stranded | Page::End, _) => return Ok(()),
+            }
+        }
+    }
+
+    async fn take(&self, rows: Vec<Row>) -> Result<()> {
+        let is_suspect =
+            |row: &Row| self.suspects.zip(file_of(row)).is_some_and(|(all, it)| all.contains(&it));
+        if self.seen().damage.len() < MAX_DAMAGED_BLOCKS {
+            let wanted = rows.iter().filter(|row| self.suspects.is_none() || is_suspect(row));
+            let (blocks, damage) = self.visitor.visit(wanted.collect()).await?;
+            let mut seen = self.seen();
+            seen.blocks += blocks;
+            seen.damage.extend(damage);
+        }
+        let mut seen = self.seen();
+        for row in rows {
+            if self.suspects.is_none() {
+                seen.sieve.add(&row);
+            }
+            seen.tree.add(is_suspect(&row), row);
+        }
+        Ok(())
+    }
+}
+
+fn file_of(row: &Row) -> Option<FileId> {
+    match row {
+        Row::Entry { found: Found { entry: Entry::File(file), .. }, .. } => Some(file.id),
+        Row::Record { file, .. } | Row::Unrelayed(file) => Some(*file),
+        _ => None,
+    }
+}
+
+impl Seen {
+    fn conclude(mut self) -> (Findings, Suspects) {
+        let mut files = self.sieve.suspects();
+        files.extend(self.damage.iter().filter_map(|problem| match problem {
+            Problem::Span { file, .. } => Some(*file),
+            _ => None,
+        }));
+        if self.damage.len() >= MAX_DAMAGED_BLOCKS {
+            self.damage.insert(Problem::TooMany);
+        }
+        let mut findings = Findings { blocks: self.blocks, ..self.tree.findings() };
+        findings.problems.append(&mut self.damage);
+        (findings, files)
+    }
+}
