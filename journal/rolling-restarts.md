@@ -17,8 +17,16 @@ life, so the command wants every node to have answered for a heartbeat before it
 
 ## What was measured
 
-`rolling_restart` among the end-to-end tests restarts all 21 nodes of three regions (three metadata and four storage nodes each, 16
-shards) under `main.toml` at 3,000 calls a second, with every answer checked. It is a debug build, and the machine had a load
-average of about 80 on 32 cores, so the waits say little about a quiet one.
+Every node of three regions was restarted in turn under `main.toml`, at a fixed rate and with every answer checked. These are
+debug builds, on a machine with a load average of 70 to 100 on 32 cores, and each is one run.
 
-In the first run no call failed, and the longest wait was 1,349 ms.
+| Cluster | Calls a second | Took | Failed or wrong | Longest wait |
+|---|---|---|---|---|
+| 21 nodes, 16 shards: the test `rolling_restart` | 3,000 | 21 s | 0 | 1,349 ms |
+| 33 nodes, 256 shards: the default dev cluster | 5,000 | 33 s | 0 | 624 ms |
+
+In the second run the longest waits were of writes from the farthest region, while its own metadata nodes were restarted. In the
+primary the longest was 133 ms, and no read anywhere took over 131 ms. After the last restart, each second's longest wait was still
+170 to 360 ms. Handing over a third of 258 groups took 23 to 71 ms. We did not find out what the 1,349 ms were spent on.
+
+Nothing in the servers had to change for this.

@@ -76,7 +76,15 @@ fn restarting_every_node_of_three_regions_fails_no_call() {
 fn a_node_that_is_stopped_has_handed_over_and_holds_up_the_next() {
     let cluster = Cluster::up("--regions 1 --meta-nodes 3 --storage-nodes 3 --disks 1 --shards 8");
     cluster.ok("admin wait-healthy --timeout 2m");
+    let client = cluster.client("east");
+    let leads_any = || {
+        let status = cluster.block_on(client.status()).unwrap();
+        let mut leaders = status.map.shards.groups().filter_map(|group| status.leader(group));
+        leaders.any(|leader| status.map.nodes[&leader].name == "east-meta-1")
+    };
+    eventually("it leads something", leads_any);
     stop(&cluster, "east-meta-1");
+    assert!(!leads_any(), "the others have yet to elect a successor");
     let log = std::fs::read_to_string(cluster.dev.log_file("east-meta-1")).unwrap();
     assert!(log.contains("leads nothing any more"), "{log}");
     cluster.fails("admin wait-healthy --timeout 3s", 75, "east-meta-1 does not answer");

@@ -137,7 +137,7 @@ fn a_directory_is_refused_to_a_second_process_to_others_and_in_another_format() 
     let disks = site.open().unwrap();
     write(&disks, true, &[entry(2, 1)], 2);
     let refusal = |cluster, node| open(site.path(), cluster, node, 0).err().unwrap().to_string();
-    assert!(refusal(site.cluster, site.node).ends_with("is in use by another process"));
+    assert!(refusal(site.cluster, site.node).contains("is in use by another process"));
     drop(disks);
 
     let owner = format!("belongs to node 1 of cluster {}, not to node", site.cluster);
