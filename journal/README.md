@@ -63,6 +63,7 @@ the code as it was then, and most come from a busy machine.
 - [fault-runner](fault-runner.md): checking the promises on real processes
 - [bugs-on-real-processes](bugs-on-real-processes.md): what the fault runner has found
 - [fuzzing](fuzzing.md): hostile bytes from clients, peers and disks
+- [console](console.md): a verdict in place of graphs, a token in place of a login, and hostile names
 - [counting-calls](counting-calls.md): metrics that cost a call next to nothing
 - [online-check](online-check.md): finding damage in a cluster while it changes
 - [dev-cluster](dev-cluster.md): three regions on one machine

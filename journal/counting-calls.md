@@ -15,6 +15,18 @@ see is the time that a call spent in the socket, which is where a node that is s
 
 Writes by shard cost nothing: they are the index of the shard's log. Reads by shard are a plain store to the thread's own array.
 
+## What it costs
+
+One `perf record` of three voters at 170,000 lookups a second, on a machine that was busy with other work (23,000 samples):
+
+| | Share of the servers' time |
+|---|---|
+| the tallies | 0.31% |
+| reads by shard | 0.44% |
+| every reading of the clock, those that were there before too | 0.56% |
+
+That leaves out what was inlined into the session: a longer ticket, and one push. There was no run without counting to compare with.
+
 ## The monitor is a client
 
 `/metrics` could have read the node's memory. It makes calls to the node instead, over TLS, with the node's own credential.

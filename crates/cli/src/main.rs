@@ -7,6 +7,7 @@ mod admin;
 mod bench;
 mod change;
 mod check;
+mod console;
 mod demo;
 mod deploy;
 mod dev;
@@ -76,6 +77,7 @@ enum Command {
     Mount(mount::Mount),
     Sync(status::Sync),
     Status(status::Status),
+    Console(console::Console),
     Bench(bench::Bench),
     Demo(demo::Demo),
     Check(check::Check),
@@ -106,6 +108,7 @@ impl Command {
             Command::Mount(command) => command.run(options),
             Command::Sync(command) => block_on(command.run(options)),
             Command::Status(command) => block_on(command.run(options)),
+            Command::Console(command) => block_on(command.run(options)),
             Command::Bench(command) => block_on(command.run(options)),
             Command::Demo(command) => block_on(command.run()),
             Command::Check(command) => block_on(command.run(options)),

@@ -30,7 +30,7 @@ type Monitoring = Result<Option<Task>>;
 /// Run a metadata or storage node in the foreground, until SIGTERM
 #[derive(clap::Args)]
 #[command(
-    after_help = "Example:\n  TIDEWATER_LOG=debug tidewater node deploy/nodes/east-meta-1.toml"
+    after_help = "Example:\n  TIDEWATER_LOG=debug TIDEWATER_LOG_FORMAT=json tidewater node deploy/nodes/east-meta-1.toml"
 )]
 pub struct Node {
     /// The node's configuration, as written by `init`

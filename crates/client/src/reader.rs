@@ -61,7 +61,8 @@ impl Client {
         Ok(Reader { file, opened, body, position: 0 })
     }
 
-    async fn layout(&self, file: FileId, seen: Time) -> Result<Layout> {
+    /// The layout of a file that was found at the time `seen`, from its record.
+    pub async fn layout(&self, file: FileId, seen: Time) -> Result<Layout> {
         let layout = self.call_replica(file.home().into(), &GetLayout { file, seen }).await?;
         layout.map_err(|no| Error::No(no, seen))
     }

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_protocol::read::{FileStat, ListRemoved, Listed};
+use tidewater_protocol::read::{FileStat, ListRemoved, Listed, RemovedPage};
 use tidewater_protocol::write::{Change, Op, Removed};
 use tidewater_protocol::{Access, DirId, Name, No, Resolved, Time, Timed};
 
 use crate::path::Path;
+use crate::retry::Purpose;
 use crate::walk::Walk;
 use crate::{AsPath, Client, Error, Result};
 
@@ -37,6 +38,19 @@ impl Client {
         let Listed::Directory(old) = restored.value else { return Ok(restored) };
         let Timed { time, value: new } = self.restore_dir(path.parts(), old, restored.time).await?;
         Ok(Timed { time, value: Listed::Directory(new) })
+    }
+
+    /// One page of what was removed from or replaced in `dir` and is still kept, the oldest first.
+    /// `from` is the `next` of the page before.
+    pub async fn list_removed(
+        &self,
+        dir: DirId,
+        from: Option<(Time, Name)>,
+    ) -> Result<RemovedPage> {
+        let path = Path::new(dir)?;
+        let walk = Walk::new(self, &path, Purpose::Read);
+        let call = ListRemoved { scope: walk.scope(Resolved::handle(dir)), from };
+        Ok(walk.ask(&call.scope, &call).await?.value)
     }
 
     async fn restore_dir(

@@ -75,10 +75,11 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Each bound that Tidewater sets on a wait is among these.
-    pub const BOUNDS_US: [u64; 15] = [
-        100, 200, 500, 1_000, 2_000, 5_000, 10_000, 20_000, 50_000, 100_000, 200_000, 500_000,
-        1_000_000, 2_000_000, 5_000_000,
+    /// Each bound that Tidewater sets on a wait is among these. They are closest where the
+    /// round trips between regions lie.
+    pub const BOUNDS_US: [u64; 18] = [
+        100, 200, 500, 1_000, 2_000, 5_000, 10_000, 20_000, 50_000, 75_000, 100_000, 150_000,
+        200_000, 300_000, 500_000, 1_000_000, 2_000_000, 5_000_000,
     ];
 
     /// Counts a call that waited so long.

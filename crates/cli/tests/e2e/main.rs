@@ -4,6 +4,7 @@ mod admin;
 mod bench;
 mod check;
 mod commands;
+mod console;
 mod contents;
 mod demo;
 mod deployment;

@@ -121,6 +121,9 @@ fn the_rules_name_only_real_metrics_and_fire_on_real_faults() {
         sum(&cluster, "healthy", "") == 9.0 && (1..=3).all(knows)
     });
     assert_alerts(&cluster, &["CredentialExpiring", "SetNearMajority", "VolumesEndangered"]);
+    assert_eq!(sum(&cluster, "volumes_unreadable", ""), 0.0);
+    cluster.kill("west-storage-3");
+    eventually("too many are lost", || sum(&cluster, "volumes_unreadable", "west-meta-1") > 0.0);
 }
 
 #[test]
@@ -164,6 +167,10 @@ fn a_voter_without_a_majority_is_not_healthy_and_logs_are_json_on_request() {
     let health = || get(&cluster, "east-meta-1", "/health").unwrap();
     eventually("it is healthy", || health() == (200, "ok\n".into()));
     assert_eq!(get(&cluster, "east-meta-1", "/other").unwrap().0, 404);
+    let address = cluster.node("east-meta-1").http.unwrap();
+    let idlers = [(); 150].map(|()| TcpStream::connect(&address).unwrap());
+    assert!(get(&cluster, "east-meta-1", "/health").is_some(), "idlers are turned out");
+    drop(idlers);
     cluster.kill("east-meta-2");
     cluster.kill("east-meta-3");
     eventually("it says why", || health() == (503, "10 groups have no leader\n".into()));

@@ -1,0 +1,174 @@
+// The file browser. A name comes as `text`, which is only shown, and `key`, which only goes into addresses.
+
+import { bytes, el, figure, heading, moment, table } from "./draw.js";
+
+const BLOCK_STATES = { present: "good", missing: "warn", damaged: "down", silent: "silent" };
+
+/** An address in the browser, as `main.js` reads them. What is null is left out. */
+function address(view, path, further) {
+  const query = Object.entries({ path: `/${path.map((name) => name.key).join("/")}`, ...further });
+  return {
+    href: `#${view}?${query
+      .filter(([, value]) => value != null)
+      .map((pair) => pair.join("="))
+      .join("&")}`,
+  };
+}
+
+/** The time that is being looked at, if it is not the present. The server has checked it. */
+const timeIn = (query) => query.match(/(?:^|&)at=(\d+)/)?.[1];
+
+function top(view, path, at) {
+  const crumb = (name, index) => {
+    const isLast = index === path.length - 1;
+    return [
+      el("span.dim", "/"),
+      el("a.name", address(isLast ? view : "directory", path.slice(0, index + 1), { at }), name.text),
+    ];
+  };
+  return el(
+    "div.crumbs",
+    el("a", address("directory", [], { at }), "root"),
+    path.map(crumb),
+    at &&
+      el(
+        "span.past",
+        `as it was at ${moment(at)} `,
+        el("a", address("directory", view === "file" ? path.slice(0, -1) : path), "Back to now"),
+      ),
+  );
+}
+
+function link(path, { name, kind }, at) {
+  const view = kind === "directory" ? "directory" : "file";
+  return el(`a.name.${kind}`, address(view, [...path, name], { at }), name.text);
+}
+
+const size = (entry) => (entry.kind === "file" ? bytes(entry.size) : entry.kind);
+
+export function directory({ path, shard, time, entries, more, removed, more_removed }, query) {
+  const at = timeIn(query);
+  const row = (entry) => [
+    el("td", link(path, entry, at)),
+    el("td.number.dim", size(entry)),
+    el("td.number.dim", entry.time && moment(entry.time)),
+  ];
+  return [
+    top("directory", path, at),
+    el(
+      "section.card",
+      { id: "entries" },
+      heading(
+        `${entries.length}${more ? "+" : ""} ${entries.length === 1 ? "entry" : "entries"}`,
+        `on shard ${shard}`,
+      ),
+      entries.length > 0 &&
+        table([el("th", "Name"), el("th.number", "Size"), el("th.number", "Changed")], entries.map(row)),
+      more &&
+        el("a.next", address("directory", path, { at: time, after: entries.at(-1).name.key }), "Next page"),
+    ),
+    history(path, entries, removed, more_removed),
+  ];
+}
+
+const EVENTS_SHOWN = 200;
+
+function history(path, entries, removed, isCutShort) {
+  // What was removed is looked at just before that, and what was saved just after.
+  const events = [
+    ...entries
+      .filter((entry) => entry.time)
+      .map((entry) => ({ entry, isGone: false, at: BigInt(entry.time) })),
+    ...removed.map((entry) => ({ entry, isGone: true, at: BigInt(entry.time) - 1n })),
+  ];
+  events.sort((a, b) => Number(b.at - a.at));
+  const replacements = new Set(entries.map((entry) => `${entry.name.key} ${entry.time}`));
+  const what = ({ entry, isGone }) =>
+    !isGone
+      ? "saved or changed"
+      : replacements.has(`${entry.name.key} ${entry.time}`)
+        ? "replaced"
+        : "removed or replaced";
+  const item = (event) =>
+    el(
+      event.isGone ? "li.warn" : "li.good",
+      el("div", link(path, event.entry, event.isGone ? event.at : null), " ", el("span.dim", what(event))),
+      el(
+        "a.dim",
+        { ...address("directory", path, { at: event.at }), title: "Show the directory as it was then" },
+        moment(event.entry.time),
+      ),
+    );
+  return el(
+    "section.card",
+    { id: "history" },
+    heading("History", "A time leads to the directory as it was then."),
+    isCutShort && el("p.warn", "There are too many removals to read. The latest are missing here."),
+    events.length
+      ? el("ol", events.slice(0, EVENTS_SHOWN).map(item))
+      : el("p.dim", "No file has been saved here, and nothing that was removed is still kept."),
+  );
+}
+
+export function file(file, query) {
+  const at = timeIn(query);
+  const inline =
+    file.target == null
+      ? "It is so small that it lives in its entry, on the replicas of its directory's shard."
+      : ["It leads to ", el("span.name", file.target)];
+  return [
+    top("file", file.path, at),
+    el(
+      "section.card",
+      el(
+        "div.figures",
+        figure("Size", bytes(file.size)),
+        figure("Kind", file.kind),
+        figure("Mode", file.mode),
+        figure("Owner", file.owner),
+        figure("Changed", moment(file.changed)),
+        file.spans && figure("Written in", file.spans.origin),
+      ),
+    ),
+    el("section.card", { id: "spans" }, file.spans ? spans(file.path, file.spans, at) : el("p", inline)),
+  ];
+}
+
+function spans(path, { regions, count, page }, at) {
+  const row = (span) => [
+    el("td", el("b", `${span.number}`), el("div.dim", `${bytes(span.size)} at ${bytes(span.offset)}`)),
+    el(
+      "td",
+      `${span.volume}`,
+      el("div.dim", span.data_blocks === 1 ? "copies" : `any ${span.data_blocks} blocks`),
+    ),
+    span.sites.map((blocks, index) =>
+      el(
+        "td",
+        el(
+          "div.blocks",
+          blocks.length ? blocks.map((it) => block(it, regions[index])) : el("span.dim", "no disks yet"),
+        ),
+      ),
+    ),
+  ];
+  const next = page.length ? page.at(-1).number + 1 : count;
+  return [
+    heading(
+      `${count} ${count === 1 ? "span" : "spans"}`,
+      "Each disk has just been asked for its block: ",
+      Object.entries(BLOCK_STATES).map(([state, level]) => el(`span.chip.${level}`, state)),
+    ),
+    table([el("th", "Span"), el("th", "Volume"), regions.map((name) => el("th", name))], page.map(row)),
+    next < count && el("a.next", address("file", path, { at, from: next }), "Next spans"),
+  ];
+}
+
+function block({ node, disk, state }, region) {
+  const name = node ?? "a node that has left";
+  return el(
+    `span.chip.block.${BLOCK_STATES[state]}`,
+    { title: `${name}, disk ${disk}: ${state}` },
+    name.replace(`${region}-`, ""),
+  );
+}

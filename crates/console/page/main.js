@@ -1,0 +1,69 @@
+// The token, the address, and asking the server for what the address names.
+
+import { el, patch } from "./draw.js";
+import { directory, file } from "./files.js";
+import { overview } from "./overview.js";
+
+const POLL_MS = 1000;
+const PATIENCE_MS = 15_000;
+const VIEWS = new Map(Object.entries({ overview, directory, file }));
+
+const byId = (id) => document.getElementById(id);
+const main = document.querySelector("main");
+
+/** Rises with each request, so that a late answer cannot replace a later page. */
+let latest = 0;
+
+/** The address is `#view?query`, and the server is asked for `api/view?query`. */
+async function show() {
+  const turn = ++latest;
+  const [name, query = ""] = location.hash.slice(1).split("?");
+  const view = VIEWS.has(name) ? name : "overview";
+  byId("overview-tab").classList.toggle("current", view === "overview");
+  byId("files-tab").classList.toggle("current", view !== "overview");
+
+  const { status, text } = await ask(`api/${view}?${query}`);
+  if (turn !== latest) return;
+  byId("sign-in").hidden = status !== 401;
+  byId("trouble").hidden = status === 200 || (status === 401 && !sessionStorage.token);
+  byId("trouble").textContent =
+    view === "overview" && status !== 401 ? `The cluster cannot be seen: ${text}` : text;
+  if (status === 200) {
+    patch(main, el(`main.${view}`, VIEWS.get(view)(JSON.parse(text), query)));
+  } else if (view === "overview" && status !== 401 && main.classList.contains(view)) {
+    main.classList.add("stale");
+    document.title = "No answer · Tidewater";
+  } else {
+    patch(main, el("main"));
+  }
+  if (view === "overview" && status !== 401)
+    setTimeout(() => turn === latest && !document.hidden && show(), POLL_MS);
+}
+
+async function ask(address) {
+  try {
+    const headers = { Authorization: `Bearer ${sessionStorage.token ?? ""}` };
+    const response = await fetch(address, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+    return { status: response.status, text: await response.text() };
+  } catch {
+    return { status: 0, text: "the console does not answer" };
+  }
+}
+
+/** A token in the address is kept for this tab, and taken out of the address and of the history. */
+function navigate() {
+  if (location.hash.startsWith("#token=")) {
+    sessionStorage.token = location.hash.slice("#token=".length);
+    history.replaceState(null, "", location.pathname);
+  }
+  show();
+}
+
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.token = byId("token").value.trim();
+  show();
+});
+addEventListener("hashchange", navigate);
+document.addEventListener("visibilitychange", () => document.hidden || show());
+navigate();

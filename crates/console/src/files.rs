@@ -1,0 +1,96 @@
+//! A directory, and what has been removed from it.
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+use tidewater_client::{Client, DirId, Kind, Listed, Name, Result, Time};
+
+use crate::names::Label;
+
+/// How many of the latest removals are shown, and how many pages are read to find them.
+const MAX_REMOVALS: usize = 200;
+const MAX_HISTORY_PAGES: usize = 32;
+
+#[derive(Serialize)]
+pub struct Directory {
+    path: Vec<Label>,
+    shard: u16,
+    time: Moment,
+    entries: Vec<Entry>,
+    /// Whether entries follow these.
+    more: bool,
+    /// The latest first.
+    removed: VecDeque<Entry>,
+    /// Whether later removals than these were left unread.
+    more_removed: bool,
+}
+
+#[derive(Serialize)]
+struct Entry {
+    name: Label,
+    kind: &'static str,
+    size: Option<u64>,
+    /// When it came here or last changed, or else when it was removed.
+    time: Option<Moment>,
+}
+
+/// Nanoseconds, as text: a script's numbers have too few digits.
+#[derive(Serialize)]
+pub struct Moment(String);
+
+impl From<Time> for Moment {
+    fn from(time: Time) -> Moment {
+        Moment(time.0.to_string())
+    }
+}
+
+pub async fn directory(client: &Client, path: &[u8], after: Option<Name>) -> Result<Directory> {
+    let listing = client.list_page(path, after).await?;
+    let (removed, more_removed) = removals(&client.at(listing.time), listing.dir).await?;
+    Ok(Directory {
+        path: Label::along(path),
+        shard: client.map().shards.of(listing.dir).0,
+        time: listing.time.into(),
+        entries: listing.entries.iter().map(|(name, listed)| Entry::new(name, listed)).collect(),
+        more: listing.more,
+        removed,
+        more_removed,
+    })
+}
+
+async fn removals(client: &Client, dir: DirId) -> Result<(VecDeque<Entry>, bool)> {
+    let (mut latest, mut from) = (VecDeque::new(), None);
+    for _ in 0..MAX_HISTORY_PAGES {
+        let page = client.list_removed(dir, from).await?;
+        for (time, name, listed) in page.entries {
+            latest.push_front(Entry { time: Some(time.into()), ..Entry::new(&name, &listed) });
+        }
+        latest.truncate(MAX_REMOVALS);
+        from = page.next;
+        if from.is_none() {
+            break;
+        }
+    }
+    Ok((latest, from.is_some()))
+}
+
+impl Entry {
+    fn new(name: &Name, listed: &Listed) -> Entry {
+        let file = if let Listed::File(file) = listed { Some(file) } else { None };
+        Entry {
+            name: Label::new(name.as_bytes()),
+            kind: kind_name(file.map_or(Kind::Directory, |file| file.kind)),
+            size: file.map(|file| file.size),
+            time: file.map(|file| file.ctime.into()),
+        }
+    }
+}
+
+pub fn kind_name(kind: Kind) -> &'static str {
+    match kind {
+        Kind::Directory => "directory",
+        Kind::File => "file",
+        Kind::Symlink => "link",
+        Kind::Special(_) => "special",
+    }
+}

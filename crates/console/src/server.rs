@@ -1,0 +1,121 @@
+//! Which address gives what, and to whom.
+
+use std::sync::Arc;
+
+use percent_encoding::percent_decode_str;
+use serde::Serialize;
+use subtle::ConstantTimeEq;
+use tidewater_client::{Client, Error, Name, No, Time};
+use tidewater_watch::http::{self, HeaderValue, Request, Response, StatusCode, respond, say};
+use tokio::net::TcpListener;
+
+use crate::overview::Overview;
+use crate::sample::Sampler;
+use crate::{files, spans};
+
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+/// The page holds nothing of the cluster, so it needs no token.
+const ASSETS: [(&str, &str, &str); 8] = [
+    ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
+    ("/console.css", "text/css; charset=utf-8", include_str!("../page/console.css")),
+    ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
+    ("/main.js", SCRIPT, include_str!("../page/main.js")),
+    ("/draw.js", SCRIPT, include_str!("../page/draw.js")),
+    ("/overview.js", SCRIPT, include_str!("../page/overview.js")),
+    ("/traffic.js", SCRIPT, include_str!("../page/traffic.js")),
+    ("/files.js", SCRIPT, include_str!("../page/files.js")),
+];
+
+/// The browser loads nothing from elsewhere, and refuses to make markup of any string.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+
+struct Console {
+    client: Client,
+    sampler: Sampler,
+    /// The whole of the `Authorization` header that is expected.
+    authorization: String,
+}
+
+/// Serves the console for ever, to those who have the token. `client` needs an admin's credential.
+///
+/// The token goes in a header and never in a cookie, so no other site can make a browser send it.
+pub async fn serve(listener: TcpListener, client: Client, token: &str) {
+    let (sampler, authorization) = (Sampler::new(client.clone()), format!("Bearer {token}"));
+    let console = Arc::new(Console { client, sampler, authorization });
+    http::serve(listener, console, Console::answer).await;
+}
+
+impl Console {
+    async fn answer(self: Arc<Self>, request: Request) -> Response {
+        let mut response = match ASSETS.iter().find(|(path, ..)| *path == request.uri.path()) {
+            Some(&(_, media_type, text)) => respond(StatusCode::OK, media_type, text),
+            None if self.admits(&request) => self.query(&request).await.unwrap_or_else(refuse),
+            None => say(StatusCode::UNAUTHORIZED, "the token is missing or wrong"),
+        };
+        response.headers_mut().insert("content-security-policy", HeaderValue::from_static(POLICY));
+        response
+    }
+
+    fn admits(&self, request: &Request) -> bool {
+        let shown = request.headers.get("authorization");
+        shown.is_some_and(|shown| shown.as_bytes().ct_eq(self.authorization.as_bytes()).into())
+    }
+
+    async fn query(&self, request: &Request) -> Result<Response, Error> {
+        let query = Query(request.uri.query().unwrap_or_default());
+        let path = query.bytes("path").unwrap_or_else(|| b"/".into());
+        let at = query.number("at")?.map(|time| self.client.at(Time(time)));
+        let client = at.as_ref().unwrap_or(&self.client);
+        Ok(match request.uri.path() {
+            "/api/overview" => json(&Overview::new(&self.sampler.window().await?)),
+            "/api/directory" => {
+                let after = query.bytes("after").map(Name::new).transpose().map_err(always)?;
+                json(&files::directory(client, &path, after).await?)
+            }
+            "/api/file" => {
+                let from = query.number("from")?.unwrap_or(0);
+                json(&spans::file(client, &path, from as usize).await?)
+            }
+            _ => say(StatusCode::NOT_FOUND, "there is no such page"),
+        })
+    }
+}
+
+/// The part of an address after the `?`. Its values are bytes, since names need not be text.
+struct Query<'a>(&'a str);
+
+impl Query<'_> {
+    fn get(&self, key: &str) -> Option<&str> {
+        self.0.split('&').find_map(|pair| pair.strip_prefix(key)?.strip_prefix('='))
+    }
+
+    fn bytes(&self, key: &str) -> Option<Vec<u8>> {
+        Some(percent_decode_str(self.get(key)?).collect())
+    }
+
+    fn number(&self, key: &str) -> Result<Option<u64>, Error> {
+        self.get(key).map(str::parse).transpose().map_err(|_| always(No::Invalid))
+    }
+}
+
+fn always(no: No) -> Error {
+    Error::No(no, Time::ZERO)
+}
+
+fn json(value: &impl Serialize) -> Response {
+    let text = serde_json::to_vec(value).expect("every key is a string");
+    respond(StatusCode::OK, "application/json", text)
+}
+
+fn refuse(error: Error) -> Response {
+    let status = match error {
+        Error::No(No::NotFound, _) => StatusCode::NOT_FOUND,
+        Error::No(..) => StatusCode::BAD_REQUEST,
+        Error::Forbidden => StatusCode::FORBIDDEN,
+        _ => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    say(status, error)
+}
