@@ -74,3 +74,17 @@ Before followers gathered, a quiet machine did 100,000 creates a second with 14.
 So the limit is now CPU time. On the busy machine a create cost each replica about 24 µs: 6.6 in the machine, 4.3 to flush, 4.8 in the
 driver, 4.6 in the network, 1 or 2 in the log, and the rest in waking threads. Log writes could be spaced a millisecond apart to save
 wake-ups, but a lone caller would pay for that, so it was not built.
+
+## A fault in the middle of an entry
+
+Found by reading. When a read of the store failed, a batch let go of its group with half an entry written. Readers could see that. The
+driver could also flush it, under the checkpoint of the entry before, until it heard of the fault. The replay then met its own first half:
+a settle found no intent and skipped its effects, and the replica differed from the others without a word. No test could see it, since
+the tests' driver heard of a fault at once. It can now hear late, as the real one does.
+
+A batch now takes the contents out of their lock, and puts them back only when they are whole. Undoing the entry instead would need a copy of
+each machine's memory, and the node stops anyway.
+
+**Not mended:** the driver takes a group's lock to begin and end a flush, and to freeze a snapshot. So it waits, and its beats with it,
+for a batch that waits for a slow disk. Passing over a locked group would never flush a busy one. Locking inside the flush's job would do,
+but the simulator runs a job in one step, and would then never apply an entry during a flush. We have not measured the wait.

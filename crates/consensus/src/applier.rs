@@ -70,7 +70,10 @@ fn apply<M: Machine>(shared: &Shared<M>, items: &mut [Item<M>]) -> Result<Progre
     let (group, mut notices) = (items[0].group, Vec::new());
     let shown = shared.group(group).expect("it has a replica");
     let mut guard = shown.contents.write();
-    let Contents { machine, state, applied } = guard.as_mut().expect("it is not blank");
+    // A fault can leave half an entry in the contents, and the driver hears of it only later. So they
+    // are put back only when whole, and otherwise nothing is left to read, to send or to flush.
+    let mut contents = guard.take().expect("it is not blank");
+    let Contents { machine, state, applied } = &mut contents;
     let dirty_before = state.dirty_bytes();
     for Item { entry: Entry { index, term, data }, outcome, .. } in items {
         match (!data.is_empty()).then(|| layout::decode(data)).transpose()? {
@@ -99,6 +102,7 @@ fn apply<M: Machine>(shared: &Shared<M>, items: &mut [Item<M>]) -> Result<Progre
     assert!(standing.stance.covers(position.index), "{group} has applied more than it has shown");
     standing.follow(applied);
     drop(standing);
+    *guard = Some(contents);
     drop(guard);
     shown.raise_time(time);
     Ok(Progress { group, position, time, dirty_bytes, notices })

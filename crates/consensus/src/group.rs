@@ -83,7 +83,8 @@ pub struct Contents<M> {
 
 /// Written by the driver and by the batch that has the group, and read by any thread.
 pub struct Group<M> {
-    /// Nothing while the replica is blank: before its first snapshot, and after its removal.
+    /// Nothing while the replica is blank: before its first snapshot, and after its removal. Also
+    /// nothing once an entry has met a fault.
     pub contents: RwLock<Option<Contents<M>>>,
     /// The time through which the contents are sealed. It falls only when they are replaced.
     pub sealed_ns: AtomicU64,

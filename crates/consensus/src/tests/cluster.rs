@@ -93,6 +93,8 @@ pub struct Server {
     /// Added to each envelope to or from it, and to each job.
     pub distance_ms: u64,
     pub disk_delay_ms: u64,
+    /// Added to the time until the node hears what a batch did.
+    pub batch_delay_ms: u64,
     /// Holds back the writes to its log, and no other job.
     pub is_log_stuck: bool,
     /// What stopped its last process.
@@ -109,7 +111,7 @@ pub struct Process {
     jobs: Vec<(u64, Job)>,
     /// Batches that will run in the next turn, and those that have run, with when the node will hear.
     batches: Vec<Batch<Ledger>>,
-    applied: Vec<(u64, Vec<Progress>)>,
+    applied: Vec<(u64, Result<Vec<Progress>, Fault>)>,
     next_pulse_ms: u64,
 }
 
@@ -252,10 +254,10 @@ impl Server {
         }
         for batch in batches.drain(..) {
             // A flush or a snapshot may find the state ahead of its replica.
-            applied.push((now_ms + now_ms % 5, batch.run()?));
+            applied.push((now_ms + now_ms % 5 + self.batch_delay_ms, batch.run()));
         }
         for (_, progress) in applied.extract_if(.., |(due_ms, _)| *due_ms <= now_ms) {
-            node.handle_applied(progress)?;
+            node.handle_applied(progress?)?;
         }
         for Parcel { from, content, .. } in inbox.drain(..) {
             let Content::Envelope(envelope) = content else { unreachable!("taken to confirm") };

@@ -27,6 +27,8 @@ type Line = (Bytes, Time);
 /// Numbers its commands, and keeps each under its number.
 pub struct Ledger {
     pub count: usize,
+    /// Whether its next entry meets a fault after it has written.
+    pub is_doomed: bool,
     group: GroupId,
     witness: Witness,
 }
@@ -39,7 +41,7 @@ impl Witness {
             let held = lines(state)?;
             let applied = witness.lines(group);
             assert!(applied.starts_with(&held), "{group} holds {held:?}, but applied {applied:?}");
-            Ok(Ledger { count: held.len(), group, witness: witness.clone() })
+            Ok(Ledger { count: held.len(), is_doomed: false, group, witness: witness.clone() })
         })
     }
 
@@ -83,6 +85,9 @@ impl Machine for Ledger {
         }
         assert_eq!(applied[self.count], line, "{} forked at line {}", self.group, self.count);
         state.write(&self.count.to_be_bytes(), Write::Put(line.0));
+        if self.is_doomed {
+            return Err(Fault("the store cannot be read".into()));
+        }
         self.count += 1;
         Ok(self.count)
     }

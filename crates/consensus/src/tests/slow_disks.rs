@@ -1,6 +1,8 @@
-//! One disk that is slower than the others.
+//! One disk that is slower than the others, or that fails.
 
-use super::cluster::Cluster;
+use tidewater_protocol::Failure;
+
+use super::cluster::{Cluster, TINY, placement};
 use super::script::FIRST;
 
 /// Less than it takes for a node to hand its groups over.
@@ -34,4 +36,27 @@ fn a_state_that_was_flushed_ahead_of_its_log_is_kept_and_its_voter_still_counts(
     assert_eq!(cluster.held(slow, FIRST).unwrap(), ["a"]);
     cluster.write("b");
     cluster.expect(slow, &["a", "b"]);
+}
+
+#[test]
+fn half_an_entry_is_neither_flushed_nor_shown_before_the_node_hears_of_the_fault() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 1, TINY);
+    let [_, failing, _] = cluster.cast();
+    // The second line comes too soon after the first to be flushed, so a flush will be due.
+    for lines in [&["a"][..], &["a", "b"]] {
+        cluster.write(lines[lines.len() - 1]);
+        cluster.expect(failing, lines);
+        cluster.run(20);
+    }
+    let shared = cluster.process(failing).shared.clone();
+    let shown = shared.group(FIRST).unwrap();
+    shown.contents.write().as_mut().unwrap().machine.is_doomed = true;
+    cluster.server(failing).batch_delay_ms = SLOW_MS;
+    cluster.write("c");
+    cluster.wait(|cluster| cluster.server(failing).fault.is_some());
+
+    cluster.server(failing).batch_delay_ms = 0;
+    cluster.start(failing);
+    cluster.expect(failing, &["a", "b", "c"]);
+    assert_eq!(shown.read(|ledger, _, _| ledger.count), Err(Failure::NotHere));
 }
