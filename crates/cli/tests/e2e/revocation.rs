@@ -134,3 +134,30 @@ fn a_stolen_node_credential_can_neither_call_nor_serve_once_it_is_revoked() {
     assert!(is_refused(&cluster, &to_impostor));
     cluster.ok("admin wait-healthy --timeout 2m");
 }
+
+#[test]
+fn a_stolen_admin_file_is_replaced_and_a_region_that_was_cut_off_hears_of_it_later() {
+    let cluster = Cluster::up("--regions 2 --meta-nodes 1 --storage-nodes 1 --disks 1 --shards 2");
+    let stolen = cluster.dev.cluster_file().unwrap();
+    let in_the_west = ["west-meta-1", "west-storage-1"]
+        .map(|name| peer(&cluster, &stolen, &cluster.node(name).address));
+    issue(&cluster, "admin", "new.toml");
+    fs::rename(cluster.local("new.toml"), cluster.local("tw/cluster.toml")).unwrap();
+
+    cluster.ok("dev cut tw west");
+    let revoke = format!("admin revoke {}", stolen.serial().unwrap());
+    cluster.fails(&format!("{revoke} --timeout 5s"), 75, "have not heard of it yet: west-meta-1");
+    assert!(!in_the_west.iter().any(|peer| is_refused(&cluster, peer)));
+
+    cluster.ok("dev heal tw");
+    assert_eq!(cluster.ok(&format!("{revoke} --timeout 2m")), "Revoked, on every node.\n");
+    assert!(in_the_west.iter().all(|peer| is_refused(&cluster, peer)));
+}
+
+#[test]
+fn a_voter_whose_machine_is_stolen_is_shut_out_while_it_runs() {
+    let cluster = Cluster::small();
+    cluster.ok("admin revoke --force tw/nodes/east-meta-1.toml --timeout 2m");
+    cluster.put("/after", "the other two go on");
+    cluster.fails("admin wait-healthy --timeout 3s", 75, "east-meta-1 does not answer");
+}
