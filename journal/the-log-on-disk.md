@@ -36,6 +36,16 @@ That a cheaper write would show. It *was* cheaper: in one run each on a busy mac
 on the disk. But one write serves all that has gathered, so a slower one only makes the batches larger, and the cores were full either way.
 The worse tail is probably the zeros, which were synced 8 MiB at a time. They are now synced a megabyte at a time, which has not been measured.
 
+## What a review found
+
+- **A damaged first frame hid its whole segment.** The newest segment was chosen by that frame's sequence, before any checksum. With the
+  sector zeroed, the segment passed for a spare and the log for one that had lost nothing. The test of damage had begun at the second frame.
+  Now the unused rest of every file is searched for a pair of frames of the newest sequence or a later one. A sequence that is found so is not
+  used again. A node with no sound frame at all also used to ignore the finding.
+- **Recovery did not sync the directory.** A process that was killed while it made a file could leave a name that was not durable, and the
+  next would write entries there. No test holds this in place, since the log uses real files and we cannot cut their power.
+- Nothing had torn a write over a segment's last use, or filled the disk under the log. Tests now do both.
+
 ## On a real disk
 
 Under `create` a voter made 350 to 480 synced writes a second with raft-engine, and the longest in a second took 8 to 51 ms.

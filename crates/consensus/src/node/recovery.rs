@@ -29,7 +29,7 @@ impl<M: Machine> Node<M> {
         let has_lost = match &old {
             Some(_) if lineage.is_some() => false,
             Some(old) => recovered.is_cut_short || is_rolled_back(old, disks),
-            None => !config.may_found || disks.high_water.get().is_some(),
+            None => recovered.is_cut_short || !config.may_found || disks.high_water.get().is_some(),
         };
         tracing::info!(log_is_whole = lineage.is_some(), has_lost, "recovering the replicas");
         let loss = if has_lost { boot } else { old.as_ref().map_or(0, |old| old.loss) };

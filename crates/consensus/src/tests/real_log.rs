@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::process::Command;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,11 +11,15 @@ use rand::{RngExt, SeedableRng};
 use tidewater_protocol::{GroupId, NodeId, ShardId};
 use tidewater_store::Ward;
 
+use super::cluster::{TINY, placement};
+use super::ledger::Witness;
 use super::real_disks::{Site, files_under};
-use super::script::seeds;
+use super::script::{FIRST, seeds};
+use crate::group::Shared;
 use crate::memory::MemoryDisks;
+use crate::node::Node;
 use crate::real::{FileLog, Ring};
-use crate::{Entry, GroupWrite, Log, LogWrite};
+use crate::{Config, Entry, GroupWrite, Log, LogWrite, is_damaged};
 
 const RING: Ring = Ring { segment_bytes: 600, segments: 8 };
 const GROUPS: u16 = 4;
@@ -94,6 +99,16 @@ impl Pair {
 
     fn files(&self) -> Vec<std::path::PathBuf> {
         files_under(&self.site.path().join("log"))
+    }
+
+    /// Writes at random. Returns the file that changed, with its bytes before and after.
+    fn watch_write(&mut self) -> (std::path::PathBuf, Vec<u8>, Vec<u8>) {
+        let read = |file| (fs::read(&file).unwrap(), file);
+        let old: Vec<_> = self.files().into_iter().map(read).collect();
+        self.write_at_random();
+        let (new, file) = self.files().into_iter().map(read).find(|it| !old.contains(it)).unwrap();
+        let old = old.into_iter().find(|(_, other)| *other == file).unwrap_or_default().0;
+        (file, old, new)
     }
 }
 
@@ -189,6 +204,106 @@ fn damage_that_whole_writes_follow_is_not_taken_for_a_torn_write() {
         fs::write(&pair.files()[0], bytes).unwrap();
         open(&pair.site).recover().unwrap().is_cut_short
     };
-    assert!((ends[0]..ends[3]).all(is_noticed));
+    assert!((0..ends[3]).all(is_noticed));
     assert!(!(ends[4]..ends[5]).any(is_noticed));
+}
+
+#[test]
+fn damage_to_the_first_frame_of_the_newest_segment_is_noticed_once() {
+    let zero: fn(&mut [u8]) = |bytes| bytes[..40].fill(0);
+    let lower_sequence: fn(&mut [u8]) = |bytes| bytes[11] = 1;
+    for harm in [zero, lower_sequence] {
+        let mut pair = Pair::new(0);
+        pair.run(12);
+        pair.real = open(&pair.site);
+        let (before, (newest, ..)) = (contents(&pair.real), pair.watch_write());
+        (0..2).for_each(|_| pair.write(ShardId(GROUPS).into(), true, 1, 1..2));
+        let mut bytes = fs::read(&newest).unwrap();
+        harm(&mut bytes);
+        fs::write(&newest, bytes).unwrap();
+
+        let log = open(&pair.site);
+        assert!(log.recover().unwrap().is_cut_short);
+        assert_eq!(contents(&log), before);
+        log.write(LogWrite { header: "again".into(), groups: Vec::new() }).unwrap();
+        assert!(!open(&pair.site).recover().unwrap().is_cut_short);
+    }
+}
+
+#[test]
+fn a_node_whose_only_segment_is_damaged_does_not_take_itself_for_new() {
+    let mut pair = Pair::new(0);
+    // Without an identity beside it, the log would be set aside unread.
+    drop(pair.site.open().unwrap());
+    (0..3).for_each(|_| pair.write(FIRST, true, 1, 1..2));
+    let mut bytes = fs::read(&pair.files()[0]).unwrap();
+    bytes[0] ^= 1;
+    fs::write(&pair.files()[0], bytes).unwrap();
+
+    let (node, founding) = (NodeId(1), [(FIRST, placement(1, &[1, 2, 3], &[]))].into());
+    let config =
+        Config { node, addresses: BTreeMap::new(), founding, may_found: true, limits: TINY };
+    let (disks, shared) = (pair.site.open().unwrap(), Arc::new(Shared::new()));
+    Node::recover(&config, &disks, 1, shared.clone(), Witness::default().loader()).unwrap();
+    assert!(shared.seats.borrow()[&FIRST].has_lost);
+}
+
+#[test]
+fn a_write_that_is_torn_over_a_segment_s_last_use_is_whole_or_absent_and_is_no_damage() {
+    /// In proportion to the segments.
+    const SECTOR_BYTES: usize = 32;
+    let (mut pair, mut reuses) = (Pair::new(0), 0);
+    pair.run(12);
+    for _ in 0..100 {
+        let (file, mut old, new) = pair.watch_write();
+        old.resize(new.len(), 0);
+        reuses += usize::from(old[..8] != [0; 8] && old[..8] != new[..8]);
+        let sectors = old.chunks(SECTOR_BYTES).zip(new.chunks(SECTOR_BYTES));
+        let torn = sectors.map(|(old, new)| if pair.rng.random() { old } else { new });
+        fs::write(&file, torn.collect::<Vec<_>>().concat()).unwrap();
+
+        let log = open(&pair.site);
+        assert!(pair.history.last_chunk::<2>().unwrap().contains(&contents(&log)));
+        assert!(!log.recover().unwrap().is_cut_short);
+        fs::write(&file, new).unwrap();
+        pair.tidy(None);
+    }
+    assert!(reuses >= 5, "only {reuses} writes began a segment that had been used");
+}
+
+/// A limit on the length of files stands for a full disk: part of a write goes in, and the rest is
+/// refused. It binds a whole process, so the test runs itself in another.
+#[test]
+fn a_disk_that_fills_under_the_log_loses_no_write_and_is_no_damage() {
+    const IS_LIMITED: &str = "CONSENSUS_FILES_ARE_LIMITED";
+    if std::env::var_os(IS_LIMITED).is_none() {
+        let mut shell = Command::new("sh");
+        shell
+            .args(["-c", "trap '' XFSZ; ulimit -f 4; exec \"$0\" a_disk_that_fills_under_the_log"]);
+        let run = shell.arg(std::env::current_exe().unwrap()).env(IS_LIMITED, "").output().unwrap();
+        let said = String::from_utf8_lossy(&run.stdout);
+        return assert!(said.contains("ok. 1 passed"), "{said}");
+    }
+    let (site, mut written) = (Site::new(NodeId(1)), Vec::new());
+    let open = || {
+        let (ward, lock) = (Ward::new(site.path().join("log")), File::open(site.path()).unwrap());
+        FileLog::open(ward, lock, Ring::default()).unwrap()
+    };
+    for round in 1..=3 {
+        let log = open();
+        let write = |index| {
+            let entry = Entry { index, term: round, data: vec![7; 300].into() };
+            let (entries, record) = (vec![entry.clone()], Bytes::new());
+            let group = GroupWrite { group: FIRST, clear: false, entries, first_index: 1, record };
+            log.write(LogWrite { header: Bytes::new(), groups: vec![group] }).ok().map(|()| entry)
+        };
+        let next = written.len() as u64 + 1;
+        written.extend((next..next + 100).map_while(write));
+        assert!((next..next + 99).contains(&(written.len() as u64)), "some fit, and then none");
+        assert!(log.tidy().is_err() && !is_damaged(site.path()));
+
+        let log = open();
+        assert_eq!(log.read(FIRST, 1..999, usize::MAX).unwrap(), written);
+        assert!(!log.recover().unwrap().is_cut_short);
+    }
 }

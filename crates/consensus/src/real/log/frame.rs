@@ -111,14 +111,15 @@ impl<'a> Frame<'a> {
     }
 }
 
-/// Whether any frame of `sequence` in `rest` is followed by a whole one. A write that was torn is the
-/// last, so such a pair beyond the end of a log shows damage.
-pub fn has_pair(rest: &[u8], sequence: Sequence) -> bool {
+/// The one of `sequences` that has a frame in `rest` which a whole one follows, if any does. A write
+/// that was torn is the last, so such a pair beyond the end of a log shows damage.
+pub fn find_pair(rest: &[u8], sequences: &Range<Sequence>) -> Option<Sequence> {
     let heads = rest.windows(HEAD_BYTES).enumerate();
-    heads.filter(|(_, head)| sequence_in(head) == sequence).any(|(at, mut head)| {
-        let (checksum, _sequence) = (head.get_u64(), head.get_u32());
+    heads.filter(|(_, head)| sequences.contains(&sequence_in(head))).find_map(|(at, mut head)| {
+        let (checksum, sequence) = (head.get_u64(), head.get_u32());
         let end = at + HEAD_BYTES + head.get_u32() as usize + head.get_u32() as usize;
-        rest.get(end..).is_some_and(|next| Frame::decode(next, checksum).is_some())
+        let is_alike = |next: &&[u8]| next.len() >= HEAD_BYTES && sequence_in(next) == sequence;
+        Frame::decode(rest.get(end..).filter(is_alike)?, checksum).map(|_| sequence)
     })
 }
 

@@ -47,6 +47,10 @@ impl Default for Ring {
 /// The most segments that are filled with zeros at once.
 const MAX_SPARES: u64 = 8;
 
+/// How far beyond the newest sound segment a damaged one is looked for. Few other bytes then pass for
+/// the head of a frame.
+const SEQUENCES_AHEAD: Sequence = 1024;
+
 pub struct FileLog {
     directory: PathBuf,
     ring: Ring,
@@ -65,8 +69,9 @@ struct State {
     index: Index,
     used: BTreeMap<Sequence, Arc<Segment>>,
     free: Vec<Arc<Segment>>,
-    /// Whether the start found later writes that could not be used.
-    is_cut_short: bool,
+    /// The sequence of later writes that the start found and could not use. It is not given out
+    /// again, or they would seem to follow the new ones too.
+    lost: Option<Sequence>,
     /// The highest name of a file.
     last_name: u64,
     /// Since the last tidying.
@@ -104,7 +109,7 @@ impl FileLog {
     fn next_writer(&self) -> io::Result<Writer> {
         let mut state = self.state.lock();
         state.release();
-        let (sequence, free) = (state.newest() + 1, state.free.pop());
+        let (sequence, free) = (state.newest().max(state.lost.unwrap_or(0)) + 1, state.free.pop());
         drop(state);
         Ok(Writer::new(free.map_or_else(|| self.create(0), Ok)?, sequence))
     }
@@ -149,12 +154,11 @@ impl State {
             found.push((segment.claimed_sequence()?, Arc::new(segment)));
         }
         found.sort_by_key(|(sequence, _)| *sequence);
-        let last = found.last().map_or(0, |(sequence, _)| *sequence);
+        let mut rests = Vec::new();
         for (sequence, segment) in found {
-            let bytes = fs::read(&segment.path)?;
-            let (whole, rest) = bytes.split_at(state.replay(&bytes)?);
-            state.is_cut_short |= sequence == last && last > 0 && frame::has_pair(rest, sequence);
-            if !whole.is_empty() {
+            let whole_bytes = state.replay(&segment.read_from(0)?)?;
+            rests.push((segment.clone(), whole_bytes as u64));
+            if whole_bytes > 0 {
                 state.used.insert(sequence, segment);
             } else {
                 state.free.push(segment);
@@ -163,8 +167,14 @@ impl State {
         if !state.index.is_whole() {
             return Err(Trouble::damage("some entries are missing"));
         }
-        // What a killed process wrote last is about to be relied on.
+        // Any file may have been the newest, since damage to a first frame hides its sequence.
+        let later = state.newest().max(1)..state.newest().saturating_add(SEQUENCES_AHEAD);
+        for (segment, offset) in rests {
+            state.lost = state.lost.max(frame::find_pair(&segment.read_from(offset)?, &later));
+        }
+        // What a killed process wrote last is about to be relied on, and so is a file that it was making.
         state.used.values().next_back().map(|newest| newest.file.sync_data()).transpose()?;
+        File::open(directory)?.sync_all()?;
         Ok(state)
     }
 
@@ -197,7 +207,7 @@ impl State {
 impl Log for FileLog {
     fn recover(&self) -> Result<Recovered, Fault> {
         let state = self.state.lock();
-        Ok(state.index.recovered(state.is_cut_short))
+        Ok(state.index.recovered(state.lost.is_some()))
     }
 
     fn read(&self, group: GroupId, indexes: Range<u64>, max: usize) -> Result<Vec<Entry>, Fault> {

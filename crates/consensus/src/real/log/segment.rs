@@ -39,6 +39,12 @@ impl Segment {
         Ok(Segment { path, file })
     }
 
+    /// Its bytes from `offset` on.
+    pub fn read_from(&self, offset: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.file.metadata()?.len().saturating_sub(offset) as usize];
+        self.file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    }
+
     /// Where its first frame, which may be damaged, says that it comes among the segments.
     pub fn claimed_sequence(&self) -> io::Result<Sequence> {
         let mut head = [0; frame::HEAD_BYTES];
