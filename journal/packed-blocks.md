@@ -13,7 +13,7 @@ syncs is its next batch. The bytes are synced, and then the slots.
 
 - **Two syncs for a batch, not one.** With one, a power cut could keep a slot and tear its bytes, so a boot would have to
   read the end of the newest segment, and a failed write would need the same care. With two, a slot is never wrong, the index
-  holds only what is durable, and there is no recovery at all. One sync was not built.
+  holds only what is durable, and a boot need check no data. One sync was not built.
 - **A table in front, not a header for each block.** A boot reads 64 KiB of each segment and none of the data. A damaged slot
   costs one block, where a damaged header in a chain would hide all after it.
 - **Holes, not tombstones.** Erasing clears a slot and punches out the pages, so it needs no room on a full disk and frees
@@ -57,6 +57,11 @@ Beyond two million, short blocks get files too. So the index and the tables that
 - **A segment's length did not shrink.** Its holes were free, but the test that passes three times the capacity through a cluster
   adds up the lengths of files, as an operator might. Segments are now cut off after their last block. Holes in the middle still count
   in `ls -l`, so copy a disk with a tool that keeps them.
+- **A boot passed over any segment that it could not read,** so that one bad sector would not cost a disk. But one passing error then made a
+  thousand blocks read as missing, on a disk that said it was healthy. A review found it. Now the disk does not open. The price is that a
+  table which can never be read costs the whole disk. One that reads back damaged still costs only the slots that are hit.
+- **Crashes leaked room.** Bytes stayed, uncounted, if a crash came before their slot was written, or between clearing it and punching. The test
+  counted only slots. It counts bytes now, and a boot cuts off each segment's end and punches its gaps. What that adds to a boot is not measured.
 - We expected tmpfs to show the gain. It hides most of it.
 
 ## Known limits

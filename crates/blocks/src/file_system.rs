@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use rustix::fs::{CWD, FallocateFlags, Mode, OFlags, ResolveFlags};
+use rustix::fs::{CWD, FallocateFlags, Mode, OFlags, ResolveFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
 use tidewater_buffers::Spares;
 
@@ -181,6 +181,11 @@ impl WrittenFile for File {
     }
 
     fn punch(&mut self, range: Range<usize>) -> io::Result<()> {
+        // A boot punches every gap. Nearly all are holes already, and finding that out writes nothing.
+        let data = rustix::fs::seek(&*self, SeekFrom::Data(range.start as u64));
+        if data.is_ok_and(|start| start >= range.end as u64) {
+            return Ok(());
+        }
         let how = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         Ok(rustix::fs::fallocate(&*self, how, range.start as u64, range.len() as u64)?)
     }

@@ -82,8 +82,26 @@ fn start_of(volume: VolumeId) -> BlockId {
     SpanId { volume, file, number: 0, geometry, len: 0, crc: 0 }.block(0)
 }
 
+/// Gives back the room of all but a segment's table and `blocks`. A crash leaves such bytes if it comes
+/// before their slot is written, or just after it is cleared.
+fn reclaim(file: &mut dyn WrittenFile, blocks: &[(BlockId, Spot)]) -> io::Result<()> {
+    let ends = blocks.iter().map(|&(block, spot)| spot.bytes(block).end);
+    file.truncate(ends.fold(TABLE_BYTES, Ord::max))?;
+    let mut kept: Vec<_> = blocks.iter().map(|&(block, spot)| spot.pages(block)).collect();
+    kept.sort_unstable_by_key(|pages| pages.start);
+    let mut end = TABLE_BYTES;
+    for pages in kept {
+        if end < pages.start {
+            file.punch(end..pages.start)?;
+        }
+        end = end.max(pages.end);
+    }
+    Ok(())
+}
+
 impl Packs {
-    /// Reads the tables, and clears away what a crash left.
+    /// Reads the tables, and clears away what a crash left. Damage to a table costs only the blocks
+    /// that it hides. But a table that cannot be read may be sound, so that is an error.
     pub fn open(files: Arc<dyn FileSystem>) -> io::Result<Packs> {
         forgive(ErrorKind::AlreadyExists, files.make_dir(DIR))?;
         let mut numbers: Vec<_> = files.list(DIR)?.iter().filter_map(|it| number_in(it)).collect();
@@ -92,10 +110,7 @@ impl Packs {
         let mut segments = packs.segments.lock();
         for segment in numbers {
             segments.newest = segment;
-            // One bad sector is no reason to give up a disk. Its peers restore what it lacks.
-            if let Err(error) = packs.load(&mut segments, segment) {
-                tracing::warn!(segment, %error, "left out a segment");
-            }
+            packs.load(&mut segments, segment)?;
         }
         _ = packs.bury(&mut segments);
         drop(segments);
@@ -106,12 +121,16 @@ impl Packs {
 
     fn load(&self, segments: &mut Segments, segment: u32) -> io::Result<()> {
         // The last process may have died between changing a slot and syncing it.
-        self.files.edit(&path_of(segment))?.sync()?;
-        let table = self.table(segment)?;
-        if segment::contents(&table).next().is_none() {
+        let mut file = self.files.edit(&path_of(segment))?;
+        file.sync()?;
+        let blocks: Vec<_> = segment::contents(&self.table(segment)?).collect();
+        if blocks.is_empty() {
             segments.dead.entry(segment).or_default();
+        } else {
+            // This only saves room, and the next boot tries again.
+            _ = reclaim(&mut *file, &blocks);
         }
-        self.enter(segments, segment, segment::contents(&table));
+        self.enter(segments, segment, blocks);
         Ok(())
     }
 

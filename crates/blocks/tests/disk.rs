@@ -2,12 +2,12 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tempfile::tempdir;
-use tidewater_blocks::segment::{SLOTS, TABLE_BYTES};
+use tempfile::{tempdir, tempdir_in};
+use tidewater_blocks::segment::{SLOT_BYTES, SLOTS, TABLE_BYTES};
 use tidewater_blocks::{Block, CodedSpan, Disk, LocalDirectory, OpenError, crc32c};
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::volume::{Epoch, Geometry};
@@ -16,6 +16,13 @@ use tidewater_protocol::{ClusterId, DiskId, FileId, VolumeId};
 const VOLUME: VolumeId = VolumeId(5);
 const FIRST: Epoch = Epoch(1);
 const CAP_BYTES: u64 = 1 << 20;
+
+/// The length of a block that is packed, and of one that has a file.
+const SHORT: usize = 10_000;
+const LONG: usize = 270_000;
+
+/// Both, each with the room that it takes.
+const KINDS: [(usize, u64); 2] = [(SHORT, 12_288), (LONG, 270_336)];
 
 fn open_as(dir: &Path, cluster: u64, fresh: u64, cap_bytes: u64) -> Result<Disk, OpenError> {
     Disk::open(Arc::new(LocalDirectory::lock(dir)?), ClusterId(cluster), DiskId(fresh), cap_bytes)
@@ -30,7 +37,11 @@ fn span(geometry: Geometry, number: u32, bytes: Vec<u8>) -> CodedSpan {
 }
 
 fn block(number: u32) -> Block {
-    span(Geometry::Copies, number, vec![number as u8; 10_000]).blocks()[0].clone()
+    block_of(number, SHORT)
+}
+
+fn block_of(number: u32, len: usize) -> Block {
+    span(Geometry::Copies, number, vec![number as u8; len]).blocks()[0].clone()
 }
 
 fn block_files(dir: &Path) -> Vec<PathBuf> {
@@ -84,85 +95,104 @@ fn a_segment_of_another_format_is_refused_and_kept_even_on_a_disk_without_identi
 
 #[test]
 fn only_repair_overwrites_a_block() {
-    // Adding the CRC's own polynomial to some bytes leaves their checksums, and so their id, alone.
-    let forged = [&[0xf1, 0x76, 0xec, 0x05, 0x01][..], &[0; 9995]].concat();
-    let (real, forged) = (block(0), span(Geometry::Copies, 0, forged).blocks()[0].clone());
-    assert_eq!((real.id(), crc32c(real.data())), (forged.id(), crc32c(forged.data())));
+    for (len, cost_bytes) in KINDS {
+        // Adding the CRC's own polynomial to some bytes leaves their checksums, and so their id, alone.
+        let forged = [&[0xf1, 0x76, 0xec, 0x05, 0x01][..], &vec![0; len - 5]].concat();
+        let (real, forged) =
+            (block_of(0, len), span(Geometry::Copies, 0, forged).blocks()[0].clone());
+        assert_eq!((real.id(), crc32c(real.data())), (forged.id(), crc32c(forged.data())));
 
-    let dir = tempdir().unwrap();
-    let disk = open(dir.path());
-    let together = disk.write_all(&[(&real, FIRST), (&forged, FIRST), (&real, FIRST)]);
-    assert_eq!(together, [Ok(()), Err(Refusal::Conflict), Ok(())]);
-    assert_eq!(disk.write(&real, FIRST), Ok(()));
-    assert_eq!(disk.write(&forged, FIRST), Err(Refusal::Conflict));
-    assert_eq!(disk.read_block(real.id()), Ok(real.clone()));
+        let dir = tempdir().unwrap();
+        let disk = open(dir.path());
+        let together = disk.write_all(&[(&real, FIRST), (&forged, FIRST), (&real, FIRST)]);
+        assert_eq!(together, [Ok(()), Err(Refusal::Conflict), Ok(())]);
+        assert_eq!(disk.write(&real, FIRST), Ok(()));
+        assert_eq!(disk.write(&forged, FIRST), Err(Refusal::Conflict));
+        assert_eq!(disk.read_block(real.id()), Ok(real.clone()));
 
-    fs::write(&block_files(dir.path())[0], b"torn").unwrap();
-    assert_eq!(disk.read_block(real.id()), Err(Refusal::Damaged));
-    assert_eq!(disk.write(&forged, FIRST), Err(Refusal::Conflict));
-    assert_eq!(disk.replace(&real, FIRST), Ok(()));
-    assert_eq!(disk.read_block(real.id()), Ok(real));
-    assert_eq!(disk.usage().unwrap().used_bytes, 12_288);
+        fs::write(&block_files(dir.path())[0], b"torn").unwrap();
+        assert_eq!(disk.read_block(real.id()), Err(Refusal::Damaged));
+        assert_eq!(disk.write(&forged, FIRST), Err(Refusal::Conflict));
+        assert_eq!(disk.replace(&real, FIRST), Ok(()));
+        assert_eq!(disk.read_block(real.id()), Ok(real));
+        assert_eq!(disk.usage().unwrap().used_bytes, cost_bytes);
+    }
 }
 
 #[test]
 fn pages_are_read_with_their_checksums() {
-    let (dir, block) = (tempdir().unwrap(), block(1));
-    let disk = open(dir.path());
-    assert_eq!(disk.read(block.id(), 0..1), Err(Refusal::Missing));
-    disk.write(&block, FIRST).unwrap();
-    for range in [0..1, 1..2, 1..3, 0..3] {
-        let pages = block.slice(range.clone()).unwrap();
-        let expected = (pages.sums().clone(), pages.data().clone());
-        assert!(disk.read_cached(block.id(), &range).is_none_or(|read| read == expected));
-        assert_eq!(disk.read(block.id(), range), Ok(expected));
+    for len in [SHORT, LONG] {
+        // In memory all is cached. On a device it depends on the kernel and on the moment.
+        let (dir, block) = (tempdir_in("/dev/shm").unwrap(), block_of(1, len));
+        let disk = open(dir.path());
+        assert_eq!(disk.read(block.id(), 0..1), Err(Refusal::Missing));
+        disk.write(&block, FIRST).unwrap();
+        for range in [0..1, 1..2, 1..3, 0..3] {
+            let pages = block.slice(range.clone()).unwrap();
+            let expected = (pages.sums().clone(), pages.data().clone());
+            assert_eq!(disk.read_cached(block.id(), &range).as_ref(), Some(&expected));
+            assert_eq!(disk.read(block.id(), range), Ok(expected));
+        }
+        assert_eq!(
+            disk.read(block.id(), 2..block.id().span.pages().end + 1),
+            Err(Refusal::Invalid)
+        );
     }
-    assert_eq!(disk.read(block.id(), 2..4), Err(Refusal::Invalid));
 }
 
 #[test]
 fn writers_stop_at_the_slack_and_repair_at_the_cap_across_restarts() {
-    let dir = tempdir().unwrap();
-    let disk = open(dir.path());
-    let written = (0..).take_while(|&number| disk.write(&block(number), FIRST).is_ok()).count();
-    let usage = disk.usage();
-    drop(disk);
+    for (len, cost_bytes) in KINDS {
+        let (dir, block) = (tempdir().unwrap(), |number| block_of(number, len));
+        // Room for 85 blocks and a third, of either kind.
+        let open = |dir| open_as(dir, 1, 1, CAP_BYTES * cost_bytes / KINDS[0].1).unwrap();
+        let disk = open(dir.path());
+        let written = (0..).take_while(|&number| disk.write(&block(number), FIRST).is_ok()).count();
+        let usage = disk.usage();
+        drop(disk);
 
-    let disk = open(dir.path());
-    assert_eq!(disk.usage(), usage);
-    assert_eq!(disk.write(&block(1000), FIRST), Err(Refusal::Full));
-    assert_eq!(disk.write(&block(0), FIRST), Ok(()), "a repeat needs no room");
-    let repaired =
-        (1000..).take_while(|&number| disk.replace(&block(number), FIRST).is_ok()).count();
-    assert_eq!((written, repaired), (81, 4));
-    assert_eq!(disk.enforce(VOLUME, FIRST), Ok(FIRST));
+        let disk = open(dir.path());
+        assert_eq!(disk.usage(), usage);
+        assert_eq!(disk.write(&block(1000), FIRST), Err(Refusal::Full));
+        assert_eq!(disk.write(&block(0), FIRST), Ok(()), "a repeat needs no room");
+        let repaired =
+            (1000..).take_while(|&number| disk.replace(&block(number), FIRST).is_ok()).count();
+        assert_eq!((written, repaired), (81, 4));
+        assert_eq!(disk.enforce(VOLUME, FIRST), Ok(FIRST));
 
-    let blocks = disk.list(VOLUME, None).unwrap().blocks;
-    assert_eq!(blocks.len(), 85);
-    for _ in 0..2 {
-        disk.erase(&blocks[1..]).unwrap();
-        assert_eq!(disk.usage().unwrap().used_bytes, 12_288);
+        let blocks = disk.list(VOLUME, None).unwrap().blocks;
+        assert_eq!(blocks.len(), 85);
+        for _ in 0..2 {
+            disk.erase(&blocks[1..]).unwrap();
+            assert_eq!(disk.usage().unwrap().used_bytes, cost_bytes);
+        }
+        assert_eq!(disk.list(VOLUME, None).unwrap().blocks, [block(0).id()]);
     }
-    assert_eq!(disk.list(VOLUME, None).unwrap().blocks, [block(0).id()]);
 }
 
 #[test]
 fn an_epoch_rises_only_when_it_is_enforced_and_never_falls() {
-    let dir = tempdir().unwrap();
-    let disk = open(dir.path());
-    disk.write(&block(0), Epoch(u32::MAX)).unwrap();
-    disk.write(&block(1), FIRST).unwrap();
-    assert_eq!(disk.enforce(VOLUME, Epoch(9)), Ok(Epoch(9)));
-    assert_eq!(disk.enforce(VOLUME, Epoch(10)), Ok(Epoch(10)));
-    drop(disk);
+    for len in [SHORT, LONG] {
+        let block = |number| block_of(number, len);
+        let dir = tempdir().unwrap();
+        let disk = open(dir.path());
+        disk.write(&block(0), Epoch(u32::MAX)).unwrap();
+        disk.write(&block(1), FIRST).unwrap();
+        assert_eq!(disk.enforce(VOLUME, Epoch(9)), Ok(Epoch(9)));
+        assert_eq!(disk.enforce(VOLUME, Epoch(10)), Ok(Epoch(10)));
+        drop(disk);
 
-    let disk = open(dir.path());
-    assert_eq!(disk.enforce(VOLUME, Epoch(2)), Ok(Epoch(10)));
-    assert_eq!(disk.write(&block(1), Epoch(9)), Err(Refusal::StaleEpoch));
-    assert_eq!(disk.replace(&block(2), Epoch(9)), Err(Refusal::StaleEpoch));
-    assert_eq!(disk.write(&block(3), Epoch(10)), Ok(()));
-    let listing = disk.list(VOLUME, Some(block(0).id())).unwrap();
-    assert_eq!((listing.epoch, listing.blocks), (Epoch(10), vec![block(1).id(), block(3).id()]));
+        let disk = open(dir.path());
+        assert_eq!(disk.enforce(VOLUME, Epoch(2)), Ok(Epoch(10)));
+        assert_eq!(disk.write(&block(1), Epoch(9)), Err(Refusal::StaleEpoch));
+        assert_eq!(disk.replace(&block(2), Epoch(9)), Err(Refusal::StaleEpoch));
+        assert_eq!(disk.write(&block(3), Epoch(10)), Ok(()));
+        let listing = disk.list(VOLUME, Some(block(0).id())).unwrap();
+        assert_eq!(
+            (listing.epoch, listing.blocks),
+            (Epoch(10), vec![block(1).id(), block(3).id()])
+        );
+    }
 }
 
 #[test]
@@ -204,4 +234,20 @@ fn erasing_most_short_blocks_gives_back_their_room_and_their_segments() {
     assert!(kept.iter().all(|&id| disk.read_block(id) == Ok(block(id.span.number))));
     disk.erase(&kept).unwrap();
     assert_eq!(block_files(dir.path()).len(), 0);
+}
+
+#[test]
+fn a_boot_gives_back_the_room_of_bytes_that_no_slot_names() {
+    let dir = tempdir().unwrap();
+    let disk = open(dir.path());
+    (1..=4).for_each(|number| disk.write(&block(number), FIRST).unwrap());
+    drop(disk);
+    let segment = fs::File::options().write(true).open(&block_files(dir.path())[0]).unwrap();
+    for slot in [1, 3] {
+        segment.write_all_at(&[0; SLOT_BYTES], (slot * SLOT_BYTES) as u64).unwrap();
+    }
+    let allocated = || segment.metadata().unwrap().blocks() * 512;
+    let (before, disk) = (allocated(), open(dir.path()));
+    assert!(allocated() <= before - 2 * KINDS[0].1);
+    assert!([1, 3].map(block).into_iter().all(|block| disk.read_block(block.id()) == Ok(block)));
 }

@@ -39,6 +39,7 @@ for_both_lengths! {
     a_write_that_races_a_new_epoch_is_listed_or_refused,
     a_device_that_fills_is_a_full_disk_and_not_a_broken_one,
     a_failing_device_is_never_taken_for_an_empty_one,
+    nor_is_one_that_fails_once_during_a_boot,
 }
 
 /// How many ways each power cut is tried.
@@ -109,6 +110,7 @@ impl Promised {
             assert_eq!(disk.read_block(id), Ok(block(id.span.number, len)));
         }
         assert_eq!(files.blocks().len(), blocks.len(), "something unfinished was left");
+        assert_eq!(files.orphaned_bytes(), 0, "room has leaked");
         assert_eq!(
             disk.usage().unwrap().used_bytes,
             (len.next_multiple_of(4096) * blocks.len()) as u64
@@ -199,6 +201,28 @@ fn a_failing_device_is_never_taken_for_an_empty_one(len: usize) {
     assert_eq!(listed(&disk), [block(0, len).id()]);
 }
 
+fn nor_is_one_that_fails_once_during_a_boot(len: usize) {
+    for operations in 0.. {
+        let files = Files::new(0);
+        open(&files, 1).unwrap().write(&block(0, len), Epoch(1)).unwrap();
+        let device = files.clone();
+        files.interrupt(operations, move || {
+            device.set_failing(true);
+            device.clone().interrupt(1, move || device.set_failing(false));
+        });
+        let disk = open(&files, 1);
+        // If it was the last operation that failed, what is taken back is the recovery.
+        let has_failed = !files.spare() || files.available_bytes().is_err();
+        files.set_failing(false);
+        let disk = disk.unwrap_or_else(|| open(&files, 1).unwrap());
+        assert_eq!(disk.read_block(block(0, len).id()), Ok(block(0, len)), "{operations}");
+        if !has_failed {
+            assert!(operations > 5);
+            break;
+        }
+    }
+}
+
 #[test]
 fn a_long_listing_comes_in_pages() {
     let files = Files::new(0);
@@ -244,6 +268,7 @@ fn a_power_cut_while_a_batch_is_written_or_a_segment_is_emptied_loses_nothing() 
                 blocks.iter().all(|&id| disk.read_block(id) == Ok(block(id.span.number, SHORT)))
             );
             assert_eq!(files.blocks().len(), blocks.len(), "a block that moved is there twice");
+            assert_eq!(files.orphaned_bytes(), 0, "room has leaked");
             if !was_stopped {
                 assert_eq!(files.segments(), ["packs/2.v3"]);
                 break;

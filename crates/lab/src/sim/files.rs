@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -273,6 +274,23 @@ impl Files {
     /// Any other file with bytes in it is among them too.
     pub fn blocks(&self) -> Vec<String> {
         self.0.lock().stored().into_iter().map(|stored| stored.name).collect()
+    }
+
+    /// How many bytes of the segments take room, yet belong to no table and no block. Zeros count as
+    /// a hole, except at the end of a file.
+    pub fn orphaned_bytes(&self) -> usize {
+        let state = self.0.lock();
+        let segments = state.names.keys().filter(|path| is_segment(path));
+        let orphaned = |mut bytes: Vec<u8>| {
+            let blocks = segment::contents(&bytes).map(|(block, spot)| spot.bytes(block));
+            let (len, mut end) = (bytes.len(), 0);
+            for owned in blocks.chain(iter::once(0..segment::TABLE_BYTES)).collect::<Vec<_>>() {
+                end = end.max(owned.end.min(len));
+                bytes[owned.start.min(len)..owned.end.min(len)].fill(0);
+            }
+            len - end + bytes[..end].iter().filter(|&&byte| byte != 0).count()
+        };
+        segments.map(|path| orphaned(state.bytes_of(path, &(0..usize::MAX)))).sum()
     }
 
     /// The paths of the segments.
