@@ -85,6 +85,12 @@ So `move` is about at its target, and `mkdir` 5% short. Only 10 or 11 cores are 
 not found where. The limit of 64 steps was reasoned, and not compared with others on that machine. With one thread a node, on the
 busy machine, `move` and `mkdir` made only 20,000 to 28,000.
 
+## Two checks that speed had cost
+
+A transaction that is stuck before its decision is now in no state, so the tests' count of unsettled ones could not see it. They and the
+fuzzer also ask that the driver be idle. And a shard had stopped looking whether a new directory's id is in use, which was 8% of a `mkdir`. It looks
+again in builds with debug assertions, which the simulator's tests are. A release still trusts the coordinator.
+
 ## Not built
 
 - **A mkdir with no prepare on the new directory's shard.** The parent's intent could hold the tide mark until that shard has

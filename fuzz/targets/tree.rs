@@ -172,6 +172,7 @@ impl Groups {
     fn finish(&mut self) -> Result<(), Fault> {
         while self.advance()? | self.deliver_to_each()? {}
         assert_eq!(self.coordinator.0.unsettled(), 0, "a transaction is stuck");
+        assert!(self.driver.is_idle(), "a transaction is stuck before its decision");
         (0..SHARDS).try_for_each(|id| self.shard(id).map(|shard| assert_eq!(shard.intents(), 0)))
     }
 

@@ -132,6 +132,14 @@ impl Driver {
         !self.to_decide.is_empty()
     }
 
+    /// Whether it has seen through all that it took on.
+    pub fn is_idle(&self) -> bool {
+        self.requests.is_empty()
+            && self.settling.is_empty()
+            && self.to_finish.is_empty()
+            && self.outboxes.ready().is_empty()
+    }
+
     /// A command to log once. Its output goes to [`Driver::handle_verdicts`].
     pub fn poll_command(&mut self) -> Option<Command> {
         let (mut decide, mut bytes) = (Vec::new(), 0);

@@ -126,8 +126,10 @@ fn swap(
     }))
 }
 
-/// The coordinator has seen to it that no directory has ever had that id.
+/// The coordinator has seen to it that no directory has ever had that id. Looking again would miss
+/// every cache, so only tests do. A scan leaves the cache alone, so a seed runs alike in every build.
 pub fn make(state: &mut dyn State, time: Time, dir: DirId, access: Access) {
+    debug_assert!(!DIRS.scan(state, &dir, &()).any(|row| row.is_ok()), "{dir} is made twice");
     DIRS.insert(state, &dir, &empty(time, access));
 }
 

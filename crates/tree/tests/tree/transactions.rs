@@ -66,6 +66,24 @@ fn a_repeated_settle_does_nothing() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
+#[should_panic = "is made twice"]
+fn a_shard_notices_a_new_directory_whose_id_is_in_use() {
+    let mut world = World::new();
+    let request = world.request(Op::MakeDir { at: at(A, "d"), mode: 0o755 });
+    world.begin(&request);
+    world.advance();
+    for mut steps in world.steps() {
+        for effect in steps.settles.iter_mut().flat_map(|settle| &mut settle.effects) {
+            if let tidewater_protocol::txn::Effect::MakeDir(dir, _) = effect {
+                *dir = [A, B][usize::from(steps.shard.0)];
+            }
+        }
+        world.deliver(&steps);
+    }
+}
+
+#[test]
 fn safe_time_stays_below_the_commit_time_until_the_settle() {
     let mut world = moving();
     world.advance();

@@ -158,6 +158,7 @@ impl World {
     pub fn finish(&mut self) {
         (0..16).for_each(|_| self.advance());
         assert_eq!(self.load_coordinator().unsettled(), 0);
+        assert!(self.leader.driver().is_idle() && self.leader.under_way.is_empty());
         assert_eq!([self.shard(0).intents(), self.shard(1).intents()], [0, 0]);
     }
 
