@@ -11,8 +11,8 @@ use tidewater_net::Peers;
 use tidewater_protocol::block::{
     BorrowBlock, FetchBlock, ReadBlock, ReportDamage, ReportLeftover, TryReadBlock, WriteBlock,
 };
-use tidewater_protocol::node::{CatchUp, Hello, Instant, Status};
 use tidewater_protocol::by_path::ByPath;
+use tidewater_protocol::node::{CatchUp, Hello, Instant, Status};
 use tidewater_protocol::read::{GetLayout, List, ListRemoved, Lookup, Resolve, StatDir};
 use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes};
 use tidewater_protocol::write::Mutate;
