@@ -7,27 +7,17 @@ use anyhow::{Context, Result};
 use tidewater_client::{Change, Client, No, SetTime};
 
 use crate::options::Options;
+use crate::paths::{self, Refusals, destination};
 use crate::times::When;
 
-/// Does one write for each path in turn, and stops at the first that fails.
+/// Does one write for each path in turn.
 async fn for_each<T>(
     options: &Options,
     paths: &[PathBuf],
     write: impl AsyncFn(&Client, &Path) -> tidewater_client::Result<T>,
 ) -> Result<()> {
     let client = options.writer().await?;
-    for path in paths {
-        write(&client, path).await.with_context(|| path.display().to_string())?;
-    }
-    Ok(())
-}
-
-/// Where `source` goes: to `target`, or into it if it ends with a slash.
-pub fn destination(source: &Path, target: &Path) -> PathBuf {
-    match source.file_name() {
-        Some(name) if target.as_os_str().as_bytes().ends_with(b"/") => target.join(name),
-        _ => target.to_owned(),
-    }
+    paths::for_each(paths, async |path| write(&client, path).await).await
 }
 
 fn unless<T>(no: Option<No>, result: tidewater_client::Result<T>) -> tidewater_client::Result<()> {
@@ -66,27 +56,32 @@ impl Mkdir {
     }
 }
 
-/// Move or rename a file or a directory, atomically
+/// Move or rename files or directories, each atomically
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tidewater mv /jobs/7/result /shared/result-7\n  \
-                        tidewater mv /jobs/7/log /shared/")]
+                        tidewater mv /jobs/7/log /jobs/7/plot /shared/")]
 pub struct Mv {
     /// Fail if TO exists, instead of replacing it
     #[arg(short, long, alias = "no-clobber")]
     no_replace: bool,
-    from: PathBuf,
-    /// The new path or, if it ends with a slash, the directory to move into
+    #[arg(required = true)]
+    from: Vec<PathBuf>,
+    /// The new path or, if it ends with a slash or there are several FROM, the directory to move into
     to: PathBuf,
 }
 
 impl Mv {
     pub async fn run(self, options: &Options) -> Result<()> {
-        let (client, to) = (options.writer().await?, destination(&self.from, &self.to));
-        let moved = match self.no_replace {
-            true => client.rename_no_replace(&self.from, &to).await,
-            false => client.rename(&self.from, &to).await,
-        };
-        moved.map(drop).with_context(|| format!("{} to {}", self.from.display(), to.display()))
+        let (client, mut refusals) = (options.writer().await?, Refusals::default());
+        for from in &self.from {
+            let to = destination(from, self.from.len(), &self.to);
+            let moved = match self.no_replace {
+                true => client.rename_no_replace(from, &to).await,
+                false => client.rename(from, &to).await,
+            };
+            refusals.note(format!("{} to {}", from.display(), to.display()).as_ref(), moved)?;
+        }
+        refusals.end()
     }
 }
 
@@ -160,7 +155,7 @@ pub struct Ln {
 impl Ln {
     pub async fn run(self, options: &Options) -> Result<()> {
         let target = self.target.as_os_str().as_bytes();
-        let path = destination(&self.target, &self.path);
+        let path = destination(&self.target, 1, &self.path);
         for_each(options, &[path], async |client, path| client.symlink(target, path).await).await
     }
 }

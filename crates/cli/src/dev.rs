@@ -44,6 +44,23 @@ enum Action {
     /// Start one node again. Its data may be old, damaged or gone
     #[command(after_help = "Example:\n  tidewater dev start /tmp/tw east-meta-1")]
     Start { dir: PathBuf, node: String },
+    /// Stop one node
+    #[command(after_help = "Example:\n  tidewater dev stop /tmp/tw east-meta-1 --kill")]
+    Stop {
+        dir: PathBuf,
+        node: String,
+        /// Send SIGKILL, as in a crash
+        #[arg(long)]
+        kill: bool,
+    },
+    /// Print a free address for `admin add`. The other regions reach it through the relay
+    #[command(after_help = "Example:\n  tidewater admin add w4 $(tidewater dev address /tmp/tw west) \\\n    \
+                            --region west --data-dir ../data/w4\n  tidewater dev start /tmp/tw w4")]
+    Address {
+        dir: PathBuf,
+        #[arg(value_name = "REGION")]
+        name: String,
+    },
     /// Silently drop all traffic between one region and the others
     #[command(after_help = "Example:\n  tidewater dev cut /tmp/tw west")]
     Cut {
@@ -152,6 +169,8 @@ impl Dev {
                 output::table([head].into_iter().chain(open(&dir)?.nodes().into_iter().map(row)))
             }
             Action::Start { dir, node } => open(&dir)?.start(&node).await,
+            Action::Stop { dir, node, kill } => open(&dir)?.stop_node(&node, kill).await,
+            Action::Address { dir, name } => output::lines([open(&dir)?.spare_address(&name)?]),
             Action::Cut { dir, name } => open(&dir)?.cut(&name).await,
             Action::Heal { dir } => open(&dir)?.heal().await,
             Action::Relay { dir } => open(&dir)?.relay().await,

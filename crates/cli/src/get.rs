@@ -13,11 +13,12 @@ use indicatif::ProgressBar;
 use tidewater_client::{Client, Kind, Listed, Reader};
 
 use crate::options::Options;
+use crate::paths::{self, Refusals, destination};
 use crate::process::{Exit, stop_signal};
 use crate::times::When;
 use crate::transfer::{in_parallel, local_io, progress_bar};
 
-/// Copy a file or a tree out. A local file appears only once all of it has been verified
+/// Copy files or trees out. A local file appears only once all of it has been verified
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tidewater get /shared/model.bin model.bin\n  \
                         tidewater get -r /shared/dataset ./dataset\n  \
@@ -32,8 +33,9 @@ pub struct Get {
     /// before, until the retention period has passed.
     #[arg(long, value_name = "TIME")]
     at: Option<When>,
-    path: PathBuf,
-    /// The local copy, or - for stdout. A single file goes into it if it is a directory
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// The local copy, or - for stdout. If it is a directory, a single file or several paths go into it
     local: PathBuf,
 }
 
@@ -49,22 +51,64 @@ impl Get {
     }
 
     async fn copy(self, client: Client) -> Result<()> {
-        let path = || self.path.display().to_string();
-        if self.recursive
-            && client.stat(&self.path).await.with_context(path)?.kind == Kind::Directory
-        {
+        let (mut refusals, to_stdout) = (Refusals::default(), self.local == Path::new("-"));
+        if self.paths.len() > 1 && !to_stdout && !self.local.is_dir() {
+            bail!(Exit::usage(format!("{} is not a directory", self.local.display())));
+        }
+        for path in &self.paths {
+            let local = match self.paths.len() {
+                several @ 2.. if !to_stdout => destination(path, several, &self.local),
+                _ => self.local.clone(),
+            };
+            let download = Download { path: path.clone(), local };
+            refusals.note(path, download.run(&client, self.recursive).await)?;
+        }
+        refusals.end()
+    }
+}
+
+/// Print files. Each byte is verified before it is printed
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater cat /jobs/7/log /jobs/8/log | grep error")]
+pub struct Cat {
+    /// Print what was there at that time: RFC 3339, or as in "10m ago"
+    #[arg(long, value_name = "TIME")]
+    at: Option<When>,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
+
+impl Cat {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let (client, bar) = (options.reader_at(self.at).await?, ProgressBar::hidden());
+        let print = async |path: &Path| stream(client.open(path).await?, stdout()?, &bar).await;
+        paths::for_each(&self.paths, print).await
+    }
+}
+
+/// Rust's own stdout would search all these bytes for line ends.
+fn stdout() -> io::Result<File> {
+    Ok(File::from(io::stdout().as_fd().try_clone_to_owned()?))
+}
+
+/// One path, and where it goes.
+struct Download {
+    path: PathBuf,
+    local: PathBuf,
+}
+
+impl Download {
+    async fn run(&self, client: &Client, recursive: bool) -> Result<()> {
+        if recursive && client.stat(&self.path).await?.kind == Kind::Directory {
             return self.tree(&client.snapshot().await?).await;
         }
-        let reader = client.open(&self.path).await.with_context(path)?;
-        self.single(reader).await.with_context(path)
+        self.single(client.open(&self.path).await?).await
     }
 
     async fn single(&self, reader: Reader) -> Result<()> {
         let bar = progress_bar(Some(reader.stat().size))?;
         if self.local == Path::new("-") {
-            // Rust's own stdout would search all these bytes for line ends.
-            let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-            return stream(reader, stdout, &bar).await;
+            return stream(reader, stdout()?, &bar).await;
         }
         let local = match self.path.file_name() {
             Some(name) if self.local.is_dir() => self.local.join(name),
@@ -83,8 +127,7 @@ impl Get {
         if self.local == Path::new("-") {
             bail!(Exit::usage("a directory cannot go to stdout"));
         }
-        let tree = snapshot.list_tree(&self.path).await;
-        let tree = tree.with_context(|| self.path.display().to_string())?.value;
+        let tree = snapshot.list_tree(&self.path).await?.value;
         fs::create_dir_all(&self.local).with_context(|| self.local.display().to_string())?;
         let mut files = Vec::new();
         for entry in tree {

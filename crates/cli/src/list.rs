@@ -1,25 +1,27 @@
-//! `ls` and `stat`.
+//! `ls`.
 
+use std::cmp::Reverse;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use jiff::Timestamp;
-use serde::Serialize;
-use tidewater_client::{Client, Id, Kind, Listed, No, Special};
+use tidewater_client::{Client, Id, Kind, Listed, No, Stat};
 
 use crate::options::Options;
-use crate::output;
+use crate::output::{self, Sizes};
+use crate::paths::{Refusals, absolute};
+use crate::stat::{Details, Summary};
 use crate::times::When;
 
 /// How many entries of a long listing have their details fetched at once.
 const PARALLEL_DETAILS: usize = 128;
 
-/// List a directory, as it was at one instant
+/// List directories, each as it was at one instant
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  tidewater ls -l /shared\n  \
+#[command(disable_help_flag = true)]
+#[command(after_help = "Examples:\n  tidewater ls -lht /shared\n  \
                         tidewater ls -R --at \"10m ago\" --json /jobs")]
 pub struct Ls {
     /// Show permissions, owner, size and time of modification
@@ -28,203 +30,154 @@ pub struct Ls {
     /// List the whole subtree, all at the same instant
     #[arg(short = 'R', long)]
     recursive: bool,
+    /// List directories themselves, not what is in them
+    #[arg(short, long, conflicts_with = "recursive")]
+    directory: bool,
+    /// Sort by time of modification, the newest first
+    #[arg(short = 't', overrides_with = "by_size")]
+    by_time: bool,
+    /// Sort by size, the largest first
+    #[arg(short = 'S')]
+    by_size: bool,
+    /// Reverse the order
+    #[arg(short, long)]
+    reverse: bool,
+    /// Changes nothing: no name is ever hidden, and each has a line of its own
+    #[arg(short = 'a', long = "all", short_aliases = ['A', '1'], action = clap::ArgAction::Count)]
+    _all: u8,
     /// List what was there at that time: RFC 3339, or as in "10m ago"
     #[arg(long, value_name = "TIME")]
     at: Option<When>,
     /// Print [{"path", "kind", "size"}]
     #[arg(long)]
     json: bool,
-    #[arg(default_value = "/")]
-    path: PathBuf,
+    #[command(flatten)]
+    sizes: Sizes,
+    #[arg(default_value = "/", value_name = "PATH")]
+    paths: Vec<PathBuf>,
 }
 
 /// One line of a listing.
 struct Row {
     path: PathBuf,
     listed: Listed,
+    /// Fetched only if they are shown or sorted by.
+    details: Option<Box<Details>>,
 }
 
-#[derive(Serialize)]
-struct Summary {
-    path: String,
-    kind: &'static str,
-    size: u64,
+/// What is listed together: the paths that stand for themselves, or what is in one directory.
+struct Section {
+    dir: Option<PathBuf>,
+    rows: Vec<Row>,
 }
 
 impl Ls {
     pub async fn run(self, options: &Options) -> Result<()> {
         let client = options.reader_at(self.at).await?;
-        self.print(client).await.with_context(|| self.path.display().to_string())
-    }
-
-    async fn print(&self, client: Client) -> Result<()> {
-        // The details take further reads, which must see the same tree as the listing.
-        let client = if self.long { client.snapshot().await? } else { client };
-        let rows = self.rows(&client).await?;
-        if self.json {
-            return output::json(&rows.iter().map(Row::summary).collect::<Vec<_>>());
-        }
-        if !self.long {
-            return output::lines(rows.iter().map(|row| self.label(row).as_bytes()));
-        }
-        let described = stream::iter(&rows).map(async |row| {
-            let known = match row.listed {
-                Listed::File(file) => tidewater_client::Stat::of_file(file, client.seen()),
-                Listed::Directory(dir) => client.stat(dir).await?,
-            };
-            Ok::<_, anyhow::Error>(
-                Details::new(&client, &row.path, known).await?.line(self.label(row)),
-            )
-        });
-        output::lines(described.buffered(PARALLEL_DETAILS).try_collect::<Vec<_>>().await?)
-    }
-
-    async fn rows(&self, client: &Client) -> tidewater_client::Result<Vec<Row>> {
-        let top: PathBuf = Path::new("/").join(&self.path).components().collect();
-        let row = |below: &[u8], listed| Row { path: top.join(OsStr::from_bytes(below)), listed };
-        let rows = if self.recursive {
-            let tree = client.list_tree(&self.path).await;
-            tree.map(|tree| tree.value.into_iter().map(|it| row(&it.path, it.listed)).collect())
-        } else {
-            let entries = client.list(&self.path).await.map(|listing| listing.entries.into_iter());
-            entries.map(|all| all.map(|(name, listed)| row(name.as_bytes(), listed)).collect())
-        };
-        match rows {
-            Err(error) if error.is(No::NotDirectory) => {
-                let listed = Listed::from(&client.lookup(&self.path).await?.value);
-                Ok(vec![Row { path: top, listed }])
+        // Further reads must see the same tree as the first.
+        let reads_again = self.long || self.by_time || self.paths.len() > 1;
+        let client = if reads_again { client.snapshot().await? } else { client };
+        let mut refusals = Refusals::default();
+        let mut sections = vec![Section { dir: None, rows: Vec::new() }];
+        for path in &self.paths {
+            match refusals.note(path, self.section(&client, path).await)? {
+                Some(Section { dir: None, rows }) => sections[0].rows.extend(rows),
+                section => sections.extend(section),
             }
-            rows => rows,
+        }
+        sections.retain(|section| section.dir.is_some() || !section.rows.is_empty());
+        sections.iter_mut().for_each(|section| self.sort(&mut section.rows));
+        if self.json {
+            refusals.end()?;
+            let rows = sections.iter().flat_map(|section| &section.rows);
+            return output::json(&rows.map(Row::summary).collect::<Vec<_>>());
+        }
+        for (index, section) in sections.iter().enumerate() {
+            self.print(section, index == 0)?;
+        }
+        refusals.end()
+    }
+
+    async fn section(&self, client: &Client, path: &Path) -> Result<Section> {
+        let top = absolute(path);
+        let within = if self.directory { Err(No::NotDirectory.into()) } else { self.within(client, path).await };
+        let mut section = match within {
+            Err(error) if error.is(No::NotDirectory) => {
+                let listed = match client.lstat(path).await?.id {
+                    Id::Directory(dir) => Listed::Directory(dir),
+                    Id::File(_) => Listed::from(&client.lookup(path).await?.value),
+                };
+                Section { dir: None, rows: vec![Row { path: top, listed, details: None }] }
+            }
+            rows => Section { dir: Some(top), rows: rows? },
+        };
+        if self.long || self.by_time {
+            let fetches = stream::iter(&mut section.rows).map(|row| row.fetch_details(client));
+            fetches.buffer_unordered(PARALLEL_DETAILS).try_collect::<()>().await?;
+        }
+        Ok(section)
+    }
+
+    async fn within(&self, client: &Client, path: &Path) -> tidewater_client::Result<Vec<Row>> {
+        let top = absolute(path);
+        let row = |below: &[u8], listed| Row { path: top.join(OsStr::from_bytes(below)), listed, details: None };
+        Ok(if self.recursive {
+            let tree = client.list_tree(path).await?.value;
+            tree.into_iter().map(|it| row(&it.path, it.listed)).collect()
+        } else {
+            let entries = client.list(path).await?.entries;
+            entries.into_iter().map(|(name, listed)| row(name.as_bytes(), listed)).collect()
+        })
+    }
+
+    fn sort(&self, rows: &mut [Row]) {
+        if self.by_time {
+            rows.sort_by_key(|row| Reverse(row.details.as_ref().map(|details| details.mtime)));
+        } else if self.by_size {
+            rows.sort_by_key(|row| Reverse(row.kind_and_size().1));
+        }
+        if self.reverse {
+            rows.reverse();
         }
     }
 
-    fn label<'a>(&self, row: &'a Row) -> &'a OsStr {
-        row.path.file_name().filter(|_| !self.recursive).unwrap_or(row.path.as_os_str())
+    fn print(&self, Section { dir, rows }: &Section, is_first: bool) -> Result<()> {
+        if let Some(dir) = dir.as_ref().filter(|_| self.paths.len() > 1 && !self.recursive) {
+            output::lines([format!("{}{}:", if is_first { "" } else { "\n" }, dir.display())])?;
+        }
+        let numbers = |it: &Details| [it.uid.to_string(), it.gid.to_string(), self.sizes.show(it.summary.size)];
+        let all = rows.iter().filter_map(|row| row.details.as_deref()).map(numbers);
+        let [uids, gids, sizes] = all.fold([0; 3], |widths, cells| std::array::from_fn(|at| widths[at].max(cells[at].len())));
+        output::lines(rows.iter().map(|row| {
+            let name = row.path.file_name().filter(|_| dir.is_some() && !self.recursive);
+            let name = name.unwrap_or(row.path.as_os_str()).as_bytes();
+            let Some(details) = row.details.as_deref().filter(|_| self.long) else { return name.to_vec() };
+            let ([uid, gid, size], Details { permissions, mtime, .. }) = (numbers(details), details);
+            let before = format!("{permissions} {uid:>uids$} {gid:>gids$} {size:>sizes$} {mtime:.0} ");
+            [before.as_bytes(), name, details.arrow().as_bytes()].concat()
+        }))
     }
 }
 
 impl Row {
-    fn summary(&self) -> Summary {
-        let (kind, size) = match self.listed {
+    async fn fetch_details(&mut self, client: &Client) -> Result<()> {
+        let stat = match self.listed {
+            Listed::File(file) => Stat::of_file(file, client.seen()),
+            Listed::Directory(dir) => client.stat(dir).await?,
+        };
+        self.details = Some(Box::new(Details::new(client, &self.path, stat).await?));
+        Ok(())
+    }
+
+    fn kind_and_size(&self) -> (Kind, u64) {
+        match self.listed {
             Listed::Directory(_) => (Kind::Directory, 0),
             Listed::File(file) => (file.kind, file.size),
-        };
-        Summary { path: self.path.display().to_string(), kind: names(kind).0, size }
-    }
-}
-
-/// Show the attributes of a file, a directory or a symbolic link
-#[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater stat --json /shared/result-7")]
-pub struct Stat {
-    /// Show what a symbolic link leads to
-    #[arg(short = 'L', long)]
-    dereference: bool,
-    /// Show what was there at that time: RFC 3339, or as in "10m ago"
-    #[arg(long, value_name = "TIME")]
-    at: Option<When>,
-    /// Print {"path", "kind", "size", "id", "mode", "uid", "gid", "mtime", "ctime"}
-    #[arg(long)]
-    json: bool,
-    path: PathBuf,
-}
-
-impl Stat {
-    pub async fn run(self, options: &Options) -> Result<()> {
-        let client = options.reader_at(self.at).await?;
-        let details = self.details(&client).await;
-        let details = details.with_context(|| self.path.display().to_string())?;
-        if self.json {
-            return output::json(&details);
-        }
-        let Details { summary, id, mode, uid, gid, mtime, ctime, target, .. } = details;
-        let Summary { path, kind, size } = summary;
-        output::lines([
-            format!("path      {path}{}", target.map_or(String::new(), |to| format!(" -> {to}"))),
-            format!("kind      {kind}\nsize      {size}\nid        {id}\nmode      {mode}"),
-            format!("owner     {uid}:{gid}\nmodified  {mtime}\nchanged   {ctime}"),
-        ])
-    }
-
-    async fn details(&self, client: &Client) -> Result<Details> {
-        let stat = match self.dereference {
-            true => client.stat(&self.path).await?,
-            false => client.lstat(&self.path).await?,
-        };
-        Details::new(&client.at(stat.as_of), &self.path, stat).await
-    }
-}
-
-#[derive(Serialize)]
-struct Details {
-    #[serde(flatten)]
-    summary: Summary,
-    id: String,
-    mode: String,
-    #[serde(skip)]
-    permissions: String,
-    uid: u32,
-    gid: u32,
-    mtime: Timestamp,
-    ctime: Timestamp,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    target: Option<String>,
-}
-
-impl Details {
-    async fn new(client: &Client, path: &Path, stat: tidewater_client::Stat) -> Result<Details> {
-        let target = match stat.kind {
-            Kind::Symlink => Some(client.read_link(path).await?.value),
-            _ => None,
-        };
-        let (kind, letter) = names(stat.kind);
-        Ok(Details {
-            summary: Summary { path: path.display().to_string(), kind, size: stat.size },
-            id: match stat.id {
-                Id::Directory(id) => id.to_string(),
-                Id::File(id) => id.to_string(),
-            },
-            mode: format!("{:04o}", stat.access.mode),
-            permissions: format!("{letter}{}", permissions(stat.access.mode)),
-            uid: stat.access.uid,
-            gid: stat.access.gid,
-            mtime: Timestamp::from_nanosecond(stat.times.mtime_ns.into())?,
-            ctime: Timestamp::from_nanosecond(stat.ctime.0.into())?,
-            target: target.map(|target| String::from_utf8_lossy(&target).into_owned()),
-        })
-    }
-
-    fn line(&self, label: &OsStr) -> Vec<u8> {
-        let Details { permissions, uid, gid, mtime, summary: Summary { size, .. }, .. } = self;
-        let before = format!("{permissions} {uid:5} {gid:5} {size:12} {mtime:.0} ");
-        let after = self.target.as_ref().map_or(String::new(), |target| format!(" -> {target}"));
-        [before.as_bytes(), label.as_bytes(), after.as_bytes()].concat()
-    }
-}
-
-/// What a kind is called in JSON, and its letter in a long listing.
-fn names(kind: Kind) -> (&'static str, char) {
-    match kind {
-        Kind::File => ("file", '-'),
-        Kind::Directory => ("dir", 'd'),
-        Kind::Symlink => ("symlink", 'l'),
-        Kind::Special(Special::Fifo) => ("fifo", 'p'),
-        Kind::Special(Special::Socket) => ("socket", 's'),
-        Kind::Special(Special::CharDevice(_)) => ("char-device", 'c'),
-        Kind::Special(Special::BlockDevice(_)) => ("block-device", 'b'),
-    }
-}
-
-fn permissions(mode: u16) -> String {
-    let bits = "rwxrwxrwx".chars().enumerate();
-    let mut letters: Vec<_> = bits
-        .map(|(index, letter)| if mode & (0o400 >> index) == 0 { '-' } else { letter })
-        .collect();
-    for (bit, index, letter) in [(0o4000, 2, 's'), (0o2000, 5, 's'), (0o1000, 8, 't')] {
-        if mode & bit != 0 {
-            letters[index] =
-                if letters[index] == 'x' { letter } else { letter.to_ascii_uppercase() };
         }
     }
-    letters.into_iter().collect()
+
+    fn summary(&self) -> Summary {
+        let (kind, size) = self.kind_and_size();
+        Summary::new(&self.path, kind, size)
+    }
 }

@@ -8,6 +8,7 @@ mod bench;
 mod change;
 mod check;
 mod console;
+mod completions;
 mod demo;
 mod deploy;
 mod dev;
@@ -18,17 +19,20 @@ mod mount_helper;
 mod node;
 mod options;
 mod output;
+mod paths;
 mod process;
 mod put;
 mod revoked;
+mod stat;
 mod status;
 mod times;
 mod transfer;
+mod usage;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::options::Options;
 
@@ -63,8 +67,11 @@ struct Cli {
 enum Command {
     Put(put::Put),
     Get(get::Get),
+    Cat(get::Cat),
     Ls(list::Ls),
-    Stat(list::Stat),
+    Stat(stat::Stat),
+    Du(usage::Du),
+    Df(usage::Df),
     Mkdir(change::Mkdir),
     Mv(change::Mv),
     Rm(change::Rm),
@@ -86,6 +93,7 @@ enum Command {
     Init(deploy::Init),
     Issue(deploy::Issue),
     Node(node::Node),
+    Completions(completions::Completions),
 }
 
 impl Command {
@@ -96,6 +104,9 @@ impl Command {
             Command::Get(command) => block_on(command.run(options)),
             Command::Ls(command) => block_on(command.run(options)),
             Command::Stat(command) => block_on(command.run(options)),
+            Command::Cat(command) => block_on(command.run(options)),
+            Command::Du(command) => block_on(command.run(options)),
+            Command::Df(command) => block_on(command.run(options)),
             Command::Mkdir(command) => block_on(command.run(options)),
             Command::Mv(command) => block_on(command.run(options)),
             Command::Rm(command) => block_on(command.run(options)),
@@ -114,6 +125,7 @@ impl Command {
             Command::Check(command) => block_on(command.run(options)),
             Command::Admin(command) => block_on(command.run(options)),
             Command::Dev(command) => block_on(command.run()),
+            Command::Completions(command) => command.run(Cli::command()),
             Command::Init(command) => command.run(),
             Command::Issue(command) => command.run(),
             Command::Node(command) => command.run(),
@@ -141,7 +153,7 @@ fn every_command_has_help_with_an_example() {
         assert!(example.contains("Example") && example.contains(name), "{name} has no example");
         command.get_subcommands().for_each(check);
     }
-    let cli = <Cli as clap::CommandFactory>::command();
+    let cli = Cli::command();
     check(&cli);
     cli.debug_assert();
 }

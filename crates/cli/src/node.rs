@@ -125,8 +125,7 @@ async fn serve_storage(
     disks: &[Disk],
     monitor: Monitoring,
 ) -> Result<()> {
-    let disks = disks.iter().map(|disk| DiskConfig::local(&disk.path, disk.size.as_u64()));
-    let disks = disks.collect::<Result<_, _>>().map_err(Exit::usage).context("`disks`")?;
+    let disks = lock(disks).map_err(Exit::usage).context("`disks`")?;
     let storage = Storage::open(env, config.cluster.id, disks)
         .await
         .map_err(Exit::usage)
@@ -145,6 +144,21 @@ fn cannot_listen(address: &str) -> String {
     format!(
         "cannot listen at {address}; `listen` must be a free port at an address of this machine, or at 0.0.0.0"
     )
+}
+
+/// Leaves out the disks that have died, unless all have: one must not keep the others from serving.
+fn lock(disks: &[Disk]) -> Result<Vec<DiskConfig>, tidewater_storage::StartError> {
+    let mut locked = Vec::new();
+    for (index, disk) in disks.iter().enumerate() {
+        let is_last_hope = locked.is_empty() && index + 1 == disks.len();
+        match DiskConfig::local(&disk.path, disk.size.as_u64()) {
+            Err(error @ tidewater_storage::StartError::Unusable(..)) if !is_last_hope => {
+                tracing::error!(%error, "left out a disk");
+            }
+            disk => locked.push(disk?),
+        }
+    }
+    Ok(locked)
 }
 
 /// Says that the node is serving, and returns a future for the signal to stop.

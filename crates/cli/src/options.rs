@@ -4,11 +4,17 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
+use futures::future::select_ok;
+use tokio::time::sleep;
 use tidewater_client::{Client, ClusterFile, Error};
 use tidewater_deploy::Deployment;
 
 use crate::process::Exit;
 use crate::times::{When, duration};
+
+/// How long the first region has to answer before the others are tried too.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Client options")]
@@ -42,6 +48,20 @@ impl Options {
     /// Connects for a command that only reads.
     pub async fn reader(&self) -> Result<Client> {
         self.connect(|error| error).await
+    }
+
+    /// Like [`Options::reader`], but through any region that answers, unless one was named.
+    pub async fn reader_anywhere(&self) -> Result<Client> {
+        let file = &self.cluster_file()?;
+        let is_named = self.region.as_ref().is_some_and(|name| !name.is_empty());
+        let others = file.regions.iter().skip(1).filter(|_| !is_named).map(|region| {
+            let attempt = async move {
+                sleep(HEAD_START).await;
+                Ok(Client::from_file(file, Some(&region.name), self.timeout).await?)
+            };
+            attempt.boxed_local()
+        });
+        Ok(select_ok([self.reader().boxed_local()].into_iter().chain(others)).await?.0)
     }
 
     /// Connects for a command that reads the tree as it was at some time, or else as it is.

@@ -1,9 +1,37 @@
 //! Printing. Unlike `println!`, these return an error if stdout is closed.
 
 use std::io::{self, BufWriter, Write};
+use std::path::Path;
 
 use anyhow::Result;
-use serde::Serialize;
+use bytesize::ByteSize;
+use serde::{Serialize, Serializer};
+
+/// Prose is broken into lines of this many characters.
+const WIDTH: usize = 100;
+
+/// A longer list of names is cut short.
+const MAX_NAMED: usize = 5;
+
+/// The options of a command that shows sizes. It takes `-h` from help, as coreutils do.
+#[derive(clap::Args)]
+pub struct Sizes {
+    /// Show sizes as in 1.5K, 234M and 2.0G, not in bytes
+    #[arg(short, long)]
+    human_readable: bool,
+    /// Print help
+    #[arg(long, action = clap::ArgAction::Help)]
+    help: Option<bool>,
+}
+
+impl Sizes {
+    pub fn show(&self, bytes: u64) -> String {
+        match self.human_readable && bytes >= bytesize::KIB {
+            true => ByteSize(bytes).display().iec_short().to_string(),
+            false => bytes.to_string(),
+        }
+    }
+}
 
 /// Prints one JSON value.
 pub fn json(value: &impl Serialize) -> Result<()> {
@@ -34,4 +62,45 @@ pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Res
 /// A cell for something that may be unknown.
 pub fn or_dash(value: Option<impl ToString>) -> String {
     value.map_or("-".into(), |value| value.to_string())
+}
+
+/// Puts a path into JSON, even if it is not UTF-8.
+pub fn lossy<S: Serializer>(path: &Path, to: S) -> Result<S::Ok, S::Error> {
+    to.collect_str(&path.display())
+}
+
+/// `part` in hundredths of `whole`, rounded up.
+pub fn percent(part: u64, whole: u64) -> u64 {
+    (u128::from(part) * 100).div_ceil(whole.max(1).into()) as u64
+}
+
+/// As in "1 volume" and "2 volumes".
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// The first few names, and how many more there are.
+pub fn some_of(names: &[String]) -> String {
+    match names.split_at(names.len().min(MAX_NAMED)) {
+        (all, []) => all.join(", "),
+        (first, rest) => format!("{} and {} more", first.join(", "), rest.len()),
+    }
+}
+
+/// Breaks `text` into lines that hang below `lead`. A `command` stays whole, so that it can be copied.
+pub fn wrap(lead: &str, text: &str) -> String {
+    let mut is_quoted = false;
+    let words = text.split(|letter| {
+        is_quoted ^= letter == '`';
+        letter == ' ' && !is_quoted
+    });
+    let mut lines = vec![lead.to_owned()];
+    for word in words {
+        match lines.last_mut() {
+            Some(line) if line.len() == lead.len() => line.push_str(word),
+            Some(line) if line.len() + word.len() < WIDTH => line.extend([" ", word]),
+            _ => lines.push(" ".repeat(lead.len()) + word),
+        }
+    }
+    lines.join("\n")
 }

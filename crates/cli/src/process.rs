@@ -1,6 +1,6 @@
 //! What it takes to be a process: logging, limits, threads, signals and exit codes.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -130,6 +130,15 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
     } else {
         1
     };
-    eprintln!("tidewater: {error:#}");
+    complain(error);
     ExitCode::from(code)
+}
+
+/// Prints an error, unless it has no words because all has been said.
+pub fn complain(error: &anyhow::Error) {
+    let message = format!("{error:#}");
+    if !message.is_empty() {
+        // If stderr is closed too, there is nobody left to tell.
+        drop(writeln!(io::stderr(), "tidewater: {message}"));
+    }
 }

@@ -12,15 +12,15 @@ use indicatif::ProgressBar;
 use tidewater_client::{Client, Error, No};
 use walkdir::WalkDir;
 
-use crate::change::destination;
 use crate::options::Options;
+use crate::paths::destination;
 use crate::process::Exit;
 use crate::transfer::{PARALLEL_FILES, in_parallel, local_io, progress_bar};
 
 const CHUNK_BYTES: usize = 4 << 20;
 const STDIN_MODE: u16 = 0o644;
 
-/// Copy a file or a tree in. Nobody sees a file until all of it is safely stored
+/// Copy files or trees in. Nobody sees a file until all of it is safely stored
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tidewater put model.bin /shared/model.bin\n  \
                         tidewater put -r ./dataset /shared/dataset\n  \
@@ -32,9 +32,10 @@ pub struct Put {
     /// Atomically replace files that exist, and add to directories that do
     #[arg(long)]
     replace: bool,
-    /// The local file or directory, or - for stdin
-    local: PathBuf,
-    /// Its new path or, if that ends with a slash, the directory to put it in
+    /// Local files or directories, or - for stdin
+    #[arg(required = true)]
+    local: Vec<PathBuf>,
+    /// The new path or, if it ends with a slash or there are several LOCAL, the directory to put them in
     path: PathBuf,
 }
 
@@ -55,7 +56,12 @@ struct Upload {
 
 impl Put {
     pub async fn run(self, options: &Options) -> Result<()> {
-        let items = if self.local == Path::new("-") { Vec::new() } else { self.survey()? };
+        let mut items = Vec::new();
+        if self.local != [Path::new("-")] {
+            for local in &self.local {
+                items.extend(self.survey(local)?);
+            }
+        }
         let total_bytes = items.iter().map(Item::size).reduce(|sum, size| sum + size);
         let client = options.writer().await?;
         let upload = Upload { client, replace: self.replace, bar: progress_bar(total_bytes)? };
@@ -74,8 +80,8 @@ impl Put {
         in_parallel(&upload.client, transfers).await
     }
 
-    fn survey(&self) -> Result<Vec<Item>> {
-        let (local, path) = (self.local.clone(), destination(&self.local, &self.path));
+    fn survey(&self, local: &Path) -> Result<Vec<Item>> {
+        let (local, path) = (local.to_owned(), destination(local, self.local.len(), &self.path));
         let metadata = local.metadata().with_context(|| local.display().to_string())?;
         if !metadata.is_dir() {
             return Ok(vec![Item { local, metadata, depth: 0, path }]);

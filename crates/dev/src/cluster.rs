@@ -1,18 +1,19 @@
 //! Starting, stopping and cutting a cluster that lives in one directory.
 
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use serde::Serialize;
-use tidewater_deploy::{Deployment, write_toml};
+use tidewater_deploy::{Deployment, NodeConfig, write_toml};
 use tidewater_net::{ClusterFile, ConfigError, Env, Peers, read_toml};
 use tidewater_protocol::NodeKind;
 use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
-use crate::plan::{Plan, PlannedNode};
+use crate::plan::{Plan, PlannedNode, route};
 use crate::process::Process;
 use crate::relay::Cuts;
 use crate::{REGIONS, Shape, Signal, ready, relay};
@@ -138,6 +139,25 @@ impl DevCluster {
         self.stop(&[name.to_owned()], Signal::KILL, KILL_PATIENCE).await
     }
 
+    /// Stops one node, and waits until it has gone.
+    pub async fn stop_node(&self, name: &str, at_once: bool) -> Result<()> {
+        // A node that has been removed from the cluster has no configuration, but may still run.
+        if self.process(name).pid().is_none() {
+            return Ok(self.node(name).map(drop)?);
+        }
+        let signal = if at_once { Signal::KILL } else { Signal::TERM };
+        self.stop(&[name.to_owned()], signal, KILL_PATIENCE).await
+    }
+
+    /// An address for a new node of `region`, which the other regions reach through the relay.
+    pub fn spare_address(&self, region: &str) -> Result<String> {
+        self.cluster_file()?.region(Some(region))?;
+        let nodes = self.planned();
+        let is_free = |it: &&String| nodes.iter().all(|node| node.address != **it) && TcpListener::bind(it).is_ok();
+        let spare = self.plan.spares.get(region).into_iter().flatten().find(is_free);
+        spare.cloned().with_context(|| format!("{region} has no spare address left"))
+    }
+
     /// Has a node that is not running forget what a reboot of its machine would make it forget.
     pub fn forget_high_water(&self, name: &str) -> Result<()> {
         Ok(tidewater_consensus::forget_high_water(self.cluster_file()?.id, self.node(name)?.id)?)
@@ -191,7 +211,20 @@ impl DevCluster {
         }
     }
 
+    /// Gives routes to a node that `tidewater admin add` wrote, which knows nothing of the relay.
+    fn adopt(&self, node: &PlannedNode) -> Result<()> {
+        let path = self.deployment().node_config(&node.name);
+        let mut config: NodeConfig = read_toml(&path)?;
+        let Some(relay) = self.plan.relay.as_ref().filter(|_| config.cluster.routes.is_empty()) else { return Ok(()) };
+        if !relay.links.iter().any(|link| link.target == node.address) {
+            tracing::warn!(node.name, "others reach this node without delay or cuts, since its address is not from `tidewater dev address`");
+        }
+        route(&mut config, &relay.links);
+        Ok(write_toml(&path, &config)?)
+    }
+
     async fn start_node(&self, peers: &Peers, node: &PlannedNode) -> Result<()> {
+        self.adopt(node)?;
         let mut command = Command::new(&self.program);
         command.arg("node").arg(self.deployment().node_config(&node.name));
         self.keep_starting(&node.name, command, async || ready::answers(peers, node).await).await

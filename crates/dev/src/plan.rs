@@ -1,5 +1,6 @@
 //! From a few numbers to the files of a cluster on one machine.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -20,6 +21,9 @@ pub const REGIONS: [&str; 3] = ["east", "west", "north"];
 
 /// With one thread, the node that coordinates does a third fewer moves.
 const MIN_META_THREADS: usize = 2;
+
+/// How many nodes can be added to each region. Routes are read at a start, so all are planned ahead.
+const SPARE_ADDRESSES: usize = 8;
 
 /// What a new cluster is made of. Counts of nodes are for each region.
 #[derive(Debug, Clone)]
@@ -71,6 +75,15 @@ impl Default for Shape {
 pub struct Plan {
     /// There is none if there is only one region.
     pub relay: Option<RelayConfig>,
+    /// For each region, the addresses that are kept for nodes which are added later.
+    #[serde(default)]
+    pub spares: BTreeMap<String, Vec<String>>,
+}
+
+/// Sends what a node dials in other regions through the relay.
+pub fn route(config: &mut NodeConfig, links: &[Link]) {
+    let own = links.iter().filter(|link| [&config.region, &config.name].contains(&&link.ends[0]));
+    config.cluster.routes = own.map(|link| (link.target.clone(), link.listen.clone())).collect();
 }
 
 /// A node that has a configuration file. `tidewater admin` adds and removes those.
@@ -109,11 +122,16 @@ impl Shape {
         }
         let mut addresses = Addresses::new();
         let hosts = self.hosts(&mut addresses)?;
-        let links = self.links(&hosts, &mut addresses)?;
+        let mut spares = BTreeMap::new();
+        for region in &hosts.regions {
+            let kept = (0..SPARE_ADDRESSES).map(|_| addresses.next()).collect::<Result<_>>()?;
+            spares.insert(region.name.clone(), kept);
+        }
+        let links = self.links(&hosts, &spares, &mut addresses)?;
         deployment.found(&hosts, |config| self.adjust(config, &links))?;
         let control = addresses.next()?;
         let relay = (!links.is_empty()).then_some(RelayConfig { control, links });
-        Ok(Plan { relay })
+        Ok(Plan { relay, spares })
     }
 
     fn hosts(&self, addresses: &mut Addresses) -> Result<Hosts> {
@@ -154,15 +172,15 @@ impl Shape {
     }
 
     /// A way through the relay from each region to each node of the others.
-    fn links(&self, hosts: &Hosts, addresses: &mut Addresses) -> Result<Vec<Link>> {
+    fn links(&self, hosts: &Hosts, spares: &BTreeMap<String, Vec<String>>, addresses: &mut Addresses) -> Result<Vec<Link>> {
         let mut links = Vec::new();
         for (to, region) in hosts.regions.iter().enumerate() {
             for from in (0..self.regions).filter(|&from| from != to) {
-                for host in &region.nodes {
+                for target in region.nodes.iter().map(|host| &host.address).chain(&spares[&region.name]) {
                     links.push(Link {
                         ends: [from, to].map(|region| REGIONS[region].into()),
                         listen: addresses.next()?,
-                        target: host.address.clone(),
+                        target: target.clone(),
                         delay_us: self.round_trips[from + to - 1].as_micros() as u64 / 2,
                     });
                 }
@@ -180,10 +198,7 @@ impl Shape {
     }
 
     fn adjust(&self, config: &mut NodeConfig, links: &[Link]) {
-        let own =
-            links.iter().filter(|link| [&config.region, &config.name].contains(&&link.ends[0]));
-        config.cluster.routes =
-            own.map(|link| (link.target.clone(), link.listen.clone())).collect();
+        route(config, links);
         // The storage nodes of one region can use the whole machine together. Metadata nodes get a
         // third of it, since their calls cost more with each thread (journal/threads-and-memory.md).
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);

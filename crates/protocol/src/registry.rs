@@ -122,6 +122,13 @@ pub struct DiskStatus {
     pub volumes: u32,
 }
 
+impl DiskStatus {
+    /// Whether it has missed several heartbeats.
+    pub fn is_silent(&self) -> bool {
+        self.silence > Heartbeat::PERIOD * 4
+    }
+}
+
 /// Starts or stops moving all volumes off some disks. The reply says why not.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Drain {

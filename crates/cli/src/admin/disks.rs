@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_deploy::{Deployment, Disk};
-use tidewater_protocol::registry::{self, DiskStatus, Heartbeat, ListDisks};
+use tidewater_protocol::registry::{self, DiskStatus, ListDisks};
 use tidewater_protocol::{ClusterMap, GroupId};
 
 use super::{Cluster, refusal, wait};
@@ -52,7 +52,7 @@ impl Disks {
 fn describe(map: &ClusterMap, disk: &DiskStatus) -> Described {
     let state = match disk {
         DiskStatus { draining: true, volumes: 0, .. } => "drained",
-        _ if disk.silence > Heartbeat::PERIOD * 4 => "silent",
+        _ if disk.is_silent() => "silent",
         DiskStatus { draining: true, .. } => "draining",
         _ => "up",
     };

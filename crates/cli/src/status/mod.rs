@@ -1,13 +1,19 @@
 //! `status` and `sync`.
 
+mod storage;
+mod troubles;
+
 use anyhow::Result;
+use futures::future::join_all;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_client::ClusterStatus;
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
 
+use self::storage::Storage;
+use self::troubles::{Trouble, Verdict};
 use crate::options::Options;
-use crate::output::{self, or_dash};
+use crate::output::{self, count, or_dash};
 
 /// Wait until this region has caught up with the primary
 #[derive(clap::Args)]
@@ -29,17 +35,25 @@ impl Sync {
     }
 }
 
-/// Show leaders, lag, backlog and the health of storage
+/// Say whether all is well, and if not, what is wrong and what to do about it
+///
+/// The verdict is OK, DEGRADED (calls are served, with less to spare) or FAILING (some are not).
+/// The exit code is 0 whatever it is.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater status --json")]
+#[command(after_help = "Examples:\n  tidewater status\n  tidewater status --json | jq -r .verdict")]
 pub struct Status {
-    /// Print {"coordinator", "registry", "shards", "regions", "nodes"}. What is unknown is null
+    /// Also list every region and metadata node
+    #[arg(short, long)]
+    verbose: bool,
+    /// Print {"verdict", "troubles", "coordinator", "registry", "shards", "regions", "nodes"}. What is unknown is null
     #[arg(long)]
     json: bool,
 }
 
 #[derive(Serialize)]
 struct Report<'a> {
+    verdict: Verdict,
+    troubles: Vec<Trouble>,
     cluster: String,
     coordinator: Group<'a>,
     registry: Group<'a>,
@@ -81,14 +95,22 @@ struct MetaNode<'a> {
 
 impl Status {
     pub async fn run(self, options: &Options) -> Result<()> {
-        let status = options.reader().await?.status().await?;
-        let report = Report::new(&status);
-        if self.json { output::json(&report) } else { report.print() }
+        let client = options.reader_anywhere().await?;
+        let map = client.map();
+        let storage = join_all(map.region_ids().map(|region| Storage::ask(&client, region)));
+        let (status, storage) = tokio::join!(client.status(), storage);
+        let status = status?;
+        let report = Report::new(&status, troubles::find(&status, &storage));
+        if self.json {
+            return output::json(&report);
+        }
+        report.print_verdict(map.nodes.len())?;
+        if self.verbose { report.print_tables() } else { Ok(()) }
     }
 }
 
 impl<'a> Report<'a> {
-    fn new(status: &'a ClusterStatus) -> Report<'a> {
+    fn new(status: &'a ClusterStatus, troubles: Vec<Trouble>) -> Report<'a> {
         let map = &status.map;
         let group = |id, group| {
             let leader = status.leader(group).and_then(|leader| map.nodes.get(&leader));
@@ -96,6 +118,8 @@ impl<'a> Report<'a> {
         };
         let meta = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
         Report {
+ verdict: troubles.first().map_or(Verdict::Ok, |worst| worst.verdict),
+ troubles,
             cluster: map.cluster.to_string(),
             coordinator: group(None, GroupId::Coordinator),
             registry: group(None, GroupId::Registry),
@@ -105,16 +129,23 @@ impl<'a> Report<'a> {
         }
     }
 
-    fn print(&self) -> Result<()> {
-        let led = self.shards.iter().filter(|shard| shard.leader.is_some()).count();
-        output::lines([
-            format!(
-                "cluster {}: {led} of {} shards have a leader",
-                self.cluster,
-                self.shards.len()
-            ),
-            format!("coordinator: {}\n", self.coordinator.leader.unwrap_or("no leader")),
-        ])?;
+    fn print_verdict(&self, nodes: usize) -> Result<()> {
+        let (shards, things) = (self.shards.len(), count(self.troubles.len(), "thing"));
+        let verdict = match self.verdict {
+            Verdict::Ok => format!("OK: {nodes} of {nodes} nodes answer, {shards} of {shards} shards have a leader, and nothing is behind or degraded."),
+            Verdict::Degraded => format!("DEGRADED: the cluster serves, with {things} to see to."),
+            Verdict::Failing => format!("FAILING: not every call can be served. {things} to see to, the worst first."),
+        };
+        let troubles = self.troubles.iter().map(|Trouble { what, remedy, section, .. }| {
+            let (what, remedy) = (output::wrap("* ", what), output::wrap("  Do:  ", remedy));
+            format!("\n{what}\n{remedy}\n  See: docs/operations.md#{section}")
+        });
+        output::lines([verdict].into_iter().chain(troubles))
+    }
+
+    fn print_tables(&self) -> Result<()> {
+        let coordinator = self.coordinator.leader.unwrap_or("nobody");
+        output::lines([format!("\nCluster {}. The coordinator is led by {coordinator}.\n", self.cluster)])?;
         let head = ["REGION", "LAG", "BACKLOG", "DISKS", "USED", "CAPACITY", "DEGRADED VOLUMES"];
         let regions = self.regions.iter().map(Region::row);
         output::table([head.map(String::from)].into_iter().chain(regions))?;

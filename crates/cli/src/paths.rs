@@ -1,0 +1,59 @@
+//! Commands that take several paths.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use tidewater_client::Error;
+
+use crate::process::{Exit, complain};
+
+/// Goes on past a definite no, as coreutils do, and exits with 1 at the end. Any other error ends the
+/// command at once, since it would come again for each path, and its exit code must not be lost.
+#[derive(Default)]
+pub struct Refusals {
+    any: bool,
+}
+
+impl Refusals {
+    /// The value, or `None` once the no has been printed.
+    pub fn note<T>(&mut self, path: &Path, result: Result<T, impl Into<anyhow::Error>>) -> Result<Option<T>> {
+        match result.map_err(Into::into).with_context(|| path.display().to_string()) {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::No(..))) => {
+                complain(&error);
+                self.any = true;
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    pub fn end(self) -> Result<()> {
+        if self.any {
+            bail!(Exit(1, String::new()));
+        }
+        Ok(())
+    }
+}
+
+/// Does `work` for each path in turn.
+pub async fn for_each<T, E: Into<anyhow::Error>>(
+    paths: &[PathBuf],
+    mut work: impl AsyncFnMut(&Path) -> Result<T, E>,
+) -> Result<()> {
+    let mut refusals = Refusals::default();
+    for path in paths {
+        refusals.note(path, work(path).await)?;
+    }
+    refusals.end()
+}
+
+/// Where `source` goes: to `target`, or into it if it is one of several or `target` ends with a slash.
+pub fn destination(source: &Path, sources: usize, target: &Path) -> PathBuf {
+    let is_into = sources > 1 || target.as_os_str().as_encoded_bytes().ends_with(b"/");
+    source.file_name().filter(|_| is_into).map_or(target.to_owned(), |name| target.join(name))
+}
+
+/// `path` from the root, without doubled or final slashes.
+pub fn absolute(path: &Path) -> PathBuf {
+    Path::new("/").join(path).components().collect()
+}

@@ -1,0 +1,150 @@
+//! `stat`, and the details that `ls -l` shows too.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use jiff::Timestamp;
+use serde::Serialize;
+use tidewater_client::{Client, Id, Kind, Special};
+
+use crate::options::Options;
+use crate::times::When;
+use crate::{output, paths};
+
+/// Show the attributes of files, directories or symbolic links
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater stat --json /shared/result-7")]
+pub struct Stat {
+    /// Show what a symbolic link leads to
+    #[arg(short = 'L', long)]
+    dereference: bool,
+    /// Show what was there at that time: RFC 3339, or as in "10m ago"
+    #[arg(long, value_name = "TIME")]
+    at: Option<When>,
+    /// Print {"path", "kind", "size", "id", "mode", "uid", "gid", "mtime", "ctime"}, or for several paths a list of those
+    #[arg(long)]
+    json: bool,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
+
+impl Stat {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let client = options.reader_at(self.at).await?;
+        let mut all = Vec::new();
+        let found = paths::for_each(&self.paths, async |path| {
+            self.details(&client, path).await.map(|details| all.push(details))
+        });
+        match (found.await, self.json, &all[..]) {
+            (Ok(()), true, [only]) => output::json(only),
+            (found, true, _) => found.and_then(|()| output::json(&all)),
+            (found, false, []) => found,
+            (found, false, _) => {
+                output::lines([all.iter().map(Details::paragraph).collect::<Vec<_>>().join("\n\n")]).and(found)
+            }
+        }
+    }
+
+    async fn details(&self, client: &Client, path: &Path) -> Result<Details> {
+        let stat = match self.dereference {
+            true => client.stat(path).await?,
+            false => client.lstat(path).await?,
+        };
+        Details::new(&client.at(stat.as_of), path, stat).await
+    }
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    path: String,
+    kind: &'static str,
+    pub size: u64,
+}
+
+impl Summary {
+    pub fn new(path: &Path, kind: Kind, size: u64) -> Summary {
+        Summary { path: path.display().to_string(), kind: names(kind).0, size }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Details {
+    #[serde(flatten)]
+    pub summary: Summary,
+    id: String,
+    mode: String,
+    #[serde(skip)]
+    pub permissions: String,
+    pub uid: u32,
+    pub gid: u32,
+    pub mtime: Timestamp,
+    ctime: Timestamp,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    target: Option<String>,
+}
+
+impl Details {
+    pub async fn new(client: &Client, path: &Path, stat: tidewater_client::Stat) -> Result<Details> {
+        let target = match stat.kind {
+            Kind::Symlink => Some(client.read_link(path).await?.value),
+            _ => None,
+        };
+        let (_, letter) = names(stat.kind);
+        Ok(Details {
+            summary: Summary::new(path, stat.kind, stat.size),
+            id: match stat.id {
+                Id::Directory(id) => id.to_string(),
+                Id::File(id) => id.to_string(),
+            },
+            mode: format!("{:04o}", stat.access.mode),
+            permissions: format!("{letter}{}", permissions(stat.access.mode)),
+            uid: stat.access.uid,
+            gid: stat.access.gid,
+            mtime: Timestamp::from_nanosecond(stat.times.mtime_ns.into())?,
+            ctime: Timestamp::from_nanosecond(stat.ctime.0.into())?,
+            target: target.map(|target| String::from_utf8_lossy(&target).into_owned()),
+        })
+    }
+
+    fn paragraph(&self) -> String {
+        let Details { summary: Summary { path, kind, size }, id, mode, uid, gid, mtime, ctime, .. } = self;
+        let arrow = self.arrow();
+        [
+            format!("path      {path}{arrow}\nkind      {kind}\nsize      {size}\nid        {id}"),
+            format!("mode      {mode}\nowner     {uid}:{gid}\nmodified  {mtime}\nchanged   {ctime}"),
+        ]
+        .join("\n")
+    }
+
+    /// What follows the name of a symbolic link.
+    pub fn arrow(&self) -> String {
+        self.target.as_ref().map_or(String::new(), |target| format!(" -> {target}"))
+    }
+}
+
+/// What a kind is called in JSON, and its letter in a long listing.
+fn names(kind: Kind) -> (&'static str, char) {
+    match kind {
+        Kind::File => ("file", '-'),
+        Kind::Directory => ("dir", 'd'),
+        Kind::Symlink => ("symlink", 'l'),
+        Kind::Special(Special::Fifo) => ("fifo", 'p'),
+        Kind::Special(Special::Socket) => ("socket", 's'),
+        Kind::Special(Special::CharDevice(_)) => ("char-device", 'c'),
+        Kind::Special(Special::BlockDevice(_)) => ("block-device", 'b'),
+    }
+}
+
+fn permissions(mode: u16) -> String {
+    let bits = "rwxrwxrwx".chars().enumerate();
+    let mut letters: Vec<_> = bits
+        .map(|(index, letter)| if mode & (0o400 >> index) == 0 { '-' } else { letter })
+        .collect();
+    for (bit, index, letter) in [(0o4000, 2, 's'), (0o2000, 5, 's'), (0o1000, 8, 't')] {
+        if mode & bit != 0 {
+            letters[index] =
+                if letters[index] == 'x' { letter } else { letter.to_ascii_uppercase() };
+        }
+    }
+    letters.into_iter().collect()
+}
