@@ -54,8 +54,10 @@ enum Action {
         kill: bool,
     },
     /// Print a free address for `admin add`. The other regions reach it through the relay
-    #[command(after_help = "Example:\n  tidewater admin add w4 $(tidewater dev address /tmp/tw west) \\\n    \
-                            --region west --data-dir ../data/w4\n  tidewater dev start /tmp/tw w4")]
+    #[command(
+        after_help = "Example:\n  tidewater admin add w4 $(tidewater dev address /tmp/tw west) \\\n    \
+                            --region west --data-dir ../data/w4\n  tidewater dev start /tmp/tw w4"
+    )]
     Address {
         dir: PathBuf,
         #[arg(value_name = "REGION")]

@@ -100,7 +100,11 @@ impl Ls {
 
     async fn section(&self, client: &Client, path: &Path) -> Result<Section> {
         let top = absolute(path);
-        let within = if self.directory { Err(No::NotDirectory.into()) } else { self.within(client, path).await };
+        let within = if self.directory {
+            Err(No::NotDirectory.into())
+        } else {
+            self.within(client, path).await
+        };
         let mut section = match within {
             Err(error) if error.is(No::NotDirectory) => {
                 let listed = match client.lstat(path).await?.id {
@@ -120,7 +124,11 @@ impl Ls {
 
     async fn within(&self, client: &Client, path: &Path) -> tidewater_client::Result<Vec<Row>> {
         let top = absolute(path);
-        let row = |below: &[u8], listed| Row { path: top.join(OsStr::from_bytes(below)), listed, details: None };
+        let row = |below: &[u8], listed| Row {
+            path: top.join(OsStr::from_bytes(below)),
+            listed,
+            details: None,
+        };
         Ok(if self.recursive {
             let tree = client.list_tree(path).await?.value;
             tree.into_iter().map(|it| row(&it.path, it.listed)).collect()
@@ -145,15 +153,23 @@ impl Ls {
         if let Some(dir) = dir.as_ref().filter(|_| self.paths.len() > 1 && !self.recursive) {
             output::lines([format!("{}{}:", if is_first { "" } else { "\n" }, dir.display())])?;
         }
-        let numbers = |it: &Details| [it.uid.to_string(), it.gid.to_string(), self.sizes.show(it.summary.size)];
+        let numbers = |it: &Details| {
+            [it.uid.to_string(), it.gid.to_string(), self.sizes.show(it.summary.size)]
+        };
         let all = rows.iter().filter_map(|row| row.details.as_deref()).map(numbers);
-        let [uids, gids, sizes] = all.fold([0; 3], |widths, cells| std::array::from_fn(|at| widths[at].max(cells[at].len())));
+        let [uids, gids, sizes] = all.fold([0; 3], |widths, cells| {
+            std::array::from_fn(|at| widths[at].max(cells[at].len()))
+        });
         output::lines(rows.iter().map(|row| {
             let name = row.path.file_name().filter(|_| dir.is_some() && !self.recursive);
             let name = name.unwrap_or(row.path.as_os_str()).as_bytes();
-            let Some(details) = row.details.as_deref().filter(|_| self.long) else { return name.to_vec() };
-            let ([uid, gid, size], Details { permissions, mtime, .. }) = (numbers(details), details);
-            let before = format!("{permissions} {uid:>uids$} {gid:>gids$} {size:>sizes$} {mtime:.0} ");
+            let Some(details) = row.details.as_deref().filter(|_| self.long) else {
+                return name.to_vec();
+            };
+            let ([uid, gid, size], Details { permissions, mtime, .. }) =
+                (numbers(details), details);
+            let before =
+                format!("{permissions} {uid:>uids$} {gid:>gids$} {size:>sizes$} {mtime:.0} ");
             [before.as_bytes(), name, details.arrow().as_bytes()].concat()
         }))
     }

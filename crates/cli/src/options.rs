@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use futures::future::select_ok;
-use tokio::time::sleep;
 use tidewater_client::{Client, ClusterFile, Error};
 use tidewater_deploy::Deployment;
+use tokio::time::sleep;
 
 use crate::process::Exit;
 use crate::times::{When, duration};

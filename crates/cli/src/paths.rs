@@ -16,7 +16,11 @@ pub struct Refusals {
 
 impl Refusals {
     /// The value, or `None` once the no has been printed.
-    pub fn note<T>(&mut self, path: &Path, result: Result<T, impl Into<anyhow::Error>>) -> Result<Option<T>> {
+    pub fn note<T>(
+        &mut self,
+        path: &Path,
+        result: Result<T, impl Into<anyhow::Error>>,
+    ) -> Result<Option<T>> {
         match result.map_err(Into::into).with_context(|| path.display().to_string()) {
             Err(error) if matches!(error.downcast_ref(), Some(Error::No(..))) => {
                 complain(&error);

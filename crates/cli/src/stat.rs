@@ -40,7 +40,8 @@ impl Stat {
             (found, true, _) => found.and_then(|()| output::json(&all)),
             (found, false, []) => found,
             (found, false, _) => {
-                output::lines([all.iter().map(Details::paragraph).collect::<Vec<_>>().join("\n\n")]).and(found)
+                output::lines([all.iter().map(Details::paragraph).collect::<Vec<_>>().join("\n\n")])
+                    .and(found)
             }
         }
     }
@@ -84,7 +85,11 @@ pub struct Details {
 }
 
 impl Details {
-    pub async fn new(client: &Client, path: &Path, stat: tidewater_client::Stat) -> Result<Details> {
+    pub async fn new(
+        client: &Client,
+        path: &Path,
+        stat: tidewater_client::Stat,
+    ) -> Result<Details> {
         let target = match stat.kind {
             Kind::Symlink => Some(client.read_link(path).await?.value),
             _ => None,
@@ -107,11 +112,15 @@ impl Details {
     }
 
     fn paragraph(&self) -> String {
-        let Details { summary: Summary { path, kind, size }, id, mode, uid, gid, mtime, ctime, .. } = self;
+        let Details {
+            summary: Summary { path, kind, size }, id, mode, uid, gid, mtime, ctime, ..
+        } = self;
         let arrow = self.arrow();
         [
             format!("path      {path}{arrow}\nkind      {kind}\nsize      {size}\nid        {id}"),
-            format!("mode      {mode}\nowner     {uid}:{gid}\nmodified  {mtime}\nchanged   {ctime}"),
+            format!(
+                "mode      {mode}\nowner     {uid}:{gid}\nmodified  {mtime}\nchanged   {ctime}"
+            ),
         ]
         .join("\n")
     }

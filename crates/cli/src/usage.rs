@@ -25,7 +25,9 @@ const PARALLEL_LISTINGS: usize = 64;
 /// Parity, other regions' copies and removed files are not counted; `df` counts them.
 #[derive(clap::Args)]
 #[command(disable_help_flag = true)]
-#[command(after_help = "Examples:\n  tidewater du -sh /shared /jobs\n  tidewater du -h -d 1 / | sort -h")]
+#[command(
+    after_help = "Examples:\n  tidewater du -sh /shared /jobs\n  tidewater du -h -d 1 / | sort -h"
+)]
 pub struct Du {
     /// Show only a total for each path
     #[arg(short, long, conflicts_with = "max_depth")]
@@ -75,22 +77,31 @@ impl Du {
         }
         all.extend(self.total.then_some(total));
         output::lines(all.iter().map(|sum| {
-            let figure = if self.files { sum.files.to_string() } else { self.sizes.show(sum.bytes) };
+            let figure =
+                if self.files { sum.files.to_string() } else { self.sizes.show(sum.bytes) };
             [figure.as_bytes(), b"\t", sum.path.as_os_str().as_bytes()].concat()
         }))?;
         refusals.end()
     }
 
     /// The sums that are shown, each after those below it. No file is held longer than its listing.
-    async fn sums(&self, snapshot: &Client, top: &Path, refusals: &mut Refusals) -> Result<Vec<Sum>> {
-        let Some(stat) = refusals.note(top, snapshot.lstat(top).await)? else { return Ok(Vec::new()) };
+    async fn sums(
+        &self,
+        snapshot: &Client,
+        top: &Path,
+        refusals: &mut Refusals,
+    ) -> Result<Vec<Sum>> {
+        let Some(stat) = refusals.note(top, snapshot.lstat(top).await)? else {
+            return Ok(Vec::new());
+        };
         let Id::Directory(dir) = stat.id else {
             return Ok(vec![Sum { path: top.into(), bytes: stat.size, files: 1 }]);
         };
         let max_depth = if self.summarize { 0 } else { self.max_depth.unwrap_or(usize::MAX) };
         // Each sum comes after its parent's, whose index it has.
         let mut sums = vec![(0, Sum { path: top.into(), ..Sum::default() })];
-        let (mut unlisted, mut running) = (vec![(dir, top.to_owned(), 0, 0)], FuturesUnordered::new());
+        let (mut unlisted, mut running) =
+            (vec![(dir, top.to_owned(), 0, 0)], FuturesUnordered::new());
         loop {
             while running.len() < PARALLEL_LISTINGS
                 && let Some((dir, path, depth, index)) = unlisted.pop()
@@ -98,12 +109,20 @@ impl Du {
                 running.push(async move { (snapshot.list(dir).await, path, depth, index) });
             }
             let Some((listing, path, depth, index)) = running.next().await else { break };
-            for (name, listed) in refusals.note(&path, listing)?.into_iter().flat_map(|it| it.entries) {
+            for (name, listed) in
+                refusals.note(&path, listing)?.into_iter().flat_map(|it| it.entries)
+            {
                 match listed {
                     Listed::File(file) => sums[index].1.add(file.size, 1),
                     Listed::Directory(dir) => {
-                        let (path, is_shown) = (path.join(OsStr::from_bytes(name.as_bytes())), depth < max_depth);
-                        unlisted.push((dir, path.clone(), depth + 1, if is_shown { sums.len() } else { index }));
+                        let (path, is_shown) =
+                            (path.join(OsStr::from_bytes(name.as_bytes())), depth < max_depth);
+                        unlisted.push((
+                            dir,
+                            path.clone(),
+                            depth + 1,
+                            if is_shown { sums.len() } else { index },
+                        ));
                         sums.extend(is_shown.then(|| (index, Sum { path, ..Sum::default() })));
                     }
                 }
@@ -169,10 +188,13 @@ impl Df {
             return output::json(&spaces.collect::<Vec<_>>());
         }
         let rows = spaces.map(|it| {
-            let [size, used, available] = [it.capacity_bytes, it.used_bytes, it.available_bytes].map(|it| self.sizes.show(it));
+            let [size, used, available] = [it.capacity_bytes, it.used_bytes, it.available_bytes]
+                .map(|it| self.sizes.show(it));
             let share = format!("{}%", output::percent(it.used_bytes, it.capacity_bytes));
             [it.region.into(), size, used, available, share]
         });
-        output::table([["REGION", "SIZE", "USED", "AVAIL", "USE%"].map(String::from)].into_iter().chain(rows))
+        output::table(
+            [["REGION", "SIZE", "USED", "AVAIL", "USE%"].map(String::from)].into_iter().chain(rows),
+        )
     }
 }

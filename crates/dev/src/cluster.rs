@@ -153,7 +153,9 @@ impl DevCluster {
     pub fn spare_address(&self, region: &str) -> Result<String> {
         self.cluster_file()?.region(Some(region))?;
         let nodes = self.planned();
-        let is_free = |it: &&String| nodes.iter().all(|node| node.address != **it) && TcpListener::bind(it).is_ok();
+        let is_free = |it: &&String| {
+            nodes.iter().all(|node| node.address != **it) && TcpListener::bind(it).is_ok()
+        };
         let spare = self.plan.spares.get(region).into_iter().flatten().find(is_free);
         spare.cloned().with_context(|| format!("{region} has no spare address left"))
     }
@@ -215,9 +217,15 @@ impl DevCluster {
     fn adopt(&self, node: &PlannedNode) -> Result<()> {
         let path = self.deployment().node_config(&node.name);
         let mut config: NodeConfig = read_toml(&path)?;
-        let Some(relay) = self.plan.relay.as_ref().filter(|_| config.cluster.routes.is_empty()) else { return Ok(()) };
+        let Some(relay) = self.plan.relay.as_ref().filter(|_| config.cluster.routes.is_empty())
+        else {
+            return Ok(());
+        };
         if !relay.links.iter().any(|link| link.target == node.address) {
-            tracing::warn!(node.name, "others reach this node without delay or cuts, since its address is not from `tidewater dev address`");
+            tracing::warn!(
+                node.name,
+                "others reach this node without delay or cuts, since its address is not from `tidewater dev address`"
+            );
         }
         route(&mut config, &relay.links);
         Ok(write_toml(&path, &config)?)

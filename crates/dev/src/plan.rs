@@ -172,11 +172,18 @@ impl Shape {
     }
 
     /// A way through the relay from each region to each node of the others.
-    fn links(&self, hosts: &Hosts, spares: &BTreeMap<String, Vec<String>>, addresses: &mut Addresses) -> Result<Vec<Link>> {
+    fn links(
+        &self,
+        hosts: &Hosts,
+        spares: &BTreeMap<String, Vec<String>>,
+        addresses: &mut Addresses,
+    ) -> Result<Vec<Link>> {
         let mut links = Vec::new();
         for (to, region) in hosts.regions.iter().enumerate() {
             for from in (0..self.regions).filter(|&from| from != to) {
-                for target in region.nodes.iter().map(|host| &host.address).chain(&spares[&region.name]) {
+                for target in
+                    region.nodes.iter().map(|host| &host.address).chain(&spares[&region.name])
+                {
                     links.push(Link {
                         ends: [from, to].map(|region| REGIONS[region].into()),
                         listen: addresses.next()?,

@@ -4,8 +4,8 @@ mod storage;
 mod troubles;
 
 use anyhow::Result;
-use futures::future::join_all;
 use bytesize::ByteSize;
+use futures::future::join_all;
 use serde::Serialize;
 use tidewater_client::ClusterStatus;
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
@@ -118,8 +118,8 @@ impl<'a> Report<'a> {
         };
         let meta = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
         Report {
- verdict: troubles.first().map_or(Verdict::Ok, |worst| worst.verdict),
- troubles,
+            verdict: troubles.first().map_or(Verdict::Ok, |worst| worst.verdict),
+            troubles,
             cluster: map.cluster.to_string(),
             coordinator: group(None, GroupId::Coordinator),
             registry: group(None, GroupId::Registry),
@@ -132,9 +132,13 @@ impl<'a> Report<'a> {
     fn print_verdict(&self, nodes: usize) -> Result<()> {
         let (shards, things) = (self.shards.len(), count(self.troubles.len(), "thing"));
         let verdict = match self.verdict {
-            Verdict::Ok => format!("OK: {nodes} of {nodes} nodes answer, {shards} of {shards} shards have a leader, and nothing is behind or degraded."),
+            Verdict::Ok => format!(
+                "OK: {nodes} of {nodes} nodes answer, {shards} of {shards} shards have a leader, and nothing is behind or degraded."
+            ),
             Verdict::Degraded => format!("DEGRADED: the cluster serves, with {things} to see to."),
-            Verdict::Failing => format!("FAILING: not every call can be served. {things} to see to, the worst first."),
+            Verdict::Failing => format!(
+                "FAILING: not every call can be served. {things} to see to, the worst first."
+            ),
         };
         let troubles = self.troubles.iter().map(|Trouble { what, remedy, section, .. }| {
             let (what, remedy) = (output::wrap("* ", what), output::wrap("  Do:  ", remedy));
@@ -145,7 +149,10 @@ impl<'a> Report<'a> {
 
     fn print_tables(&self) -> Result<()> {
         let coordinator = self.coordinator.leader.unwrap_or("nobody");
-        output::lines([format!("\nCluster {}. The coordinator is led by {coordinator}.\n", self.cluster)])?;
+        output::lines([format!(
+            "\nCluster {}. The coordinator is led by {coordinator}.\n",
+            self.cluster
+        )])?;
         let head = ["REGION", "LAG", "BACKLOG", "DISKS", "USED", "CAPACITY", "DEGRADED VOLUMES"];
         let regions = self.regions.iter().map(Region::row);
         output::table([head.map(String::from)].into_iter().chain(regions))?;

@@ -28,17 +28,25 @@ impl Storage {
         let (map, client) = (client.map(), client.with_timeout(PATIENCE.min(client.timeout())));
         let roll_call = map.nodes_in(region, NodeKind::Storage).map(async |(id, node)| {
             // A storage node does not know this call, and saying so is answer enough.
-            let answer = timeout(PATIENCE, client.peers().node(id, &node.address).call(&Status)).await;
-            let is_absent = matches!(answer, Err(_) | Ok(Err(Failure::Unreachable | Failure::Lost | Failure::Untrusted(_))));
+            let answer =
+                timeout(PATIENCE, client.peers().node(id, &node.address).call(&Status)).await;
+            let is_absent = matches!(
+                answer,
+                Err(_) | Ok(Err(Failure::Unreachable | Failure::Lost | Failure::Untrusted(_)))
+            );
             is_absent.then_some(id)
         });
-        let (list, open) = (ListDisks(region), OpenVolumes { region, avoid_nodes: Vec::new(), avoid_disks: Vec::new() });
+        let (list, open) = (
+            ListDisks(region),
+            OpenVolumes { region, avoid_nodes: Vec::new(), avoid_disks: Vec::new() },
+        );
         let (absent, disks, opening) = tokio::join!(
             join_all(roll_call),
             client.call_replica(GroupId::Registry, &list),
             client.call_replica(GroupId::Registry, &open),
         );
-        let silent = disks.into_iter().flatten().filter(|disk| disk.is_silent() && disk.volumes > 0);
+        let silent =
+            disks.into_iter().flatten().filter(|disk| disk.is_silent() && disk.volumes > 0);
         Storage {
             absent: absent.into_iter().flatten().collect(),
             silent_disks: silent.map(|disk| disk.at).collect(),

@@ -66,7 +66,13 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
 }
 
 impl Doctor<'_> {
-    fn note(&mut self, verdict: Verdict, section: &'static str, what: String, remedy: impl Into<String>) {
+    fn note(
+        &mut self,
+        verdict: Verdict,
+        section: &'static str,
+        what: String,
+        remedy: impl Into<String>,
+    ) {
         self.troubles.push(Trouble { verdict, what, remedy: remedy.into(), section });
     }
 
@@ -83,7 +89,10 @@ impl Doctor<'_> {
     }
 
     fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<String> {
-        nodes.into_iter().filter_map(|id| Some(self.status.map.nodes.get(&id)?.name.clone())).collect()
+        nodes
+            .into_iter()
+            .filter_map(|id| Some(self.status.map.nodes.get(&id)?.name.clone()))
+            .collect()
     }
 
     fn is_lost(&self, region: RegionId) -> bool {
@@ -93,18 +102,32 @@ impl Doctor<'_> {
     fn lost_region(&mut self, region: RegionId) {
         let name = self.name(region);
         let (verdict, section, effect) = match region {
-            RegionId::PRIMARY => (Verdict::Failing, "the-primary-region-is-lost", "It is the primary: writes are refused, and the others read the tree as it was."),
-            _ => (Verdict::Degraded, "another-region-is-lost", "The others go on, but cannot read files that only it has yet."),
+            RegionId::PRIMARY => (
+                Verdict::Failing,
+                "the-primary-region-is-lost",
+                "It is the primary: writes are refused, and the others read the tree as it was.",
+            ),
+            _ => (
+                Verdict::Degraded,
+                "another-region-is-lost",
+                "The others go on, but cannot read files that only it has yet.",
+            ),
         };
         let what = format!("No metadata node of {name} answers from here. {effect}");
-        self.note(verdict, section, what, format!("Mend the network or the power of {name}. It then catches up by itself."));
+        self.note(
+            verdict,
+            section,
+            what,
+            format!("Mend the network or the power of {name}. It then catches up by itself."),
+        );
     }
 
     /// The groups that no node which answers claims to lead with a majority behind it.
     fn leaderless(&self) -> impl Iterator<Item = GroupId> {
         self.status.map.shards.groups().filter(|&group| {
             let set = self.status.map.replicas(group, RegionId::PRIMARY);
-            !(self.status.leader(group).is_some_and(|leader| self.answers(&leader)) && self.most_answer(set))
+            !(self.status.leader(group).is_some_and(|leader| self.answers(&leader))
+                && self.most_answer(set))
         })
     }
 
@@ -115,14 +138,20 @@ impl Doctor<'_> {
     fn leaders(&mut self) {
         let mut by_set = BTreeMap::<_, Vec<_>>::new();
         for group in self.leaderless() {
-            by_set.entry(self.status.map.replicas(group, RegionId::PRIMARY)).or_default().push(group.to_string());
+            by_set
+                .entry(self.status.map.replicas(group, RegionId::PRIMARY))
+                .or_default()
+                .push(group.to_string());
         }
         for (set, groups) in by_set {
-            let (present, absent): (Vec<_>, Vec<_>) = set.iter().partition(|node| self.answers(node));
+            let (present, absent): (Vec<_>, Vec<_>) =
+                set.iter().partition(|node| self.answers(node));
             let waiting = self.names(present.into_iter().filter(|&node| self.is_catching_up(node)));
             let absent = self.names(absent).join(", ");
             let remedy = if !self.most_answer(set) {
-                format!("Most of their replica set is down. Start {absent}, with the disks that they have.")
+                format!(
+                    "Most of their replica set is down. Start {absent}, with the disks that they have."
+                )
             } else if 2 * waiting.len() < set.len() && absent.is_empty() || waiting.is_empty() {
                 "An election takes a second. If this lasts, look at the network between their nodes, and at their logs.".into()
             } else {
@@ -135,25 +164,44 @@ impl Doctor<'_> {
                     waiting.join(" ")
                 )
             };
-            self.note(Verdict::Failing, "a-stuck-shard", format!("There is no leader for {}.", some_of(&groups)), remedy);
+            self.note(
+                Verdict::Failing,
+                "a-stuck-shard",
+                format!("There is no leader for {}.", some_of(&groups)),
+                remedy,
+            );
         }
     }
 
     fn is_catching_up(&self, node: NodeId) -> bool {
-        self.status.nodes.get(&node).is_some_and(|said| !said.catching_up(node, &self.status.map).is_empty())
+        self.status
+            .nodes
+            .get(&node)
+            .is_some_and(|said| !said.catching_up(node, &self.status.map).is_empty())
     }
 
     fn secondary(&mut self, region: RegionId) {
         let name = self.name(region);
-        let diverged = self.names(self.meta(region).filter(|node| self.status.diverged.contains_key(node)));
+        let diverged =
+            self.names(self.meta(region).filter(|node| self.status.diverged.contains_key(node)));
         if !diverged.is_empty() {
-            let what = format!("DIVERGED: {}. Readers in {name} may see writes that the primary has lost.", some_of(&diverged));
-            let remedy = format!("Copy out of {name} what you want to keep. Then stop those nodes, empty their data directories, and start them.");
+            let what = format!(
+                "DIVERGED: {}. Readers in {name} may see writes that the primary has lost.",
+                some_of(&diverged)
+            );
+            let remedy = format!(
+                "Copy out of {name} what you want to keep. Then stop those nodes, empty their data directories, and start them."
+            );
             return self.note(Verdict::Failing, "a-diverged-region", what, remedy);
         }
         if !self.status.map.sets(region).iter().all(|set| self.most_answer(set)) {
             let what = format!("Most of a replica set in {name} is down, so calls there may fail.");
-            return self.note(Verdict::Failing, "a-dead-metadata-node", what, "Start those nodes. Until then, use another region.");
+            return self.note(
+                Verdict::Failing,
+                "a-dead-metadata-node",
+                what,
+                "Start those nodes. Until then, use another region.",
+            );
         }
         // Without the primary no region moves on, and that has been said.
         let lag = self.status.lag(region).filter(|&lag| lag >= WORRYING_LAG);
@@ -163,21 +211,38 @@ impl Doctor<'_> {
             false => format!("{:#}", jiff::SignedDuration::from_secs(lag.as_secs() as i64)),
         };
         let backlog = ByteSize(self.status.backlog_bytes(region));
-        let what = format!("{name} is {behind} behind the primary, with {backlog} to copy. Its readers see an old tree, and if it is cut off its writes are refused.");
-        let remedy = format!("Check the network between {} and {name}. It then catches up by itself.", self.name(RegionId::PRIMARY));
+        let what = format!(
+            "{name} is {behind} behind the primary, with {backlog} to copy. Its readers see an old tree, and if it is cut off its writes are refused."
+        );
+        let remedy = format!(
+            "Check the network between {} and {name}. It then catches up by itself.",
+            self.name(RegionId::PRIMARY)
+        );
         self.note(Verdict::Degraded, "another-region-is-lost", what, remedy);
     }
 
     fn metadata_nodes(&mut self, region: RegionId) {
         let absent = self.names(self.meta(region).filter(|node| !self.answers(node)));
         if let [first, ..] = &absent[..] {
-            let remedy = format!("Restart what is down. If a machine is gone for good, add another and run `tidewater admin replace {first} NEW`.");
-            self.note(Verdict::Degraded, "a-dead-metadata-node", format!("No answer from {}.", some_of(&absent)), remedy);
+            let remedy = format!(
+                "Restart what is down. If a machine is gone for good, add another and run `tidewater admin replace {first} NEW`."
+            );
+            self.note(
+                Verdict::Degraded,
+                "a-dead-metadata-node",
+                format!("No answer from {}.", some_of(&absent)),
+                remedy,
+            );
         }
         let behind = self.names(self.meta(region).filter(|&node| self.is_catching_up(node)));
         if !behind.is_empty() && self.leaderless().next().is_none() {
             let what = format!("Still catching up: {}.", some_of(&behind));
-            self.note(Verdict::Degraded, "a-dead-metadata-node", what, "Wait, and stop no other metadata node meanwhile.");
+            self.note(
+                Verdict::Degraded,
+                "a-dead-metadata-node",
+                what,
+                "Wait, and stop no other metadata node meanwhile.",
+            );
         }
     }
 
@@ -187,21 +252,38 @@ impl Doctor<'_> {
         let grace = jiff::SignedDuration::from_secs(map.care.repair_grace.as_secs() as i64);
         let absent = self.names(storage.absent.iter().copied());
         if let [first, ..] = &absent[..] {
-            let remedy = format!("Restart what is down. After {grace:#} its blocks are rebuilt on others; then `tidewater admin remove {first}` forgets a node that is gone for good.");
-            self.note(Verdict::Degraded, "a-dead-storage-node", format!("No answer from {}.", some_of(&absent)), remedy);
+            let remedy = format!(
+                "Restart what is down. After {grace:#} its blocks are rebuilt on others; then `tidewater admin remove {first}` forgets a node that is gone for good."
+            );
+            self.note(
+                Verdict::Degraded,
+                "a-dead-storage-node",
+                format!("No answer from {}.", some_of(&absent)),
+                remedy,
+            );
         }
         let dead = storage.silent_disks.iter().filter(|at| !storage.absent.contains(&at.node));
-        let dead: BTreeSet<_> = dead.map(|at| format!("{} of {}", at.disk, self.names([at.node]).concat())).collect();
+        let dead: BTreeSet<_> =
+            dead.map(|at| format!("{} of {}", at.disk, self.names([at.node]).concat())).collect();
         if !dead.is_empty() {
             let what = format!("No answer from disk {}.", some_of(&Vec::from_iter(dead)));
-            let remedy = format!("After {grace:#} its blocks are rebuilt on others. Put an empty disk in its place, and restart the node.");
+            let remedy = format!(
+                "After {grace:#} its blocks are rebuilt on others. Put an empty disk in its place, and restart the node."
+            );
             self.note(Verdict::Degraded, "a-dead-disk", what, remedy);
         }
         if health.degraded_volumes > 0 {
-            let what = format!("{name} has {} short of a disk. A file outlasts the loss of two.", count(health.degraded_volumes as usize, "volume"));
+            let what = format!(
+                "{name} has {} short of a disk. A file outlasts the loss of two.",
+                count(health.degraded_volumes as usize, "volume")
+            );
             let remedy = match health.moving_volumes {
-                0 => format!("Nothing is being rebuilt yet. If that is still so after {grace:#}, {name} has too few machines or too little room: add a storage node."),
-                _ => format!("They are being rebuilt. Stop no other storage node of {name} until that is done."),
+                0 => format!(
+                    "Nothing is being rebuilt yet. If that is still so after {grace:#}, {name} has too few machines or too little room: add a storage node."
+                ),
+                _ => format!(
+                    "They are being rebuilt. Stop no other storage node of {name} until that is done."
+                ),
             };
             self.note(Verdict::Degraded, "a-dead-storage-node", what, remedy);
         }
@@ -213,10 +295,22 @@ impl Doctor<'_> {
         let remedy = "Add disks or storage nodes, or remove files. Removed files keep their room until the retention period has passed.";
         let machines = self.status.map.nodes_in(region, NodeKind::Storage).count();
         if storage.is_full {
-            self.note(Verdict::Failing, "a-full-cluster", format!("{name} is full ({used}% used), and refuses new files."), remedy);
+            self.note(
+                Verdict::Failing,
+                "a-full-cluster",
+                format!("{name} is full ({used}% used), and refuses new files."),
+                remedy,
+            );
         } else if used >= NEARLY_FULL_PERCENT {
-            self.note(Verdict::Degraded, "a-full-cluster", format!("{name} is {used}% full. At 95% it refuses new files."), remedy);
-        } else if !storage.absent.is_empty() && machines - storage.absent.len() < Geometry::Copies.width() {
+            self.note(
+                Verdict::Degraded,
+                "a-full-cluster",
+                format!("{name} is {used}% full. At 95% it refuses new files."),
+                remedy,
+            );
+        } else if !storage.absent.is_empty()
+            && machines - storage.absent.len() < Geometry::Copies.width()
+        {
             let what = format!("{name} has too few storage nodes left to take new files.");
             self.note(Verdict::Failing, "a-dead-storage-node", what, "Start or add storage nodes.");
         }

@@ -3,6 +3,7 @@
 mod admin;
 mod bench;
 mod check;
+mod comforts;
 mod commands;
 mod console;
 mod contents;
@@ -16,6 +17,7 @@ mod metadata_faults;
 mod mistakes;
 mod monitoring;
 mod mount;
+mod operations;
 mod revocation;
 mod roles;
 mod rolling_restart;
