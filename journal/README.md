@@ -66,6 +66,7 @@ the code as it was then, and most come from a busy machine.
 - [console](console.md): a verdict in place of graphs, a token in place of a login, and hostile names
 - [counting-calls](counting-calls.md): metrics that cost a call next to nothing
 - [online-check](online-check.md): finding damage in a cluster while it changes
+- [operating](operating.md): a `status` that gives advice, and a runbook that is a test
 - [dev-cluster](dev-cluster.md): three regions on one machine
 - [benchmark](benchmark.md): load that does the same work each time, and checks every answer
 - [baseline](baseline.md): the first version's figures, their noise, and where its time goes

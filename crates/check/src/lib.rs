@@ -13,10 +13,10 @@ mod rows;
 mod sieve;
 mod tree;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_client::{Client, Result};
+use tidewater_client::{Client, FileId, Result};
 use tokio::time::sleep;
 
 pub use problem::{Damage, Problem};
@@ -46,6 +46,8 @@ pub struct Findings {
     pub blocks: u64,
     /// What is wrong.
     pub problems: BTreeSet<Problem>,
+    /// Where the files are that the problems name by their ids, unless they have been removed.
+    pub paths: BTreeMap<FileId, String>,
 }
 
 /// Checks the region of `client`.

@@ -104,10 +104,7 @@ fn file_of(row: &Row) -> Option<FileId> {
 impl Seen {
     fn conclude(mut self) -> (Findings, Suspects) {
         let mut files = self.sieve.suspects();
-        files.extend(self.damage.iter().filter_map(|problem| match problem {
-            Problem::Span { file, .. } => Some(*file),
-            _ => None,
-        }));
+        files.extend(self.damage.iter().filter_map(Problem::damaged_file));
         if self.damage.len() >= MAX_DAMAGED_BLOCKS {
             self.damage.insert(Problem::TooMany);
         }

@@ -55,6 +55,14 @@ impl Problem {
         matches!(self, ListedTwice { .. } | Garbled { .. } | BadRecord { .. } | Unlisted { .. })
     }
 
+    /// The file whose blocks it is about, if any.
+    pub fn damaged_file(&self) -> Option<FileId> {
+        match self {
+            Problem::Span { file, .. } => Some(*file),
+            _ => None,
+        }
+    }
+
     /// A word for scripts.
     pub fn kind(&self) -> &'static str {
         match self {

@@ -97,7 +97,9 @@ impl Tree {
             let unlisted = self.records.keys().filter(|file| !self.owned.contains(file));
             problems.extend(unlisted.map(|&file| Problem::Unlisted { file }));
         }
-        Findings { directories: paths.0.len() as u64, files: self.files, blocks: 0, problems }
+        let (directories, files) = (paths.0.len() as u64, self.files);
+        let paths = self.suspects.iter().map(|(at, file)| (file.id, paths.to(at))).collect();
+        Findings { directories, files, blocks: 0, problems, paths }
     }
 
     fn listed_twice(&self, paths: &Paths) -> Vec<Problem> {

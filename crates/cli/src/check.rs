@@ -38,6 +38,9 @@ struct Problem<'a> {
     region: &'a str,
     kind: &'static str,
     message: String,
+    /// Of a file whose blocks are wrong.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    path: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -82,18 +85,25 @@ impl Check {
 }
 
 impl<'a> Report<'a> {
-    fn add(&mut self, name: &'a str, Findings { directories, files, blocks, problems }: Findings) {
+    fn add(&mut self, name: &'a str, findings: Findings) {
+        let Findings { directories, files, blocks, problems, paths } = findings;
         self.regions.push(Region { name, directories, files, blocks });
         let described = problems.iter().map(|it| Problem {
             region: name,
             kind: it.kind(),
             message: it.to_string(),
+            path: it.damaged_file().and_then(|file| paths.get(&file).cloned()),
         });
         self.problems.extend(described);
     }
 
     fn print(&self) -> Result<()> {
-        output::lines(self.problems.iter().map(|it| format!("{}: {}", it.region, it.message)))?;
+        output::lines(self.problems.iter().map(
+            |Problem { region, message, path, .. }| match path {
+                Some(path) => format!("{region}: {path}: {message}"),
+                None => format!("{region}: {message}"),
+            },
+        ))?;
         output::lines(self.regions.iter().map(|Region { name, directories, files, blocks }| {
             format!("{name}: checked {directories} directories, {files} files and {blocks} blocks")
         }))

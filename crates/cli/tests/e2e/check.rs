@@ -93,6 +93,17 @@ impl Rogue<'_> {
     }
 }
 
+/// Leaves an intent on shard 0 that the coordinator's present leader knows nothing of.
+pub fn strand_an_intent(cluster: &Cluster) {
+    let mut rogue = Rogue::of(cluster);
+    // A reign is an index in the coordinator's log. This one is later than any yet, but not than the next.
+    cluster.ok("mkdir /moves-the-log");
+    let status = cluster.block_on(rogue.client.status()).unwrap();
+    let last = status.replicas(GroupId::Coordinator).map(|it| it.log.applied.1).max();
+    rogue.txn.reign = Reign(last.unwrap());
+    rogue.prepare();
+}
+
 fn name(name: &str) -> Name {
     Name::new(name).unwrap()
 }

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use regex::Regex;
 
+use crate::check::strand_an_intent;
 use crate::harness::{Cluster, PATIENCE, PROGRAM, noise, run};
 
 const PAGE: &str = include_str!("../../../../docs/operations.md");
@@ -77,6 +78,9 @@ fn follow(title: &str) {
         .for_each(|it| drop(cluster.ok(&format!("sync --contents --region {}", it.name))));
 
     for (command, shown) in steps(part) {
+        if command == "# strand an intent" {
+            strand_an_intent(&cluster);
+        }
         let (expected, deadline) = (pattern(&shown), Instant::now() + PATIENCE);
         let should_fail = shown.iter().any(|line| line.starts_with("tidewater: "));
         loop {
