@@ -28,7 +28,7 @@ fn add_meta(cluster: &Cluster, name: &str) {
 }
 
 /// Runs `change` while files are published and moved. No call may fail, and no file be lost.
-fn under_load(cluster: &Cluster, change: impl FnOnce() + Send) {
+pub fn under_load(cluster: &Cluster, change: impl FnOnce() + Send) {
     let (client, done) = (cluster.client("east"), AtomicBool::new(false));
     let contents = |number: u64| noise(number, [100, 20_000, 1_500_000][(number % 7 % 3) as usize]);
     let load = async {

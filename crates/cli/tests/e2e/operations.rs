@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use regex::Regex;
 
+use crate::admin::under_load;
 use crate::check::strand_an_intent;
 use crate::harness::{Cluster, PATIENCE, PROGRAM, noise, run};
 
@@ -16,6 +17,9 @@ const PAGE: &str = include_str!("../../../../docs/operations.md");
 
 /// These only look, and what they show comes about in its own time.
 const POLLED: [&str; 3] = ["tidewater status", "tidewater df", "tidewater admin disks"];
+
+/// These parts are followed while files are published and moved, and none of those calls may fail.
+const UNDER_LOAD: [&str; 3] = ["A dead disk", "A dead storage node", "A dead metadata node"];
 
 /// What stands in for systemd. Variables are kept in a file from one command to the next.
 const PRELUDE: &str = r#"
@@ -68,35 +72,43 @@ fn follow(title: &str) {
     let cluster = Cluster::up(&format!("{shape} --shards 4 --rtt 10"));
     let model = noise(1, 3_000_000);
     std::fs::write(cluster.local("model.bin"), &model).unwrap();
-    cluster.ok("mkdir /shared");
-    cluster.ok("put model.bin /shared/");
-    cluster.put("/shared/notes", "saved\n");
-    cluster.put("/shared/plot", noise(2, 5000));
+    cluster.ok("mkdir /runs");
+    cluster.ok("put model.bin /runs/");
+    cluster.put("/runs/notes", "saved\n");
+    cluster.put("/runs/plot", noise(2, 5000));
     let regions = cluster.dev.cluster_file().unwrap().regions;
     regions
         .iter()
         .for_each(|it| drop(cluster.ok(&format!("sync --contents --region {}", it.name))));
 
-    for (command, shown) in steps(part) {
-        if command == "# strand an intent" {
-            strand_an_intent(&cluster);
-        }
-        let (expected, deadline) = (pattern(&shown), Instant::now() + PATIENCE);
-        let should_fail = shown.iter().any(|line| line.starts_with("tidewater: "));
-        loop {
-            let (has_failed, printed) = bash(&cluster, command);
-            if has_failed == should_fail && expected.is_match(&printed) {
-                break println!("$ {command}\n{printed}");
-            }
-            let is_polled = POLLED.iter().any(|it| command.starts_with(it));
-            assert!(
-                is_polled && Instant::now() < deadline,
-                "$ {command}\n{printed}\nis not\n{shown:#?}"
-            );
-        }
+    let all =
+        || steps(part).into_iter().for_each(|(command, shown)| take(&cluster, command, &shown));
+    if UNDER_LOAD.contains(&title) {
+        under_load(&cluster, all)
+    } else {
+        all()
     }
     for region in regions {
-        assert!(cluster.get(&format!("--region {} /shared/model.bin", region.name)) == model);
+        assert!(cluster.get(&format!("--region {} /runs/model.bin", region.name)) == model);
+    }
+}
+
+fn take(cluster: &Cluster, command: &str, shown: &[&str]) {
+    if command == "# strand an intent" {
+        return strand_an_intent(cluster);
+    }
+    let (expected, deadline) = (pattern(shown), Instant::now() + PATIENCE);
+    let should_fail = shown.iter().any(|line| line.starts_with("tidewater: "));
+    let is_polled = POLLED.iter().any(|it| command.starts_with(it));
+    loop {
+        let (has_failed, printed) = bash(cluster, command);
+        if has_failed == should_fail && expected.is_match(&printed) {
+            return println!("$ {command}\n{printed}");
+        }
+        assert!(
+            is_polled && Instant::now() < deadline,
+            "$ {command}\n{printed}\nis not\n{shown:#?}"
+        );
     }
 }
 
