@@ -19,6 +19,9 @@ const WORRYING_LAG: Duration = Duration::from_secs(3);
 
 const NEARLY_FULL_PERCENT: u64 = 85;
 
+/// The rest is kept for repair. A large file is refused a little before every disk is at this.
+const FULL_PERCENT: u64 = 95;
+
 /// How bad something is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -215,7 +218,7 @@ impl Doctor<'_> {
             "{name} is {behind} behind the primary, with {backlog} to copy. Its readers see an old tree, and if it is cut off its writes are refused."
         );
         let remedy = format!(
-            "Check the network between {} and {name}. It then catches up by itself.",
+            "Check the network between {} and {name}. It then catches up by itself. If it is sound, run `tidewater check --tree-only`.",
             self.name(RegionId::PRIMARY)
         );
         self.note(Verdict::Degraded, "another-region-is-lost", what, remedy);
@@ -272,7 +275,8 @@ impl Doctor<'_> {
             );
             self.note(Verdict::Degraded, "a-dead-disk", what, remedy);
         }
-        if health.degraded_volumes > 0 {
+        // Without a leader the disks cannot check themselves, and nothing can be rebuilt.
+        if health.degraded_volumes > 0 && self.leaderless().next().is_none() {
             let what = format!(
                 "{name} has {} short of a disk. A file outlasts the loss of two.",
                 count(health.degraded_volumes as usize, "volume")
@@ -294,18 +298,18 @@ impl Doctor<'_> {
         let (name, used) = (self.name(region), percent(health.used_bytes, health.capacity_bytes));
         let remedy = "Add disks or storage nodes, or remove files. Removed files keep their room until the retention period has passed.";
         let machines = self.status.map.nodes_in(region, NodeKind::Storage).count();
-        if storage.is_full {
+        if storage.is_full || used >= FULL_PERCENT {
             self.note(
                 Verdict::Failing,
                 "a-full-cluster",
-                format!("{name} is full ({used}% used), and refuses new files."),
+                format!("{name} is full ({used}% used). It refuses new files, or is about to."),
                 remedy,
             );
         } else if used >= NEARLY_FULL_PERCENT {
             self.note(
                 Verdict::Degraded,
                 "a-full-cluster",
-                format!("{name} is {used}% full. At 95% it refuses new files."),
+                format!("{name} is {used}% full. At {FULL_PERCENT}% it refuses new files."),
                 remedy,
             );
         } else if !storage.absent.is_empty()

@@ -66,10 +66,20 @@ fn pattern(lines: &[&str]) -> Regex {
     Regex::new(&lines.iter().map(line).collect::<Vec<_>>().join("(?s:.*)")).unwrap()
 }
 
+/// Brings down the second cluster that one part founds, however that part ends.
+struct Successor<'a>(&'a Cluster);
+
+impl Drop for Successor<'_> {
+    fn drop(&mut self) {
+        self.0.run("dev down new");
+    }
+}
+
 fn follow(title: &str) {
     let part = PAGE.split("\n## ").find(|part| part.starts_with(title)).unwrap();
     let shape = part.lines().find_map(|line| line.strip_prefix("<!-- cluster: ")).unwrap();
     let cluster = Cluster::up(&format!("{shape} --shards 4 --rtt 10"));
+    let _successor = Successor(&cluster);
     let model = noise(1, 3_000_000);
     std::fs::write(cluster.local("model.bin"), &model).unwrap();
     cluster.ok("mkdir /runs");
@@ -142,5 +152,6 @@ parts! {
     the_primary_region_is_lost: "The primary region is lost",
     a_full_cluster: "A full cluster",
     a_stuck_shard: "A stuck shard",
+    a_stuck_name: "A stuck name",
     a_diverged_region: "A diverged region",
 }
