@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use tidewater_client::{Change, Client, No, SetTime};
 
 use crate::options::Options;
-use crate::paths::{self, Refusals, destination};
+use crate::paths::{self, Refusals, destination, sources_and_target};
 use crate::times::When;
 
 /// Does one write for each path in turn.
@@ -60,21 +60,22 @@ impl Mkdir {
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tidewater mv /jobs/7/result /shared/result-7\n  \
                         tidewater mv /jobs/7/log /jobs/7/plot /shared/")]
+#[command(override_usage = "tidewater mv [OPTIONS] <FROM>... <TO>")]
 pub struct Mv {
     /// Fail if TO exists, instead of replacing it
     #[arg(short, long, alias = "no-clobber")]
     no_replace: bool,
-    #[arg(required = true)]
-    from: Vec<PathBuf>,
-    /// The new path or, if it ends with a slash or there are several FROM, the directory to move into
-    to: PathBuf,
+    /// What to move, then TO: its new path or, after several or with a slash at its end, the directory to move into
+    #[arg(required = true, value_name = "FROM")]
+    paths: Vec<PathBuf>,
 }
 
 impl Mv {
     pub async fn run(self, options: &Options) -> Result<()> {
+        let (sources, target) = sources_and_target(&self.paths)?;
         let (client, mut refusals) = (options.writer().await?, Refusals::default());
-        for from in &self.from {
-            let to = destination(from, self.from.len(), &self.to);
+        for from in sources {
+            let to = destination(from, sources.len(), target);
             let moved = match self.no_replace {
                 true => client.rename_no_replace(from, &to).await,
                 false => client.rename(from, &to).await,

@@ -13,7 +13,7 @@ Examples:
   tidewater completions fish > ~/.config/fish/completions/tidewater.fish";
 
 /// The arguments that are paths in the cluster, for which local files would be wrong offers.
-const REMOTE: [&str; 4] = ["path", "paths", "from", "to"];
+const REMOTE: [&str; 2] = ["path", "paths"];
 
 /// Print the script with which a shell completes commands and options
 #[derive(clap::Args)]

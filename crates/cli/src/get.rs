@@ -13,7 +13,7 @@ use indicatif::ProgressBar;
 use tidewater_client::{Client, Kind, Listed, Reader};
 
 use crate::options::Options;
-use crate::paths::{self, Refusals, destination};
+use crate::paths::{self, Refusals, destination, sources_and_target};
 use crate::process::{Exit, stop_signal};
 use crate::times::When;
 use crate::transfer::{in_parallel, local_io, progress_bar};
@@ -23,6 +23,7 @@ use crate::transfer::{in_parallel, local_io, progress_bar};
 #[command(after_help = "Examples:\n  tidewater get /shared/model.bin model.bin\n  \
                         tidewater get -r /shared/dataset ./dataset\n  \
                         tidewater get /shared/last-run -")]
+#[command(override_usage = "tidewater get [OPTIONS] <PATH>... <LOCAL>")]
 pub struct Get {
     /// Copy a directory with all that is in it at one instant
     #[arg(short, short_alias = 'R', long)]
@@ -33,14 +34,14 @@ pub struct Get {
     /// before, until the retention period has passed.
     #[arg(long, value_name = "TIME")]
     at: Option<When>,
+    /// What to copy, then LOCAL: the copy, or - for stdout. A single file or several paths go into it if it is a directory
     #[arg(required = true, value_name = "PATH")]
-    paths: Vec<PathBuf>,
-    /// The local copy, or - for stdout. If it is a directory, a single file or several paths go into it
-    local: PathBuf,
+    operands: Vec<PathBuf>,
 }
 
 impl Get {
     pub async fn run(self, options: &Options) -> Result<()> {
+        sources_and_target(&self.operands)?;
         let client = options.reader_at(self.at).await?;
         let (stopped, env) = (stop_signal()?, client.env().clone());
         // Ending the task removes the drafts of the files that are not whole yet.
@@ -51,14 +52,15 @@ impl Get {
     }
 
     async fn copy(self, client: Client) -> Result<()> {
-        let (mut refusals, to_stdout) = (Refusals::default(), self.local == Path::new("-"));
-        if self.paths.len() > 1 && !to_stdout && !self.local.is_dir() {
-            bail!(Exit::usage(format!("{} is not a directory", self.local.display())));
+        let (sources, target) = sources_and_target(&self.operands)?;
+        let (mut refusals, to_stdout) = (Refusals::default(), target == Path::new("-"));
+        if sources.len() > 1 && !to_stdout && !target.is_dir() {
+            bail!(Exit::usage(format!("{} is not a directory", target.display())));
         }
-        for path in &self.paths {
-            let local = match self.paths.len() {
-                several @ 2.. if !to_stdout => destination(path, several, &self.local),
-                _ => self.local.clone(),
+        for path in sources {
+            let local = match sources.len() {
+                several @ 2.. if !to_stdout => destination(path, several, target),
+                _ => target.to_owned(),
             };
             let download = Download { path: path.clone(), local };
             refusals.note(path, download.run(&client, self.recursive).await)?;

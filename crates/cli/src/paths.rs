@@ -51,6 +51,14 @@ pub async fn for_each<T, E: Into<anyhow::Error>>(
     refusals.end()
 }
 
+/// Parts the last operand from those before it. As two arguments, clap would allow no option between them.
+pub fn sources_and_target(operands: &[PathBuf]) -> Result<(&[PathBuf], &Path)> {
+    match operands {
+        [sources @ .., target] if !sources.is_empty() => Ok((sources, target)),
+        _ => bail!(Exit::usage("a source and a destination are required")),
+    }
+}
+
 /// Where `source` goes: to `target`, or into it if it is one of several or `target` ends with a slash.
 pub fn destination(source: &Path, sources: usize, target: &Path) -> PathBuf {
     let is_into = sources > 1 || target.as_os_str().as_encoded_bytes().ends_with(b"/");

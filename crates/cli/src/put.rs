@@ -13,7 +13,7 @@ use tidewater_client::{Client, Error, No};
 use walkdir::WalkDir;
 
 use crate::options::Options;
-use crate::paths::destination;
+use crate::paths::{destination, sources_and_target};
 use crate::process::Exit;
 use crate::transfer::{PARALLEL_FILES, in_parallel, local_io, progress_bar};
 
@@ -25,6 +25,7 @@ const STDIN_MODE: u16 = 0o644;
 #[command(after_help = "Examples:\n  tidewater put model.bin /shared/model.bin\n  \
                         tidewater put -r ./dataset /shared/dataset\n  \
                         date | tidewater put --replace - /shared/last-run")]
+#[command(override_usage = "tidewater put [OPTIONS] <LOCAL>... <PATH>")]
 pub struct Put {
     /// Copy a directory with all that is in it
     #[arg(short, short_alias = 'R', long)]
@@ -32,11 +33,9 @@ pub struct Put {
     /// Atomically replace files that exist, and add to directories that do
     #[arg(long)]
     replace: bool,
-    /// Local files or directories, or - for stdin
-    #[arg(required = true)]
-    local: Vec<PathBuf>,
-    /// The new path or, if it ends with a slash or there are several LOCAL, the directory to put them in
-    path: PathBuf,
+    /// Local files or directories, or - for stdin. Then PATH: the new path or, after several or with a slash at its end, the directory to put them in
+    #[arg(required = true, value_name = "LOCAL")]
+    operands: Vec<PathBuf>,
 }
 
 /// Something local, and where it goes.
@@ -56,18 +55,20 @@ struct Upload {
 
 impl Put {
     pub async fn run(self, options: &Options) -> Result<()> {
+        let (sources, target) = sources_and_target(&self.operands)?;
         let mut items = Vec::new();
-        if self.local != [Path::new("-")] {
-            for local in &self.local {
-                items.extend(self.survey(local)?);
+        if sources != [Path::new("-")] {
+            for local in sources {
+                items
+                    .extend(self.survey(local.clone(), destination(local, sources.len(), target))?);
             }
         }
         let total_bytes = items.iter().map(Item::size).reduce(|sum, size| sum + size);
         let client = options.writer().await?;
         let upload = Upload { client, replace: self.replace, bar: progress_bar(total_bytes)? };
         if items.is_empty() {
-            let saved = upload.stream(std::io::stdin(), 0, STDIN_MODE, &self.path).await;
-            return saved.with_context(|| self.path.display().to_string());
+            let saved = upload.stream(std::io::stdin(), 0, STDIN_MODE, target).await;
+            return saved.with_context(|| target.display().to_string());
         }
         let (mut dirs, files): (Vec<_>, Vec<_>) =
             items.into_iter().partition(|item| item.metadata.is_dir());
@@ -80,8 +81,7 @@ impl Put {
         in_parallel(&upload.client, transfers).await
     }
 
-    fn survey(&self, local: &Path) -> Result<Vec<Item>> {
-        let (local, path) = (local.to_owned(), destination(local, self.local.len(), &self.path));
+    fn survey(&self, local: PathBuf, path: PathBuf) -> Result<Vec<Item>> {
         let metadata = local.metadata().with_context(|| local.display().to_string())?;
         if !metadata.is_dir() {
             return Ok(vec![Item { local, metadata, depth: 0, path }]);

@@ -61,7 +61,7 @@ fn several_paths_are_taken_and_a_bad_one_does_not_stop_the_rest() {
             ended.stderr.starts_with("tidewater: /nowhere") && ended.stderr.lines().count() == 1
         );
     }
-    cluster.ok("put -r .small deep /b");
+    cluster.ok("put .small -r deep --region east /b");
     assert_eq!(cluster.ok("cat /b/.small /b/deep/deeper/x"), "12345abc");
     assert_eq!(cluster.json("stat /a /b/.small")[1]["size"], 5);
     cluster.fails("get /a/large /b/.small absent", 2, "not a directory");
