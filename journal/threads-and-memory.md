@@ -64,7 +64,7 @@ On the quiet machine, three short runs of each in turn:
 | thin | 65 s | 559,000, 478,000, 536,000 | 308,000, 391,000, 392,000 | 2 of 3 | 2 of 3 |
 | fat | 220 s | 651,000, 633,000, 647,000 | 363,000, 386,000, 421,000 | 3 of 3 | 1 of 3 |
 
-Thin stays, since the main job gains nothing clear. `CARGO_PROFILE_RELEASE_LTO=fat` gives the other.
+Releases are built fat, for a fifth more lookups, though the main job gains nothing clear. `CARGO_PROFILE_RELEASE_LTO=thin` builds sooner.
 
 ## Not done
 
