@@ -77,9 +77,9 @@ of which its caches were allowed 220. That left little for the kernel's cache: t
 calls, and a call cost the servers 133 µs instead of 32.
 
 We had expected the store to be larger, and the rest of the heap to be negligible. Huge pages were the first surprise: with 32 threads
-reading they took a process from 116 MB to 273, so the benchmark turns them off (`MIMALLOC_ALLOW_THP=0`).
+reading they took a process from 116 MB to 273, so the benchmark turned them off (`MIMALLOC_ALLOW_THP=0`).
 
-Two causes were dealt with afterwards, and **the 50 million have not been run since**. The cache of paths could grow to 320 MiB whatever
+Two causes were dealt with afterwards, and [more later](little-memory.md), where the next run is. The cache of paths could grow to 320 MiB whatever
 the node's setting, and now follows it. And the allocator kept freed memory: with 2 million files and caches of 30 MB a heap was 190 MB,
-and 120 with `MIMALLOC_PURGE_DELAY=0`, which the benchmark now sets. That should let a node live in a quarter, but not double its rate.
+and 120 with `MIMALLOC_PURGE_DELAY=0`, which the benchmark then set. That should let a node live in a quarter, but not double its rate.
 For that we would try fetching in batches through io_uring instead of a thread for each, and smaller cached rows.

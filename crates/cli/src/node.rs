@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use tidewater_consensus::{Limits, OpenError};
-use tidewater_deploy::{Disk, NodeConfig, Work};
+use tidewater_deploy::{Disk, NodeConfig, Work, cache_within, memory};
 use tidewater_keeper::StorageNode;
 use tidewater_metadata::MetadataServer;
 use tidewater_net::{Env, Task};
@@ -16,10 +16,14 @@ use tidewater_storage::{DiskConfig, Storage};
 use tidewater_store::Fault;
 use tidewater_watch::{Monitor, Watched};
 
-use crate::process::{Exit, block_on_threads, notify_ready, stop_signal};
+use crate::process::{Exit, block_on_threads, notify_ready, spare_memory, stop_signal};
 use crate::revoked;
 
-const DEFAULT_CACHE: ByteSize = ByteSize::mib(512);
+/// With a smaller `cache`, what the allocator keeps in hand would outweigh it.
+const AMPLE_CACHE: ByteSize = ByteSize::mib(512);
+
+/// With less than this beside the `cache`, a node cannot afford that.
+const AMPLE_HEADROOM: ByteSize = ByteSize::gib(2);
 
 /// If the whole cluster is stopping, there is nobody to hand over to.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
@@ -41,6 +45,9 @@ impl Node {
     pub fn run(self) -> Result<()> {
         let config = NodeConfig::load(&self.config)?;
         let work = config.work()?;
+        if matches!(work, Work::Meta(_)) && is_tight(cache_of(&config)) {
+            spare_memory();
+        }
         let ended = block_on_threads(config.threads, async {
             let env = Env::real(&config.cluster)?;
             let monitor = start_monitor(&env, &config).await;
@@ -59,6 +66,14 @@ impl Node {
             (ended, _) => ended.with_context(|| self.config.display().to_string()),
         }
     }
+}
+
+fn cache_of(config: &NodeConfig) -> ByteSize {
+    config.cache.unwrap_or_else(|| cache_within(memory()))
+}
+
+fn is_tight(cache: ByteSize) -> bool {
+    cache < AMPLE_CACHE || memory() < cache + AMPLE_HEADROOM
 }
 
 /// It starts first, so that a node that takes long to recover can say so. Its error is
@@ -85,10 +100,11 @@ async fn serve_metadata(
 ) -> Result<()> {
     use tidewater_metadata::{Config, StartError};
 
-    let (node, cache) = (config.id()?, config.cache.unwrap_or(DEFAULT_CACHE));
-    // The store caches blocks, and the host what the machines have read from them.
-    let blocks_bytes = cache.as_u64() / 4;
-    let limits = Limits { cache_bytes: cache.as_u64() - blocks_bytes, ..Limits::default() };
+    let (node, cache) = (config.id()?, cache_of(config).as_u64());
+    // A quarter is for the store's blocks, half for what the machines have read from them, and the
+    // rest for paths.
+    let blocks_bytes = cache / 4;
+    let limits = Limits { cache_bytes: cache / 2, ..Limits::default() };
     let disks = match tidewater_consensus::open(data_dir, config.cluster.id, node, blocks_bytes) {
         Ok(disks) => disks,
         Err(error @ OpenError::Fault(_)) => Err(error)?,

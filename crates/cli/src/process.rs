@@ -1,5 +1,6 @@
 //! What it takes to be a process: logging, limits, threads, signals and exit codes.
 
+use std::ffi::c_long;
 use std::io::{self, IsTerminal, Write};
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
@@ -15,8 +16,10 @@ use tracing_subscriber::prelude::*;
 /// How long tasks get to clean up after the command has ended.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
 
-/// How long memory stays with the process once it is free.
-const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
+/// How long memory stays with the process once it is free. mimalloc gives it back after a second. Under
+/// load it soon needs it again, and then a thread stands still while the kernel clears a huge page.
+const PURGE_DELAY_MS: c_long = 30_000;
+const SPARING_PURGE_DELAY_MS: c_long = 100;
 
 /// Ends a command with a message and an exit code of its own choosing.
 #[derive(Debug)]
@@ -58,7 +61,7 @@ pub fn prepare(is_server: bool) {
         tracing::info!(%error, "cannot raise the limit on open files");
     }
 
-    keep_freed_memory();
+    keep_freed_memory(PURGE_DELAY_MS);
 
     // A broken invariant stops the whole process, in every kind of build.
     let print = std::panic::take_hook();
@@ -68,13 +71,19 @@ pub fn prepare(is_server: bool) {
     }));
 }
 
-/// mimalloc gives free memory back after a second. Under load it soon needs it again, and then a
-/// thread stands still while the kernel clears a huge page.
+/// Gives up a little speed to hold no more memory than is in use. It must come before any thread.
+pub fn spare_memory() {
+    keep_freed_memory(SPARING_PURGE_DELAY_MS);
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::info!(%error, "cannot turn huge pages off");
+    }
+}
+
 #[allow(unsafe_code, reason = "the allocator has no safe way to set an option")]
-fn keep_freed_memory() {
+fn keep_freed_memory(delay_ms: c_long) {
     const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
     // SAFETY: it stores a number in a table, and no other thread has been started.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, PURGE_DELAY_MS) }
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, delay_ms) }
 }
 
 /// Runs a command with a thread for each core.

@@ -7,10 +7,12 @@ mod deployment;
 mod duration;
 mod hosts;
 mod issued;
+mod memory;
 mod node_config;
 
 pub use deployment::{Deployment, write_toml};
 pub use duration::{MIN_SETTING, parse_duration};
 pub use hosts::{Host, Hosts, RegionHosts};
 pub use issued::Issued;
+pub use memory::{cache_within, memory};
 pub use node_config::{Disk, NodeConfig, Work};

@@ -31,7 +31,7 @@ pub struct NodeConfig {
     pub threads: Option<NonZeroUsize>,
     /// Where a metadata node keeps its replicas.
     pub data_dir: Option<PathBuf>,
-    /// How much memory a metadata node may use to cache them.
+    /// How much memory a metadata node may use to cache them. The default follows from what it has.
     pub cache: Option<ByteSize>,
     /// The map that the cluster was founded with, or that this node joined with. It must never be edited.
     #[serde(with = "as_json")]

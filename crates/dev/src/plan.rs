@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use tidewater_deploy::{Deployment, Disk, Host, Hosts, NodeConfig, RegionHosts, Work};
+use tidewater_deploy::{
+    Deployment, Disk, Host, Hosts, NodeConfig, RegionHosts, Work, cache_within, memory,
+};
 use tidewater_net::ConfigError;
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::{NodeId, NodeKind, ShardCount};
@@ -213,6 +215,9 @@ impl Shape {
             true => cores.div_ceil(3 * self.meta_nodes).max(MIN_META_THREADS),
             false => cores.div_ceil(self.storage_nodes),
         });
+        // Left to itself, each would take the machine's memory for its own.
+        let share = ByteSize(memory().as_u64() / (self.regions * self.meta_nodes) as u64);
+        config.cache = config.disks.is_empty().then(|| cache_within(share));
     }
 }
 

@@ -5,6 +5,7 @@
 //! the `upkeep` of the shards that it leads. In any other it reads at the `tide` mark, and sends writes
 //! on to the `primary`.
 
+mod fetcher;
 mod founding;
 mod machine;
 mod map;

@@ -13,9 +13,10 @@ use tidewater_protocol::{
 };
 use tidewater_store::{Fault, Miss, State};
 use tidewater_tree::registry::Census;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::fetcher::Fetcher;
 use crate::machine::{Group, Machine};
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
@@ -28,9 +29,6 @@ use crate::{Config, StartError, map};
 
 /// How far ahead of this node's clock a client's time may be, and still be waited for.
 const MAX_CLOCK_WAIT: Duration = Duration::from_millis(250);
-
-/// How many reads wait for the disk at once. Each takes a thread, and the log needs some too.
-const MAX_FETCHES: usize = 32;
 
 /// Enough for a path of ordinary depth. After that a read waits for the disk where it is.
 const MAX_FETCHES_PER_READ: usize = 12;
@@ -56,7 +54,7 @@ pub struct Node {
     /// What this node has heard from the storage nodes.
     pub census: RwLock<Census>,
     peers: Peers,
-    fetch_turns: Arc<Semaphore>,
+    fetcher: Arc<Fetcher>,
     /// A fault that a read ran into. The host reports its own.
     fault: watch::Sender<Option<Fault>>,
 }
@@ -79,7 +77,7 @@ impl Node {
             shards: map.shards,
             host: Host::start(env, map::host_config(config), disks, &peers, load).await?,
             leaders: Leaders::default(),
-            paths: KnownPaths::new(config.limits.cache_bytes),
+            paths: KnownPaths::new(config.limits.cache_bytes / 2),
             regions: Regions::new(map.regions.len()),
             seals: Seals::default(),
             tide: watch::Sender::new(tide),
@@ -90,7 +88,7 @@ impl Node {
             news: watch::Sender::default(),
             census: RwLock::default(),
             peers,
-            fetch_turns: Arc::new(Semaphore::new(MAX_FETCHES)),
+            fetcher: Fetcher::new(env.clone()),
             fault: watch::Sender::new(None),
         })
     }
@@ -149,9 +147,7 @@ impl Node {
     }
 
     async fn fetch(&self, miss: Miss) -> Result<(), Failure> {
-        let turn = self.fetch_turns.clone().acquire_owned().await;
-        let fetch = move || miss.fetch().map(|()| drop(turn));
-        self.env.blocking(fetch).await.map_err(|fault| self.stop(fault))
+        self.fetcher.fetch(miss).await.map_err(|fault| self.stop(fault))
     }
 
     fn stop(&self, fault: Fault) -> Failure {

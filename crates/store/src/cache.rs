@@ -18,12 +18,13 @@ use crate::run::{Head, Packer, Run};
 /// A run that is larger is read row by row. Each flush that changes a cached run copies all of it.
 const MAX_RUN_BYTES: usize = 192 << 10;
 
-/// What an item costs beyond its own bytes.
-const ITEM_OVERHEAD_BYTES: usize = 128;
+/// What an item costs beyond its own bytes: its slot, half a slot to remember one that was evicted,
+/// their places in the hash table, and the count of references to its bytes.
+const ITEM_OVERHEAD_BYTES: usize = 208;
 
 /// Guesses, by which the cache sizes its memory of what it has evicted.
 const TYPICAL_RUN_BYTES: u64 = 4096;
-const TYPICAL_ROW_BYTES: u64 = 256;
+const TYPICAL_ROW_BYTES: u64 = 320;
 
 /// Each part has its own lock.
 const PARTS: usize = 64;

@@ -7,10 +7,12 @@ use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use tidewater_protocol::by_path::Link;
 use tidewater_protocol::{DirId, Name, Time, Timed};
 
-/// From ten thousand directories to about three million. Memory is taken only as it is needed.
+/// About five thousand directories. Memory is taken only as it is needed.
 const MIN_BYTES: u64 = 1 << 20;
-const MAX_BYTES: u64 = 320 << 20;
-const BYTES_PER_EXPECTED_LINK: u64 = 320;
+
+/// What a link costs beside its name: its slot, half a slot to remember one that was evicted, and
+/// their places in the hash table.
+const LINK_BYTES: u64 = 184;
 const LOCKS: usize = 16;
 
 /// Each link with a time at which the coordinator had it.
@@ -30,18 +32,18 @@ impl Equivalent<(DirId, Name)> for Wanted<'_> {
 struct InBytes;
 
 impl Weighter<(DirId, Name), Timed<Link>> for InBytes {
-    fn weight(&self, key: &(DirId, Name), link: &Timed<Link>) -> u64 {
-        (size_of_val(key) + key.1.as_bytes().len() + size_of_val(link)) as u64
+    fn weight(&self, (_, name): &(DirId, Name), _: &Timed<Link>) -> u64 {
+        LINK_BYTES + name.as_bytes().len() as u64
     }
 }
 
 impl KnownPaths {
     /// It grows to about `bytes`, so that a node with little memory can be told so.
     pub fn new(bytes: u64) -> KnownPaths {
-        let bytes = bytes.clamp(MIN_BYTES, MAX_BYTES);
+        let bytes = bytes.max(MIN_BYTES);
         let options = OptionsBuilder::new()
             .shards(LOCKS)
-            .estimated_items_capacity((bytes / BYTES_PER_EXPECTED_LINK) as usize)
+            .estimated_items_capacity((bytes / LINK_BYTES) as usize)
             .weight_capacity(bytes)
             .build();
         let options = options.expect("both capacities are given");

@@ -1,0 +1,87 @@
+//! Reads of the disk, on threads that may wait for it.
+//!
+//! A blocking task for each would cost its caller a wake each time. And on a busy machine the runtime
+//! would start threads by the hundred, since it does not count those that have yet to be given a core.
+//! So misses queue, and *runners* empty the queue. They start one after another, each waking the next.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_net::Env;
+use tidewater_store::{Fault, Miss};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+/// How many reads wait for the disk at once.
+const MAX_RUNNERS: usize = 32;
+
+const MAX_QUEUED: usize = 4096;
+
+pub struct Fetcher {
+    env: Env,
+    room: Arc<Semaphore>,
+    queue: Mutex<Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    fetches: VecDeque<Fetch>,
+    runners: usize,
+    /// Whether the newest runner has yet to begin.
+    is_starting: bool,
+}
+
+struct Fetch {
+    miss: Miss,
+    done: oneshot::Sender<Result<(), Fault>>,
+    _room: OwnedSemaphorePermit,
+}
+
+impl Fetcher {
+    pub fn new(env: Env) -> Arc<Fetcher> {
+        let room = Arc::new(Semaphore::new(MAX_QUEUED));
+        Arc::new(Fetcher { env, room, queue: Mutex::default() })
+    }
+
+    /// Brings what was missed into the cache.
+    pub async fn fetch(self: &Arc<Self>, miss: Miss) -> Result<(), Fault> {
+        let room = self.room.clone().acquire_owned().await.expect("it is never closed");
+        let (done, result) = oneshot::channel();
+        self.change(|queue| queue.fetches.push_back(Fetch { miss, done, _room: room }));
+        result.await.expect("a runner answers whatever it takes")
+    }
+
+    fn run(self: Arc<Self>) {
+        let mut next = self.change(|queue| {
+            queue.is_starting = false;
+            queue.take()
+        });
+        while let Some(Fetch { miss, done, .. }) = next {
+            // The reader may have given up.
+            let _ = done.send(miss.fetch());
+            next = self.change(Queue::take);
+        }
+    }
+
+    /// Changes the queue, and then starts a runner if it needs another.
+    fn change<R>(self: &Arc<Self>, change: impl FnOnce(&mut Queue) -> R) -> R {
+        let mut queue = self.queue.lock();
+        let result = change(&mut queue);
+        if !queue.fetches.is_empty() && !queue.is_starting && queue.runners < MAX_RUNNERS {
+            (queue.runners, queue.is_starting) = (queue.runners + 1, true);
+            drop(queue);
+            let fetcher = self.clone();
+            drop(self.env.blocking(move || fetcher.run()));
+        }
+        result
+    }
+}
+
+impl Queue {
+    /// A runner that gets nothing must end.
+    fn take(&mut self) -> Option<Fetch> {
+        let fetch = self.fetches.pop_front();
+        self.runners -= usize::from(fetch.is_none());
+        fetch
+    }
+}
