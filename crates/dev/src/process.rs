@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
@@ -10,6 +11,9 @@ use tokio::process::Command;
 
 /// How many lines of its log explain why a process has ended.
 const LAST_LINES: usize = 8;
+
+/// A thread that is inside a slow call to the disk stops only when that returns.
+const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// One named process of a cluster, which may or may not be running.
 ///
@@ -59,13 +63,19 @@ impl Process {
         Ok(true)
     }
 
-    /// Sends a signal if the process is running.
+    /// Sends a signal if the process is running. A process that is paused has stopped on return.
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        let pid = self.pid().and_then(|pid| Pid::from_raw(pid as i32));
-        match pid.map(|pid| kill_process(pid, signal)) {
-            None | Some(Err(rustix::io::Errno::SRCH)) => Ok(()),
-            Some(sent) => Ok(sent?),
+        let Some(pid) = self.pid().and_then(|pid| Pid::from_raw(pid as i32)) else { return Ok(()) };
+        match kill_process(pid, signal) {
+            Err(rustix::io::Errno::SRCH) => return Ok(()),
+            sent => sent?,
         }
+        // One thread takes the signal, and until it gets a core the others go on answering.
+        let give_up = Instant::now() + PAUSE_PATIENCE;
+        while signal == Signal::STOP && has_running_thread(pid) && Instant::now() < give_up {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
     }
 
     /// The end of its log, for an error message.
@@ -76,6 +86,14 @@ impl Process {
         let last = lines[lines.len().saturating_sub(LAST_LINES)..].join("\n");
         format!("{} ends with:\n{last}", self.log_file.display())
     }
+}
+
+fn has_running_thread(pid: Pid) -> bool {
+    let threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).into_iter().flatten();
+    let mut stats = threads.flatten().flat_map(|it| fs::read_to_string(it.path().join("stat")));
+    stats.any(|stat| {
+        stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with(['R', 'S', 'D']))
+    })
 }
 
 /// The pid and start time of a process, for as long as it may hold files or ports.
