@@ -91,3 +91,9 @@ shows, and now the simulator does too.
 **The harness was too eager** (141177 at d1bd277). It required a write to succeed 300 ms after a heal, when the learner had
 yet to hear the primary's first reply. Now a region other than the primary may refuse it until 3 s after the last fault, and must
 then take it. Any other failure is still a violation. In that seed the second try succeeds, 50 ms later.
+
+## A snapshot that never ended
+
+Seed 62479 at `d7521ec`, one of 100,008. A follower was offered a snapshot and then caught up by the log after all. The leader drops a snapshot
+that its follower has passed, and begins another at the next pull. So while writes went on the follower pulled first chunks for ever, and
+for all that time refused reads and could not stand for election. It now gives up a snapshot that its log has overtaken.

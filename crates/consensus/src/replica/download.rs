@@ -87,6 +87,10 @@ impl<M: Machine> Replica<M> {
         else {
             return;
         };
+        // The source drops a snapshot that this log has passed, and would begin another at each pull.
+        if (1..=self.committed_index()).contains(&checkpoint.applied.position.index) {
+            return self.abandon_download(cx);
+        }
         let is_same = chunk.applied.position == checkpoint.applied.position;
         let is_expected = if is_same { chunk.from == *from } else { chunk.from.is_empty() };
         if sender != *source || !is_expected {

@@ -6,9 +6,9 @@ use tokio::sync::oneshot;
 
 use super::cluster::{Cluster, TINY, placement};
 use super::script::{FIRST, LONG_MS};
-use crate::Limits;
-use crate::message::Message;
+use crate::message::{Message, Position};
 use crate::node::Request;
+use crate::{Limits, Seat, Status};
 
 /// Node 4, a learner, holds 5 lines and is down. The others hold 100, and have cut their logs.
 fn with_laggard(groups: u16) -> Cluster {
@@ -206,4 +206,25 @@ fn small_entries_that_a_learner_missed_during_a_cut_are_not_read_from_the_disk()
     cluster.cuts.clear();
     cluster.run(1000);
     assert_eq!(cluster.held(4, FIRST).unwrap().len(), 505);
+}
+
+#[test]
+fn a_snapshot_that_the_log_overtakes_is_given_up_while_writes_go_on() {
+    let limits = Limits { chunk_bytes: 256, ..Limits::default() };
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 1, limits);
+    let [leader, follower] = cluster.cast();
+    cluster.tape = Some(Vec::new());
+    cluster.fill(100);
+    let tape = cluster.tape.take().unwrap();
+    let mut parcel = tape.into_iter().rfind(|it| (it.from, it.to) == (leader, follower)).unwrap();
+
+    // An offer that was on its way when the entries got through after all.
+    let Status { seat: Seat { term, .. }, applied, .. } = cluster.status(leader);
+    let offer = Message::Offer { term, cut: Position { term, index: applied + 1 } };
+    parcel.envelope().unwrap().messages = vec![(FIRST, offer)];
+    cluster.deliver(parcel);
+    cluster.step();
+    assert!(!cluster.status(follower).caught_up, "it is pulling");
+    cluster.fill(100);
+    assert!(cluster.status(follower).caught_up);
 }
