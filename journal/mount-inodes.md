@@ -40,6 +40,10 @@ A moved directory has two inodes for a while, so its lock no longer keeps two re
 therefore gets a new inode even from our own rename. A draft cannot, so two processes that rename one draft at the same instant, through the old and
 the new inode of its directory, might both get 0. We have not seen that.
 
+**And a directory's inode has one parent.** An audit got `ESTALE` from paths below a directory that another mount had moved, for as long as its own
+mount was busy with unrelated moves: a subdirectory kept its inode under the new parent, and the kernel regrafts one only if it can take the mount's
+rename lock without waiting. A directory now has an inode for each of its parent's, so the price above is paid by the directories below a moved one too.
+
 **What else the kernel decides from lookups.** `mkdir`, `symlink`, `unlink`, `rmdir` and `open` either fail on one lookup, which was true when
 it was made, or ask the mount, which asks the cluster by name. So does a rename whose source was replaced meanwhile. Two cases are left. A rename
 can fail with `EEXIST`, `EISDIR` or `ENOTDIR` over a source and a target that never coexisted. The source was then missing at some moment, so only the

@@ -197,7 +197,7 @@ impl Filesystem for Fuse {
     ) {
         let place = self.fs.place(parent.0, name);
         self.serve((request, reply), |fs, caller| async move {
-            fs.make_dir(&caller, place?, permissions(mode)).await
+            fs.make_dir(&caller, parent.0, place?, permissions(mode)).await
         });
     }
 

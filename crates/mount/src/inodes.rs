@@ -5,6 +5,9 @@
 //! between and both led to one inode, the kernel would take them for hard links, and return 0 without
 //! asking. So what another mount has moved gets a new inode here.
 //!
+//! A directory's inode also has **one parent inode**. The kernel can give it another only while no move
+//! is under way anywhere on the mount, and otherwise fails the lookup with `ESTALE`.
+//!
 //! Programs do not see that. They are shown a number that comes from the random part of the entry's id,
 //! which is the same on every mount and for good. The inode has that number too, if it is free.
 
@@ -78,7 +81,7 @@ enum Route {
 pub struct Inodes {
     by_number: HashMap<Ino, Inode>,
     by_place: HashMap<Place, Ino>,
-    /// A directory has several while the kernel remembers it under the names that it used to have.
+    /// A directory has several while the kernel remembers it under names or parents that it used to have.
     by_directory: HashMap<DirId, Vec<Ino>>,
     next_spare: Ino,
     /// Told of each name that this mount takes away or fills anew.
@@ -151,7 +154,7 @@ impl Inodes {
         self.by_directory.get(&dir).map_or(&[], Vec::as_slice)
     }
 
-    /// Like [`Inodes::found`], for the answer to a lookup in `parent`.
+    /// Like [`Inodes::found`], for any entry that the kernel has asked for in `parent`.
     pub fn looked_up(
         &mut self,
         parent: Ino,
@@ -159,7 +162,9 @@ impl Inodes {
         stat: Stat,
         contents: Option<Contents>,
     ) -> Attributes {
-        let found = self.found(place, stat, contents);
+        let known = self.known(&place, &stat, contents.as_ref());
+        let known = known.and_then(|ino| self.reached_through(parent, &place, ino));
+        let found = self.take_in(known, place, stat, contents);
         if let Ok(Inode { route, .. }) = self.get(found.ino) {
             let is_only = [Route::None, Route::Through(parent)].contains(route);
             *route = if is_only { Route::Through(parent) } else { Route::Several };
@@ -167,10 +172,19 @@ impl Inodes {
         found
     }
 
-    /// Takes in an entry that the kernel is about to be given.
+    /// Takes in a file that the kernel is about to be given.
     pub fn found(&mut self, place: Place, stat: Stat, contents: Option<Contents>) -> Attributes {
-        let ino =
-            self.known(&place, &stat, contents.as_ref()).unwrap_or_else(|| self.allot(stat.id));
+        self.take_in(self.known(&place, &stat, contents.as_ref()), place, stat, contents)
+    }
+
+    fn take_in(
+        &mut self,
+        known: Option<Ino>,
+        place: Place,
+        stat: Stat,
+        contents: Option<Contents>,
+    ) -> Attributes {
+        let ino = known.unwrap_or_else(|| self.allot(stat.id));
         // Answers can overtake each other.
         let is_latest = self.at(&place).is_none_or(|there| stat.as_of >= there.stat.as_of);
         let new = || Inode { place: Some(place.clone()), ..Inode::new(stat) };
@@ -195,6 +209,16 @@ impl Inodes {
         let draft = draft.filter(|draft| draft.place().as_ref() == Some(place));
         let ino = draft.map(|draft| draft.ino).or(self.by_place.get(place).copied())?;
         self.by_number.get(&ino)?.is(stat, contents).then_some(ino)
+    }
+
+    /// The inode that `parent` leads to, where `ino` was last seen at `place`. A file has only that one.
+    fn reached_through(&self, parent: Ino, place: &Place, ino: Ino) -> Option<Ino> {
+        let Id::Directory(dir) = self.by_number.get(&ino)?.stat.id else { return Some(ino) };
+        let is_it = |it: &Inode| {
+            it.route == Route::Through(parent) && it.place.as_ref() == Some(place) && it.has_name
+        };
+        let mut latest_first = self.of_directory(dir).iter().rev().copied();
+        latest_first.find(|ino| self.by_number.get(ino).is_some_and(is_it))
     }
 
     fn allot(&mut self, id: Id) -> Ino {
@@ -234,13 +258,14 @@ impl Inodes {
 
     /// The kernel keeps two renames of one name apart by locking the directory's inode. That does not
     /// cover an inode that it reaches through several, which therefore stays behind.
-    pub fn moved(&mut self, from: &Place, to: Place, time: Time) {
+    pub fn moved(&mut self, (source, from): (Ino, &Place), (target, to): (Ino, Place), time: Time) {
         self.take(&to, time);
-        if let Some(ino) = self.take(from, time)
+        let moving = self.by_place.get(from).and_then(|&it| self.reached_through(source, from, it));
+        if let Some(ino) = self.take(from, time).and(moving)
             && let Ok(inode) = self.get(ino)
         {
-            inode.has_name = true;
-            if std::mem::replace(&mut inode.route, Route::None) != Route::Several {
+            (inode.has_name, inode.stat.ctime, inode.stat.as_of) = (true, time, time);
+            if std::mem::replace(&mut inode.route, Route::Through(target)) != Route::Several {
                 self.put(ino, to);
             }
         }
@@ -249,11 +274,17 @@ impl Inodes {
     /// Takes its name from what was at `place` before `time`.
     fn take(&mut self, place: &Place, time: Time) -> Option<Ino> {
         self.changes.note(place);
-        let inode = self.by_number.get_mut(self.by_place.get(place)?)?;
-        if inode.stat.as_of >= time {
-            return None;
+        let ino = *self.by_place.get(place)?;
+        let stat = self.by_number.get(&ino).map(|it| it.stat).filter(|it| it.as_of < time)?;
+        let inodes = match stat.id {
+            Id::Directory(dir) => self.of_directory(dir).to_vec(),
+            Id::File(_) => vec![ino],
+        };
+        for ino in inodes {
+            if let Some(inode) = self.get(ino).ok().filter(|it| it.place.as_ref() == Some(place)) {
+                (inode.has_name, inode.stat.ctime, inode.stat.as_of) = (false, time, time);
+            }
         }
-        (inode.has_name, inode.stat.ctime, inode.stat.as_of) = (false, time, time);
         self.by_place.remove(place)
     }
 
@@ -375,10 +406,10 @@ mod tests {
         let (old, new) = (find(inodes, ROOT, "a", "x"), find(inodes, ROOT, "b", "x"));
         assert_ne!(old, new, "moved by another mount");
         inodes.forget(old, 1);
-        inodes.moved(&place("b"), place("c"), Time(2));
+        inodes.moved((ROOT, &place("b")), (ROOT, place("c")), Time(2));
         assert_eq!(find(inodes, ROOT, "c", "x"), new, "moved by this one");
         assert_eq!(find(inodes, ROOT + 1, "c", "x"), new, "its directory was moved");
-        inodes.moved(&place("c"), place("d"), Time(3));
+        inodes.moved((ROOT, &place("c")), (ROOT, place("d")), Time(3));
         assert_ne!(find(inodes, ROOT, "d", "x"), new, "another rename may be under way");
     }
 

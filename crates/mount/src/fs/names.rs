@@ -105,11 +105,17 @@ impl FileSystem {
         }
     }
 
-    pub async fn make_dir(&self, caller: &Caller, place: Place, mode: u16) -> Result<Attributes> {
+    pub async fn make_dir(
+        &self,
+        caller: &Caller,
+        parent: Ino,
+        place: Place,
+        mode: u16,
+    ) -> Result<Attributes> {
         let made = caller.client().make_dir(&place, mode).await?;
         self.changes.note(&place);
         let stat = stat_of(Listed::Directory(made.value), made.time);
-        Ok(self.inodes.lock().found(place, stat, None))
+        Ok(self.inodes.lock().looked_up(parent, place, stat, None))
     }
 
     pub async fn symlink(
@@ -189,7 +195,7 @@ impl FileSystem {
                 true => caller.client().rename(&from, &to).await?,
                 false => caller.client().rename_no_replace(&from, &to).await?,
             };
-            self.inodes.lock().moved(&from, to, time);
+            self.inodes.lock().moved((source, &from), (target, to), time);
         } else if moving.saved {
             // To its writer, the draft took that file's place when it was opened.
             self.remove_saved(caller, &from).await?;

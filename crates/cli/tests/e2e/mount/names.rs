@@ -309,6 +309,36 @@ fn no_mount_answers_by_an_old_path() {
     );
 }
 
+/// The kernel cannot give a directory's inode another parent while any move is under way.
+#[test]
+fn what_is_below_a_directory_that_another_mount_moved_is_found_during_other_moves() {
+    Machine::new().python(
+        r#"
+        os.mkdir("a/u"), os.mkdir("a/v"), write("a/u/x", b"")
+        for n in range(30):
+            os.makedirs(f"a/old{n}/seen"), write(f"a/old{n}/seen/f", b"x")
+            os.mkdir(f"a/old{n}/made")
+            os.mkdir(f"a/{n}"), os.rename(f"a/{n}", f"a/old{n}/moved")
+        held = [os.open(f"a/old{n}", os.O_RDONLY) for n in range(30)]
+
+        def look():
+            for n, old in enumerate(held):
+                os.rename(f"b/old{n}", f"b/new{n}")
+                for path in ["seen/f", "made", "moved"] * 2:
+                    assert os.stat(f"a/new{n}/{path}").st_ino == os.stat(path, dir_fd=old).st_ino
+
+        during(look, lambda: (os.rename("a/u/x", "a/v/x"), os.rename("a/v/x", "a/u/x")))
+
+        # The inode that a rename takes along is the one that it was reached by, not the last one seen.
+        top, inside = os.getcwd(), os.open("a/new0/seen", os.O_RDONLY)
+        os.stat("seen", dir_fd=held[0])
+        os.rename("a/new0/seen", "a/out"), os.stat("a/out")
+        os.chdir(inside)
+        assert os.getcwd() == f"{top}/a/out"
+        "#,
+    );
+}
+
 #[test]
 fn racing_mkdirs_all_succeed() {
     Machine::new().bash(
