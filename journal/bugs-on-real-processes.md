@@ -35,3 +35,9 @@ Handing leadership to a node that reaches all would do too, but there may be no 
 **Seen** by the audit: a read on a mount returned no bytes of a file that was being written on that same mount, and others
 returned the error of its close. We had allowed that on purpose, as on a local disk. But the promise is "exact bytes or a
 retryable error, through every client", so now only a process that writes a draft can open it, and others get `EAGAIN`.
+
+## A close that saved nothing
+
+An audit found it on `11dd339`, with no faults. One process held a new name open with `O_EXCL` or `O_APPEND`, and another on the same mount opened it with `O_TRUNC`.
+That joined the first draft, so its close was not the last and returned 0 with nothing saved, and their bytes were mixed. It now gets a draft of its own. The price: if a
+program makes a temporary file, keeps it open, and has a child write it by name, the child's file is saved and the program's own close gives `EEXIST`.

@@ -88,7 +88,11 @@ impl FileSystem {
         let draft = match &inode.draft {
             // Writers that each mean to replace a file must not mix their bytes. But a path such as
             // `/dev/stdout` comes back from its detour to the same draft, and means that one.
-            Some(draft) if !(truncates && draft.replaces()) || led_to.is_some() => draft.clone(),
+            Some(draft) if !truncates || led_to.is_some() => draft.clone(),
+            // After `mkstemp` a program often opens its own file again, by name.
+            Some(draft) if !draft.replaces() && draft.is_held_by(caller.thread).await => {
+                draft.clone()
+            }
             _ if truncates => {
                 let replacement = self.replacement(caller, ino, &inode).await?;
                 return Err(self.detours.begin(caller.thread, replacement));

@@ -359,3 +359,28 @@ fn racing_replacements_never_mix() {
         "#,
     );
 }
+
+#[test]
+fn a_stranger_that_truncates_a_new_name_gets_a_draft_of_its_own() {
+    Machine::new().python(
+        r#"
+        for name, flag in [("exclusive", os.O_EXCL), ("appending", os.O_APPEND)]:
+            file = os.open(f"a/{name}", os.O_WRONLY | os.O_CREAT | flag)
+            os.write(file, b"first")
+            subprocess.run(["sh", "-c", f"printf other > a/{name}"], check=True)
+            assert read(f"b/{name}") == b"other"
+            try:
+                os.close(file)
+                assert False, "both were saved"
+            except FileExistsError:
+                assert read(f"b/{name}") == b"other"
+
+        # As with mkstemp, a writer that opens its own draft by name means that one.
+        file = os.open("a/own", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+        with open("a/own", "wb") as again:
+            again.write(b"own")
+        os.close(file)
+        assert read("b/own") == b"own"
+        "#,
+    );
+}
