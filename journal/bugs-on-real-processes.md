@@ -39,5 +39,7 @@ retryable error, through every client", so now only a process that writes a draf
 ## A close that saved nothing
 
 An audit found it on `11dd339`, with no faults. One process held a new name open with `O_EXCL` or `O_APPEND`, and another on the same mount opened it with `O_TRUNC`.
-That joined the first draft, so its close was not the last and returned 0 with nothing saved, and their bytes were mixed. It now gets a draft of its own. The price: if a
-program makes a temporary file, keeps it open, and has a child write it by name, the child's file is saved and the program's own close gives `EEXIST`.
+That joined the first draft, so its close was not the last and returned 0 with nothing saved, and their bytes were mixed. It now gets a draft of its own.
+
+Our first fix gave one to every other process, and the next audit broke it within minutes: a program that makes a temporary file, has a child write it by name, and
+renames it into place, published its own empty draft. Descendants of the holder now join its draft as before. Only strangers get their own, and the holder's close may then give `EEXIST`.

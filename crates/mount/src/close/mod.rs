@@ -101,6 +101,12 @@ impl Holders {
         })
     }
 
+    /// Whether the thread's process, or one that it descends from, is a writer of the draft.
+    pub fn include_kin_of(&self, thread: Pid) -> bool {
+        let lineage = std::iter::successors(Thread::find(thread), |it| Thread::find(it.parent));
+        self.include(thread) || lineage.take(MAX_ROUNDS).any(|it| self.is_writer(it.process))
+    }
+
     /// Judges a flush. The flushes of one draft must be judged, and answered, one at a time.
     pub fn flushed_by(&mut self, thread: Pid) -> Verdict {
         self.was_closed = true;

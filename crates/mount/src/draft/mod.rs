@@ -115,6 +115,11 @@ impl Draft {
         self.with_holders(move |holders| holders.include(thread)).await
     }
 
+    /// The same, or whether a process that started the thread's has.
+    pub async fn is_held_by_kin_of(&self, thread: Pid) -> bool {
+        self.with_holders(move |holders| holders.include_kin_of(thread)).await
+    }
+
     async fn with_holders<T: Send + 'static>(
         &self,
         look: impl FnOnce(&mut Holders) -> T + Send + 'static,

@@ -89,8 +89,8 @@ impl FileSystem {
             // Writers that each mean to replace a file must not mix their bytes. But a path such as
             // `/dev/stdout` comes back from its detour to the same draft, and means that one.
             Some(draft) if !truncates || led_to.is_some() => draft.clone(),
-            // After `mkstemp` a program often opens its own file again, by name.
-            Some(draft) if !draft.replaces() && draft.is_held_by(caller.thread).await => {
+            // After `mkstemp` a program often opens its own file again by name, or has a child do so.
+            Some(draft) if !draft.replaces() && draft.is_held_by_kin_of(caller.thread).await => {
                 draft.clone()
             }
             _ if truncates => {

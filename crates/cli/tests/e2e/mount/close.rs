@@ -364,16 +364,23 @@ fn racing_replacements_never_mix() {
 fn a_stranger_that_truncates_a_new_name_gets_a_draft_of_its_own() {
     Machine::new().python(
         r#"
-        for name, flag in [("exclusive", os.O_EXCL), ("appending", os.O_APPEND)]:
-            file = os.open(f"a/{name}", os.O_WRONLY | os.O_CREAT | flag)
-            os.write(file, b"first")
-            subprocess.run(["sh", "-c", f"printf other > a/{name}"], check=True)
+        for name, mode in [("exclusive", "x"), ("appending", "a")]:
+            code = f"f = open('a/{name}', '{mode}'); f.write('first'); print(flush=True); input(); f.close()"
+            pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+            holder = subprocess.Popen(["python3", "-c", code], **pipes)
+            holder.stdout.readline()
+            with open(f"a/{name}", "wb") as file:
+                file.write(b"other")
             assert read(f"b/{name}") == b"other"
-            try:
-                os.close(file)
-                assert False, "both were saved"
-            except FileExistsError:
-                assert read(f"b/{name}") == b"other"
+            assert b"FileExistsError" in holder.communicate(b"\n")[1]
+            assert read(f"b/{name}") == b"other"
+
+        # A child that is given a temporary file's name writes to its parent's draft.
+        file = os.open("a/temporary", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+        subprocess.run(["sh", "-c", "printf child > a/temporary"], check=True)
+        os.replace("a/temporary", "a/final")
+        os.close(file)
+        assert read("b/final") == b"child" and not exists("b/temporary")
 
         # As with mkstemp, a writer that opens its own draft by name means that one.
         file = os.open("a/own", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
