@@ -365,7 +365,7 @@ fn a_stranger_that_truncates_a_new_name_gets_a_draft_of_its_own() {
     Machine::new().python(
         r#"
         for name, mode in [("exclusive", "x"), ("appending", "a")]:
-            code = f"f = open('a/{name}', '{mode}'); f.write('first'); print(flush=True); input(); f.close()"
+            code = f"f = open('a/{name}', '{mode}'); f.write('first'); f.flush(); print(flush=True); input(); f.close()"
             pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
             holder = subprocess.Popen(["python3", "-c", code], **pipes)
             holder.stdout.readline()
