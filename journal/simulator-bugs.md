@@ -94,6 +94,6 @@ then take it. Any other failure is still a violation. In that seed the second tr
 
 ## A snapshot that never ended
 
-Seed 62479 at `d7521ec`, one of 100,008. A follower was offered a snapshot and then caught up by the log after all. The leader drops a snapshot
+Seed 62479 at `6b2eec6`, one of 100,008. A follower was offered a snapshot and then caught up by the log after all. The leader drops a snapshot
 that its follower has passed, and begins another at the next pull. So while writes went on the follower pulled first chunks for ever, and
 for all that time refused reads and could not stand for election. It now gives up a snapshot that its log has overtaken.
