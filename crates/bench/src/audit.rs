@@ -9,9 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, Id, Listed, Name, Stat, Time};
 
 use crate::fault::{Checked, Fault};
-use crate::job::World;
 use crate::ledger::{Doubt, Item, Ledger};
 use crate::reads::read_whole;
+use crate::world::World;
 
 const PARALLEL_CALLS: usize = 32;
 

@@ -1,15 +1,14 @@
 //! The jobs of one process, and which call each makes next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidewater_client::{self as client, Client, DirId, Id, No};
+use tidewater_client::{self as client, Client};
 
 use crate::Plan;
 use crate::crew::{Hand, share_out};
@@ -17,11 +16,11 @@ use crate::fault::Checked;
 use crate::ledger::{Ledger, Pool, Spot};
 use crate::meter::Meter;
 use crate::pattern::Pattern;
-use crate::roaming::Roaming;
-use crate::set_up::{FILES_IN_FLIGHT, make_directories};
-use crate::shape::{Skew, derive, evenly};
+use crate::set_up::FILES_IN_FLIGHT;
+use crate::shape::{derive, evenly};
 use crate::tree::Tree;
-use crate::workload::{Mix, Op};
+use crate::workload::Op;
+use crate::world::World;
 
 /// What a job has in each pool at the start, so that it can move and remove from its first call.
 const MIN_STOCK: usize = 4;
@@ -34,24 +33,6 @@ const STATS_PER_ROAMING: u32 = 100;
 
 /// And one stat of a missing file in so many is by the path that such a file has just lost.
 const MISSES_PER_ROAMING: u32 = 10;
-
-/// What the jobs of one process share.
-pub(crate) struct World {
-    pub tree: Arc<Tree>,
-    pub pattern: Arc<Pattern>,
-    /// Begins the name of all that this process makes, among that of other parts and earlier runs.
-    pub tag: String,
-    /// The directories that jobs write to: the shared ones, and then each job's own.
-    pub directories: Vec<String>,
-    pub shared: Skew,
-    shared_count: usize,
-    own_count: usize,
-    pub ledgers: Vec<Mutex<Ledger>>,
-    pub roaming: Option<Roaming>,
-    /// The ids of the tree's directories, if the mix has lookups.
-    pub known_directories: Vec<DirId>,
-    mix: Mix,
-}
 
 /// One client, and what it does.
 pub(crate) struct Job {
@@ -117,62 +98,6 @@ fn stock_of(plan: &Plan) -> Vec<Pool> {
     counts.into_iter().flat_map(|(pool, count)| std::iter::repeat_n(pool, count)).collect()
 }
 
-impl World {
-    async fn prepare(
-        plan: &Plan,
-        hands: &[Hand],
-        tree: Arc<Tree>,
-        pattern: Arc<Pattern>,
-    ) -> client::Result<World> {
-        let (workload, client) = (&plan.workload, &hands[0].client);
-        let tag = format!("{:08x}", rand::random::<u32>());
-        // A missing tree is a mistake of the operator's, not a wrong answer.
-        client.sync().await?;
-        client.lookup(tree.directory_path(0)).await?;
-        for kind in ["shared", "jobs"] {
-            make_directories(hands, BTreeSet::from([plan.deep_directory(kind, "")])).await?;
-        }
-        let shared_count = workload.traffic.shared_directories;
-        let own_count = workload.jobs.directories.div_ceil(plan.clients).max(1);
-        let shared = (0..shared_count).map(|number| plan.deep_directory("shared", number));
-        let own = (0..own_count * hands.len())
-            .map(|number| plan.deep_directory("jobs", format_args!("{tag}-{number}")));
-        let directories: Vec<_> = shared.chain(own).collect();
-        make_directories(hands, directories.iter().cloned().collect()).await?;
-
-        let roaming = match workload.has(Op::MoveDirectory) {
-            true => Some(Roaming::prepare(plan, client, &pattern, &tag).await?),
-            false => None,
-        };
-        let to_know = if workload.has(Op::Lookup) { tree.directories() } else { 0 };
-        let known = (0..to_know).map(|directory| id_of(client, tree.directory_path(directory)));
-        Ok(World {
-            known_directories: try_join_all(known).await?,
-            shared: Skew::new(shared_count as u64, workload.traffic.zipf),
-            ledgers: hands.iter().map(|_| Mutex::default()).collect(),
-            mix: Mix::new(&workload.mix),
-            tree,
-            pattern,
-            tag,
-            directories,
-            shared_count,
-            own_count,
-            roaming,
-        })
-    }
-
-    pub fn path(&self, Spot { directory, job, serial }: Spot) -> String {
-        format!("{}/{}-{job}-{serial}", self.directories[directory], self.tag)
-    }
-}
-
-async fn id_of(client: &Client, directory: String) -> client::Result<DirId> {
-    match client.stat(directory).await?.id {
-        Id::Directory(id) => Ok(id),
-        Id::File(_) => Err(No::NotDirectory.into()),
-    }
-}
-
 impl Job {
     /// Makes the job's next call, and says which operation that was.
     ///
@@ -211,9 +136,6 @@ impl Job {
 
     /// A name that was never used, in one of the job's own directories.
     pub fn new_spot(&self) -> Spot {
-        let World { shared_count, own_count, .. } = *self.world;
-        let serial = self.serials.fetch_add(1, Ordering::Relaxed);
-        let directory = shared_count + self.index * own_count + serial as usize % own_count;
-        Spot { directory, job: self.index, serial }
+        self.world.own_spot(self.index, self.serials.fetch_add(1, Ordering::Relaxed))
     }
 }

@@ -29,6 +29,7 @@ mod set_up;
 mod shape;
 mod tree;
 mod workload;
+mod world;
 
 pub use fault::Error;
 pub use micro::Micro;

@@ -51,8 +51,7 @@ impl Micro {
     pub fn workload(self) -> Workload {
         let many = MANY_DIRECTORIES;
         let (op, files, directories, shared_directories) = match self {
-            Micro::Lookup => (Op::Lookup, FILES_TO_LOOK_UP, 0, 1),
-            Micro::LookupHot => (Op::Lookup, FILES_TO_LOOK_UP, 0, 1),
+            Micro::Lookup | Micro::LookupHot => (Op::Lookup, FILES_TO_LOOK_UP, 0, 1),
             Micro::Create | Micro::Write => (Op::Publish, 1, many, 1),
             Micro::Move => (Op::MoveOn, 1, many, many),
             Micro::MoveHot => (Op::Move, 1, many, 1),

@@ -133,7 +133,7 @@ impl SetUp {
             _ => self.units.acquire_many(units as u32).await.ok(),
         };
         let saved = self.pattern.save(&client, (directory, name.as_str()), mark).await?;
-        self.tree.has_id(file, saved.value);
+        self.tree.note_id(file, saved.value);
         self.progress.step();
         Ok(())
     }

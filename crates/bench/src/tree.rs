@@ -153,8 +153,8 @@ impl Tree {
         self.spec.file_bytes.nth(n).min(self.spec.largest_file_bytes.unwrap_or(u64::MAX))
     }
 
-    /// Whether `id` is the one that the file was first known by.
-    pub fn has_id(&self, file: u64, id: FileId) -> bool {
+    /// Remembers the first id that a file is seen with, and says whether `id` is that one.
+    pub fn note_id(&self, file: u64, id: FileId) -> bool {
         let Some(known) = self.ids.get(file as usize) else { return true };
         if known.load(Ordering::Relaxed) == 0 {
             known.store(id.random(), Ordering::Relaxed);
@@ -164,7 +164,7 @@ impl Tree {
 
     pub fn check(&self, file: u64, stat: &Stat) -> Checked {
         let mark = self.mark(file);
-        if mark.matches(stat) && matches!(stat.id, Id::File(id) if self.has_id(file, id)) {
+        if mark.matches(stat) && matches!(stat.id, Id::File(id) if self.note_id(file, id)) {
             return Ok(());
         }
         let path = self.path(file);

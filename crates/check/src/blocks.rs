@@ -114,10 +114,8 @@ impl Visitor<'_> {
         }
         let map = self.client.map();
         let node = map.nodes.get(&at.node).ok_or(Damage::Silent(index))?;
-        let (peer, call) = (
-            self.client.peers().node(at.node, &node.address),
-            ReadBlock { disk: at.disk, block, pages },
-        );
+        let peer = self.client.peers().node(at.node, &node.address);
+        let call = ReadBlock { disk: at.disk, block, pages };
         let read = async {
             loop {
                 match peer.call_with(&call, Default::default()).await {

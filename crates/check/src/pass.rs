@@ -1,9 +1,9 @@
 //! One reading of every row, and of the blocks that they lead to.
 
 use std::collections::BTreeSet;
-use std::sync::{Mutex, MutexGuard};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tidewater_client::{Client, Result};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
@@ -50,21 +50,17 @@ pub async fn run(
     let groups = client.map().shards.groups().filter(|&group| group != GroupId::Registry);
     let reads = stream::iter(groups).map(|group| pass.read(group));
     reads.buffer_unordered(GROUPS_AT_ONCE).try_collect::<()>().await?;
-    Ok(pass.seen.into_inner().expect("a panic ends the check").conclude())
+    Ok(pass.seen.into_inner().conclude())
 }
 
 impl Pass<'_> {
-    fn seen(&self) -> MutexGuard<'_, Seen> {
-        self.seen.lock().expect("a panic ends the check")
-    }
-
     async fn read(&self, group: GroupId) -> Result<()> {
         let mut pages = Pages::of(self.client, group, self.time);
         loop {
             match (pages.next().await?, group) {
                 (Page::Rows(rows), _) => self.take(rows).await?,
                 (Page::Stranded, GroupId::Shard(shard)) => {
-                    self.seen().tree.stranded.push(shard);
+                    self.seen.lock().tree.stranded.push(shard);
                     return Ok(());
                 }
                 (Page::Stranded | Page::End, _) => return Ok(()),
@@ -75,14 +71,14 @@ impl Pass<'_> {
     async fn take(&self, rows: Vec<Row>) -> Result<()> {
         let is_suspect =
             |row: &Row| self.suspects.zip(file_of(row)).is_some_and(|(all, it)| all.contains(&it));
-        if self.seen().damage.len() < MAX_DAMAGED_BLOCKS {
+        if self.seen.lock().damage.len() < MAX_DAMAGED_BLOCKS {
             let wanted = rows.iter().filter(|row| self.suspects.is_none() || is_suspect(row));
             let (blocks, damage) = self.visitor.visit(wanted.collect()).await?;
-            let mut seen = self.seen();
+            let mut seen = self.seen.lock();
             seen.blocks += blocks;
             seen.damage.extend(damage);
         }
-        let mut seen = self.seen();
+        let mut seen = self.seen.lock();
         for row in rows {
             if self.suspects.is_none() {
                 seen.sieve.add(&row);

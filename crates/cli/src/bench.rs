@@ -11,9 +11,9 @@ use tidewater_bench::{self as bench, Micro, Part, Phase, Plan, Progress, Report,
 use tidewater_client::ClusterFile;
 use tokio::time::{Instant, sleep};
 
+use crate::exit::Exit;
 use crate::options::Options;
 use crate::output;
-use crate::process::Exit;
 use crate::times::duration;
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(500);
@@ -154,7 +154,7 @@ impl Load {
             clients: clients.unwrap_or(usual.clients),
             in_flight,
             rate,
-            region: options.region.clone().filter(|name| !name.is_empty()),
+            region: options.region().map(String::from),
             timeout: options.timeout,
             threads: spread.threads,
             part: spread.part.unwrap_or(Part::WHOLE),

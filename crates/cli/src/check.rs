@@ -6,9 +6,9 @@ use serde::Serialize;
 use tidewater_check::{Depth, Findings};
 use tidewater_client::Client;
 
+use crate::exit::Exit;
 use crate::options::Options;
 use crate::output;
-use crate::process::Exit;
 
 /// Check, while the cluster runs, that the tree is whole and that every span has its blocks
 ///
@@ -54,7 +54,7 @@ struct Region<'a> {
 impl Check {
     pub async fn run(self, options: &Options) -> Result<()> {
         let file = &options.cluster_file()?;
-        let regions = match options.region.as_deref().filter(|name| !name.is_empty()) {
+        let regions = match options.region() {
             Some(name) => vec![file.region(Some(name))?],
             None => file.regions.iter().collect(),
         };
@@ -79,7 +79,7 @@ impl Check {
         }
         match report.problems.len() {
             0 => Ok(()),
-            count => bail!(Exit(1, format!("problems found: {count}"))),
+            count => bail!(Exit::no(format!("problems found: {count}"))),
         }
     }
 }

@@ -7,9 +7,10 @@ use tidewater_client::Env;
 use tidewater_protocol::Role;
 use tokio::net::TcpListener;
 
+use crate::exit::Exit;
 use crate::options::Options;
 use crate::output;
-use crate::process::{Exit, stop_signal};
+use crate::process::stop_signal;
 
 /// A shorter one might be guessed.
 const MIN_TOKEN_LETTERS: usize = 16;
@@ -55,17 +56,12 @@ impl Console {
         let Some(path) = &self.token_file else { return Ok(None) };
         let blame = |problem: String| Exit::usage(format!("{}: {problem}", path.display()));
         let text = std::fs::read_to_string(path).map_err(|error| blame(error.to_string()))?;
-        match text.trim() {
-            token
-                if token.len() >= MIN_TOKEN_LETTERS
-                    && token.bytes().all(|it| it.is_ascii_graphic()) =>
-            {
-                Ok(Some(token.into()))
-            }
-            _ => Err(blame(format!(
-                "a token has {MIN_TOKEN_LETTERS} or more letters, digits or signs"
-            ))),
+        let token = text.trim();
+        if token.len() < MIN_TOKEN_LETTERS || !token.bytes().all(|it| it.is_ascii_graphic()) {
+            let rule = format!("a token has {MIN_TOKEN_LETTERS} or more letters, digits or signs");
+            return Err(blame(rule));
         }
+        Ok(Some(token.into()))
     }
 }
 

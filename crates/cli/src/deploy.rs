@@ -7,8 +7,8 @@ use anyhow::{Result, bail};
 use tidewater_deploy::{Deployment, Hosts, write_toml};
 use tidewater_protocol::Role;
 
+use crate::exit::Exit;
 use crate::output;
-use crate::process::Exit;
 use crate::times::duration;
 
 const INIT_HELP: &str = r#"Example:

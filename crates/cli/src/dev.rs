@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
-use tidewater_dev::{DevCluster, DevNode, Shape};
+use tidewater_dev::{DevCluster, DevNode, Shape, Signal};
 use tidewater_protocol::NodeKind;
 use tidewater_protocol::registry::Care;
 
@@ -154,24 +154,22 @@ impl Dev {
             Action::Up { dir, shape } => {
                 let cluster = DevCluster::open_or_found(&dir, &program, &shape.into())?;
                 cluster.up().await?;
-                let file = cluster.deployment().cluster_file();
+                let (file, nodes) = (cluster.deployment().cluster_file(), cluster.nodes().len());
                 output::lines([
-                    format!(
-                        "The cluster's {} nodes are serving. To use it:",
-                        cluster.nodes().len()
-                    ),
+                    format!("The cluster's {nodes} nodes are serving. To use it:"),
                     format!("  export TIDEWATER_CLUSTER={}", file.display()),
                 ])
             }
             Action::Down { dir } => open(&dir)?.down().await,
             Action::Nodes { dir, json: true } => output::json(&open(&dir)?.nodes()),
             Action::Nodes { dir, json: false } => {
-                let head =
-                    ["NAME", "REGION", "ROLE", "PID", "ADDRESS", "HTTP", "DATA"].map(String::from);
-                output::table([head].into_iter().chain(open(&dir)?.nodes().into_iter().map(row)))
+                let head = ["NAME", "REGION", "ROLE", "PID", "ADDRESS", "HTTP", "DATA"];
+                output::table(head, open(&dir)?.nodes().into_iter().map(row))
             }
             Action::Start { dir, node } => open(&dir)?.start(&node).await,
-            Action::Stop { dir, node, kill } => open(&dir)?.stop_node(&node, kill).await,
+            Action::Stop { dir, node, kill } => {
+                open(&dir)?.stop(&node, if kill { Signal::KILL } else { Signal::TERM }).await
+            }
             Action::Address { dir, name } => output::lines([open(&dir)?.spare_address(&name)?]),
             Action::Cut { dir, name } => open(&dir)?.cut(&name).await,
             Action::Heal { dir } => open(&dir)?.heal().await,

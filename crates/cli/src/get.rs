@@ -12,9 +12,10 @@ use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use tidewater_client::{Client, Kind, Listed, Reader};
 
+use crate::exit::Exit;
 use crate::options::Options;
 use crate::paths::{self, Refusals, destination, sources_and_target};
-use crate::process::{Exit, stop_signal};
+use crate::process::stop_signal;
 use crate::times::When;
 use crate::transfer::{in_parallel, local_io, progress_bar};
 

@@ -1,7 +1,7 @@
 //! The `tidewater` command.
 //!
 //! Each command is a struct of its arguments with a `run` method, and one line in [`Command`]. Its
-//! doc comment is its help. [`process::report`] turns its error into an exit code.
+//! doc comment is its help. [`exit::report`] turns its error into an exit code.
 
 mod admin;
 mod bench;
@@ -12,8 +12,11 @@ mod console;
 mod demo;
 mod deploy;
 mod dev;
+mod df;
+mod du;
+mod exit;
 mod get;
-mod list;
+mod ls;
 mod mount;
 mod mount_helper;
 mod node;
@@ -25,9 +28,9 @@ mod put;
 mod revoked;
 mod stat;
 mod status;
+mod sync;
 mod times;
 mod transfer;
-mod usage;
 
 use std::process::ExitCode;
 
@@ -68,10 +71,10 @@ enum Command {
     Put(put::Put),
     Get(get::Get),
     Cat(get::Cat),
-    Ls(list::Ls),
+    Ls(ls::Ls),
     Stat(stat::Stat),
-    Du(usage::Du),
-    Df(usage::Df),
+    Du(du::Du),
+    Df(df::Df),
     Mkdir(change::Mkdir),
     Mv(change::Mv),
     Rm(change::Rm),
@@ -82,7 +85,7 @@ enum Command {
     Chown(change::Chown),
     Touch(change::Touch),
     Mount(mount::Mount),
-    Sync(status::Sync),
+    Sync(sync::Sync),
     Status(status::Status),
     Console(console::Console),
     Bench(bench::Bench),
@@ -135,7 +138,7 @@ impl Command {
 
 fn main() -> ExitCode {
     let ended = mount_helper::Helper::invoked().map_or_else(run, mount_helper::Helper::run);
-    ended.map_or_else(|error| process::report(&error), |()| ExitCode::SUCCESS)
+    ended.map_or_else(|error| exit::report(&error), |()| ExitCode::SUCCESS)
 }
 
 fn run() -> Result<()> {

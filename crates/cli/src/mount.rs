@@ -7,8 +7,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use tidewater_mount as mount;
 
+use crate::exit::Exit;
 use crate::options::Options;
-use crate::process::{Exit, block_on_threads, notify_ready, stop_signal};
+use crate::process::{block_on_threads, notify_ready, stop_signal};
 
 /// A mount shares its machine with the jobs, and the allocator keeps megabytes for each thread.
 const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();

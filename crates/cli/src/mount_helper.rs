@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result};
 use clap::Parser;
 
-use crate::process::Exit;
+use crate::exit::Exit;
 
 /// The exit code by which a helper tells `mount` that it failed.
 const MOUNT_FAILURE: u8 = 32;

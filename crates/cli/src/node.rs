@@ -16,7 +16,8 @@ use tidewater_storage::{DiskConfig, Storage};
 use tidewater_store::Fault;
 use tidewater_watch::{Monitor, Watched};
 
-use crate::process::{Exit, block_on_threads, notify_ready, spare_memory, stop_signal};
+use crate::exit::Exit;
+use crate::process::{block_on_threads, notify_ready, spare_memory, stop_signal};
 use crate::revoked;
 
 /// With a smaller `cache`, what the allocator keeps in hand would outweigh it.

@@ -10,7 +10,7 @@ use tidewater_client::{Client, ClusterFile, Error};
 use tidewater_deploy::Deployment;
 use tokio::time::sleep;
 
-use crate::process::Exit;
+use crate::exit::Exit;
 use crate::times::{When, duration};
 
 /// How long the first region has to answer before the others are tried too.
@@ -24,13 +24,18 @@ pub struct Options {
     cluster: Option<PathBuf>,
     /// The region to talk to [default: the first in the cluster file]
     #[arg(long, global = true, env = "TIDEWATER_REGION", value_name = "NAME")]
-    pub region: Option<String>,
+    region: Option<String>,
     /// How long each call goes on trying
     #[arg(long, global = true, default_value = "30s", value_parser = duration)]
     pub timeout: Duration,
 }
 
 impl Options {
+    /// The region that was named. An empty `TIDEWATER_REGION` names none.
+    pub fn region(&self) -> Option<&str> {
+        self.region.as_deref().filter(|name| !name.is_empty())
+    }
+
     pub fn cluster_path(&self) -> Result<&Path> {
         let missing = || Exit::usage("name a cluster file by --cluster or TIDEWATER_CLUSTER");
         Ok(self.cluster.as_deref().ok_or_else(missing)?)
@@ -53,14 +58,15 @@ impl Options {
     /// Like [`Options::reader`], but through any region that answers, unless one was named.
     pub async fn reader_anywhere(&self) -> Result<Client> {
         let file = &self.cluster_file()?;
-        let is_named = self.region.as_ref().is_some_and(|name| !name.is_empty());
-        let others = file.regions.iter().skip(1).filter(|_| !is_named).map(|region| {
-            let attempt = async move {
-                sleep(HEAD_START).await;
-                Ok(Client::from_file(file, Some(&region.name), self.timeout).await?)
-            };
-            attempt.boxed_local()
-        });
+
+        let others =
+            file.regions.iter().skip(1).filter(|_| self.region().is_none()).map(|region| {
+                let attempt = async move {
+                    sleep(HEAD_START).await;
+                    Ok(Client::from_file(file, Some(&region.name), self.timeout).await?)
+                };
+                attempt.boxed_local()
+            });
         Ok(select_ok([self.reader().boxed_local()].into_iter().chain(others)).await?.0)
     }
 
@@ -77,7 +83,7 @@ impl Options {
 
     async fn connect(&self, meaning: fn(Error) -> Error) -> Result<Client> {
         let file = self.cluster_file()?;
-        let region = &file.region(self.region.as_deref().filter(|name| !name.is_empty()))?.name;
+        let region = &file.region(self.region())?.name;
         let client = Client::from_file(&file, Some(region), self.timeout).await;
         client.map_err(meaning).with_context(|| format!("cannot connect to {region}"))
     }

@@ -48,9 +48,12 @@ pub fn lines(lines: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<()> {
     Ok(stdout.flush()?)
 }
 
-/// Prints rows with their columns lined up.
-pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
-    let rows: Vec<_> = rows.into_iter().collect();
+/// Prints rows below their head, with the columns lined up.
+pub fn table<const N: usize>(
+    head: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> Result<()> {
+    let rows: Vec<_> = [head.map(String::from)].into_iter().chain(rows).collect();
     let widths: [usize; N] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
     lines(rows.iter().map(|row| {

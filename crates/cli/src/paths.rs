@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use tidewater_client::Error;
 
-use crate::process::{Exit, complain};
+use crate::exit::{Exit, complain};
 
 /// Goes on past a definite no, as coreutils do, and exits with 1 at the end. Any other error ends the
 /// command at once, since it would come again for each path, and its exit code must not be lost.
@@ -33,7 +33,7 @@ impl Refusals {
 
     pub fn end(self) -> Result<()> {
         if self.any {
-            bail!(Exit(1, String::new()));
+            bail!(Exit::no(""));
         }
         Ok(())
     }

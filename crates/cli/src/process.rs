@@ -1,17 +1,17 @@
-//! What it takes to be a process: logging, limits, threads, signals and exit codes.
+//! What it takes to be a process: logging, limits, threads and signals.
 
 use std::ffi::c_long;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
-use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tidewater_net::ConfigError;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
+
+use crate::exit::Exit;
 
 /// How long tasks get to clean up after the command has ended.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
@@ -20,25 +20,6 @@ const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
 /// load it soon needs it again, and then a thread stands still while the kernel clears a huge page.
 const PURGE_DELAY_MS: c_long = 30_000;
 const SPARING_PURGE_DELAY_MS: c_long = 100;
-
-/// Ends a command with a message and an exit code of its own choosing.
-#[derive(Debug)]
-pub struct Exit(pub u8, pub String);
-
-impl Exit {
-    /// Bad usage or configuration.
-    pub fn usage(message: impl ToString) -> Exit {
-        Exit(2, message.to_string())
-    }
-}
-
-impl std::fmt::Display for Exit {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(&self.1)
-    }
-}
-
-impl std::error::Error for Exit {}
 
 /// Sets up logging and limits. A server says what it does, and a client only what goes wrong.
 pub fn prepare(is_server: bool) {
@@ -112,8 +93,8 @@ pub fn stop_signal() -> io::Result<impl Future<Output = Exit>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     Ok(async move {
         tokio::select! {
-            _ = terminate.recv() => Exit(143, "terminated".into()),
-            _ = interrupt.recv() => Exit(130, "interrupted".into()),
+            _ = terminate.recv() => Exit::by(Signal::TERM, "terminated"),
+            _ = interrupt.recv() => Exit::by(Signal::INT, "interrupted"),
         }
     })
 }
@@ -122,32 +103,5 @@ pub fn stop_signal() -> io::Result<impl Future<Output = Exit>> {
 pub fn notify_ready() {
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot tell systemd that this is ready");
-    }
-}
-
-/// Prints why a command failed, and returns its exit code.
-pub fn report(error: &anyhow::Error) -> ExitCode {
-    let code = if let Some(error) = error.downcast_ref::<tidewater_client::Error>() {
-        error.exit_code()
-    } else if let Some(Exit(code, _)) = error.downcast_ref() {
-        *code
-    } else if error.is::<ConfigError>() {
-        2
-    } else if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) {
-        // The reader has had enough, as `head` does. This is how SIGPIPE looks to a shell.
-        return ExitCode::from(141);
-    } else {
-        1
-    };
-    complain(error);
-    ExitCode::from(code)
-}
-
-/// Prints an error, unless it has no words because all has been said.
-pub fn complain(error: &anyhow::Error) {
-    let message = format!("{error:#}");
-    if !message.is_empty() {
-        // If stderr is closed too, there is nobody left to tell.
-        drop(writeln!(io::stderr(), "tidewater: {message}"));
     }
 }

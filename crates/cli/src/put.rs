@@ -12,9 +12,9 @@ use indicatif::ProgressBar;
 use tidewater_client::{Client, Error, No};
 use walkdir::WalkDir;
 
+use crate::exit::Exit;
 use crate::options::Options;
 use crate::paths::{destination, sources_and_target};
-use crate::process::Exit;
 use crate::transfer::{PARALLEL_FILES, in_parallel, local_io, progress_bar};
 
 const CHUNK_BYTES: usize = 4 << 20;
@@ -59,8 +59,8 @@ impl Put {
         let mut items = Vec::new();
         if sources != [Path::new("-")] {
             for local in sources {
-                items
-                    .extend(self.survey(local.clone(), destination(local, sources.len(), target))?);
+                let path = destination(local, sources.len(), target);
+                items.extend(self.survey(local.clone(), path)?);
             }
         }
         let total_bytes = items.iter().map(Item::size).reduce(|sum, size| sum + size);

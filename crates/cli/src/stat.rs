@@ -40,8 +40,8 @@ impl Stat {
             (found, true, _) => found.and_then(|()| output::json(&all)),
             (found, false, []) => found,
             (found, false, _) => {
-                output::lines([all.iter().map(Details::paragraph).collect::<Vec<_>>().join("\n\n")])
-                    .and(found)
+                let paragraphs: Vec<_> = all.iter().map(Details::paragraph).collect();
+                output::lines([paragraphs.join("\n\n")]).and(found)
             }
         }
     }
@@ -112,17 +112,12 @@ impl Details {
     }
 
     fn paragraph(&self) -> String {
-        let Details {
-            summary: Summary { path, kind, size }, id, mode, uid, gid, mtime, ctime, ..
-        } = self;
-        let arrow = self.arrow();
-        [
-            format!("path      {path}{arrow}\nkind      {kind}\nsize      {size}\nid        {id}"),
-            format!(
-                "mode      {mode}\nowner     {uid}:{gid}\nmodified  {mtime}\nchanged   {ctime}"
-            ),
-        ]
-        .join("\n")
+        let Details { id, mode, uid, gid, mtime, ctime, .. } = self;
+        let (Summary { path, kind, size }, arrow) = (&self.summary, self.arrow());
+        format!(
+            "path      {path}{arrow}\nkind      {kind}\nsize      {size}\nid        {id}\n\
+             mode      {mode}\nowner     {uid}:{gid}\nmodified  {mtime}\nchanged   {ctime}"
+        )
     }
 
     /// What follows the name of a symbolic link.

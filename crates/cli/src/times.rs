@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use tidewater_client::{Client, Time};
 pub use tidewater_deploy::parse_duration as duration;
+
+/// Whole seconds, as in `1h 30m 5s`.
+pub fn in_words(duration: Duration) -> String {
+    format!("{:#}", SignedDuration::from_secs(duration.as_secs() as i64))
+}
 
 /// A time as a user gives it: in RFC 3339, or as in `10m ago`.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tidewater_protocol::node::{NodeStatus, ReplicaStatus, Status};
 use tidewater_protocol::volume::{Health, RegionHealth};
 use tidewater_protocol::{ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardId, Time};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::divergence::{Statuses, find_diverged};
 use crate::{Client, Error, Result};
@@ -63,9 +63,9 @@ impl Client {
 
     async fn ask_status(&self, map: &ClusterMap, nodes: impl Iterator<Item = NodeId>) -> Statuses {
         let asked = nodes.map(|id| {
-            let answer = self.peers().node(id, &map.nodes[&id].address).call(&Status);
-            let answer = timeout(PATIENCE.min(self.timeout), answer);
-            async move { Some((id, answer.await.ok()?.ok()?)) }
+            let peer = self.peers().node(id, &map.nodes[&id].address);
+            let answer = peer.call_within(PATIENCE.min(self.timeout), &Status);
+            async move { Some((id, answer.await.ok()?)) }
         });
         join_all(asked).await.into_iter().flatten().collect()
     }

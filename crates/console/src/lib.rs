@@ -7,6 +7,7 @@
 mod files;
 mod names;
 mod overview;
+mod region;
 mod sample;
 mod server;
 mod spans;

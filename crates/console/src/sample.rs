@@ -10,7 +10,7 @@ use tidewater_protocol::registry::{DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{NodeVitals, Vitals};
 use tidewater_protocol::{Call, GroupId, NodeId};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 /// Enough to connect to a node on another continent and ask it.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -80,6 +80,10 @@ impl Sampler {
 }
 
 impl Sample {
+    pub fn name(&self, id: NodeId) -> String {
+        self.status.map.nodes.get(&id).map_or_else(|| format!("node {id}"), |it| it.name.clone())
+    }
+
     /// The leader of `group`, if it has one that answers.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         self.status.leader(group).filter(|leader| self.status.nodes.contains_key(leader))
@@ -103,5 +107,5 @@ impl Window {
 /// Asks one node once.
 pub async fn ask<C: Call>(client: &Client, node: NodeId, call: &C) -> Option<C::Reply> {
     let peer = client.peers().node(node, &client.map().nodes.get(&node)?.address);
-    timeout(PATIENCE, peer.call(call)).await.ok()?.ok()
+    peer.call_within(PATIENCE, call).await.ok()
 }

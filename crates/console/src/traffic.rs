@@ -4,7 +4,6 @@ use serde::Serialize;
 use tidewater_protocol::vitals::{Duties, NodeVitals, Tally};
 use tidewater_protocol::{Method, RegionId, ShardId};
 
-use crate::overview::name;
 use crate::sample::{Sample, Window};
 
 /// Of fewer calls than this, the slowest 1% says nothing.
@@ -115,7 +114,7 @@ pub fn shards(window: &Window) -> Vec<Shard> {
             reads(now, id).saturating_sub(reads(before, id)) as f64 / seconds
         });
         Shard {
-            leader: window.now.leader(id.into()).map(|leader| name(&window.now, leader)),
+            leader: window.now.leader(id.into()).map(|leader| window.now.name(leader)),
             reads_per_second: reads.sum(),
             writes_per_second: if writes == 0 { 0.0 } else { writes as f64 / seconds },
         }

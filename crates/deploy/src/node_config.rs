@@ -114,7 +114,7 @@ impl NodeConfig {
         NodeConfig {
             format: Format,
             name: host.name.clone(),
-            region: map.regions[usize::from(region.0)].name.clone(),
+            region: map.region_name(region).into(),
             listen: host.listen.clone().unwrap_or_else(|| host.address.clone()),
             http: host.http.clone(),
             threads: None,

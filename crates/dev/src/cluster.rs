@@ -136,17 +136,17 @@ impl DevCluster {
 
     /// Kills one node, and waits until it has let go of its files.
     pub async fn kill(&self, name: &str) -> Result<()> {
-        self.stop(&[name.to_owned()], Signal::KILL, KILL_PATIENCE).await
+        self.stop_all(&[name.to_owned()], Signal::KILL, KILL_PATIENCE).await
     }
 
-    /// Stops one node, and waits until it has gone.
-    pub async fn stop_node(&self, name: &str, at_once: bool) -> Result<()> {
+    /// Stops one node by `signal`, and waits until it has gone.
+    pub async fn stop(&self, name: &str, signal: Signal) -> Result<()> {
         // A node that has been removed from the cluster has no configuration, but may still run.
         if self.process(name).pid().is_none() {
             return Ok(self.node(name).map(drop)?);
         }
-        let signal = if at_once { Signal::KILL } else { Signal::TERM };
-        self.stop(&[name.to_owned()], signal, KILL_PATIENCE).await
+
+        self.stop_all(&[name.to_owned()], signal, KILL_PATIENCE).await
     }
 
     /// An address for a new node of `region`, which the other regions reach through the relay.
@@ -173,8 +173,8 @@ impl DevCluster {
     /// Stops every process. The data stays, and nothing else does, as after a reboot.
     pub async fn down(&self) -> Result<()> {
         let all = Process::names(&self.dir);
-        if self.stop(&all, Signal::TERM, STOP_PATIENCE).await.is_err() {
-            self.stop(&all, Signal::KILL, KILL_PATIENCE).await?;
+        if self.stop_all(&all, Signal::TERM, STOP_PATIENCE).await.is_err() {
+            self.stop_all(&all, Signal::KILL, KILL_PATIENCE).await?;
         }
         self.planned().iter().try_for_each(|node| self.forget_high_water(&node.name))
     }
@@ -259,7 +259,7 @@ impl DevCluster {
         answered.await.with_context(|| format!("{name} runs but does not answer"))?
     }
 
-    async fn stop(&self, names: &[String], signal: Signal, patience: Duration) -> Result<()> {
+    async fn stop_all(&self, names: &[String], signal: Signal, patience: Duration) -> Result<()> {
         for name in names {
             self.process(name).signal(signal)?;
             self.process(name).signal(Signal::CONT)?;

@@ -78,7 +78,6 @@ pub struct Plan {
     /// There is none if there is only one region.
     pub relay: Option<RelayConfig>,
     /// For each region, the addresses that are kept for nodes which are added later.
-    #[serde(default)]
     pub spares: BTreeMap<String, Vec<String>>,
 }
 

@@ -12,7 +12,7 @@ use tidewater_protocol::{Call, Failure, NodeKind};
 use crate::REGIONS;
 use crate::plan::PlannedNode;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const CALL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Succeeds if the node gives any answer at all.
 pub async fn answers(peers: &Peers, node: &PlannedNode) -> Result<()> {
@@ -27,11 +27,9 @@ pub async fn answers(peers: &Peers, node: &PlannedNode) -> Result<()> {
 /// Succeeds if all these nodes take their full part, so that any of them can be killed at once.
 pub async fn serves(peers: &Peers, nodes: &[&PlannedNode]) -> Result<()> {
     let meta = || nodes.iter().filter(|node| node.kind == NodeKind::Meta);
-    try_join_all(
-        meta()
-            .map(async |node| has_caught_up(peers, node).await.with_context(|| node.name.clone())),
-    )
-    .await?;
+    let checks =
+        meta().map(async |node| has_caught_up(peers, node).await.context(node.name.clone()));
+    try_join_all(checks).await?;
     for (index, name) in REGIONS.into_iter().enumerate() {
         let storage = nodes.iter().filter(|n| n.region == name && n.kind == NodeKind::Storage);
         if storage.count() < Geometry::Copies.width() {
@@ -62,6 +60,5 @@ async fn has_caught_up(peers: &Peers, node: &PlannedNode) -> Result<()> {
 }
 
 async fn ask<C: Call>(peers: &Peers, node: &PlannedNode, call: &C) -> Result<C::Reply, Failure> {
-    let reply = peers.node(node.id, &node.address).call(call);
-    tokio::time::timeout(CALL_TIMEOUT, reply).await.unwrap_or(Err(Failure::Lost))
+    peers.node(node.id, &node.address).call_within(CALL_PATIENCE, call).await
 }

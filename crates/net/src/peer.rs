@@ -145,6 +145,15 @@ impl Peer {
         self.call_with(call, Bytes::new()).map_ok(|(reply, _)| reply)
     }
 
+    /// Like [`Peer::call`], but an answer that takes longer than `patience` is [`Failure::Lost`].
+    pub fn call_within<C: Call>(
+        &self,
+        patience: Duration,
+        call: &C,
+    ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + use<C> {
+        tokio::time::timeout(patience, self.call(call)).unwrap_or_else(|_| Err(Failure::Lost))
+    }
+
     /// Like [`Peer::call`], with raw bytes beside the call and beside the reply.
     pub fn call_with<C: Call>(
         &self,

@@ -73,9 +73,14 @@ impl ClusterMap {
         (0..self.regions.len()).map(|index| RegionId(index as u8))
     }
 
+    /// The name of one of its regions.
+    pub fn region_name(&self, region: RegionId) -> &str {
+        &self.regions[usize::from(region.0)].name
+    }
+
     /// The region called `name`.
     pub fn region_named(&self, name: &str) -> Option<RegionId> {
-        self.region_ids().find(|id| self.regions[usize::from(id.0)].name == name)
+        self.region_ids().find(|&id| self.region_name(id) == name)
     }
 
     /// The replica sets of `region`.

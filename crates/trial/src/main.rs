@@ -14,7 +14,6 @@ mod stage;
 mod verdict;
 
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
@@ -55,9 +54,4 @@ fn main() -> Result<ExitCode> {
     let runtime = runtime.worker_threads(THREADS).enable_all().build()?;
     let has_passed = runtime.block_on(Command::parse().run())?;
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-/// Reads a duration such as `90s` or `1h`.
-fn duration(text: &str) -> Result<Duration> {
-    Ok(text.parse::<jiff::SignedDuration>()?.try_into()?)
 }

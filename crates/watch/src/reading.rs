@@ -7,7 +7,6 @@ use tidewater_protocol::node::{Hello, NodeStatus, Status};
 use tidewater_protocol::vitals::{Duties, NodeVitals, Vitals};
 use tidewater_protocol::volume::{Health, RegionHealth};
 use tidewater_protocol::{Call, ClusterMap, NodeId, RegionId};
-use tokio::time::timeout;
 
 use crate::Watched;
 
@@ -86,5 +85,5 @@ impl MetaReading {
 }
 
 async fn ask<C: Call>(node: &Peer, call: &C) -> Option<C::Reply> {
-    timeout(PATIENCE, node.call(call)).await.ok()?.ok()
+    node.call_within(PATIENCE, call).await.ok()
 }

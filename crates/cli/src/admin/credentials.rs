@@ -11,9 +11,9 @@ use tidewater_net::ClusterFile;
 use tidewater_protocol::Serial;
 use tokio::time::{Instant, sleep};
 
-use super::{Cluster, POLL_PERIOD, refusal};
+use super::{Cluster, POLL_PERIOD};
+use crate::exit::Exit;
 use crate::output::{self, or_dash};
-use crate::process::Exit;
 
 /// List the credentials that were issued from this directory, and all that are revoked
 #[derive(Clone, clap::Args)]
@@ -47,8 +47,8 @@ impl Credentials {
         if self.json {
             return output::json(&all);
         }
-        let head = ["SERIAL", "STATE", "ROLE", "HOLDER", "ISSUED", "EXPIRES"].map(String::from);
-        output::table([head].into_iter().chain(all.iter().map(Credential::row)))
+        let head = ["SERIAL", "STATE", "ROLE", "HOLDER", "ISSUED", "EXPIRES"];
+        output::table(head, all.iter().map(Credential::row))
     }
 }
 
@@ -110,7 +110,9 @@ impl Revoke {
                     "Revoked. These did not answer, and will hear of it when they are back: {names}."
                 )]);
             } else if Instant::now() >= deadline {
-                bail!(Exit(75, format!("revoked, but these have not heard of it yet: {names}")));
+                bail!(Exit::retry_later(format!(
+                    "revoked, but these have not heard of it yet: {names}"
+                )));
             }
             sleep(POLL_PERIOD / 2).await;
         }
@@ -124,7 +126,7 @@ impl Revoke {
                     && !self.force
                     && !deployment.issued()?.contains_key(&serial)
                 {
-                    bail!(refusal(format!(
+                    bail!(Exit::no(format!(
                         "{serial} was not issued here; see `admin credentials`, or add --force"
                     )));
                 }
@@ -135,13 +137,16 @@ impl Revoke {
                     |error| NodeConfig::load(given.as_ref()).map(|it| it.cluster).or(Err(error));
                 let file = ClusterFile::load(Path::new(given)).or_else(of_node)?;
                 if file.id != own.id {
-                    bail!(refusal(format!("{given} is for cluster {}, not for this one", file.id)));
+                    bail!(Exit::no(format!(
+                        "{given} is for cluster {}, not for this one",
+                        file.id
+                    )));
                 }
                 file.serial()?
             }
         };
         if serial == own.serial()? {
-            bail!(refusal(format!(
+            bail!(Exit::no(format!(
                 "{given} is what this command is using; issue another admin credential, and use that"
             )));
         }
@@ -158,7 +163,7 @@ fn refuse_if_in_use(deployment: &Deployment, serial: Serial) -> Result<()> {
     for path in deployment.node_configs()? {
         let NodeConfig { name, cluster, .. } = NodeConfig::load(&path)?;
         if cluster.serial()? == serial {
-            bail!(refusal(format!(
+            bail!(Exit::no(format!(
                 "that would cut {name} off; run `admin renew {name}` first, or add --force"
             )));
         }

@@ -9,7 +9,8 @@ use tidewater_deploy::{Deployment, Disk};
 use tidewater_protocol::registry::{self, DiskStatus, ListDisks};
 use tidewater_protocol::{ClusterMap, GroupId};
 
-use super::{Cluster, refusal, wait};
+use super::{Cluster, wait};
+use crate::exit::Exit;
 use crate::output;
 
 /// List every disk, how full it is, and whether it answers
@@ -44,8 +45,7 @@ impl Disks {
                 [it.used_bytes, it.capacity_bytes].map(|it| ByteSize(it).to_string());
             [it.id, it.node, it.state.into(), used, capacity, it.volumes.to_string()]
         });
-        let head = ["DISK", "NODE", "STATE", "USED", "CAPACITY", "VOLUMES"].map(String::from);
-        output::table([head].into_iter().chain(rows))
+        output::table(["DISK", "NODE", "STATE", "USED", "CAPACITY", "VOLUMES"], rows)
     }
 }
 
@@ -115,12 +115,12 @@ impl Drain {
             let is_meant = |it: Described| it.id == *what || it.node == *what;
             let meant: Vec<_> = all.iter().filter(|disk| is_meant(describe(&map, disk))).collect();
             if meant.is_empty() {
-                bail!(refusal(format!("there is no storage node or disk {what}")));
+                bail!(Exit::no(format!("there is no storage node or disk {what}")));
             }
             disks.extend(meant.iter().map(|disk| disk.at.disk));
         }
         let call = registry::Drain { disks, draining: !self.cancel };
-        cluster.client.call_leader(GroupId::Registry, &call).await?.map_err(refusal)?;
+        cluster.client.call_leader(GroupId::Registry, &call).await?.map_err(Exit::no)?;
         if self.cancel || self.no_wait {
             return Ok(());
         }

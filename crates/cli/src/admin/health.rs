@@ -10,8 +10,8 @@ use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
 use tokio::time::{Instant, sleep};
 
 use super::{Cluster, POLL_PERIOD, node_named};
+use crate::exit::Exit;
 use crate::options::Options;
-use crate::process::Exit;
 
 /// Wait until any one node can be stopped: all answer, all have caught up, and no volume is degraded
 ///
@@ -56,7 +56,7 @@ impl WaitHealthy {
                 return Ok(());
             }
             if !troubles.is_empty() && Instant::now() >= deadline {
-                bail!(Exit(75, format!("not healthy:\n  {}", troubles.join("\n  "))));
+                bail!(Exit::retry_later(format!("not healthy:\n  {}", troubles.join("\n  "))));
             }
             sleep(POLL_PERIOD / 5).await;
         }

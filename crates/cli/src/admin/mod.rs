@@ -4,6 +4,7 @@ mod credentials;
 mod disks;
 mod health;
 mod nodes;
+mod settings;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,14 +12,13 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::future::join_all;
 use tidewater_client::Client;
-use tidewater_deploy::{Deployment, MIN_SETTING};
+use tidewater_deploy::Deployment;
 use tidewater_protocol::node::{BadMap, ListRevoked, SetMap};
 use tidewater_protocol::{ClusterMap, GroupId, NodeId, Serial};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use crate::exit::Exit;
 use crate::options::Options;
-use crate::process::Exit;
-use crate::times::duration;
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
@@ -46,7 +46,7 @@ enum Command {
     Place(nodes::Place),
     Remove(nodes::Remove),
     Vouch(nodes::Vouch),
-    Set(Set),
+    Set(settings::Set),
     WaitHealthy(health::WaitHealthy),
     Credentials(credentials::Credentials),
     Revoke(credentials::Revoke),
@@ -88,40 +88,6 @@ impl Command {
     }
 }
 
-/// Change how long things are kept and waited for
-#[derive(Clone, clap::Args)]
-#[command(after_help = "Example:\n  tidewater admin set --retention 7d")]
-#[group(required = true, multiple = true)]
-struct Set {
-    /// How long removed and replaced files can be restored
-    #[arg(long, value_name = "DURATION", value_parser = duration)]
-    retention: Option<Duration>,
-    /// How long a disk may be silent before it is rebuilt on others
-    #[arg(long, value_name = "DURATION", value_parser = duration)]
-    repair_grace: Option<Duration>,
-    /// How long a file may stay open
-    #[arg(long, value_name = "DURATION", value_parser = duration)]
-    abandon_after: Option<Duration>,
-    /// How often every block is read and checked
-    #[arg(long, value_name = "DURATION", value_parser = duration)]
-    scrub_period: Option<Duration>,
-}
-
-impl Set {
-    async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let given = [self.retention, self.repair_grace, self.abandon_after, self.scrub_period];
-        if given.into_iter().flatten().any(|duration| duration < MIN_SETTING) {
-            bail!(Exit::usage("each of these must be a second at least"));
-        }
-        let mut map = cluster.next_map().await?;
-        map.retention = self.retention.unwrap_or(map.retention);
-        map.care.repair_grace = self.repair_grace.unwrap_or(map.care.repair_grace);
-        map.care.abandon_after = self.abandon_after.unwrap_or(map.care.abandon_after);
-        map.care.scrub_period = self.scrub_period.unwrap_or(map.care.scrub_period);
-        cluster.set_map(map).await
-    }
-}
-
 /// The cluster that is being changed.
 struct Cluster<'a> {
     client: Client,
@@ -148,7 +114,7 @@ impl Cluster<'_> {
         match verdict {
             Ok(()) => self.map_of_version(version).await?,
             Err(BadMap::Outdated(newer)) => self.map_of_version(newer).await?,
-            Err(BadMap::Invalid(reason)) => bail!(refusal(reason)),
+            Err(BadMap::Invalid(reason)) => bail!(Exit::no(reason)),
         };
         Ok(verdict?)
     }
@@ -157,8 +123,8 @@ impl Cluster<'_> {
     async fn roll_call(&self) -> Vec<(String, Option<BTreeSet<Serial>>)> {
         let map = self.client.map();
         let asked = map.nodes.iter().map(async |(&id, node)| {
-            let answer = self.client.peers().node(id, &node.address).call(&ListRevoked);
-            (node.name.clone(), timeout(CALL_PATIENCE, answer).await.ok().and_then(Result::ok))
+            let peer = self.client.peers().node(id, &node.address);
+            (node.name.clone(), peer.call_within(CALL_PATIENCE, &ListRevoked).await.ok())
         });
         join_all(asked).await
     }
@@ -179,11 +145,7 @@ fn deployment(options: &Options) -> Result<Deployment> {
 
 fn node_named(map: &ClusterMap, name: &str) -> Result<NodeId, Exit> {
     let found = map.nodes.iter().find(|(_, node)| node.name == name);
-    found.map(|(&id, _)| id).ok_or_else(|| refusal(format!("there is no node {name}")))
-}
-
-fn refusal(reason: String) -> Exit {
-    Exit(1, reason)
+    found.map(|(&id, _)| id).ok_or_else(|| Exit::no(format!("there is no node {name}")))
 }
 
 /// Asks until nothing is left to wait for, and says what is whenever that changes.

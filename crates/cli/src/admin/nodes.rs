@@ -11,9 +11,9 @@ use tidewater_client::ClusterStatus;
 use tidewater_deploy::{Disk, Host};
 use tidewater_protocol::{ClusterMap, GroupId, Node, NodeId, NodeKind, RegionId, node};
 
-use super::{Cluster, deployment, disks, node_named, refusal, wait};
+use super::{Cluster, deployment, disks, node_named, wait};
+use crate::exit::Exit;
 use crate::output;
-use crate::process::Exit;
 
 /// A node that is added gets this plus the version of the map that adds it, so no id comes twice.
 const FIRST_ADDED_ID: u32 = 100_000;
@@ -54,13 +54,11 @@ impl Add {
             Host { name: name.clone(), address: address.clone(), listen, http, data_dir, disks };
         let (deployment, mut map) = (deployment(cluster.options)?, cluster.next_map().await?);
         if let Some(node) = map.nodes.values().find(|it| it.name == name || it.address == address) {
-            bail!(refusal(format!("there is a node {} at {} already", node.name, node.address)));
+            bail!(Exit::no(format!("there is a node {} at {} already", node.name, node.address)));
         }
         let id = NodeId(FIRST_ADDED_ID + map.version as u32);
-        map.nodes.insert(
-            id,
-            Node { name, region: cluster.client.region(), kind: host.kind()?, address },
-        );
+        let (region, kind) = (cluster.client.region(), host.kind()?);
+        map.nodes.insert(id, Node { name, region, kind, address });
         cluster.set_map(map.clone()).await?;
         deployment.add_node(id, &host, &map)?;
         deployment.follow(&map)?;
@@ -96,7 +94,7 @@ impl Replace {
         };
         // If only the new one has a place, this has been run before, and was interrupted.
         if !sets.iter().flatten().any(|&node| node == old || node == new) {
-            bail!(refusal(format!("{} holds nothing in the region of {}", self.old, self.new)));
+            bail!(Exit::no(format!("{} holds nothing in the region of {}", self.old, self.new)));
         }
         sets.iter_mut().flatten().filter(|node| **node == old).for_each(|node| *node = new);
         cluster.place(map, region, sets).await?;
@@ -164,7 +162,7 @@ impl Vouch {
                 true => peer.call(&node::FoundEmpty).await,
                 false => peer.call(&node::Vouch).await,
             };
-            told.map_err(|failure| refusal(format!("{name}: {failure}")))?;
+            told.map_err(|failure| Exit::no(format!("{name}: {failure}")))?;
         }
         Ok(())
     }
@@ -179,7 +177,9 @@ impl Cluster<'_> {
     ) -> Result<()> {
         let smallest = |sets: &[Vec<NodeId>]| sets.iter().map(Vec::len).min().unwrap_or(0);
         if smallest(&sets) < smallest(map.sets(region)).min(MIN_VOTERS) {
-            bail!(refusal(format!("a replica set needs {MIN_VOTERS} nodes to survive losing one")));
+            bail!(Exit::no(format!(
+                "a replica set needs {MIN_VOTERS} nodes to survive losing one"
+            )));
         }
         let (status, placed) = (self.client.status().await?, map.sets(region).concat());
         let has_majority = |set: &Vec<NodeId>| {
@@ -187,10 +187,10 @@ impl Cluster<'_> {
         };
         let is_absent = |node: &&NodeId| !placed.contains(node) && !status.nodes.contains_key(node);
         if let Some(node) = sets.iter().flatten().find(is_absent) {
-            bail!(refusal(format!("{} does not answer; start it first", map.nodes[node].name)));
+            bail!(Exit::no(format!("{} does not answer; start it first", map.nodes[node].name)));
         }
         if !sets.iter().all(has_majority) {
-            bail!(refusal("most of a replica set would be nodes that do not answer".into()));
+            bail!(Exit::no("most of a replica set would be nodes that do not answer"));
         }
         map.regions[usize::from(region.0)].sets = sets;
         self.set_map(map).await?;
@@ -224,7 +224,7 @@ impl Cluster<'_> {
             }
         };
         if let Some(reason) = in_use {
-            bail!(refusal(format!("{name} {reason}")));
+            bail!(Exit::no(format!("{name} {reason}")));
         }
         map.nodes.remove(&id);
         self.set_map(map.clone()).await?;

@@ -1,4 +1,4 @@
-//! `status` and `sync`.
+//! `status`.
 
 mod storage;
 mod troubles;
@@ -14,26 +14,6 @@ use self::storage::Storage;
 use self::troubles::{Trouble, Verdict};
 use crate::options::Options;
 use crate::output::{self, count, or_dash};
-
-/// Wait until this region has caught up with the primary
-#[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater --region west sync --contents")]
-pub struct Sync {
-    /// Also wait until those files' contents are here, for as long as copying makes progress
-    #[arg(long)]
-    contents: bool,
-}
-
-impl Sync {
-    pub async fn run(self, options: &Options) -> Result<()> {
-        let client = options.reader().await?;
-        match self.contents {
-            true => client.sync_contents().await?,
-            false => client.sync().await?,
-        };
-        Ok(())
-    }
-}
 
 /// Say whether all is well, and if not, what is wrong and what to do about it
 ///
@@ -154,11 +134,10 @@ impl<'a> Report<'a> {
             self.cluster
         )])?;
         let head = ["REGION", "LAG", "BACKLOG", "DISKS", "USED", "CAPACITY", "DEGRADED VOLUMES"];
-        let regions = self.regions.iter().map(Region::row);
-        output::table([head.map(String::from)].into_iter().chain(regions))?;
+        output::table(head, self.regions.iter().map(Region::row))?;
         output::lines([""])?;
-        let head = ["METADATA NODE", "STATE", "REPLICAS", "LEADING"].map(String::from);
-        output::table([head].into_iter().chain(self.nodes.iter().map(MetaNode::row)))
+        let head = ["METADATA NODE", "STATE", "REPLICAS", "LEADING"];
+        output::table(head, self.nodes.iter().map(MetaNode::row))
     }
 }
 
@@ -166,7 +145,7 @@ impl Region<'_> {
     fn new(status: &ClusterStatus, id: RegionId) -> Region<'_> {
         let storage = status.storage.get(usize::from(id.0));
         Region {
-            name: &status.map.regions[usize::from(id.0)].name,
+            name: status.map.region_name(id),
             primary: id == RegionId::PRIMARY,
             lag_ms: status.lag(id).map(|lag| lag.as_millis()),
             backlog_bytes: status.backlog_bytes(id),

@@ -9,7 +9,6 @@ use tidewater_protocol::node::Status;
 use tidewater_protocol::registry::ListDisks;
 use tidewater_protocol::volume::{DiskAt, OpenVolumes};
 use tidewater_protocol::{Failure, GroupId, NodeId, NodeKind, RegionId};
-use tokio::time::timeout;
 
 /// Enough to connect to a node on another continent and ask it.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -28,18 +27,13 @@ impl Storage {
         let (map, client) = (client.map(), client.with_timeout(PATIENCE.min(client.timeout())));
         let roll_call = map.nodes_in(region, NodeKind::Storage).map(async |(id, node)| {
             // A storage node does not know this call, and saying so is answer enough.
-            let answer =
-                timeout(PATIENCE, client.peers().node(id, &node.address).call(&Status)).await;
-            let is_absent = matches!(
-                answer,
-                Err(_) | Ok(Err(Failure::Unreachable | Failure::Lost | Failure::Untrusted(_)))
-            );
-            is_absent.then_some(id)
+            match client.peers().node(id, &node.address).call_within(PATIENCE, &Status).await {
+                Err(Failure::Unreachable | Failure::Lost | Failure::Untrusted(_)) => Some(id),
+                _ => None,
+            }
         });
-        let (list, open) = (
-            ListDisks(region),
-            OpenVolumes { region, avoid_nodes: Vec::new(), avoid_disks: Vec::new() },
-        );
+        let list = ListDisks(region);
+        let open = OpenVolumes { region, avoid_nodes: Vec::new(), avoid_disks: Vec::new() };
         let (absent, disks, opening) = tokio::join!(
             join_all(roll_call),
             client.call_replica(GroupId::Registry, &list),

@@ -11,8 +11,10 @@ use tidewater_client::ClusterStatus;
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
 
+use self::Verdict::{Degraded, Failing};
 use super::storage::Storage;
 use crate::output::{count, percent, some_of};
+use crate::times::in_words;
 
 /// A region is usually behind by less than half a second.
 const WORRYING_LAG: Duration = Duration::from_secs(3);
@@ -88,14 +90,12 @@ impl Doctor<'_> {
     }
 
     fn name(&self, region: RegionId) -> String {
-        self.status.map.regions[usize::from(region.0)].name.clone()
+        self.status.map.region_name(region).into()
     }
 
     fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<String> {
-        nodes
-            .into_iter()
-            .filter_map(|id| Some(self.status.map.nodes.get(&id)?.name.clone()))
-            .collect()
+        let known = nodes.into_iter().filter_map(|id| self.status.map.nodes.get(&id));
+        known.map(|node| node.name.clone()).collect()
     }
 
     fn is_lost(&self, region: RegionId) -> bool {
@@ -106,23 +106,20 @@ impl Doctor<'_> {
         let name = self.name(region);
         let (verdict, section, effect) = match region {
             RegionId::PRIMARY => (
-                Verdict::Failing,
+                Failing,
                 "the-primary-region-is-lost",
                 "It is the primary: writes are refused, and the others read the tree as it was.",
             ),
             _ => (
-                Verdict::Degraded,
+                Degraded,
                 "another-region-is-lost",
                 "The others go on, but cannot read files that only it has yet.",
             ),
         };
         let what = format!("No metadata node of {name} answers from here. {effect}");
-        self.note(
-            verdict,
-            section,
-            what,
-            format!("Mend the network or the power of {name}. It then catches up by itself."),
-        );
+        let remedy =
+            format!("Mend the network or the power of {name}. It then catches up by itself.");
+        self.note(verdict, section, what, remedy);
     }
 
     /// The groups that no node which answers claims to lead with a majority behind it.
@@ -141,10 +138,8 @@ impl Doctor<'_> {
     fn leaders(&mut self) {
         let mut by_set = BTreeMap::<_, Vec<_>>::new();
         for group in self.leaderless() {
-            by_set
-                .entry(self.status.map.replicas(group, RegionId::PRIMARY))
-                .or_default()
-                .push(group.to_string());
+            let set = self.status.map.replicas(group, RegionId::PRIMARY);
+            by_set.entry(set).or_default().push(group.to_string());
         }
         for (set, groups) in by_set {
             let (present, absent): (Vec<_>, Vec<_>) =
@@ -167,20 +162,14 @@ impl Doctor<'_> {
                     waiting.join(" ")
                 )
             };
-            self.note(
-                Verdict::Failing,
-                "a-stuck-shard",
-                format!("There is no leader for {}.", some_of(&groups)),
-                remedy,
-            );
+            let what = format!("There is no leader for {}.", some_of(&groups));
+            self.note(Failing, "a-stuck-shard", what, remedy);
         }
     }
 
     fn is_catching_up(&self, node: NodeId) -> bool {
-        self.status
-            .nodes
-            .get(&node)
-            .is_some_and(|said| !said.catching_up(node, &self.status.map).is_empty())
+        let said = self.status.nodes.get(&node);
+        said.is_some_and(|said| !said.catching_up(node, &self.status.map).is_empty())
     }
 
     fn secondary(&mut self, region: RegionId) {
@@ -195,23 +184,19 @@ impl Doctor<'_> {
             let remedy = format!(
                 "Copy out of {name} what you want to keep. Then stop those nodes, empty their data directories, and start them."
             );
-            return self.note(Verdict::Failing, "a-diverged-region", what, remedy);
+            return self.note(Failing, "a-diverged-region", what, remedy);
         }
         if !self.status.map.sets(region).iter().all(|set| self.most_answer(set)) {
             let what = format!("Most of a replica set in {name} is down, so calls there may fail.");
-            return self.note(
-                Verdict::Failing,
-                "a-dead-metadata-node",
-                what,
-                "Start those nodes. Until then, use another region.",
-            );
+            let remedy = "Start those nodes. Until then, use another region.";
+            return self.note(Failing, "a-dead-metadata-node", what, remedy);
         }
         // Without the primary no region moves on, and that has been said.
         let lag = self.status.lag(region).filter(|&lag| lag >= WORRYING_LAG);
         let Some(lag) = lag.filter(|_| self.leaderless().next().is_none()) else { return };
         let behind = match lag > self.status.map.retention {
             true => "far".into(),
-            false => format!("{:#}", jiff::SignedDuration::from_secs(lag.as_secs() as i64)),
+            false => in_words(lag),
         };
         let backlog = ByteSize(self.status.backlog_bytes(region));
         let what = format!(
@@ -221,7 +206,7 @@ impl Doctor<'_> {
             "Check the network between {} and {name}. It then catches up by itself. If it is sound, run `tidewater check --tree-only`.",
             self.name(RegionId::PRIMARY)
         );
-        self.note(Verdict::Degraded, "another-region-is-lost", what, remedy);
+        self.note(Degraded, "another-region-is-lost", what, remedy);
     }
 
     fn metadata_nodes(&mut self, region: RegionId) {
@@ -230,40 +215,28 @@ impl Doctor<'_> {
             let remedy = format!(
                 "Restart what is down. If a machine is gone for good, add another and run `tidewater admin replace {first} NEW`."
             );
-            self.note(
-                Verdict::Degraded,
-                "a-dead-metadata-node",
-                format!("No answer from {}.", some_of(&absent)),
-                remedy,
-            );
+            let what = format!("No answer from {}.", some_of(&absent));
+            self.note(Degraded, "a-dead-metadata-node", what, remedy);
         }
         let behind = self.names(self.meta(region).filter(|&node| self.is_catching_up(node)));
         if !behind.is_empty() && self.leaderless().next().is_none() {
             let what = format!("Still catching up: {}.", some_of(&behind));
-            self.note(
-                Verdict::Degraded,
-                "a-dead-metadata-node",
-                what,
-                "Wait, and stop no other metadata node meanwhile.",
-            );
+            let remedy = "Wait, and stop no other metadata node meanwhile.";
+            self.note(Degraded, "a-dead-metadata-node", what, remedy);
         }
     }
 
     fn storage_nodes(&mut self, region: RegionId, storage: &Storage) {
         let Some(health) = self.status.storage.get(usize::from(region.0)) else { return };
         let (name, map) = (self.name(region), &self.status.map);
-        let grace = jiff::SignedDuration::from_secs(map.care.repair_grace.as_secs() as i64);
+        let grace = in_words(map.care.repair_grace);
         let absent = self.names(storage.absent.iter().copied());
         if let [first, ..] = &absent[..] {
             let remedy = format!(
-                "Restart what is down. After {grace:#} its blocks are rebuilt on others; then `tidewater admin remove {first}` forgets a node that is gone for good."
+                "Restart what is down. After {grace} its blocks are rebuilt on others; then `tidewater admin remove {first}` forgets a node that is gone for good."
             );
-            self.note(
-                Verdict::Degraded,
-                "a-dead-storage-node",
-                format!("No answer from {}.", some_of(&absent)),
-                remedy,
-            );
+            let what = format!("No answer from {}.", some_of(&absent));
+            self.note(Degraded, "a-dead-storage-node", what, remedy);
         }
         let dead = storage.silent_disks.iter().filter(|at| !storage.absent.contains(&at.node));
         let dead: BTreeSet<_> =
@@ -271,9 +244,9 @@ impl Doctor<'_> {
         if !dead.is_empty() {
             let what = format!("No answer from disk {}.", some_of(&Vec::from_iter(dead)));
             let remedy = format!(
-                "After {grace:#} its blocks are rebuilt on others. Put an empty disk in its place, and restart the node."
+                "After {grace} its blocks are rebuilt on others. Put an empty disk in its place, and restart the node."
             );
-            self.note(Verdict::Degraded, "a-dead-disk", what, remedy);
+            self.note(Degraded, "a-dead-disk", what, remedy);
         }
         // Without a leader the disks cannot check themselves, and nothing can be rebuilt.
         if health.degraded_volumes > 0 && self.leaderless().next().is_none() {
@@ -283,13 +256,13 @@ impl Doctor<'_> {
             );
             let remedy = match health.moving_volumes {
                 0 => format!(
-                    "Nothing is being rebuilt yet. If that is still so after {grace:#}, {name} has too few machines or too little room: add a storage node."
+                    "Nothing is being rebuilt yet. If that is still so after {grace}, {name} has too few machines or too little room: add a storage node."
                 ),
                 _ => format!(
                     "They are being rebuilt. Stop no other storage node of {name} until that is done."
                 ),
             };
-            self.note(Verdict::Degraded, "a-dead-storage-node", what, remedy);
+            self.note(Degraded, "a-dead-storage-node", what, remedy);
         }
     }
 
@@ -299,24 +272,17 @@ impl Doctor<'_> {
         let remedy = "Add disks or storage nodes, or remove files. Removed files keep their room until the retention period has passed.";
         let machines = self.status.map.nodes_in(region, NodeKind::Storage).count();
         if storage.is_full || used >= FULL_PERCENT {
-            self.note(
-                Verdict::Failing,
-                "a-full-cluster",
-                format!("{name} is full ({used}% used). It refuses new files, or is about to."),
-                remedy,
-            );
+            let what =
+                format!("{name} is full ({used}% used). It refuses new files, or is about to.");
+            self.note(Failing, "a-full-cluster", what, remedy);
         } else if used >= NEARLY_FULL_PERCENT {
-            self.note(
-                Verdict::Degraded,
-                "a-full-cluster",
-                format!("{name} is {used}% full. At {FULL_PERCENT}% it refuses new files."),
-                remedy,
-            );
+            let what = format!("{name} is {used}% full. At {FULL_PERCENT}% it refuses new files.");
+            self.note(Degraded, "a-full-cluster", what, remedy);
         } else if !storage.absent.is_empty()
             && machines - storage.absent.len() < Geometry::Copies.width()
         {
             let what = format!("{name} has too few storage nodes left to take new files.");
-            self.note(Verdict::Failing, "a-dead-storage-node", what, "Start or add storage nodes.");
+            self.note(Failing, "a-dead-storage-node", what, "Start or add storage nodes.");
         }
     }
 }

@@ -7,7 +7,7 @@ use tidewater_protocol::vitals::{Duties, NodeVitals};
 
 use super::Level::{Down, Good, Risk, Warn};
 use super::{Finding, Verdict};
-use crate::overview::{Disk, Member, Region, State, mending, name};
+use crate::region::{Disk, Member, Region, State, mending};
 use crate::sample::{Sample, Window};
 
 const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(1);
@@ -22,7 +22,7 @@ pub fn safety(window: &Window, regions: &[Region]) -> Verdict {
     }
     found.extend(leaders(&window.now));
     for (id, before, now, _) in window.nodes() {
-        let node = name(&window.now, id);
+        let node = window.now.name(id);
         found.extend([damage, repairs].iter().filter_map(|judge| judge(&node, before, now)));
         found.extend(clock(&node, now));
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Level::{Down, Good, Risk, Warn};
 use super::{Finding, Verdict};
-use crate::overview::Region;
+use crate::region::Region;
 use crate::sample::Sample;
 use crate::traffic::Calls;
 

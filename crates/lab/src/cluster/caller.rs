@@ -35,7 +35,7 @@ impl Cluster {
         let machine = self.world.add_machine(&format!("client-{number}"), region);
         let env = machine.boot(role, drop);
         let settings = Settings {
-            region: map.regions[usize::from(region.0)].name.clone(),
+            region: map.region_name(region).into(),
             addresses: map
                 .nodes_in(region, NodeKind::Meta)
                 .map(|(_, it)| it.address.clone())

@@ -7,7 +7,6 @@ use futures::future::join_all;
 use tidewater_net::{Env, Peers};
 use tidewater_protocol::node::{NodeStatus, ReplicaStatus, Status};
 use tidewater_protocol::{Call, ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, Role};
-use tokio::time::timeout;
 
 use crate::sim::{ABOVE_IT_ALL, World};
 
@@ -35,14 +34,16 @@ impl Observer {
 
     /// Makes one call, once.
     pub async fn call<C: Call>(&self, address: &str, call: &C) -> Result<C::Reply, Failure> {
-        timeout(CALL_PATIENCE, self.peers.at(address).call(call)).await.or(Err(Failure::Lost))?
+        self.peers.at(address).call_within(CALL_PATIENCE, call).await
     }
 
     pub(super) async fn survey(&self, map: ClusterMap) -> Survey {
         let meta = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
         let asking = meta.map(|(&id, node)| async move {
-            let status = timeout(STATUS_PATIENCE, self.call(&node.address, &Status)).await;
-            Some((id, status.ok()?.ok()?))
+            Some((
+                id,
+                self.peers.at(&node.address).call_within(STATUS_PATIENCE, &Status).await.ok()?,
+            ))
         });
         let nodes = join_all(asking).await.into_iter().flatten().collect();
         Survey { map, nodes }

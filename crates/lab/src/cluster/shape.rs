@@ -134,7 +134,7 @@ impl Shape {
 /// Adds a node to the map, under an id above all that are in it, and in no replica set yet.
 pub fn add_node(map: &mut ClusterMap, region: RegionId, kind: NodeKind) -> NodeId {
     let id = NodeId(map.nodes.keys().last().map_or(1, |last| last.0 + 1));
-    let name = format!("{}-{id}", map.regions[usize::from(region.0)].name);
+    let name = format!("{}-{id}", map.region_name(region));
     map.nodes.insert(id, Node { address: name.clone(), name, region, kind });
     id
 }

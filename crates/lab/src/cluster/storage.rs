@@ -25,7 +25,7 @@ impl StorageServer {
         let disk = |files| DiskConfig { name: "disk".into(), files: Arc::new(files), cap_bytes };
         let storage = Storage::open(env, map.cluster, disks.into_iter().map(disk).collect()).await;
         let (storage, node) = (storage.map_err(|error| error.to_string())?, &map.nodes[&id]);
-        let region = &map.regions[usize::from(node.region.0)].name;
+        let region = map.region_name(node.region);
         let metadata = map.nodes_in(node.region, NodeKind::Meta).map(|(_, it)| it.address.clone());
         let started =
             StorageNode::start(env, id, &node.address, storage, region, metadata.collect());

@@ -24,7 +24,7 @@ pub async fn play(table: Arc<Table>, mut dice: SmallRng) -> Result<()> {
     hands.extend(table.hands.iter().filter(|hand| hand.mount.is_some()));
     contend(&hands, &round, &dir, &mut dice).await;
     table.recorder.write(&Line::Round(round.into_inner()))?;
-    hands[0].sweep(&dir).await;
+    hands[0].clear_away(&dir).await;
     Ok(())
 }
 

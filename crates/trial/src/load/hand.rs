@@ -13,8 +13,8 @@ use super::mount;
 use crate::record::Round;
 
 /// How often and how soon the removal of a finished round is tried.
-const SWEEPS: usize = 20;
-const SWEEP_PAUSE: Duration = Duration::from_secs(2);
+const REMOVAL_TRIES: usize = 20;
+const REMOVAL_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Hand {
@@ -74,10 +74,10 @@ impl Hand {
     }
 
     /// Removes a directory that is no longer recorded, which gives the reaper its work.
-    pub async fn sweep(&self, dir: &str) {
-        for _ in 0..SWEEPS {
+    pub async fn clear_away(&self, dir: &str) {
+        for _ in 0..REMOVAL_TRIES {
             match self.client.remove_all(format!("{}{dir}", self.top)).await {
-                Err(error) if !error.is(No::NotFound) => sleep(SWEEP_PAUSE).await,
+                Err(error) if !error.is(No::NotFound) => sleep(REMOVAL_PAUSE).await,
                 _ => return,
             }
         }

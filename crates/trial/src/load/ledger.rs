@@ -221,7 +221,7 @@ impl Ledger {
         }
         let round = self.round.lock().clone();
         table.recorder.write(&Line::Round(round))?;
-        auditor.sweep(&bin).await;
+        auditor.clear_away(&bin).await;
         Ok(())
     }
 

@@ -19,6 +19,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidewater_bench::{Phase, Plan, Progress, Workload};
 use tidewater_client::{Client, ClusterFile, Env, Settings, User};
+use tidewater_deploy::parse_duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -45,6 +46,8 @@ const CLAIM_INTERVAL: Duration = Duration::from_secs(2);
 const LEDGER_INTERVAL: Duration = Duration::from_secs(1);
 const REREAD_INTERVAL: Duration = Duration::from_millis(50);
 const VISIT_INTERVAL: Duration = Duration::from_secs(1);
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The most of each that are under way at once.
 const MAX_AT_ONCE: usize = 48;
@@ -83,7 +86,7 @@ pub struct Amount {
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// How long the load lasts
-    #[arg(long, default_value = "2m", value_parser = crate::duration)]
+    #[arg(long, default_value = "2m", value_parser = parse_duration)]
     pub duration: Duration,
     /// The main job's calls a second
     #[arg(long, default_value_t = 2000.0)]
@@ -135,7 +138,7 @@ impl Load {
         let main_job = async { Ok(tidewater_bench::run(&file, &plan, &progress).await?) };
         let rounds = async {
             while progress.snapshot().phase < Phase::Measuring {
-                sleep(Duration::from_millis(10)).await;
+                sleep(POLL_INTERVAL).await;
             }
             let began = origin.elapsed();
             println!("{UNDER_WAY}");

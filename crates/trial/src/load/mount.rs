@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use tidewater_client::{No, Time};
 use tidewater_lab::history::{Answer, Data, Op, Outcome};
 
@@ -14,13 +15,13 @@ pub async fn perform(op: Op) -> io::Result<Outcome> {
         Ok(answer) => return Ok(Outcome::Answered(Time::ZERO, Ok(answer))),
         Err(error) => error,
     };
-    Ok(match error.raw_os_error() {
-        Some(libc::ENOENT) => Outcome::Answered(Time::ZERO, Err(No::NotFound)),
-        Some(libc::EEXIST) => Outcome::Answered(Time::ZERO, Err(No::Exists)),
+    Ok(match Errno::from_io_error(&error) {
+        Some(Errno::NOENT) => Outcome::Answered(Time::ZERO, Err(No::NotFound)),
+        Some(Errno::EXIST) => Outcome::Answered(Time::ZERO, Err(No::Exists)),
         // The kernel looks names up before it writes, and that may be what could not be served.
-        Some(libc::EROFS | libc::ENOSPC | libc::EAGAIN) if is_write => Outcome::Refused,
-        Some(libc::ETIMEDOUT) if is_write => Outcome::Unknown,
-        Some(libc::EAGAIN) => Outcome::RetryLater,
+        Some(Errno::ROFS | Errno::NOSPC | Errno::AGAIN) if is_write => Outcome::Refused,
+        Some(Errno::TIMEDOUT) if is_write => Outcome::Unknown,
+        Some(Errno::AGAIN) => Outcome::RetryLater,
         _ => return Err(error),
     })
 }

@@ -37,7 +37,7 @@ pub async fn play(table: Arc<Table>, mut dice: SmallRng) -> Result<()> {
         join_all(racers.iter().copied().map(race)).await;
     }
     table.recorder.write(&Line::Round(round.into_inner()))?;
-    racers[0].sweep(&dir).await;
+    racers[0].clear_away(&dir).await;
     Ok(())
 }
 

@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::json;
 use tidewater_client::{Client, ClusterFile, Error};
+use tidewater_deploy::parse_duration;
 use tidewater_dev::{REGIONS, Shape};
 use tidewater_lab::history::Data;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -35,7 +36,7 @@ const BEHIND_S: f64 = 2.0;
 #[command(after_help = "Example:\n  tidewater-trial backlog --behind 30s --mb-per-s 20")]
 pub struct Backlog {
     /// For how long the primary of a dev cluster is cut off. The load goes on for half as long again
-    #[arg(long, default_value = "30s", value_parser = crate::duration)]
+    #[arg(long, default_value = "30s", value_parser = parse_duration)]
     behind: Duration,
     /// The most that is written. Each region keeps one and a half times that
     #[arg(long, default_value_t = 20)]
@@ -176,10 +177,8 @@ impl Chase {
             Err(Error::RetryLater(_)) => return false,
             Err(error) => error.to_string(),
         };
-        self.state
-            .lock()
-            .problems
-            .push(format!("{number} in region {}: {problem}", client.region()));
+        let region = client.region();
+        self.state.lock().problems.push(format!("{number} in region {region}: {problem}"));
         true
     }
 

@@ -11,7 +11,7 @@ use tidewater_client::{Client, ClusterFile, ClusterStatus, RegionId};
 use tidewater_dev::Shape;
 use tidewater_protocol::node::Status;
 use tidewater_protocol::{GroupId, NodeId};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::spread::Spread;
 use super::tokens::{Life, Tokens};
@@ -147,8 +147,8 @@ fn pending(status: &ClusterStatus, group: GroupId) -> u64 {
 async fn look(client: &Client) -> ClusterStatus {
     let map = client.map();
     let ask = async |&id: &NodeId| {
-        let status = client.peers().node(id, &map.nodes[&id].address).call(&Status);
-        Some((id, timeout(STATUS_PATIENCE, status).await.ok()?.ok()?))
+        let peer = client.peers().node(id, &map.nodes[&id].address);
+        Some((id, peer.call_within(STATUS_PATIENCE, &Status).await.ok()?))
     };
     let answers = join_all(map.sets(RegionId::PRIMARY).iter().flatten().map(ask)).await;
     let (diverged, storage) = Default::default();

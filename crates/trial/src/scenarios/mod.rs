@@ -17,6 +17,7 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_client::ClusterFile;
+use tidewater_deploy::parse_duration;
 use tidewater_dev::Shape;
 use tidewater_protocol::{GroupId, ShardId};
 use tokio::sync::SetOnce;
@@ -45,7 +46,7 @@ pub struct Setting {
     #[arg(long, requires = "duration")]
     cluster: Option<PathBuf>,
     /// How long the load on that cluster lasts
-    #[arg(long, value_parser = crate::duration, requires = "cluster")]
+    #[arg(long, value_parser = parse_duration, requires = "cluster")]
     duration: Option<Duration>,
     /// How many shards a dev cluster has
     #[arg(long, default_value_t = 256)]

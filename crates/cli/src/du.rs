@@ -1,4 +1,4 @@
-//! `du` and `df`.
+//! `du`.
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
@@ -8,9 +8,7 @@ use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
-use tidewater_client::{Client, Id, Listed};
-use tidewater_protocol::GroupId;
-use tidewater_protocol::volume::Health;
+use tidewater_client::{Client, DirId, Id, Listed};
 
 use crate::options::Options;
 use crate::output::{self, Sizes};
@@ -62,6 +60,15 @@ struct Sum {
     files: u64,
 }
 
+/// A directory to list.
+struct Visit {
+    dir: DirId,
+    path: PathBuf,
+    depth: usize,
+    /// The index of the sum that its files go to: its own, or that of the nearest above it that is shown.
+    sum: usize,
+}
+
 impl Du {
     pub async fn run(self, options: &Options) -> Result<()> {
         let snapshot = options.reader_at(self.at).await?.snapshot().await?;
@@ -100,35 +107,31 @@ impl Du {
         let max_depth = if self.summarize { 0 } else { self.max_depth.unwrap_or(usize::MAX) };
         // Each sum comes after its parent's, whose index it has.
         let mut sums = vec![(0, Sum { path: top.into(), ..Sum::default() })];
-        let (mut unlisted, mut running) =
-            (vec![(dir, top.to_owned(), 0, 0)], FuturesUnordered::new());
+        let mut unlisted = vec![Visit { dir, path: top.into(), depth: 0, sum: 0 }];
+        let mut running = FuturesUnordered::new();
         loop {
             while running.len() < PARALLEL_LISTINGS
-                && let Some((dir, path, depth, index)) = unlisted.pop()
+                && let Some(visit) = unlisted.pop()
             {
-                running.push(async move { (snapshot.list(dir).await, path, depth, index) });
+                running.push(async move { (snapshot.list(visit.dir).await, visit) });
             }
-            let Some((listing, path, depth, index)) = running.next().await else { break };
-            for (name, listed) in
-                refusals.note(&path, listing)?.into_iter().flat_map(|it| it.entries)
-            {
+            let Some((listing, visit)) = running.next().await else { return Ok(roll_up(sums)) };
+            let Some(listing) = refusals.note(&visit.path, listing)? else { continue };
+            for (name, listed) in listing.entries {
                 match listed {
-                    Listed::File(file) => sums[index].1.add(file.size, 1),
+                    Listed::File(file) => sums[visit.sum].1.add(file.size, 1),
                     Listed::Directory(dir) => {
-                        let (path, is_shown) =
-                            (path.join(OsStr::from_bytes(name.as_bytes())), depth < max_depth);
-                        unlisted.push((
-                            dir,
-                            path.clone(),
-                            depth + 1,
-                            if is_shown { sums.len() } else { index },
-                        ));
-                        sums.extend(is_shown.then(|| (index, Sum { path, ..Sum::default() })));
+                        let path = visit.path.join(OsStr::from_bytes(name.as_bytes()));
+                        let mut sum = visit.sum;
+                        if visit.depth < max_depth {
+                            sums.push((visit.sum, Sum { path: path.clone(), ..Sum::default() }));
+                            sum = sums.len() - 1;
+                        }
+                        unlisted.push(Visit { dir, path, depth: visit.depth + 1, sum });
                     }
                 }
             }
         }
-        Ok(roll_up(sums))
     }
 }
 
@@ -149,52 +152,5 @@ impl Sum {
     fn add(&mut self, bytes: u64, files: u64) {
         self.bytes = self.bytes.saturating_add(bytes);
         self.files += files;
-    }
-}
-
-/// Show how full each region is
-///
-/// SIZE and USED are of the disks that answer, and include parity and removed files that can still be
-/// restored. AVAIL is how much of large files still fits. Writers are refused at 95%: the rest is for repair.
-#[derive(clap::Args)]
-#[command(disable_help_flag = true, after_help = "Example:\n  tidewater df -h")]
-pub struct Df {
-    /// Print [{"region", "capacity_bytes", "used_bytes", "available_bytes"}]
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    sizes: Sizes,
-}
-
-#[derive(Serialize)]
-struct Space<'a> {
-    region: &'a str,
-    capacity_bytes: u64,
-    used_bytes: u64,
-    available_bytes: u64,
-}
-
-impl Df {
-    pub async fn run(self, options: &Options) -> Result<()> {
-        let client = options.reader().await?;
-        let (map, health) = (client.map(), client.call_replica(GroupId::Registry, &Health).await?);
-        let spaces = map.regions.iter().zip(health).map(|(region, health)| Space {
-            region: &region.name,
-            capacity_bytes: health.capacity_bytes,
-            used_bytes: health.used_bytes,
-            available_bytes: health.available_bytes,
-        });
-        if self.json {
-            return output::json(&spaces.collect::<Vec<_>>());
-        }
-        let rows = spaces.map(|it| {
-            let [size, used, available] = [it.capacity_bytes, it.used_bytes, it.available_bytes]
-                .map(|it| self.sizes.show(it));
-            let share = format!("{}%", output::percent(it.used_bytes, it.capacity_bytes));
-            [it.region.into(), size, used, available, share]
-        });
-        output::table(
-            [["REGION", "SIZE", "USED", "AVAIL", "USE%"].map(String::from)].into_iter().chain(rows),
-        )
     }
 }

@@ -1,0 +1,44 @@
+//! `admin set`.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tidewater_deploy::MIN_SETTING;
+
+use super::Cluster;
+use crate::exit::Exit;
+use crate::times::duration;
+
+/// Change how long things are kept and waited for
+#[derive(Clone, clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin set --retention 7d")]
+#[group(required = true, multiple = true)]
+pub struct Set {
+    /// How long removed and replaced files can be restored
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    retention: Option<Duration>,
+    /// How long a disk may be silent before it is rebuilt on others
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    repair_grace: Option<Duration>,
+    /// How long a file may stay open
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    abandon_after: Option<Duration>,
+    /// How often every block is read and checked
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    scrub_period: Option<Duration>,
+}
+
+impl Set {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let given = [self.retention, self.repair_grace, self.abandon_after, self.scrub_period];
+        if given.into_iter().flatten().any(|duration| duration < MIN_SETTING) {
+            bail!(Exit::usage("each of these must be a second at least"));
+        }
+        let mut map = cluster.next_map().await?;
+        map.retention = self.retention.unwrap_or(map.retention);
+        map.care.repair_grace = self.repair_grace.unwrap_or(map.care.repair_grace);
+        map.care.abandon_after = self.abandon_after.unwrap_or(map.care.abandon_after);
+        map.care.scrub_period = self.scrub_period.unwrap_or(map.care.scrub_period);
+        cluster.set_map(map).await
+    }
+}
