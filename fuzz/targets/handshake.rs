@@ -26,7 +26,7 @@ static RUNTIME: LazyLock<Runtime> =
 static NODE: LazyLock<(Env, Server, TcpListener)> = LazyLock::new(|| {
     RUNTIME.block_on(async {
         let authority = Authority::generate(ClusterId(1)).unwrap();
-        let file = authority.issue(&Role::Node(NodeId(1)), None, Vec::new()).unwrap();
+        let file = authority.issue(&Role::Meta(NodeId(1)), None, Vec::new()).unwrap();
         let env = Env::real(&file).unwrap();
         let server = serve(&env, "127.0.0.1:0", Router::new()).unwrap();
         (env, server, TcpListener::bind("127.0.0.1:0").await.unwrap())

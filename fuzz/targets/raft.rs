@@ -79,7 +79,7 @@ fn start(node: NodeId, machine: &sim::Machine, disks: Disks) {
     let limits = Shape::default().limits;
     let founding = [(GROUP, placement)].into();
     let config = Config { node, addresses, founding, may_found: true, limits };
-    let env = machine.boot(Role::Node(node), drop);
+    let env = machine.boot(Role::Meta(node), drop);
     env.clone().spawn(async move {
         let peers = Peers::new(env.clone());
         let started = Host::start(&env, config, disks, &peers, |_, _| Ok(Register));

@@ -12,6 +12,7 @@ use tidewater_deploy::{Disk, NodeConfig, Work, cache_within, memory};
 use tidewater_keeper::StorageNode;
 use tidewater_metadata::MetadataServer;
 use tidewater_net::{Env, Task};
+use tidewater_protocol::Role;
 use tidewater_storage::{DiskConfig, Storage};
 use tidewater_store::Fault;
 use tidewater_watch::{Monitor, Watched};
@@ -142,15 +143,18 @@ async fn serve_storage(
     disks: &[Disk],
     monitor: Monitoring,
 ) -> Result<()> {
+    let Role::Storage(id, region) = config.cluster.role()? else {
+        Err(Exit::usage("`credential`: it is a metadata node's, but this node has `disks`"))?
+    };
     let disks = lock(disks).map_err(Exit::usage).context("`disks`")?;
-    let storage = Storage::open(env, config.cluster.id, disks)
+    let storage = Storage::open(env, config.cluster.id, region, disks)
         .await
         .map_err(Exit::usage)
         .context("`disks`")?;
     let _writing = revoked::recall(env, config).await?;
     let listen = &config.listen;
     let metadata = config.cluster.region(Some(&config.region))?.metadata.clone();
-    let _node = StorageNode::start(env, config.id()?, listen, storage, &config.region, metadata)
+    let _node = StorageNode::start(env, id, listen, storage, &config.region, metadata)
         .with_context(|| cannot_listen(listen))?;
     let _monitor = monitor?;
     announce(config)?.await;

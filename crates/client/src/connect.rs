@@ -43,7 +43,7 @@ impl Settings {
         let region = file.region(region)?;
         let user = match file.role()? {
             Role::User(user) | Role::ReadOnly(user) => user,
-            Role::Node(_) | Role::Admin | Role::Host => user_of_process(),
+            Role::Meta(_) | Role::Storage(..) | Role::Admin | Role::Host => user_of_process(),
         };
         let addresses = region.metadata.clone();
         Ok(Settings { region: region.name.clone(), addresses, user, timeout })

@@ -105,7 +105,7 @@ impl<M: Machine> Host<M> {
             .on(&self.0.shared, |shared, _, ask: Ask| std::future::ready(Ok(ask.answer(&shared))));
         let envelopes = self.0.envelopes.clone();
         router.on_notice(move |context, envelope: Envelope| {
-            if let Role::Node(from) = *context.role {
+            if let Role::Meta(from) = *context.role {
                 // The sender repeats whatever matters.
                 drop(envelopes.try_send((from, envelope)));
             }

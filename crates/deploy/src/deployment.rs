@@ -56,7 +56,7 @@ impl Deployment {
         }
         write_secret(&self.authority_key(), &authority.key())?;
         for (id, region, host) in hosts.nodes() {
-            let cluster = authority.issue(&Role::Node(id), None, entries(&map))?;
+            let cluster = authority.issue(&map.nodes[&id].role(id), None, entries(&map))?;
             self.record(&cluster, &host.name, None)?;
             let mut config = NodeConfig::new(host, region, &map, cluster);
             adjust(&mut config);
@@ -76,7 +76,7 @@ impl Deployment {
 
     /// Writes the configuration of a node that `map` has just gained.
     pub fn add_node(&self, id: NodeId, host: &Host, map: &ClusterMap) -> Result<(), ConfigError> {
-        let cluster = self.issue(&Role::Node(id), &host.name, None)?;
+        let cluster = self.issue(&map.nodes[&id].role(id), &host.name, None)?;
         let config = NodeConfig::new(host, map.nodes[&id].region, map, cluster);
         write_toml(&self.node_config(&host.name), &config)
     }
@@ -86,7 +86,7 @@ impl Deployment {
         let path = self.node_config(name);
         let mut config: NodeConfig = read_toml(&path)?;
         let old = config.cluster.serial()?;
-        config.cluster.credential = self.issue(&Role::Node(config.id()?), name, None)?.credential;
+        config.cluster.credential = self.issue(&config.cluster.role()?, name, None)?.credential;
         write_toml(&path, &config).map(|()| old)
     }
 

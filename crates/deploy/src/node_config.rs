@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use tidewater_net::{ClusterFile, ConfigError, Format, check_address, read_toml};
-use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId, Role};
+use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId};
 
 use crate::Host;
 
@@ -140,13 +140,13 @@ impl NodeConfig {
 
     /// The node's id.
     pub fn id(&self) -> Result<NodeId, ConfigError> {
-        match self.cluster.role()? {
-            Role::Node(id) => Ok(id),
-            role => Err(ConfigError::key(
+        let role = self.cluster.role()?;
+        role.node().ok_or_else(|| {
+            ConfigError::key(
                 "credential",
                 format!("it is for {role}, not a node; use nodes/NAME.toml from `tidewater init`"),
-            )),
-        }
+            )
+        })
     }
 
     /// What the node does.

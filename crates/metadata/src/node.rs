@@ -214,7 +214,11 @@ impl Node {
 
 /// Fails unless the caller's credential lets it speak for `user`.
 pub fn authorize(context: &Context, user: &User) -> Result<(), Failure> {
-    if context.role.speaks_for(user) { Ok(()) } else { Err(Failure::Forbidden) }
+    permit(context.role.speaks_for(user))
+}
+
+pub fn permit(is_permitted: bool) -> Result<(), Failure> {
+    if is_permitted { Ok(()) } else { Err(Failure::Forbidden) }
 }
 
 /// Runs `work`, but fails with `otherwise` once `patience` has run out.

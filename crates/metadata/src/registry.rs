@@ -9,12 +9,12 @@ use tidewater_protocol::registry::{
     Drain, Heartbeat, ListDisks, Release, Succeed, Summons, VolumeChanges,
 };
 use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes};
-use tidewater_protocol::{Call, Failure, GroupId, Role};
+use tidewater_protocol::{Call, Failure, GroupId};
 use tidewater_tree::registry::{Amended, Amendment, Census, Command, Output, Survey};
 use tokio::time::sleep;
 
 use crate::machine::TheRegistry;
-use crate::node::Node;
+use crate::node::{Node, permit};
 
 /// How long the leader waits after a plan that had nothing in it, or could not be carried out.
 const PLAN_PERIOD: Duration = Duration::from_millis(250);
@@ -36,7 +36,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     });
     let node = node.clone();
     router.on_notice(move |context, heartbeat: Heartbeat| {
-        if *context.role == Role::Node(heartbeat.node) {
+        if context.role.node() == Some(heartbeat.node) {
             let map = node.map();
             node.census.write().hear(&map, &heartbeat);
         }
@@ -129,14 +129,16 @@ impl Node {
         })
     }
 
-    async fn succeed(self: Arc<Self>, _: Context, call: Succeed) -> Result<bool, Failure> {
+    async fn succeed(self: Arc<Self>, context: Context, call: Succeed) -> Result<bool, Failure> {
+        permit(context.role.keeps(call.region))?;
         if !self.is_primary() {
             return self.forward(GroupId::Registry, &call).await;
         }
         Ok(self.amend(vec![Amendment::Succeed(call)]).await? == [Amended::Done])
     }
 
-    async fn release(self: Arc<Self>, _: Context, call: Release) -> Result<Vec<u8>, Failure> {
+    async fn release(self: Arc<Self>, context: Context, call: Release) -> Result<Vec<u8>, Failure> {
+        permit(context.role.keeps(call.region))?;
         if !self.is_primary() {
             return self.forward(GroupId::Registry, &call).await;
         }

@@ -8,12 +8,12 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::upkeep::{Chore, Chores, Fates, Task, Upkeep};
-use tidewater_protocol::{Failure, FileId, GroupId, Layout, ShardId, Time};
+use tidewater_protocol::{Failure, FileId, GroupId, Layout, Role, ShardId, Time};
 use tidewater_tree::{coordinator, shard};
 use tokio::time::{Instant, sleep};
 
 use crate::machine::TheCoordinator;
-use crate::node::Node;
+use crate::node::{Node, permit};
 
 const PRUNE_PERIOD: Duration = Duration::from_secs(2);
 
@@ -100,7 +100,16 @@ impl Node {
         Ok(())
     }
 
-    async fn upkeep(self: Arc<Self>, _: Context, call: Upkeep) -> Result<Vec<FileId>, Failure> {
+    async fn upkeep(
+        self: Arc<Self>,
+        context: Context,
+        call: Upkeep,
+    ) -> Result<Vec<FileId>, Failure> {
+        permit(match call.task {
+            Task::Done(region, _) => context.role.keeps(region),
+            Task::Fence(_) => true,
+            Task::Purge(_) => matches!(*context.role, Role::Meta(_)),
+        })?;
         if !self.is_primary() {
             return self.forward(call.shard.into(), &call).await;
         }

@@ -49,7 +49,7 @@ impl Node {
             GroupId::Shard(shard) => self.mutate_shard(shard, request).await?,
             _ => self.transact(request).await?,
         };
-        if matches!(*context.role, Role::Node(_)) {
+        if matches!(*context.role, Role::Meta(_)) {
             // Another region holds this answer until all of its shards have reached this time.
             self.seals.want(outcome.time);
         }

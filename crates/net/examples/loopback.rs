@@ -35,7 +35,7 @@ fn main() -> Result<()> {
         let env = runtime.block_on(async { Env::real(&file) })?;
         Ok((runtime, env))
     };
-    let (_server_runtime, server_env) = start(Role::Node(NodeId(1)))?;
+    let (_server_runtime, server_env) = start(Role::Meta(NodeId(1)))?;
     let mut router = Router::new();
     router.on(&(), async |(), _, Echo(bytes)| Ok(bytes));
     let server = serve(&server_env, "127.0.0.1:0", router)?;

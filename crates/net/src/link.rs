@@ -81,6 +81,8 @@ struct State {
     lag: Lag,
     /// Whether lag makes it gather small calls.
     is_near: bool,
+    /// Whether the server's news is believed.
+    is_meta: bool,
 }
 
 struct Down {
@@ -211,11 +213,11 @@ impl Link {
     async fn dial(&self) -> Result<Connection, Failure> {
         let dial = timeout(DIAL_TIMEOUT, self.env.platform().connect(&self.address));
         let connection = dial.await.map_err(|_| Failure::Unreachable)??;
-        match connection.role {
-            Role::Node(id) if self.expected.is_none_or(|expected| expected == id) => Ok(connection),
+        match connection.role.node() {
+            Some(id) if self.expected.is_none_or(|expected| expected == id) => Ok(connection),
             // The address has passed to another node, and the caller's map will catch up.
-            ref role => {
-                tracing::debug!(address = %self.address, ?role, ?self.expected, "wrong node");
+            found => {
+                tracing::debug!(address = %self.address, ?found, ?self.expected, "wrong node");
                 Err(Failure::Unreachable)
             }
         }
@@ -236,6 +238,7 @@ impl Link {
             state.down = None;
             state.silent_since = None;
             state.lag = Lag::default();
+            state.is_meta = matches!(connection.role, Role::Meta(_));
             self.outbox.set_gap(Duration::ZERO);
         }
         let mut end = self;
@@ -295,7 +298,7 @@ impl End for &Link {
     fn deliver(&mut self, frames: Vec<Frame>) {
         if let Some(hear) = self.audience.get() {
             let news = frames.iter().filter(|frame| frame.kind == FrameKind::Notice);
-            news.for_each(|frame| hear(&frame.message));
+            news.filter(|_| self.state.lock().is_meta).for_each(|frame| hear(&frame.message));
         }
         let mut state = self.state.lock();
         state.silent_since = None;

@@ -147,7 +147,7 @@ impl<T> Table<T> {
         if !method.allows(role) {
             return Err(Failure::Forbidden);
         }
-        let is_user = !matches!(**role, Role::Node(_) | Role::Admin);
+        let is_user = role.node().is_none() && **role != Role::Admin;
         if is_user && frame.message.len() > MAX_USER_MESSAGE_BYTES {
             return Err(Failure::Malformed(format!("{method:?}: it is too long")));
         }

@@ -3,8 +3,6 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_protocol::Role;
-
 use crate::budget::Budget;
 use crate::crowd::Crowd;
 use crate::link::MAX_OPEN_CALLS;
@@ -57,8 +55,7 @@ async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<R
     });
     loop {
         let connection = listener.accept().await;
-        let callers =
-            if matches!(connection.role, Role::Node(_)) { &mut nodes } else { &mut clients };
+        let callers = if connection.role.node().is_some() { &mut nodes } else { &mut clients };
         let Some(seat) = callers.crowd.admit() else { continue };
         let budget = Budget::new(MAX_OPEN_CALLS, CONNECTION_BYTES, Some(callers.budget.clone()));
         env.spawn(converse(env.clone(), router.clone(), budget, connection, seat));

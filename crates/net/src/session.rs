@@ -43,7 +43,7 @@ pub async fn converse(
     seat: Seat,
 ) {
     let (outbox, role) = (Outbox::default(), Arc::new(connection.role.clone()));
-    let news = router.news.clone().filter(|_| !matches!(*role, Role::Node(_)));
+    let news = router.news.clone().filter(|_| role.node().is_none());
     let is_used = AtomicBool::new(true);
     let mut session = Session {
         env,

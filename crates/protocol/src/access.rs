@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, RegionId};
 
 /// The user on whose behalf a request is made.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,8 +39,10 @@ impl User {
 /// What a credential lets its holder do.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    /// A server of this cluster.
-    Node(NodeId),
+    /// A metadata node of any region, which is trusted with everything.
+    Meta(NodeId),
+    /// A storage node. It may read any block, but change only those of its region, and not the tree.
+    Storage(NodeId, RegionId),
     /// An operator.
     Admin,
     /// A mount, which speaks for any user of its machine.
@@ -52,11 +54,29 @@ pub enum Role {
 }
 
 impl Role {
+    /// Which node the holder is, if it is one.
+    pub fn node(&self) -> Option<NodeId> {
+        match *self {
+            Role::Meta(id) | Role::Storage(id, _) => Some(id),
+            _ => None,
+        }
+    }
+
+    /// Whether the holder may erase and replace the blocks of `region`, and say what it holds.
+    pub fn keeps(&self, region: RegionId) -> bool {
+        match *self {
+            Role::Meta(_) => true,
+            Role::Storage(_, own) => own == region,
+            _ => false,
+        }
+    }
+
     /// Whether the holder may make requests in the name of `user`.
     pub fn speaks_for(&self, user: &User) -> bool {
         match self {
             _ if user.groups.len() > User::MAX_GROUPS => false,
-            Role::Node(_) | Role::Admin | Role::Host => true,
+            Role::Meta(_) | Role::Admin | Role::Host => true,
+            Role::Storage(..) => false,
             Role::User(own) | Role::ReadOnly(own) => {
                 own.uid == user.uid
                     && own.is_in(user.gid)
@@ -66,12 +86,13 @@ impl Role {
     }
 }
 
-/// As written in a credential: `node:7`, `admin`, `host`, or `user:` or `read-only:` followed by
-/// the uid, the gid and any other groups, as in `user:1000:100:4:27`.
+/// As written in a credential: `meta:7`, `storage:8:0` with its region, `admin`, `host`, or `user:`
+/// or `read-only:` followed by the uid, the gid and any other groups, as in `user:1000:100:4:27`.
 impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (name, user) = match self {
-            Role::Node(id) => return write!(f, "node:{id}"),
+            Role::Meta(id) => return write!(f, "meta:{id}"),
+            Role::Storage(id, region) => return write!(f, "storage:{id}:{region}"),
             Role::Admin => return f.write_str("admin"),
             Role::Host => return f.write_str("host"),
             Role::User(user) => ("user", user),
@@ -90,14 +111,17 @@ impl FromStr for Role {
         let ids: Result<Vec<u32>, _> = parts.map(str::parse).collect();
         let user = |&uid, &gid, groups: &[u32]| User { uid, gid, groups: groups.to_vec() };
         match (name, ids.as_deref()) {
-            (Some("node"), Ok(&[id])) => Ok(Role::Node(NodeId(id))),
+            (Some("meta"), Ok(&[id])) => Ok(Role::Meta(NodeId(id))),
+            (Some("storage"), Ok(&[id, region @ 0..=255])) => {
+                Ok(Role::Storage(NodeId(id), RegionId(region as u8)))
+            }
             (Some("admin"), Ok([])) => Ok(Role::Admin),
             (Some("host"), Ok([])) => Ok(Role::Host),
             (Some("user"), Ok([uid, gid, more @ ..])) => Ok(Role::User(user(uid, gid, more))),
             (Some("read-only"), Ok([uid, gid, more @ ..])) => {
                 Ok(Role::ReadOnly(user(uid, gid, more)))
             }
-            _ => Err("a role is admin, host, user:UID:GID, read-only:UID:GID or node:ID"),
+            _ => Err("a role is admin, host, user:UID:GID or read-only:UID:GID"),
         }
     }
 }

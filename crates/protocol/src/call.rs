@@ -24,17 +24,18 @@ macro_rules! call {
     };
 }
 
-/// The least credential that a call needs. Each may do all that those before it may.
+/// The least credential that a call needs. Each may do all that those before it may. A storage node
+/// has no rank, and may make only the calls that name it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
     Reader,
     Writer,
     Admin,
-    Node,
+    Meta,
 }
 
 macro_rules! methods {
-    ($($number:literal $name:ident: $rank:ident,)*) => {
+    ($($number:literal $name:ident: $rank:ident $(| $also:ident)?,)*) => {
         /// The kind of a call. A number is never given a new meaning.
         #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[repr(u8)]
@@ -60,20 +61,27 @@ macro_rules! methods {
                     $(Method::$name => Rank::$rank,)*
                 }
             }
+
+            fn names(self, role: &Role) -> bool {
+                match (self, role) {
+                    $($((Method::$name, Role::$also(..)) => true,)?)*
+                    _ => false,
+                }
+            }
         }
     };
 }
 
 methods! {
     // Any metadata node. Storage nodes answer the last two as well.
-    1 Hello: Reader,
-    2 Status: Reader,
+    1 Hello: Reader | Storage,
+    2 Status: Reader | Storage,
     3 Instant: Reader,
     4 CatchUp: Reader,
     5 Vouch: Admin,
     6 FoundEmpty: Admin,
-    7 AskPast: Node,
-    9 Vitals: Admin,
+    7 AskPast: Meta,
+    9 Vitals: Admin | Storage,
 
     // The tree.
     10 Resolve: Reader,
@@ -85,55 +93,55 @@ methods! {
     16 Mutate: Writer,
     17 LookupByPath: Reader,
     18 ListByPath: Reader,
-    19 Trace: Node,
+    19 Trace: Meta,
 
     // Between metadata nodes.
-    20 Steps: Node,
-    21 LogTime: Node,
-    22 WantSeals: Node,
-    23 Tide: Node,
-    24 RegionMark: Node,
-    25 PassSteps: Node,
-    29 Wave: Node,
+    20 Steps: Meta,
+    21 LogTime: Meta,
+    22 WantSeals: Meta,
+    23 Tide: Meta,
+    24 RegionMark: Meta,
+    25 PassSteps: Meta,
+    29 Wave: Meta,
 
     // Consensus: 30 to 39.
-    30 Envelope: Node,
-    31 Ask: Node,
+    30 Envelope: Meta,
+    31 Ask: Meta,
 
     // Background work: 40 to 59.
-    40 Chores: Node,
-    41 Upkeep: Node,
-    42 Fates: Admin,
+    40 Chores: Meta | Storage,
+    41 Upkeep: Meta | Storage,
+    42 Fates: Admin | Storage,
     43 Inspect: Admin,
-    50 CopySpan: Node,
+    50 CopySpan: Meta | Storage,
 
     // The registry: 60 to 79.
     60 SetMap: Admin,
-    61 GetVolumes: Reader,
+    61 GetVolumes: Reader | Storage,
     62 OpenVolumes: Writer,
     63 Health: Reader,
-    64 Heartbeat: Node,
-    65 VolumeChanges: Admin,
+    64 Heartbeat: Meta | Storage,
+    65 VolumeChanges: Admin | Storage,
     66 ListDisks: Admin,
     67 Drain: Admin,
-    68 Succeed: Node,
-    69 Release: Node,
-    70 ListRevoked: Admin,
-    79 Summons: Node,
+    68 Succeed: Meta | Storage,
+    69 Release: Meta | Storage,
+    70 ListRevoked: Admin | Storage,
+    79 Summons: Meta,
 
     // Storage nodes: 80 and up.
-    80 WriteBlock: Writer,
-    81 ReadBlock: Reader,
+    80 WriteBlock: Writer | Storage,
+    81 ReadBlock: Reader | Storage,
     82 FetchBlock: Reader,
-    83 ReportDamage: Reader,
-    84 ReplaceBlock: Node,
-    85 EnforceEpoch: Node,
-    86 ListBlocks: Node,
-    87 EraseBlocks: Node,
+    83 ReportDamage: Reader | Storage,
+    84 ReplaceBlock: Meta | Storage,
+    85 EnforceEpoch: Meta | Storage,
+    86 ListBlocks: Meta | Storage,
+    87 EraseBlocks: Meta | Storage,
     88 ReportLeftover: Writer,
-    90 ConfirmBlock: Node,
-    91 TryReadBlock: Reader,
-    92 BorrowBlock: Reader,
+    90 ConfirmBlock: Meta | Storage,
+    91 TryReadBlock: Reader | Storage,
+    92 BorrowBlock: Reader | Storage,
 }
 
 impl Method {
@@ -143,7 +151,8 @@ impl Method {
             Role::ReadOnly(_) => Rank::Reader,
             Role::User(_) | Role::Host => Rank::Writer,
             Role::Admin => Rank::Admin,
-            Role::Node(_) => Rank::Node,
+            Role::Meta(_) => Rank::Meta,
+            Role::Storage(..) => return self.names(role),
         };
         held >= self.rank()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::registry::Care;
-use crate::{ClusterId, GroupId, NodeId, RegionId, Serial, ShardCount};
+use crate::{ClusterId, GroupId, NodeId, RegionId, Role, Serial, ShardCount};
 
 /// The shape of a cluster. The registry keeps it; everyone else caches it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +49,16 @@ pub struct Node {
     pub kind: NodeKind,
     /// The host and port that it is reached at.
     pub address: String,
+}
+
+impl Node {
+    /// The role in its credential, if this is node `id`.
+    pub fn role(&self, id: NodeId) -> Role {
+        match self.kind {
+            NodeKind::Meta => Role::Meta(id),
+            NodeKind::Storage => Role::Storage(id, self.region),
+        }
+    }
 }
 
 /// The two kinds of server.

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_blocks::{Block, Disk, is_short};
 use tidewater_net::{Context, Router};
+use tidewater_protocol::Failure;
 use tidewater_protocol::block::{
     ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, PAGE_BYTES, ReadBlock, Refusal,
     ReplaceBlock, ReportDamage, ReportLeftover, TryReadBlock, WriteBlock,
 };
 use tidewater_protocol::node::{AskPast, Past};
 use tidewater_protocol::volume::Epoch;
-use tidewater_protocol::{Failure, Role};
 use tokio::time::{Instant, timeout};
 
 use crate::node::DISK_PATIENCE;
@@ -32,7 +32,7 @@ type Answer<T> = Result<Result<T, Refusal>, Failure>;
 
 /// Whatever another node asks for is background work.
 fn urgency(context: &Context, of_a_user: Urgency) -> Urgency {
-    if matches!(*context.role, Role::Node(_)) { Urgency::Background } else { of_a_user }
+    if context.role.node().is_some() { Urgency::Background } else { of_a_user }
 }
 
 impl Storage {
@@ -72,8 +72,8 @@ impl Storage {
         WriteBlock { disk, epoch, block, sums, key }: WriteBlock,
         existing: Existing,
     ) -> Answer<()> {
-        if !matches!(*context.role, Role::Node(_)) && key.id_part() != block.span.file.random() {
-            return Err(Failure::Forbidden);
+        if existing == Existing::IsReplaced || key.id_part() != block.span.file.random() {
+            self.require_keeper(&context)?;
         }
         let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
         let check = move || Block::check(block, sums, data);
@@ -87,6 +87,12 @@ impl Storage {
         };
         self.leftovers.lock().handle_stored(disk, block);
         Ok(stored)
+    }
+
+    /// Only the nodes of its own region may change what a disk holds, so that one machine in the wrong
+    /// hands cannot destroy every copy.
+    fn require_keeper(&self, context: &Context) -> Result<(), Failure> {
+        if context.role.keeps(self.region) { Ok(()) } else { Err(Failure::Forbidden) }
     }
 
     fn note_leftover(&self, ReportLeftover { disk, block, key }: ReportLeftover) {
@@ -135,7 +141,8 @@ impl Storage {
         Ok(self.on_disk(call.disk, Urgency::Background, work).await)
     }
 
-    async fn enforce(self: Arc<Self>, _: Context, call: EnforceEpoch) -> Answer<Epoch> {
+    async fn enforce(self: Arc<Self>, context: Context, call: EnforceEpoch) -> Answer<Epoch> {
+        self.require_keeper(&context)?;
         let work = move |disk: &Disk| disk.enforce(call.volume, call.epoch);
         Ok(self.on_disk(call.disk, Urgency::Background, work).await)
     }
@@ -145,7 +152,8 @@ impl Storage {
         Ok(self.on_disk(call.disk, Urgency::Background, work).await)
     }
 
-    async fn erase(self: Arc<Self>, _: Context, call: EraseBlocks) -> Answer<()> {
+    async fn erase(self: Arc<Self>, context: Context, call: EraseBlocks) -> Answer<()> {
+        self.require_keeper(&context)?;
         if call.blocks.len() > Listing::MAX_BLOCKS {
             return Err(Failure::Malformed("too many blocks to erase at once".into()));
         }

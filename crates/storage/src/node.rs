@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tidewater_blocks::{Disk, FileSystem, LocalDirectory, OpenError, Usage};
 use tidewater_net::Env;
 use tidewater_protocol::block::{BlockId, Refusal};
-use tidewater_protocol::{ClusterId, DiskId};
+use tidewater_protocol::{ClusterId, DiskId, RegionId};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -84,6 +84,7 @@ pub enum StartError {
 /// A storage node's disks.
 pub struct Storage {
     env: Env,
+    pub(crate) region: RegionId,
     drives: BTreeMap<DiskId, Drive>,
     pub(crate) suspects: Suspects,
     pub(crate) leftovers: Mutex<Leftovers>,
@@ -103,6 +104,7 @@ impl Storage {
     pub async fn open(
         env: &Env,
         cluster: ClusterId,
+        region: RegionId,
         disks: Vec<DiskConfig>,
     ) -> Result<Arc<Storage>, StartError> {
         let opening = disks.into_iter().map(|DiskConfig { name, files, cap_bytes }| {
@@ -126,6 +128,7 @@ impl Storage {
         }
         Ok(Arc::new(Storage {
             env: env.clone(),
+            region,
             drives,
             suspects: Suspects::default(),
             leftovers: Mutex::default(),

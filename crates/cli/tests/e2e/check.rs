@@ -34,7 +34,7 @@ struct Rogue<'a> {
 
 impl Rogue<'_> {
     fn of(cluster: &Cluster) -> Rogue<'_> {
-        let file = cluster.dev.deployment().issue(&Role::Node(NodeId(99)), "vandal", None).unwrap();
+        let file = cluster.dev.deployment().issue(&Role::Meta(NodeId(99)), "vandal", None).unwrap();
         let client = cluster.block_on(Client::from_file(&file, None, PATIENCE)).unwrap();
         Rogue { cluster, client, txn: TxnId { reign: Reign(u64::MAX), number: 0 } }
     }

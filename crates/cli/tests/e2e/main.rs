@@ -1,6 +1,7 @@
 //! Real processes, driven through the `tidewater` binary as a user or a script would.
 
 mod admin;
+mod attacks;
 mod bench;
 mod check;
 mod comforts;

@@ -59,7 +59,7 @@ impl Hosts {
         let (node, east) =
             (NodeId(id), RegionEntry { name: "east".into(), metadata: vec!["h:1".into()] });
         let env =
-            Env::real(&self.authority.issue(&Role::Node(node), None, vec![east]).unwrap()).unwrap();
+            Env::real(&self.authority.issue(&Role::Meta(node), None, vec![east]).unwrap()).unwrap();
         let founding = [(FIRST, placement(1, &[1, 2, 3], &[]))].into();
         let config =
             Config { node, addresses: BTreeMap::new(), founding, may_found: true, limits: TINY };

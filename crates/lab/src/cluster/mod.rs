@@ -254,7 +254,7 @@ impl Cluster {
             if !self.nodes.lock().contains_key(&id) {
                 let machine = self.world.add_machine(&entry.address, entry.region);
                 machine.set_disk_latency(self.shape.disk_latency_ms.clone());
-                let node = Node::new(id, machine, self.program(id, map));
+                let node = Node::new(id, entry.role(id), machine, self.program(id, map));
                 node.start();
                 self.nodes.lock().insert(id, node);
             }

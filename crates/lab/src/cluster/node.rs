@@ -25,13 +25,14 @@ pub struct Node {
     pub id: NodeId,
     /// Its machine, through which it is stopped and paused.
     pub machine: Machine,
+    role: Role,
     program: Arc<dyn Program>,
     may_give_up: Arc<AtomicBool>,
 }
 
 impl Node {
-    pub(super) fn new(id: NodeId, machine: Machine, program: Arc<dyn Program>) -> Node {
-        Node { id, machine, program, may_give_up: Arc::default() }
+    pub(super) fn new(id: NodeId, role: Role, machine: Machine, program: Arc<dyn Program>) -> Node {
+        Node { id, machine, role, program, may_give_up: Arc::default() }
     }
 
     /// Starts the server, unless it is running.
@@ -41,7 +42,7 @@ impl Node {
         }
         let (node, program) = (self.clone(), self.program.clone());
         self.machine.world().note(format_args!("{} starts", self.machine));
-        let env = self.machine.boot(Role::Node(self.id), move |death| match death {
+        let env = self.machine.boot(self.role.clone(), move |death| match death {
             Death::PowerCut => program.power_cut(),
             Death::Kill => {}
         });

@@ -23,8 +23,9 @@ impl StorageServer {
     async fn start(self, env: &Env) -> Result<StorageNode, String> {
         let StorageServer { id, map, disks, disk_bytes: cap_bytes } = self;
         let disk = |files| DiskConfig { name: "disk".into(), files: Arc::new(files), cap_bytes };
-        let storage = Storage::open(env, map.cluster, disks.into_iter().map(disk).collect()).await;
-        let (storage, node) = (storage.map_err(|error| error.to_string())?, &map.nodes[&id]);
+        let (node, disks) = (&map.nodes[&id], disks.into_iter().map(disk).collect());
+        let storage = Storage::open(env, map.cluster, node.region, disks).await;
+        let storage = storage.map_err(|error| error.to_string())?;
         let region = map.region_name(node.region);
         let metadata = map.nodes_in(node.region, NodeKind::Meta).map(|(_, it)| it.address.clone());
         let started =

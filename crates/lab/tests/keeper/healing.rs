@@ -175,7 +175,7 @@ fn scrub_replaces_a_block_that_matches_its_checksums_but_not_its_span() {
         check(0..1, scrubbing(shape(1, 6)), async |shelf| {
             shelf.add(EAST, 3).await?;
             let client =
-                shelf.cluster.caller_as(EAST, Role::Node(shelf.nodes(EAST)[0].id)).await?.client;
+                shelf.cluster.caller_as(EAST, Role::Meta(shelf.nodes(EAST)[0].id)).await?.client;
             let found = client.lookup("/2/2").await.map_err(violation)?.value;
             let Entry::File(file) = found.entry else { panic!() };
             let Contents::Stored(stored) = file.contents else { panic!() };

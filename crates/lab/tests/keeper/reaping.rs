@@ -78,7 +78,7 @@ fn what_a_writer_left_in_another_volume_does_not_wait_for_the_sweep() {
 #[test]
 fn nor_does_a_copy_that_lands_after_its_file_was_erased() {
     check(0..2, forgetful(3), async |shelf| {
-        let keeper = shelf.cluster.caller_as(EAST, Role::Node(NodeId(99))).await?.client;
+        let keeper = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
         keeper.put("/0/f", vec![7; 5000]).await.map_err(violation)?;
         let found = keeper.lookup("/0/f").await.map_err(violation)?.value.entry;
         let Entry::File(File { id, contents: Contents::Stored(stored), .. }) = found else {

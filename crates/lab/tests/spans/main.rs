@@ -12,7 +12,7 @@ use tidewater_protocol::block::{
     WriteBlock,
 };
 use tidewater_protocol::volume::{Epoch, Geometry};
-use tidewater_protocol::{DiskId, Failure, NodeId, Role, User};
+use tidewater_protocol::{DiskId, Failure, NodeId, RegionId, Role, User};
 use tokio::time::{Instant, sleep, timeout};
 
 /// Reads a span whole and in parts, after those blocks have met those faults.
@@ -239,7 +239,7 @@ fn only_nodes_can_overwrite_erase_list_or_raise_an_epoch() {
             assert_eq!(peer.call_with(&read, Default::default()).await.unwrap().1, block.data());
         }
 
-        let node = rack.first_node_as(Role::Node(NodeId(99)));
+        let node = rack.first_node_as(Role::Storage(NodeId(99), RegionId::PRIMARY));
         assert_eq!(node.call(&enforce).await, Ok(Ok(Epoch(2))));
         assert_eq!(rack.write(&new).await.unwrap_err().error, Refusal::StaleEpoch.into());
         assert_eq!(node.call(&list).await.unwrap().unwrap().blocks, [block.id()]);

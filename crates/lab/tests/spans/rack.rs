@@ -58,14 +58,14 @@ pub struct Rack {
 impl Shelf {
     async fn boot(machine: Machine, node: NodeId, files: Files) -> Shelf {
         let doomed = files.clone();
-        let env = machine.boot(Role::Node(node), move |death| {
+        let env = machine.boot(Role::Storage(node, RegionId::PRIMARY), move |death| {
             if death == Death::PowerCut {
                 doomed.cut_power();
             }
         });
         let disk =
             DiskConfig { name: "disk".into(), files: Arc::new(files.clone()), cap_bytes: 1 << 30 };
-        let storage = Storage::open(&env, CLUSTER, vec![disk]).await.unwrap();
+        let storage = Storage::open(&env, CLUSTER, RegionId::PRIMARY, vec![disk]).await.unwrap();
         let _server = serve(&env, machine.name(), storage.router()).unwrap();
         Shelf { machine, files, storage, _server }
     }

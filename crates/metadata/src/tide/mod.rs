@@ -80,7 +80,7 @@ impl Tide {
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     let node = node.clone();
     router.on_notice(move |context, Gossip { report, visible, ticket, echo }| {
-        if let Role::Node(from) = *context.role {
+        if let Role::Meta(from) = *context.role {
             node.update_tide(|tide, sets, now| {
                 tide.mark.handle_report(from, report, sets, now);
                 tide.mark.handle_visible(visible);

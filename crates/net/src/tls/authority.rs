@@ -65,7 +65,7 @@ impl Authority {
         let uri = format!("{}{role}", uri_prefix(self.cluster));
         params.subject_alt_names.push(SanType::URI(uri.try_into().map_err(cannot_sign)?));
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
-        if let Role::Node(_) = role {
+        if role.node().is_some() {
             let name = NODE_NAME.try_into().map_err(cannot_sign)?;
             params.subject_alt_names.push(SanType::DnsName(name));
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tidewater_buffers::Spares;
-use tidewater_protocol::Role;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
@@ -86,9 +85,9 @@ impl Greeter {
     async fn greet(&self, tcp: TcpStream) -> io::Result<Connection> {
         let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.identity.accept(tcp));
         let (stream, role) = Box::pin(handshake).await??;
-        let room = match role {
-            Role::Node(_) => &self.room_for_nodes,
-            _ => &self.room_for_clients,
+        let room = match role.node() {
+            Some(_) => &self.room_for_nodes,
+            None => &self.room_for_clients,
         };
         Ok(framing::connection(stream, role, Some(room.clone()), self.spares.clone()))
     }

@@ -206,3 +206,27 @@ async fn a_dialer_is_told_that_the_server_speaks_another_wire_version() {
         "{answer:?}"
     );
 }
+
+/// News is a map, which could revoke every node or send a client anywhere.
+#[tokio::test]
+async fn only_a_metadata_node_is_believed_when_it_sends_news() {
+    let fixture = Fixture::new();
+    for (role, is_believed) in [(Role::Storage(SERVER, RegionId(0)), false), (OTHER_NODE, true)] {
+        let (news, heard) = (watch::Sender::new(Bytes::new()), Arc::new(AtomicUsize::new(0)));
+        let mut router = Router::new();
+        router.announce(news.subscribe()).on(&news, async |news, _, Wait(())| {
+            drop(news.send_replace("news".into()));
+            Ok(())
+        });
+        let env = Env::real(&fixture.file(&role)).unwrap();
+        let server = serve(&env, "127.0.0.1:0", router).unwrap();
+        let peers = Peers::new(Env::real(&fixture.file(&Role::Host)).unwrap());
+        let counter = heard.clone();
+        peers.on_news(move |_| _ = counter.fetch_add(1, SeqCst));
+        let peer = peers.at(server.address());
+        for _ in 0..10 {
+            peer.call(&Wait(())).await.unwrap();
+        }
+        assert_eq!(heard.load(SeqCst) > 0, is_believed);
+    }
+}

@@ -45,7 +45,7 @@ async fn carry(
 async fn a_dead_server_loses_sent_calls_and_is_found_again() {
     let fixture = Fixture::new();
     let (peer, address) = (fixture.peer(&Role::Host), fixture.server.address().to_owned());
-    let env = Env::real(&fixture.file(&Role::Node(SERVER))).unwrap();
+    let env = Env::real(&fixture.file(&Role::Meta(SERVER))).unwrap();
     let sent = peer.call(&Wait(()));
     fixture.until_waits(1).await;
 

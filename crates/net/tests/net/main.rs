@@ -14,11 +14,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Authority, ClusterFile, Context, Env, Peer, Peers, RegionEntry, Router};
 use tidewater_net::{Server, serve};
-use tidewater_protocol::{Call, ClusterId, Failure, Method, NodeId, Role};
+use tidewater_protocol::{Call, ClusterId, Failure, Method, NodeId, RegionId, Role};
 use tokio::sync::watch;
 
 const SERVER: NodeId = NodeId(1);
-const OTHER_NODE: Role = Role::Node(NodeId(2));
+const OTHER_NODE: Role = Role::Meta(NodeId(2));
 
 /// Declares a call for these tests, under the number and the permissions of a real method.
 macro_rules! test_call {
@@ -103,7 +103,7 @@ struct Fixture {
 impl Fixture {
     fn new() -> Fixture {
         let authority = Authority::generate(ClusterId(7)).unwrap();
-        let env = Env::real(&issue(&authority, &Role::Node(SERVER))).unwrap();
+        let env = Env::real(&issue(&authority, &Role::Meta(SERVER))).unwrap();
         let service = Arc::<Service>::default();
         Fixture { server: service.serve(&env, "127.0.0.1:0").unwrap(), authority, service }
     }
