@@ -11,7 +11,7 @@ use tidewater_store::{Fault, Overlay, State};
 use tokio::sync::watch;
 
 use crate::layout::Applied;
-use crate::reads::Standing;
+use crate::reads::{Bulletin, Standing};
 use crate::{Clock, Placement};
 
 /// A deterministic state machine. All that it keeps in memory must follow from its [`State`].
@@ -91,6 +91,8 @@ pub struct Group<M> {
     /// Follows the time that readers are shown.
     pub time: watch::Sender<Option<Time>>,
     pub standing: Mutex<Standing>,
+    /// Where peers find the stances of this and all other groups.
+    pub bulletin: Arc<Bulletin>,
     /// Whether the replica has been told of late that it has readers.
     pub is_read: AtomicBool,
 }
@@ -119,13 +121,15 @@ pub struct Shared<M> {
     pub seats: watch::Sender<Seats>,
     /// Rung whenever anything has been applied or sealed.
     pub applied: watch::Sender<()>,
+    pub bulletin: Arc<Bulletin>,
 }
 
 impl<M> Shared<M> {
     pub fn new() -> Shared<M> {
         let last = GroupId::Shard(ShardId(ShardCount::MAX - 1)).number();
-        let (groups, (seats, applied)) = ((0..=last).map(|_| OnceLock::new()), Default::default());
-        Shared { clock: Clock::new(), groups: groups.collect(), seats, applied }
+        let groups = (0..=last).map(|_| OnceLock::new()).collect();
+        let (seats, applied, bulletin) = Default::default();
+        Shared { clock: Clock::new(), groups, seats, applied, bulletin }
     }
 
     pub fn group(&self, group: GroupId) -> Result<&Group<M>, Failure> {
@@ -141,7 +145,8 @@ impl<M> Shared<M> {
     pub fn add_group(&self, group: GroupId) -> Arc<Group<M>> {
         let blank = || {
             let (contents, sealed_ns, time, standing, is_read) = Default::default();
-            Arc::new(Group { contents, sealed_ns, time, standing, is_read })
+            let bulletin = self.bulletin.clone();
+            Arc::new(Group { contents, sealed_ns, time, standing, bulletin, is_read })
         };
         self.groups[group.number() as usize].get_or_init(blank).clone()
     }

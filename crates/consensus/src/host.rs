@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_net::{Env, Peers, Router};
+use tidewater_net::{Env, Peers, Router, Task};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{Failure, GroupId, NodeId, Role, Time};
 use tidewater_store::{Fault, Overlay, State};
@@ -17,7 +17,7 @@ use crate::driver::{Addresses, Driver};
 use crate::group::{Group, Shared};
 use crate::message::Envelope;
 use crate::node::{Node, Request};
-use crate::reads::{Ask, Reader, Reads};
+use crate::reads::{Ask, Reads};
 use crate::replica::Proposal;
 use crate::{Clock, Config, Disks, Machine, Placement, Seats, Status};
 
@@ -40,10 +40,12 @@ const HAND_OVER_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Host<M: Machine>(Arc<Handles<M>>);
 
 struct Handles<M: Machine> {
+    boot: u64,
     shared: Arc<Shared<M>>,
     addresses: Arc<Addresses>,
     requests: mpsc::Sender<Request<M>>,
-    readers: mpsc::Sender<(GroupId, Reader)>,
+    reads: Arc<Reads>,
+    _confirmer: Task,
     envelopes: mpsc::Sender<(NodeId, Envelope)>,
     proposal_room: Arc<Semaphore>,
     fault: watch::Receiver<Option<Fault>>,
@@ -69,7 +71,7 @@ impl<M: Machine> Host<M> {
     ) -> Result<Host<M>, Fault> {
         let shared = Arc::new(Shared::new());
         let addresses = Arc::new(Addresses::new(peers.clone(), &config));
-        let reads = Reads::new(config.node, shared.clone());
+        let reads = Arc::new(Reads::new(config.node));
         let (boot, shown, used) = (env.random(), shared.clone(), disks.clone());
         let recover = move || Node::recover(&config, &used, boot, shown, Box::new(load));
         let node = env.blocking(recover).await?;
@@ -84,15 +86,15 @@ impl<M: Machine> Host<M> {
                 report.send_replace(Some(fault));
             }
         });
-        let (readers, queued_readers) = mpsc::channel(MAX_QUEUED_REQUESTS);
-        let applied = shared.applied.subscribe();
-        env.spawn(confirm_reads(reads, queued_readers, applied, addresses.clone()));
+        let _confirmer = env.spawn_owned(confirm_reads(reads.clone(), addresses.clone()));
         let proposal_room = Arc::new(Semaphore::new(PROPOSAL_ROOM_BYTES));
         Ok(Host(Arc::new(Handles {
+            boot,
             shared,
             addresses,
             requests,
-            readers,
+            reads,
+            _confirmer,
             envelopes,
             proposal_room,
             fault,
@@ -101,8 +103,8 @@ impl<M: Machine> Host<M> {
 
     /// Adds the handlers for what other hosts send.
     pub fn routes(&self, router: &mut Router) {
-        router
-            .on(&self.0.shared, |shared, _, ask: Ask| std::future::ready(Ok(ask.answer(&shared))));
+        let (bulletin, boot) = (self.0.shared.bulletin.clone(), self.0.boot);
+        router.on(&(), move |(), _, ask: Ask| std::future::ready(Ok(bulletin.answer(boot, ask))));
         let envelopes = self.0.envelopes.clone();
         router.on_notice(move |context, envelope: Envelope| {
             if let Role::Meta(from) = *context.role {
@@ -143,10 +145,7 @@ impl<M: Machine> Host<M> {
         if planted::is(Bug::ReadWithoutConfirming) {
             return Ok(());
         }
-        self.for_reader(group)?;
-        let (reply, outcome) = oneshot::channel();
-        offer(&self.0.readers, (group, reply))?;
-        outcome.await.unwrap_or(Err(Failure::Behind))
+        self.0.reads.confirm(group, self.for_reader(group)?).await
     }
 
     /// Shows `read` the machine, its state and its log time, however old they are. The node applies

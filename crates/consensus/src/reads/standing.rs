@@ -10,7 +10,7 @@
 //!   answered. The reader waits until it is applied here, and so never waits for a write in flight.
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::NodeId;
+use tidewater_protocol::{Failure, NodeId};
 
 use crate::layout::Applied;
 use crate::members::Members;
@@ -56,8 +56,8 @@ pub struct Standing {
 }
 
 /// What each of some nodes, this one among them, has said since a reader arrived.
-pub trait Stances<'a>: Iterator<Item = (NodeId, &'a Stance)> + Clone {}
-impl<'a, T: Iterator<Item = (NodeId, &'a Stance)> + Clone> Stances<'a> for T {}
+pub trait Stances: Iterator<Item = (NodeId, Stance)> + Clone {}
+impl<T: Iterator<Item = (NodeId, Stance)> + Clone> Stances for T {}
 
 impl Standing {
     /// The members must change in the same step as the index, or a reader could count former voters.
@@ -68,8 +68,17 @@ impl Standing {
         }
     }
 
+    /// Turns away a reader who had better ask another replica.
+    pub fn admit_reader(&self) -> Result<(), Failure> {
+        match self {
+            Standing { applied: 0, .. } => Err(Failure::NotHere),
+            Standing { is_behind: true, .. } => Err(Failure::Behind),
+            _ => Ok(()),
+        }
+    }
+
     /// The index that the reader has to wait for, if the stances settle that.
-    pub fn needed_index<'a>(&self, stances: impl Stances<'a>) -> Option<u64> {
+    pub fn needed_index(&self, stances: impl Stances) -> Option<u64> {
         if self.most_of(stances.clone(), |stance| self.has_applied_all_of(stance)) {
             return Some(self.applied);
         }
@@ -80,20 +89,25 @@ impl Standing {
             .then_some(claim.commit)
     }
 
-    /// The leader, if a majority has spoken in vain and it was not among them.
-    pub fn leader_to_ask<'a>(&self, stances: impl Stances<'a>) -> Option<NodeId> {
-        let leader = self.other_leader.filter(|&it| stances.clone().all(|(node, _)| node != it))?;
-        self.most_of(stances, |_| true).then_some(leader)
+    /// The leader, if it will take its word: this log is not all applied, or most voters have been
+    /// `heard` in vain.
+    pub fn leader_to_ask(&self, heard: usize) -> Option<NodeId> {
+        self.other_leader
+            .filter(|_| heard >= self.majority() || !self.has_applied_all_of(&self.stance))
     }
 
-    pub fn has_applied_all_of(&self, stance: &Stance) -> bool {
+    pub fn majority(&self) -> usize {
+        self.members.placement.voters.len() / 2 + 1
+    }
+
+    fn has_applied_all_of(&self, stance: &Stance) -> bool {
         stance.last_index.is_some_and(|last| last <= self.applied)
     }
 
     /// These may not be the voters of today. But then most of them hold the entry that changed that.
-    fn most_of<'a>(&self, stances: impl Stances<'a>, test: impl Fn(&Stance) -> bool) -> bool {
+    fn most_of(&self, stances: impl Stances, test: impl Fn(&Stance) -> bool) -> bool {
         let voters = &self.members.placement.voters;
         stances.filter(|(node, stance)| test(stance) && voters.contains(node)).count()
-            > voters.len() / 2
+            >= self.majority()
     }
 }

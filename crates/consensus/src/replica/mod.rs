@@ -188,7 +188,10 @@ impl<M: Machine> Replica<M> {
         });
         let mut standing = self.shown.standing.lock();
         let last_index = (!self.is_unsure()).then(|| self.tail().last().index);
-        standing.stance = Stance { term: self.proof.map(|_| term), last_index, claim };
+        let stance = Stance { term: self.proof.map(|_| term), last_index, claim };
+        if std::mem::replace(&mut standing.stance, stance) != stance {
+            self.shown.bulletin.post(self.group, stance);
+        }
         standing.other_leader = self.other_leader();
         standing.is_behind = self.download.is_some() || (self.proof.is_none() && self.is_voter());
     }

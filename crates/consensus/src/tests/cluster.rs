@@ -5,11 +5,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidewater_protocol::{GroupId, NodeId, ShardId, Time, codec};
+use tidewater_protocol::{Failure, GroupId, NodeId, ShardId, Time, codec};
 use tidewater_store::Fault;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::oneshot;
 
 use super::ledger::{Ledger, Witness};
 use crate::applier::{Batch, Progress};
@@ -19,7 +22,7 @@ use crate::links::PULSE;
 use crate::memory::MemoryDisks;
 use crate::message::{Envelope, Message};
 use crate::node::Node;
-use crate::reads::{Ask, RETRY_PERIOD, Reads, Stance, Ticket};
+use crate::reads::{Ask, RETRY_PERIOD, Reads, Ticket, Update};
 use crate::{Config, Disks, Limits, Placement};
 
 /// The true wall time when a test starts.
@@ -71,7 +74,7 @@ pub enum Content {
     Envelope(Envelope),
     /// A call and its reply belong to a connection of the asking process, which has that boot nonce.
     Ask(u64, Ticket, Ask),
-    Answer(u64, Ticket, Vec<Stance>),
+    Answer(u64, Ticket, Update),
 }
 
 impl Parcel {
@@ -104,7 +107,8 @@ pub struct Server {
 pub struct Process {
     pub node: Node<Ledger>,
     pub shared: Arc<Shared<Ledger>>,
-    pub reads: Reads<Ledger>,
+    reads: Arc<Reads>,
+    readers: Vec<BoxFuture<'static, ()>>,
     boot: u64,
     disks: Disks,
     inbox: Vec<Parcel>,
@@ -167,13 +171,14 @@ impl Cluster {
         let (boot, load) = (self.rng.random(), self.witness.loader());
         let node = Node::recover(&config, &disks, boot, shared.clone(), load).unwrap();
         let (inbox, jobs, next_pulse_ms) = (Vec::new(), Vec::new(), self.now_ms);
-        let reads = Reads::new(NodeId(id), shared.clone());
-        let (batches, applied) = Default::default();
+        let reads = Arc::new(Reads::new(NodeId(id)));
+        let (readers, batches, applied) = Default::default();
         let server = self.server(id);
         server.process = Some(Process {
             node,
             shared,
             reads,
+            readers,
             boot,
             disks,
             inbox,
@@ -288,25 +293,36 @@ impl Server {
 }
 
 impl Process {
+    /// The reader arrives now, and goes on in each turn.
+    pub fn add_reader(&mut self, group: GroupId, reply: oneshot::Sender<Result<(), Failure>>) {
+        let (reads, shared) = (self.reads.clone(), self.shared.clone());
+        let confirm = async move { reads.confirm(group, shared.group(group)?).await };
+        let mut reader = confirm.map(|outcome| drop(reply.send(outcome))).boxed();
+        if (&mut reader).now_or_never().is_none() {
+            self.readers.push(reader);
+        }
+    }
+
     /// Does what the confirmer does.
     fn confirm(&mut self, id: u32, now_ms: u64, sent: &mut Vec<Parcel>) {
         let is_for_it = |parcel: &mut Parcel| !matches!(parcel.content, Content::Envelope(_));
         for Parcel { from, content, .. } in self.inbox.extract_if(.., is_for_it) {
             match content {
                 Content::Ask(boot, ticket, ask) => {
-                    let content = Content::Answer(boot, ticket, ask.answer(&self.shared));
+                    let content =
+                        Content::Answer(boot, ticket, self.shared.bulletin.answer(self.boot, ask));
                     sent.push(Parcel { from: id, to: from, content });
                 }
-                Content::Answer(boot, ticket, stances) if boot == self.boot => {
-                    self.reads.handle_answer(NodeId(from), ticket, stances);
+                Content::Answer(boot, ticket, update) if boot == self.boot => {
+                    self.reads.handle_answer(NodeId(from), ticket, update);
                 }
                 _ => {}
             }
         }
-        self.reads.handle_applied();
         if now_ms.is_multiple_of(RETRY_PERIOD.as_millis() as u64) {
             self.reads.handle_retry();
         }
+        self.readers.retain_mut(|reader| reader.now_or_never().is_none());
         while let Some((to, ticket, ask)) = self.reads.poll_ask() {
             sent.push(Parcel { from: id, to: to.0, content: Content::Ask(self.boot, ticket, ask) });
         }

@@ -34,6 +34,19 @@ fn a_read_takes_one_round_trip_and_shares_it_with_all_groups() {
 }
 
 #[test]
+fn a_read_that_comes_during_a_round_does_not_wait_for_its_end() {
+    let mut cluster = Cluster::of(3);
+    cluster.write("line");
+    cluster.server(1).distance_ms = 1;
+    cluster.run(100 - cluster.now_ms % 10);
+    let first = cluster.confirm(1, FIRST);
+    cluster.run(2);
+    let (start_ms, second) = (cluster.now_ms, cluster.confirm(1, FIRST));
+    [first, second].into_iter().for_each(|pending| cluster.answer(pending).unwrap());
+    assert_eq!(cluster.now_ms - start_ms, 5, "a turn, and two each way");
+}
+
+#[test]
 fn a_deposed_leader_and_its_follower_do_not_answer_whatever_is_replayed_to_them() {
     let mut cluster = Cluster::of(5);
     let [leader, follower] = cluster.cast();
@@ -124,7 +137,7 @@ fn a_claim_counts_only_among_the_voters_that_it_goes_by() {
         let follower = Stance { term: Some(2), last_index: Some(9), claim: None };
         let claim = Some(Claim { term: 2, members_index, commit: 9 });
         let leader = Stance { claim, ..follower };
-        standing.needed_index([(NodeId(1), &leader), (NodeId(2), &follower)].into_iter())
+        standing.needed_index([(NodeId(1), leader), (NodeId(2), follower)].into_iter())
     };
     assert_eq!([4, 5, 8].map(needed), [None, Some(9), None]);
 }

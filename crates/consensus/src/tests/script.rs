@@ -160,7 +160,7 @@ impl Cluster {
         let (reader, outcome) = oneshot::channel();
         self.ask(id, Request::Hurry(group));
         if let Some(process) = &mut self.server(id).process {
-            process.reads.handle_reader(group, reader);
+            process.add_reader(group, reader);
         }
         outcome
     }

@@ -1,0 +1,182 @@
+//! Which peers are asked when, and which readers their answers wake.
+//!
+//! One ask is open at a peer, so a paused one holds a single call. Readers that come meanwhile have a
+//! peer asked that is free. So rounds overlap, and the later one also serves those whom a slow peer keeps waiting.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidewater_protocol::{GroupId, NodeId};
+use tokio::sync::Notify;
+
+use super::Stance;
+use super::bulletin::{Ask, Mirror, Update};
+
+/// An ask that outlasts this many retries may have been lost, and makes room for another.
+const ASK_RETRIES: u64 = 40;
+
+/// Counts asks. The answer to one speaks for the readers whose ticket is not higher.
+pub type Ticket = u64;
+
+pub type Voters = BTreeSet<NodeId>;
+
+/// Whom a reader waits for: so many of the voters, this node too, with the leader among them if it is named.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Need {
+    pub ticket: Ticket,
+    pub count: usize,
+    pub leader: Option<NodeId>,
+}
+
+impl Need {
+    /// That of a reader who waits only for the next retry.
+    pub const NEVER_MET: Need = Need { ticket: 0, count: usize::MAX, leader: None };
+}
+
+/// The readers that have the same need of the same voters.
+struct Company {
+    need: Need,
+    voters: Voters,
+    bell: Arc<Notify>,
+}
+
+/// A state machine with no socket or timer of its own.
+pub struct Asks {
+    me: NodeId,
+    pub next_ticket: Ticket,
+    pub retries: u64,
+    peers: BTreeMap<NodeId, Peer>,
+    companies: Vec<Company>,
+}
+
+#[derive(Default)]
+struct Peer {
+    mirror: Mirror,
+    /// The last ask that it has answered.
+    answered: Ticket,
+    asked: Option<Asked>,
+    /// Whether it is to be asked as soon as it is free.
+    is_wanted: bool,
+    /// Whether its last ask failed or took long. Others are then preferred.
+    has_disappointed: bool,
+}
+
+struct Asked {
+    ticket: Ticket,
+    at_retry: u64,
+    last_retry: u64,
+}
+
+impl Asks {
+    pub fn new(me: NodeId) -> Asks {
+        Asks { me, next_ticket: 1, retries: 0, peers: BTreeMap::new(), companies: Vec::new() }
+    }
+
+    /// Whether `node` speaks for a reader with that ticket. This node always does.
+    pub fn has_heard(&self, node: NodeId, ticket: Ticket) -> bool {
+        node == self.me || self.peers.get(&node).is_some_and(|peer| peer.answered >= ticket)
+    }
+
+    /// The stances of the peers that speak for a reader with that ticket.
+    pub fn heard(
+        &self,
+        group: GroupId,
+        ticket: Ticket,
+    ) -> impl Iterator<Item = (NodeId, Stance)> + Clone {
+        let fresh = self.peers.iter().filter(move |(_, peer)| peer.answered >= ticket);
+        fresh.map(move |(&node, peer)| (node, peer.mirror.stance(group)))
+    }
+
+    /// The bell of those who have this need already, if any do.
+    pub fn join(&self, need: Need, voters: &Voters) -> Option<Arc<Notify>> {
+        let company = self.companies.iter().rfind(|it| it.need == need && it.voters == *voters);
+        company.map(|company| company.bell.clone())
+    }
+
+    /// Has enough of the voters asked. The bell rings when the need is met, or at the next retry.
+    pub fn gather(&mut self, need: Need, voters: &Voters) -> Arc<Notify> {
+        let mut ranked = Vec::from_iter(voters.iter().copied());
+        ranked.sort_by_key(|&node| self.rank(node, need));
+        ranked.into_iter().take(need.count).for_each(|node| self.want(node, need.ticket));
+        let bell = Arc::<Notify>::default();
+        self.companies.push(Company { need, voters: voters.clone(), bell: bell.clone() });
+        bell
+    }
+
+    /// Puts first those who cost no further packet, and then those who will be free soonest.
+    fn rank(&self, node: NodeId, Need { ticket, leader, .. }: Need) -> impl Ord + use<> {
+        let is_settled = self.has_heard(node, ticket) || Some(node) == leader;
+        let prospects = self.peers.get(&node).map_or((false, true, None), |peer| {
+            let open = peer.asked.as_ref().map(|asked| asked.ticket);
+            (peer.has_disappointed, !peer.is_wanted && open < Some(ticket), open)
+        });
+        (!is_settled, prospects, node < self.me, node)
+    }
+
+    /// Sees to it that `node` gets an ask with that ticket or a later one.
+    pub fn want(&mut self, node: NodeId, ticket: Ticket) {
+        if !self.has_heard(node, ticket) {
+            let peer = self.peers.entry(node).or_default();
+            peer.is_wanted |= peer.asked.as_ref().is_none_or(|asked| asked.ticket < ticket);
+        }
+    }
+
+    /// An ask takes the place of any that is still open at that peer.
+    pub fn poll_ask(&mut self) -> Option<(NodeId, Ticket, Ask)> {
+        let (&node, peer) =
+            self.peers.iter_mut().find(|(_, peer)| peer.is_wanted && peer.asked.is_none())?;
+        let (ticket, at_retry) = (self.next_ticket, self.retries);
+        self.next_ticket += 1;
+        peer.is_wanted = false;
+        peer.asked = Some(Asked { ticket, at_retry, last_retry: at_retry + ASK_RETRIES });
+        Some((node, ticket, peer.mirror.ask()))
+    }
+
+    /// Returns the bells that should be rung.
+    pub fn handle_answer(
+        &mut self,
+        from: NodeId,
+        ticket: Ticket,
+        update: Update,
+    ) -> Vec<Arc<Notify>> {
+        let Some(peer) = self.peers.get_mut(&from) else { return Vec::new() };
+        let Some(asked) = peer.asked.take_if(|it| it.ticket == ticket) else { return Vec::new() };
+        peer.mirror.update(update);
+        (peer.answered, peer.has_disappointed) = (ticket, asked.is_overdue(self.retries));
+        let mut companies = std::mem::take(&mut self.companies);
+        let bells = companies.extract_if(.., |it| self.has_met(it)).map(|it| it.bell).collect();
+        self.companies = companies;
+        bells
+    }
+
+    fn has_met(&self, Company { need, voters, .. }: &Company) -> bool {
+        let has_heard = |node: &NodeId| self.has_heard(*node, need.ticket);
+        need.leader.iter().all(has_heard)
+            && voters.iter().copied().filter(has_heard).count() >= need.count
+    }
+
+    /// The ask got no answer. Its peer is not asked again before the next retry.
+    pub fn handle_failure(&mut self, at: NodeId) {
+        if let Some(Peer { asked: Some(asked), has_disappointed, .. }) = self.peers.get_mut(&at) {
+            (asked.last_retry, *has_disappointed) = (self.retries + 1, true);
+        }
+    }
+
+    /// Returns the bells of all who wait.
+    pub fn handle_retry(&mut self) -> Vec<Arc<Notify>> {
+        self.retries += 1;
+        for peer in self.peers.values_mut() {
+            peer.has_disappointed |=
+                peer.asked.as_ref().is_some_and(|it| it.is_overdue(self.retries));
+            peer.asked.take_if(|asked| asked.last_retry <= self.retries);
+        }
+        self.companies.drain(..).map(|company| company.bell).collect()
+    }
+}
+
+impl Asked {
+    /// Whether it has been open for all of the time between two retries.
+    fn is_overdue(&self, retries: u64) -> bool {
+        self.at_retry + 1 < retries
+    }
+}

@@ -1,0 +1,113 @@
+//! How stances travel: a peer is told of those that have changed since it last asked.
+//!
+//! So an ask names no groups, and costs the same however many readers wait for its answer.
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{GroupId, HashMap, call};
+
+use super::Stance;
+
+/// Names the stances of one process at one moment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Edition {
+    boot: u64,
+    changes: u64,
+}
+
+/// Asks a node for all its stances, but for those that are still as they were in this edition.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Ask(Option<Edition>);
+call!(Ask => Update);
+
+/// The answer to an [`Ask`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Update {
+    edition: Edition,
+    stances: Vec<(GroupId, Stance)>,
+}
+
+/// The stances of this node's replicas.
+#[derive(Default)]
+pub struct Bulletin(Mutex<Posted>);
+
+#[derive(Default)]
+struct Posted {
+    changes: u64,
+    /// Both by the number of the group: which change was its last, and what that made of it.
+    changed_at: Vec<u64>,
+    stances: Vec<Stance>,
+}
+
+impl Bulletin {
+    pub fn post(&self, group: GroupId, stance: Stance) {
+        let (posted, number) = (&mut *self.0.lock(), group.number() as usize);
+        if number >= posted.stances.len() {
+            posted.changed_at.resize(number + 1, 0);
+            posted.stances.resize(number + 1, Stance::default());
+        }
+        posted.changes += 1;
+        (posted.changed_at[number], posted.stances[number]) = (posted.changes, stance);
+    }
+
+    /// `boot` tells this process from all others of its node.
+    pub fn answer(&self, boot: u64, Ask(known): Ask) -> Update {
+        let known = known.filter(|known| known.boot == boot).map_or(0, |known| known.changes);
+        let posted = self.0.lock();
+        let changed = (0..).zip(&posted.changed_at).filter(|&(_, &at)| at > known);
+        let stances = changed.filter_map(|(number, _)| {
+            Some((GroupId::from_number(number)?, posted.stances[number as usize]))
+        });
+        Update { edition: Edition { boot, changes: posted.changes }, stances: stances.collect() }
+    }
+}
+
+/// The stances of a peer, as they were when it last answered.
+#[derive(Default)]
+pub struct Mirror {
+    edition: Option<Edition>,
+    stances: HashMap<GroupId, Stance>,
+}
+
+impl Mirror {
+    pub fn ask(&self) -> Ask {
+        Ask(self.edition)
+    }
+
+    /// Takes the answer to an ask that was made since the last update.
+    pub fn update(&mut self, Update { edition, stances }: Update) {
+        if self.edition.replace(edition).is_some_and(|last| last.boot != edition.boot) {
+            self.stances.clear();
+        }
+        self.stances.extend(stances);
+    }
+
+    pub fn stance(&self, group: GroupId) -> Stance {
+        self.stances.get(&group).copied().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mirror_is_sent_only_changes_and_keeps_nothing_of_an_earlier_process() {
+        let groups = [GroupId::Coordinator, GroupId::Registry];
+        let at = |index| Stance { last_index: Some(index), ..Stance::default() };
+        let (first, second, mut mirror) = <(Bulletin, Bulletin, Mirror)>::default();
+        let mut sent_and_known = |bulletin: &Bulletin, boot| {
+            let update = bulletin.answer(boot, mirror.ask());
+            let sent = update.stances.len();
+            mirror.update(update);
+            (sent, groups.map(|group| mirror.stance(group).last_index))
+        };
+        groups.into_iter().for_each(|group| first.post(group, at(5)));
+        assert_eq!(sent_and_known(&first, 1), (2, [Some(5), Some(5)]));
+        assert_eq!(sent_and_known(&first, 1), (0, [Some(5), Some(5)]));
+        first.post(groups[0], at(6));
+        assert_eq!(sent_and_known(&first, 1), (1, [Some(6), Some(5)]));
+        second.post(groups[1], at(7));
+        assert_eq!(sent_and_known(&second, 2), (1, [None, Some(7)]));
+    }
+}
