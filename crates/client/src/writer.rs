@@ -17,6 +17,7 @@ const SYMLINK_MODE: u16 = 0o777;
 pub struct Writer {
     client: Client,
     id: FileId,
+    key: WriteKey,
     path: Path,
     mode: u16,
     replace: bool,
@@ -62,6 +63,7 @@ impl Client {
         Ok(Writer {
             client: self.clone(),
             id,
+            key,
             path,
             mode: DEFAULT_MODE,
             replace: false,
@@ -167,7 +169,8 @@ impl Writer {
     }
 
     async fn save(&self, contents: NewContents) -> Result<Timed<FileId>> {
-        let file = NewFile { id: self.id, mode: self.mode, change: self.change, contents };
+        let Writer { id, key, mode, change, .. } = *self;
+        let file = NewFile { id, key: Some(key), mode, change, contents };
         let save = |at| Op::Save { at, file: file.clone(), replace: self.replace };
         let time = self.client.write_file_at(&self.path, No::IsDirectory, save).await?;
         Ok(Timed { time, value: self.id })

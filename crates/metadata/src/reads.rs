@@ -12,7 +12,7 @@ use tidewater_protocol::read::{
     Answer, GetLayout, List, ListRemoved, Lookup, Resolve, StatDir, When,
 };
 use tidewater_protocol::{
-    DirId, Failure, GroupId, Layout, No, RegionId, Resolved, ShardId, Time, Timed, call,
+    DirId, Failure, GroupId, Layout, No, RegionId, Resolved, ShardId, Time, Timed, Veil, call,
 };
 use tidewater_store::{Fault, State};
 use tidewater_tree::shard::{Query, Reading};
@@ -70,11 +70,14 @@ impl Node {
         }
         let mut reading = Reading::new(when);
         let mut poll = |it: &_, state: &dyn State, now| reading.poll(&query, it, state, now);
-        let answer = match self.read_or_fetch(shard, &mut poll).await? {
+        let mut answer = match self.read_or_fetch(shard, &mut poll).await? {
             Some(answer) => answer,
             // Few reads wait here, and the others should not have to carry a timer around.
             None => Box::pin(self.read_until(shard, self.patience(shard), poll)).await?,
         };
+        if let (Some(user), Ok(value)) = (context.role.user(), &mut answer.value) {
+            value.veil(user);
+        }
         match answer {
             // The caller did not ask for that time: this node's mark is out of date.
             Timed { value: Err(No::Pruned), .. } if !matches!(scope.when, When::At(_)) => {

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::write::{HORIZON, Mutate, Outcome};
+use tidewater_protocol::write::{HORIZON, Mutate, Op, Outcome};
 use tidewater_protocol::{Failure, GroupId, Role, ShardId, Timed};
 use tidewater_tree::shard::{Command, Output};
 
-use crate::node::{Node, authorize};
+use crate::node::{Node, authorize, permit};
 
 /// How long a mutation waits for an intent to be settled before the client is told to try again.
 const INTENT_PATIENCE: Duration = Duration::from_secs(1);
@@ -24,9 +24,14 @@ impl Node {
     async fn mutate(
         self: Arc<Self>,
         context: Context,
-        request: Mutate,
+        mut request: Mutate,
     ) -> Result<Outcome, Failure> {
         authorize(&context, &request.user)?;
+        if let Op::Save { file, .. } = &mut request.op {
+            // Under another's id a file would pass for that one, or keep it from being saved.
+            let key = file.key.take();
+            permit(context.role.user().is_none() || key.is_some_and(|key| key.fits(file.id)))?;
+        }
         if let Err(no) = tidewater_tree::validate(&request.op, &self.map.read()) {
             return Ok(Timed { time: request.seen, value: Err(no) });
         }

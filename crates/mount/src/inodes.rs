@@ -8,8 +8,8 @@
 //! A directory's inode also has **one parent inode**. The kernel can give it another only while no move
 //! is under way anywhere on the mount, and otherwise fails the lookup with `ESTALE`.
 //!
-//! Programs do not see that. They are shown a number that comes from the random part of the entry's id,
-//! which is the same on every mount and for good. The inode has that number too, if it is free.
+//! Programs do not see that. They are shown a number that comes from the entry's id, veiled if it is a file's,
+//! and is the same on every mount and for good. The inode has that number too, if it is free.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
@@ -348,7 +348,7 @@ pub fn number_of(id: Id) -> Ino {
     match id {
         Id::Directory(DirId::ROOT) => ROOT,
         Id::Directory(DirId(number)) => FIRST_DIRECTORY + number % FIRST_DIRECTORY,
-        Id::File(file) => (file.random() % FIRST_DIRECTORY).max(ROOT + 1),
+        Id::File(file) => (file.veiled().random() % FIRST_DIRECTORY).max(ROOT + 1),
     }
 }
 

@@ -34,6 +34,10 @@ impl User {
     pub fn is_in(&self, gid: u32) -> bool {
         self.gid == gid || self.groups.contains(&gid)
     }
+
+    fn has_groups_of(&self, other: &User) -> bool {
+        self.is_in(other.gid) && other.groups.iter().all(|&gid| self.is_in(gid))
+    }
 }
 
 /// What a credential lets its holder do.
@@ -62,6 +66,14 @@ impl Role {
         }
     }
 
+    /// The one user that the holder is, unless it is trusted with more.
+    pub fn user(&self) -> Option<&User> {
+        match self {
+            Role::User(user) | Role::ReadOnly(user) => Some(user),
+            _ => None,
+        }
+    }
+
     /// Whether the holder may erase and replace the blocks of `region`, and say what it holds.
     pub fn keeps(&self, region: RegionId) -> bool {
         match *self {
@@ -77,10 +89,10 @@ impl Role {
             _ if user.groups.len() > User::MAX_GROUPS => false,
             Role::Meta(_) | Role::Admin | Role::Host => true,
             Role::Storage(..) => false,
+            // No group may be left out either: its permissions may be less than a stranger's.
             Role::User(own) | Role::ReadOnly(own) => {
-                own.uid == user.uid
-                    && own.is_in(user.gid)
-                    && user.groups.iter().all(|&gid| own.is_in(gid))
+                own == user
+                    || (own.uid == user.uid && own.has_groups_of(user) && user.has_groups_of(own))
             }
         }
     }

@@ -125,9 +125,17 @@ pub struct WriteKey(pub [u64; 2]);
 impl WriteKey {
     /// The random part of the ids that this key can write.
     pub fn id_part(self) -> u64 {
-        let hash = Sha256::digest(self.0.map(u64::to_le_bytes).as_flattened());
-        u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than that"))
+        hash(self.0.map(u64::to_le_bytes).as_flattened())
     }
+
+    /// Whether this is the key of `file`.
+    pub fn fits(self, file: FileId) -> bool {
+        self.id_part() == file.random()
+    }
+}
+
+pub(crate) fn hash(secret: &[u8]) -> u64 {
+    u64::from_le_bytes(*Sha256::digest(secret).first_chunk().expect("a hash is longer than that"))
 }
 
 /// Stores the payload as a block, and answers once that is durable. A repeat is harmless.

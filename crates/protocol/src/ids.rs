@@ -218,7 +218,7 @@ impl FileId {
         Time::ZERO + Duration::from_secs((u128::from_be_bytes(self.0) >> 80) as u64)
     }
 
-    /// The random part, which makes a good inode number.
+    /// The random part, which is a secret of those who may read the file.
     pub fn random(self) -> u64 {
         u128::from_be_bytes(self.0) as u64
     }

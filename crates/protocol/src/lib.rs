@@ -22,6 +22,7 @@ pub mod registry;
 mod time;
 pub mod txn;
 pub mod upkeep;
+mod veil;
 pub mod vitals;
 pub mod volume;
 pub mod write;
@@ -40,6 +41,7 @@ pub use ids::{
 pub use map::{ClusterMap, Node, NodeKind, Region};
 pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};
 pub use time::{Time, Timed};
+pub use veil::Veil;
 
 /// A hash map that iterates in the same order on every run, as the simulator needs.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

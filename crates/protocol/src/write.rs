@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::block::WriteKey;
 use crate::{
     ClientId, DirId, FileId, GroupId, Layout, Name, No, Place, Resolved, ShardCount, Special, Time,
     Timed, User, call,
@@ -116,6 +117,8 @@ impl Op {
 pub struct NewFile {
     /// Its id. A save is quickest into a directory of the id's home shard.
     pub id: FileId,
+    /// The proof that the id is the writer's own. The first node takes it out, so it is never logged.
+    pub key: Option<WriteKey>,
     /// Its permission bits. It belongs to the user, and is modified at the time of the save.
     pub mode: u16,
     /// What its writer did to those attributes before closing it.

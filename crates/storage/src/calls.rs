@@ -72,7 +72,7 @@ impl Storage {
         WriteBlock { disk, epoch, block, sums, key }: WriteBlock,
         existing: Existing,
     ) -> Answer<()> {
-        if existing == Existing::IsReplaced || key.id_part() != block.span.file.random() {
+        if existing == Existing::IsReplaced || !key.fits(block.span.file) {
             self.require_keeper(&context)?;
         }
         let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
@@ -96,7 +96,7 @@ impl Storage {
     }
 
     fn note_leftover(&self, ReportLeftover { disk, block, key }: ReportLeftover) {
-        if key.id_part() == block.span.file.random() && block.is_valid() {
+        if key.fits(block.span.file) && block.is_valid() {
             let mut leftovers = self.leftovers.lock();
             leftovers.handle_done(block);
             leftovers.handle_stored(disk, block);

@@ -19,7 +19,7 @@ use crate::Disks;
 pub use log::{FileLog, Ring};
 
 /// The version of all that a data directory holds.
-const FORMAT: u32 = 8;
+const FORMAT: u32 = 9;
 
 /// What a data directory may hold, each with any extension. The process keeps `revoked` there.
 const OWN_NAMES: [&str; 6] = ["identity", "lock", "log", "store", "revoked", "lost+found"];

@@ -42,7 +42,7 @@ fn a_span_that_cannot_exist_is_not_saved() {
         let spans = vec![Span { volume: VolumeId(0), len: MAX_SPAN_BYTES as u32 + 1, crc: 0 }];
         let contents = NewContents::Stored(Layout { origin: EAST, crc: 0, spans });
         let id = FileId::new(ShardId(0), client.now(), 1);
-        let file = NewFile { id, mode: 0o644, change: Change::default(), contents };
+        let file = NewFile { id, key: None, mode: 0o644, change: Change::default(), contents };
         let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("f").unwrap() };
         let id = RequestId { first_sent: client.now(), client: ClientId(1), sequence: 1 };
         let op = Op::Save { at, file, replace: false };

@@ -26,7 +26,7 @@ impl Outline {
         let (client, now) = (caller.client().clone(), caller.client().now());
         let key = client.new_key();
         let file = FileStat {
-            // Only the random part, which is the inode number, will be in the id that it is saved by.
+            // Only the random part, which gives the inode number, will be in the id that it is saved by.
             id: FileId::new(ShardId(0), Time::ZERO, key.id_part()),
             kind: Kind::File,
             size: 0,

@@ -51,7 +51,9 @@ impl Case<'_> {
             Op::RemoveDir { at } => self.remove_dir(at),
             Op::Move { from, to, replace, .. } => self.move_entry(from, to, *replace),
             Op::ChangeFile { at, only, change } => match self.entry(at) {
-                Some(Entry::File(file)) if only.is_none_or(|id| id == file.id) => {
+                Some(Entry::File(file))
+                    if only.is_none_or(|id| id == file.id || id == file.id.veiled()) =>
+                {
                     let file = self.changed_file(file.clone(), change)?;
                     Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
                 }

@@ -6,7 +6,7 @@ use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::read::{
     Answer, Found, List, ListRemoved, Listed, Lookup, Page, RemovedPage, Scope, StatDir, When,
 };
-use tidewater_protocol::{Access, Call, DirId, Directory, MAX_DEPTH, Name, No, Time, Timed};
+use tidewater_protocol::{Access, Call, DirId, Directory, MAX_DEPTH, Name, No, Time, Timed, Veil};
 use tidewater_store::{Fault, State};
 
 use super::dirs::Live;
@@ -16,7 +16,7 @@ use crate::rules::times_at;
 /// A read of one directory.
 pub trait Query: Call<Reply = Answer<Self::Value>> {
     /// What it finds.
-    type Value;
+    type Value: Veil;
     /// The permissions that it needs on the directory.
     const NEEDS: u16;
     /// Whether it can read a directory that has been removed, by its handle.

@@ -245,7 +245,7 @@ pub fn save(at: Place, id: FileId) -> Op {
     let contents = NewContents::Stored(Layout { origin: RegionId::PRIMARY, crc: 0, spans });
     Op::Save {
         at,
-        file: NewFile { id, mode: 0o644, change: Change::default(), contents },
+        file: NewFile { id, key: None, mode: 0o644, change: Change::default(), contents },
         replace: true,
     }
 }

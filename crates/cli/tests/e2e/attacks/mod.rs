@@ -1,6 +1,7 @@
 //! Holders of lesser credentials who make whatever calls they like. docs/security.md lists the attacks.
 
 mod storage_node;
+mod user;
 
 use tidewater_client::{Client, ClusterFile};
 use tidewater_net::{Env, Peer, Peers};
@@ -12,10 +13,18 @@ use tidewater_protocol::{
     ClientId, Contents, DirId, Entry, File, GroupId, Name, Place, Resolved, Time, User,
 };
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, PATIENCE};
 
 /// The fewest nodes with which two regions store blocks.
 const TWO_REGIONS: &str = "--regions 2 --meta-nodes 1 --storage-nodes 3 --disks 1 --shards 2";
+
+fn issue(cluster: &Cluster, role: &str) -> ClusterFile {
+    cluster.dev.deployment().issue(&role.parse().unwrap(), role, None).unwrap()
+}
+
+fn client_for(cluster: &Cluster, file: &ClusterFile, region: &str) -> Client {
+    cluster.block_on(Client::from_file(file, Some(region), PATIENCE)).unwrap()
+}
 
 /// A connection to the node `name`, with nothing of the client in between.
 fn connect(cluster: &Cluster, file: &ClusterFile, name: &str) -> Peer {

@@ -56,3 +56,13 @@ fn pjdfstest() {
         "#,
     );
 }
+
+/// Whoever has a file's id can read its blocks, and anyone may see its inode number.
+#[test]
+fn an_inode_number_does_not_give_away_a_files_id() {
+    let machine = Machine::new();
+    machine.cluster.put("/f", "hush");
+    let id = machine.cluster.json("stat /f")["id"].as_str().unwrap().to_owned();
+    let end = &id[id.len() - 12..];
+    machine.bash(&format!("number=$(stat -c %i a/f); [[ $(printf %016x $number) != *{end} ]]"));
+}

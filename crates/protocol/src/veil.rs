@@ -1,0 +1,72 @@
+//! What a user is told of a file that they may not read.
+//!
+//! Storage nodes know nothing of owners: to know a file's id is to be allowed to read it. So such a user
+//! gets neither the contents nor the id, but a *veiled* id, from which the real one cannot be worked out.
+
+use crate::block::hash;
+use crate::read::{Found, Listed, Page, RemovedPage};
+use crate::{Access, Contents, Directory, Entry, FileId, Kind, Stored, User};
+
+/// It is the top bit of an id's birth, so no real id has it.
+const VEILED: u128 = 1 << 127;
+
+impl FileId {
+    /// Tells this file from others, and opens nothing. An id that is veiled already stays as it is.
+    pub fn veiled(self) -> FileId {
+        match u128::from_be_bytes(self.0) & VEILED {
+            0 => FileId((VEILED | u128::from(hash(&self.random().to_le_bytes()))).to_be_bytes()),
+            _ => self,
+        }
+    }
+}
+
+/// The value of a read.
+pub trait Veil {
+    /// Takes out what would let `user` read a file against its permissions.
+    fn veil(&mut self, user: &User);
+}
+
+/// An owner could change the permissions, and a file that is run has to be read.
+fn is_closed_to(user: &User, kind: Kind, access: Access) -> bool {
+    kind == Kind::File
+        && !access.is_owned_by(user)
+        && !access.allows(user, Access::READ)
+        && !access.allows(user, Access::SEARCH)
+}
+
+impl Veil for Found {
+    fn veil(&mut self, user: &User) {
+        if let Entry::File(file) = &mut self.entry
+            && is_closed_to(user, file.contents.kind(), file.access)
+        {
+            file.id = file.id.veiled();
+            file.contents = Contents::Stored(Stored { size: file.contents.size(), layout: None });
+        }
+    }
+}
+
+impl Veil for Listed {
+    fn veil(&mut self, user: &User) {
+        if let Listed::File(file) = self
+            && is_closed_to(user, file.kind, file.access)
+        {
+            file.id = file.id.veiled();
+        }
+    }
+}
+
+impl Veil for Page {
+    fn veil(&mut self, user: &User) {
+        self.entries.iter_mut().for_each(|(_, listed)| listed.veil(user));
+    }
+}
+
+impl Veil for RemovedPage {
+    fn veil(&mut self, user: &User) {
+        self.entries.iter_mut().for_each(|(.., listed)| listed.veil(user));
+    }
+}
+
+impl Veil for Directory {
+    fn veil(&mut self, _: &User) {}
+}
