@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tidewater_protocol::Serial;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{oneshot, watch};
+use tokio::time::{Sleep, sleep};
 
 /// All the revocations that a process has heard of. They only ever grow, so news may come in any order.
 #[derive(Default)]
@@ -52,18 +54,26 @@ impl Revocations {
         }
         let (closer, revoked) = oneshot::channel();
         connections.push((serial, closer));
-        Ok(Revocable { stream, revoked: Some(revoked) })
+        Ok(Revocable { stream, revoked: Some(revoked), expiry: None })
     }
 }
 
-/// A stream that fails once the other end's credential is revoked. Looking costs no shared memory.
+/// A stream that fails once the other end's credential is revoked or expires. Looking costs no shared memory.
 pub struct Revocable<S> {
     stream: S,
     revoked: Option<oneshot::Receiver<()>>,
+    expiry: Option<Pin<Box<Sleep>>>,
 }
 
 impl<S: Unpin> Revocable<S> {
+    pub fn expire_after(&mut self, lifetime: Duration) {
+        self.expiry = Some(Box::pin(sleep(lifetime)));
+    }
+
     fn checked(&mut self, context: &mut Context<'_>) -> io::Result<Pin<&mut S>> {
+        if self.expiry.as_mut().is_some_and(|expiry| expiry.poll_unpin(context).is_ready()) {
+            return Err(io::Error::other("its credential has expired"));
+        }
         self.revoked.take_if(|revoked| revoked.poll_unpin(context).is_ready());
         match self.revoked {
             Some(_) => Ok(Pin::new(&mut self.stream)),

@@ -1,5 +1,6 @@
 //! Accepting connections, and the bounds on what a server holds for them.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -13,6 +14,9 @@ use crate::{Env, Listener, Router, Task};
 /// clients cannot starve them.
 const SERVER_CALLS: usize = 4 * MAX_OPEN_CALLS;
 const SERVER_BYTES: usize = 1 << 30;
+
+/// Those with the credentials of one user get one part in this many of what all clients do.
+pub(crate) const USER_PARTS: usize = 2;
 
 /// What a server holds for one connection.
 const CONNECTION_BYTES: usize = 256 << 20;
@@ -45,19 +49,32 @@ pub fn serve(env: &Env, address: &str, router: Router) -> io::Result<Server> {
 /// The nodes or the clients of one server.
 struct Callers {
     budget: Arc<Budget>,
+    by_uid: BTreeMap<u32, Arc<Budget>>,
     crowd: Crowd,
+}
+
+impl Callers {
+    /// The budget that a connection shares with others.
+    fn budget_of(&mut self, uid: Option<u32>) -> Arc<Budget> {
+        let all = self.budget.clone();
+        let Some(uid) = uid else { return all };
+        let new = || Budget::new(SERVER_CALLS / USER_PARTS, SERVER_BYTES / USER_PARTS, Some(all));
+        self.by_uid.entry(uid).or_insert_with(new).clone()
+    }
 }
 
 async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<Router>) {
     let [mut nodes, mut clients] = [usize::MAX, MAX_CLIENT_CONNECTIONS].map(|limit| Callers {
         budget: Budget::new(SERVER_CALLS, SERVER_BYTES, None),
+        by_uid: BTreeMap::new(),
         crowd: Crowd::new(limit),
     });
     loop {
         let connection = listener.accept().await;
         let callers = if connection.role.node().is_some() { &mut nodes } else { &mut clients };
-        let Some(seat) = callers.crowd.admit() else { continue };
-        let budget = Budget::new(MAX_OPEN_CALLS, CONNECTION_BYTES, Some(callers.budget.clone()));
+        let uid = connection.role.user().map(|user| user.uid);
+        let Some(seat) = callers.crowd.admit(uid) else { continue };
+        let budget = Budget::new(MAX_OPEN_CALLS, CONNECTION_BYTES, Some(callers.budget_of(uid)));
         env.spawn(converse(env.clone(), router.clone(), budget, connection, seat));
     }
 }

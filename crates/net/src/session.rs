@@ -27,6 +27,12 @@ use crate::{Connection, Env, Frame, FrameKind, Router};
 const MAX_UNSENT_FRAMES: usize = 4096;
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 
+/// Beyond this much that is unsent, a user's replies count against the budget as payloads do.
+const FREE_UNSENT_BYTES: usize = 64 << 10;
+
+/// But never one this short, which the reply to every write is. To refuse that would deny the write.
+const FREE_REPLY_BYTES: usize = 128;
+
 /// A call this large gets its own task at once, since its handler will take a while.
 const INLINE_BYTES: usize = 64 << 10;
 
@@ -179,6 +185,8 @@ impl Session<'_> {
         let id = ticket.id;
         let reply = result.and_then(|(message, payload)| {
             Frame::check_size(message.len(), payload.len())?;
+            let message =
+                if self.piles_up(&message) { self.charge_until_sent(message)? } else { message };
             let payload = self.charge_until_sent(payload)?;
             Ok(Frame { message, payload, ..Frame::empty(FrameKind::Reply, id) })
         });
@@ -187,6 +195,13 @@ impl Session<'_> {
             message: codec::encode_shared(&failure),
             ..Frame::empty(FrameKind::Failure, id)
         }));
+    }
+
+    /// Calls that have begun are answered however little their caller reads.
+    fn piles_up(&self, reply: &[u8]) -> bool {
+        reply.len() > FREE_REPLY_BYTES
+            && self.role.user().is_some()
+            && self.outbox.holds(usize::MAX, FREE_UNSENT_BYTES.saturating_sub(reply.len()))
     }
 
     fn charge_until_sent(&self, payload: Bytes) -> Result<Bytes, Failure> {

@@ -13,9 +13,8 @@ const MAX_REMEMBERED: usize = 32;
 pub struct Expiries(Mutex<BTreeSet<(Time, String)>>);
 
 impl Expiries {
-    /// Notes a certificate that has been accepted, unless it lasts beyond all reckoning.
-    pub fn note(&self, certificate: &[u8], role: &Role, now: Time) {
-        let Some(expiry) = expiry(certificate) else { return };
+    /// Notes a credential that has been accepted.
+    pub fn note(&self, expiry: Time, role: &Role, now: Time) {
         let mut known = self.0.lock();
         known.retain(|&(expiry, _)| expiry > now);
         known.insert((expiry, role.to_string()));
@@ -29,7 +28,8 @@ impl Expiries {
     }
 }
 
-fn expiry(certificate: &[u8]) -> Option<Time> {
+/// When a certificate expires, unless it lasts beyond all reckoning.
+pub fn expiry(certificate: &[u8]) -> Option<Time> {
     let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
     let seconds = u64::try_from(certificate.validity().not_after.timestamp()).ok()?;
     seconds.checked_mul(1_000_000_000).map(Time)

@@ -30,18 +30,19 @@ const SHORT_BYTES: usize = 16 << 10;
 /// A sender that stops in the middle of a long frame for this long loses the room it had taken.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
 
-/// Carries frames on `stream`. Long frames wait for `room`, if given, before they are read.
+/// Carries frames on `stream`. Long frames wait for room in each of `rooms` before they are read.
 pub fn connection<S>(
     stream: S,
     role: Role,
-    room: Option<Arc<Semaphore>>,
+    rooms: impl IntoIterator<Item = Arc<Semaphore>>,
     spares: Spares,
 ) -> Connection
 where
     S: AsyncRead + AsyncWrite + Send + 'static,
 {
     let (reader, writer) = tokio::io::split(stream);
-    let receiver = Receiver { reader, room, spares, buffer: BytesMut::new(), long: None };
+    let rooms = rooms.into_iter().collect();
+    let receiver = Receiver { reader, rooms, spares, buffer: BytesMut::new(), long: None };
     Connection { role, sender: Box::new(Sender(writer)), receiver: Box::new(receiver) }
 }
 
@@ -113,7 +114,7 @@ impl<W: AsyncWrite + Unpin + Send> FrameSender for Sender<W> {
 
 struct Receiver<R> {
     reader: R,
-    room: Option<Arc<Semaphore>>,
+    rooms: Vec<Arc<Semaphore>>,
     spares: Spares,
     buffer: BytesMut,
     long: Option<LongFrame>,
@@ -123,7 +124,7 @@ struct Receiver<R> {
 struct LongFrame {
     header: Header,
     body: Vec<u8>,
-    room: Option<OwnedSemaphorePermit>,
+    taken: Vec<OwnedSemaphorePermit>,
 }
 
 impl<R: AsyncRead + Unpin + Send> FrameReceiver for Receiver<R> {
@@ -165,7 +166,7 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         while let Some(header) = Header::parse(&self.buffer)? {
             if header.body_bytes() > SHORT_BYTES {
                 self.buffer.advance(HEADER_BYTES);
-                self.long = Some(LongFrame { header, body: Vec::new(), room: None });
+                self.long = Some(LongFrame { header, body: Vec::new(), taken: Vec::new() });
                 break;
             }
             if self.buffer.len() < HEADER_BYTES + header.body_bytes() {
@@ -188,11 +189,12 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
     async fn continue_long(&mut self, mut long: LongFrame) -> io::Result<Vec<Frame>> {
         let report_at = Instant::now() + PING_INTERVAL;
         let size = long.header.body_bytes();
-        if let Some(room) = self.room.clone().filter(|_| long.room.is_none()) {
-            let waited = timeout_at(report_at, room.acquire_many_owned(size as u32)).await;
-            long.room = waited.ok().and_then(Result::ok);
+        while let Some(room) = self.rooms.get(long.taken.len()).cloned()
+            && let Ok(Ok(taken)) = timeout_at(report_at, room.acquire_many_owned(size as u32)).await
+        {
+            long.taken.push(taken);
         }
-        if self.room.is_none() || long.room.is_some() {
+        if long.taken.len() == self.rooms.len() {
             self.read_body(&mut long.body, size, report_at).await?;
         }
         if long.body.len() < size {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
@@ -14,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::authority::{NODE_NAME, holder_of};
-use super::expiries::Expiries;
+use super::expiries::{Expiries, expiry};
 use super::socket::Socket;
 use crate::revocations::Revocable;
 use crate::{ClusterFile, ConfigError, Revocations};
@@ -29,6 +30,9 @@ const WELCOME: u8 = b'~';
 
 /// Sent in its place to a dialer whose credential has been revoked.
 const REVOKED: u8 = b'!';
+
+/// A certificate is good throughout the second in which it expires.
+const EXPIRY_SLACK: Duration = Duration::from_secs(1);
 
 /// How much is encrypted before it is written to the socket.
 const WRITE_BYTES: usize = 256 << 10;
@@ -126,13 +130,17 @@ impl Identity {
         let mut stream = self.acceptor.accept(Socket::new(tcp)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let (role, serial) = self.other_end(stream.get_ref().1)?;
-        if let Some([certificate, ..]) = stream.get_ref().1.peer_certificates() {
-            self.expiries.note(certificate, &role, super::wall_time());
-        }
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let expiry = certificate.and_then(|certificate| expiry(certificate));
         match self.revocations.admit(serial, TlsStream::from(stream)) {
             Ok(mut stream) => {
                 stream.write_u8(WELCOME).await?;
                 stream.flush().await?;
+                if let Some(expiry) = expiry {
+                    let now = super::wall_time();
+                    self.expiries.note(expiry, &role, now);
+                    stream.expire_after(expiry.since(now) + EXPIRY_SLACK);
+                }
                 Ok((stream, role))
             }
             Err(mut stream) => {

@@ -1,18 +1,21 @@
 //! Turns whatever connects to a port into authenticated connections.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tidewater_buffers::Spares;
+use tidewater_protocol::Role;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::{Identity, framing};
+use crate::server::USER_PARTS;
 use crate::{Connection, Listener};
 
 const BACKLOG: u32 = 4096;
@@ -40,6 +43,7 @@ struct Greeter {
     spares: Spares,
     room_for_nodes: Arc<Semaphore>,
     room_for_clients: Arc<Semaphore>,
+    room_by_uid: Mutex<BTreeMap<u32, Arc<Semaphore>>>,
 }
 
 impl TlsListener {
@@ -58,6 +62,7 @@ impl TlsListener {
                 spares,
                 room_for_nodes: room(),
                 room_for_clients: room(),
+                room_by_uid: Mutex::default(),
             }),
             handshakes: JoinSet::new(),
             oldest_first: VecDeque::new(),
@@ -85,11 +90,18 @@ impl Greeter {
     async fn greet(&self, tcp: TcpStream) -> io::Result<Connection> {
         let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.identity.accept(tcp));
         let (stream, role) = Box::pin(handshake).await??;
-        let room = match role.node() {
-            Some(_) => &self.room_for_nodes,
-            None => &self.room_for_clients,
-        };
-        Ok(framing::connection(stream, role, Some(room.clone()), self.spares.clone()))
+        let rooms = self.rooms_for(&role);
+        Ok(framing::connection(stream, role, rooms, self.spares.clone()))
+    }
+
+    /// A user's own room comes first, so that all who queue for it hold up nobody else.
+    fn rooms_for(&self, role: &Role) -> Vec<Arc<Semaphore>> {
+        let new = || Arc::new(Semaphore::new(ARRIVING_BYTES / USER_PARTS));
+        let of_user =
+            role.user().map(|it| self.room_by_uid.lock().entry(it.uid).or_insert_with(new).clone());
+        let of_all =
+            if role.node().is_some() { &self.room_for_nodes } else { &self.room_for_clients };
+        of_user.into_iter().chain([of_all.clone()]).collect()
     }
 }
 

@@ -2,8 +2,10 @@
 
 use std::time::SystemTime;
 
+use rustls::client::WantsClientCert;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ConfigBuilder};
 use tidewater_net::MAX_PAYLOAD_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -42,6 +44,29 @@ async fn an_expired_credential_is_refused() {
     let yesterday = SystemTime::now() - Duration::from_secs(24 * 60 * 60);
     let expired = fixture.authority.issue(&Role::Admin, Some(yesterday), Vec::new()).unwrap();
     assert_untrusted(&fixture.peer_with(&expired), "it has expired").await;
+}
+
+/// Clients never hang up.
+#[tokio::test]
+async fn a_connection_ends_with_its_credential() {
+    let (fixture, hour) = (Fixture::new(), Duration::from_secs(60 * 60));
+    let file = fixture.authority.issue(&Role::Host, Some(SystemTime::now() + hour), Vec::new());
+    let mut stream = raw_with(&fixture, &file.unwrap(), tidewater_net::WIRE_VERSION).await.unwrap();
+    for (id, is_answered) in [(1, true), (2, false)] {
+        tokio::time::pause();
+        tokio::time::advance(hour * 2 / 3).await;
+        tokio::time::resume();
+        drop(stream.write_all(&header(3, Method::Hello, id, 0, 0)).await);
+        assert_eq!(stream.read(&mut [0; 100]).await.is_ok_and(|bytes| bytes > 0), is_answered);
+    }
+}
+
+#[tokio::test]
+async fn one_who_shows_no_certificate_is_refused() {
+    let fixture = Fixture::new();
+    let config = trusting(&fixture.file(&Role::Host)).with_no_client_auth();
+    let error = shake_hands(&fixture, config, tidewater_net::WIRE_VERSION).await.unwrap_err();
+    assert!(error.to_string().contains("CertificateRequired"), "{error}");
 }
 
 #[tokio::test]
@@ -95,15 +120,32 @@ async fn only_nodes_and_operators_may_make_very_long_calls() {
 
 /// Connects with a good credential, to then write whatever it likes.
 async fn raw(fixture: &Fixture, version: &str) -> std::io::Result<TlsStream<TcpStream>> {
-    let file = fixture.file(&Role::Host);
-    let certificate = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+    raw_with(fixture, &fixture.file(&Role::Host), version).await
+}
+
+pub async fn raw_with(
+    fixture: &Fixture,
+    file: &ClusterFile,
+    version: &str,
+) -> std::io::Result<TlsStream<TcpStream>> {
+    let certificate = CertificateDer::from_pem_slice(file.credential.as_bytes()).unwrap();
     let key = PrivateKeyDer::from_pem_slice(file.credential.as_bytes()).unwrap();
+    let config = trusting(file).with_client_auth_cert(vec![certificate], key).unwrap();
+    shake_hands(fixture, config, version).await
+}
+
+fn trusting(file: &ClusterFile) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let mut roots = rustls::RootCertStore::empty();
-    roots.add(certificate(&file.authority)).unwrap();
+    roots.add(CertificateDer::from_pem_slice(file.authority.as_bytes()).unwrap()).unwrap();
     #[allow(deprecated, reason = "ring is the only provider")]
-    let config = rustls::ClientConfig::builder().with_root_certificates(roots);
-    let mut config =
-        config.with_client_auth_cert(vec![certificate(&file.credential)], key).unwrap();
+    ClientConfig::builder().with_root_certificates(roots)
+}
+
+async fn shake_hands(
+    fixture: &Fixture,
+    mut config: ClientConfig,
+    version: &str,
+) -> std::io::Result<TlsStream<TcpStream>> {
     config.alpn_protocols = vec![version.into()];
     let tcp = TcpStream::connect(fixture.server.address()).await?;
     let name = "node.tidewater.invalid".try_into().unwrap();
@@ -112,7 +154,13 @@ async fn raw(fixture: &Fixture, version: &str) -> std::io::Result<TlsStream<TcpS
     Ok(stream)
 }
 
-fn header(kind: u8, method: Method, id: u64, message_bytes: u32, payload_bytes: u32) -> Vec<u8> {
+pub fn header(
+    kind: u8,
+    method: Method,
+    id: u64,
+    message_bytes: u32,
+    payload_bytes: u32,
+) -> Vec<u8> {
     let sizes = [message_bytes.to_le_bytes(), payload_bytes.to_le_bytes()].concat();
     [&[kind, method as u8][..], &id.to_le_bytes(), &sizes].concat()
 }

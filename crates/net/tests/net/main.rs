@@ -4,6 +4,7 @@ mod bad_input;
 mod calls;
 mod faults;
 mod files;
+mod greed;
 mod overload;
 
 use std::sync::Arc;
@@ -55,6 +56,11 @@ test_call! {
     Note(u32) => (), Envelope
 }
 
+test_call! {
+    /// Returns a message of that many bytes, once the gate opens.
+    Long(usize) => Bytes, StatDir
+}
+
 /// What the handlers share with the test.
 #[derive(Default)]
 struct Service {
@@ -84,6 +90,9 @@ impl Service {
         router
             .on(self, Service::wait)
             .on(self, Service::queue)
+            .on(self, async |service: Arc<Self>, context, Long(bytes)| {
+                service.wait(context, Wait(())).await.map(|()| vec![0; bytes].into())
+            })
             .on_with(&(), async |(), context: Context, Echo(text)| {
                 Ok(((text, Role::clone(&context.role)), context.payload))
             })

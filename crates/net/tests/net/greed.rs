@@ -1,0 +1,78 @@
+//! When one user takes all that a server will give.
+
+use tidewater_net::{MAX_PAYLOAD_BYTES, WIRE_VERSION};
+use tidewater_protocol::codec;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::bad_input::{header, raw_with};
+use super::*;
+
+fn user(uid: u32) -> Role {
+    format!("read-only:{uid}:{uid}").parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_user_who_fills_a_server_with_calls_leaves_room_for_others() {
+    const SHARE: usize = 32_768;
+    let fixture = Fixture::new();
+    let peer = fixture.peer(&user(1));
+    let lanes = (0..SHARE).map(|index| peer.lane(index as u8 % 8));
+    let _calls: Vec<_> = lanes.map(|lane| lane.call(&Wait(()))).collect();
+    fixture.until_waits(SHARE).await;
+
+    assert_eq!(echo(&fixture.peer(&user(1))).await, Err(Failure::Busy));
+    assert_eq!(echo(&fixture.peer(&user(2))).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_user_who_sends_blocks_a_byte_at_a_time_holds_up_nobody_elses() {
+    let fixture = Fixture::new();
+    let (file, mut streams) = (fixture.file(&user(1)), Vec::new());
+    for _ in 0..80 {
+        let mut stream = raw_with(&fixture, &file, WIRE_VERSION).await.unwrap();
+        stream.write_all(&header(1, Method::Hello, 1, 0, MAX_PAYLOAD_BYTES as u32)).await.unwrap();
+        stream.flush().await.unwrap();
+        streams.push(stream);
+    }
+    let drip = async {
+        for _ in 0..600 {
+            for stream in &mut streams {
+                stream.write_u8(0).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (other, block) = (fixture.peer(&user(2)), Bytes::from(vec![0; MAX_PAYLOAD_BYTES]));
+    tokio::select! {
+        () = drip => panic!("the other user's block is still waiting"),
+        answer = other.call_with(&Echo(String::new()), block) => drop(answer.unwrap()),
+    }
+}
+
+/// A listing's reply is thousands of times as long as its call.
+#[tokio::test]
+async fn replies_that_a_user_does_not_read_are_not_kept_without_bound() {
+    const CALLS: usize = 400;
+    let (fixture, long) = (Fixture::new(), codec::encode(&Long(1 << 20)));
+    let mut stream = raw_with(&fixture, &fixture.file(&user(1)), WIRE_VERSION).await.unwrap();
+    for id in 1..=CALLS as u64 {
+        let call = [header(1, Method::StatDir, id, long.len() as u32, 0), long.clone()];
+        stream.write_all(&call.concat()).await.unwrap();
+    }
+    stream.flush().await.unwrap();
+    fixture.until_waits(CALLS).await;
+    fixture.service.gate.send_replace(true);
+    eventually(async || fixture.service.ended_waits.load(SeqCst) == CALLS).await;
+    assert_eq!(echo(&fixture.peer(&user(2))).await, Ok(()));
+
+    let (mut answers, mut kept_mib) = (0, 0);
+    while answers < CALLS {
+        let mut head = [0; 18];
+        stream.read_exact(&mut head).await.unwrap();
+        let bytes = u32::from_le_bytes(head[10..14].try_into().unwrap()) as usize;
+        stream.read_exact(&mut vec![0; bytes]).await.unwrap();
+        answers += usize::from(bytes > 0);
+        kept_mib += bytes >> 20;
+    }
+    assert!((1..300).contains(&kept_mib), "{kept_mib}");
+}
