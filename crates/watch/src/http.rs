@@ -1,7 +1,7 @@
 //! A small HTTP server that only answers `GET`, with bounds on what a stranger can make it hold.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,10 +12,11 @@ use hyper::{Method, header};
 pub use hyper::{StatusCode, header::HeaderValue};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-/// Further connections wait to be accepted. They must never take the descriptors that clients need.
+/// Connections must never take the descriptors that clients need. Beyond this many the oldest is
+/// dropped, so that idle strangers do not keep a health check waiting.
 const MAX_CONNECTIONS: usize = 128;
 
 /// The longest head of a request. It holds the longest path with each of its bytes escaped.
@@ -59,12 +60,19 @@ where
     S: Clone + Send + Sync + 'static,
     F: Future<Output = Response> + Send + 'static,
 {
-    let seats = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(seat) = seats.clone().acquire_owned().await {
+    let mut oldest_first = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        oldest_first.retain(|talk| !talk.is_finished());
+        if oldest_first.len() > MAX_CONNECTIONS
+            && let Some(oldest) = oldest_first.pop_front()
+        {
+            oldest.abort();
+            drop(oldest.await);
+        }
         match listener.accept().await {
             Ok((stream, _)) => {
                 let talk = timeout(CONNECTION_PATIENCE, converse(stream, state.clone(), answer));
-                tokio::spawn(async move { drop((talk.await, seat)) });
+                oldest_first.push_back(tokio::spawn(talk));
             }
             Err(_) => sleep(ACCEPT_PAUSE).await,
         }
@@ -91,4 +99,24 @@ where
     if let Err(error) = server.serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!(%error, "an HTTP connection failed");
     }
+}
+
+/// The clock stands still while blocking work runs, so no stranger is dropped for its silence.
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn idle_strangers_keep_nobody_waiting() {
+    use std::io::{Read, Write};
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let asking = tokio::task::spawn_blocking(move || {
+        let connect = || std::net::TcpStream::connect(address).unwrap();
+        let _strangers: Vec<_> = (0..2 * MAX_CONNECTIONS).map(|_| connect()).collect();
+        let (mut stream, mut answer) = (connect(), String::new());
+        stream.set_read_timeout(Some(CONNECTION_PATIENCE)).unwrap();
+        stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).map(|_| answer)
+    });
+    tokio::spawn(serve(listener, (), |(), _| async { say(StatusCode::OK, "ok") }));
+    assert!(asking.await.unwrap().unwrap().ends_with("ok\n"));
 }
