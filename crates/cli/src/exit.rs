@@ -62,7 +62,7 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
 
 /// Prints an error, unless it has no words because all has been said.
 pub fn complain(error: &anyhow::Error) {
-    let message = format!("{error:#}");
+    let message = crate::output::tame(&format!("{error:#}"));
     if !message.is_empty() {
         // If stderr is closed too, there is nobody left to tell.
         drop(writeln!(io::stderr(), "tidewater: {message}"));

@@ -1,6 +1,6 @@
 //! Printing. Unlike `println!`, these return an error if stdout is closed.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
 use std::path::Path;
 
 use anyhow::Result;
@@ -40,12 +40,21 @@ pub fn json(value: &impl Serialize) -> Result<()> {
 
 /// Prints lines, which need not be UTF-8.
 pub fn lines(lines: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<()> {
-    let mut stdout = BufWriter::new(io::stdout().lock());
+    let (mut stdout, is_terminal) =
+        (BufWriter::new(io::stdout().lock()), io::stdout().is_terminal());
     for line in lines {
-        stdout.write_all(line.as_ref())?;
+        match is_terminal {
+            true => stdout.write_all(tame(&String::from_utf8_lossy(line.as_ref())).as_bytes())?,
+            false => stdout.write_all(line.as_ref())?,
+        }
         stdout.write_all(b"\n")?;
     }
     Ok(stdout.flush()?)
+}
+
+/// Text that cannot command a terminal. Names are chosen by other users.
+pub fn tame(text: &str) -> String {
+    text.replace(|letter: char| letter.is_control() && !matches!(letter, '\n' | '\t'), "?")
 }
 
 /// Prints rows below their head, with the columns lined up.

@@ -1,5 +1,6 @@
 //! Holders of lesser credentials who make whatever calls they like. docs/security.md lists the attacks.
 
+mod revoked;
 mod storage_node;
 mod user;
 

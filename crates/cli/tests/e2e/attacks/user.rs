@@ -10,7 +10,7 @@ use tidewater_protocol::write::{Change, NewContents, NewFile, Removed, SetTime};
 use tidewater_protocol::{Failure, FileId, No, Stored};
 
 use super::*;
-use crate::harness::noise;
+use crate::harness::{PROGRAM, noise, run};
 
 const ALICE: &str = "user:1001:100";
 const MALLORY: &str = "user:1002:200:300";
@@ -222,4 +222,17 @@ fn a_time_in_the_far_future_moves_no_clock() {
         });
     }
     assert!(cluster.block_on(cluster.client("west").make_dir("/d", 0)).unwrap().time < future);
+}
+
+#[test]
+fn a_name_cannot_command_the_terminal_of_whoever_lists_it() {
+    const NAME: &str = "\x1b]0;owned\x07";
+    let cluster = Cluster::up("--regions 1 --meta-nodes 1 --storage-nodes 0 --shards 2");
+    cluster.put(&format!("/{NAME}"), "");
+    let mut terminal = std::process::Command::new("python3");
+    terminal.args(["-c", "import pty, sys; pty.spawn(sys.argv[1:])", PROGRAM, "ls", "/"]);
+    terminal.env("TIDEWATER_CLUSTER", cluster.local("tw/cluster.toml"));
+    assert_eq!(String::from_utf8_lossy(&run(terminal, &[]).stdout).trim(), "?]0;owned?");
+    assert_eq!(cluster.ok("ls /").trim_end(), NAME);
+    cluster.fails(&format!("rmdir /{NAME}"), 1, "/?]0;owned?");
 }
