@@ -40,7 +40,7 @@ impl Machine for Register {
         _: &mut Time,
         it: &[u8],
     ) -> Result<(), Fault> {
-        state.write(b"last", Write::Put(Bytes::copy_from_slice(it)));
+        state.write(b"last", Write::Put(it));
         Ok(())
     }
 }

@@ -220,9 +220,9 @@ impl Groups {
             let rows: Vec<_> = state.scan(&[], &[u8::MAX]).flatten().collect();
             match rows.get(number / 2 % rows.len().max(1)).cloned() {
                 Some((key, value)) if number % 2 == 0 => {
-                    state.write(&key, Write::Put(edit.apply(&value)))
+                    state.write(&key, Write::Put(&edit.apply(&value)))
                 }
-                Some((key, value)) => state.write(&edit.apply(&key), Write::Put(value)),
+                Some((key, value)) => state.write(&edit.apply(&key), Write::Put(&value)),
                 None => {}
             }
         }

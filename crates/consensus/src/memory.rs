@@ -100,7 +100,7 @@ impl MemoryDisks {
 }
 
 fn set(store: &mut MemoryState, key: Bytes, value: Option<Bytes>) {
-    store.write(&key, value.map_or(Write::Delete, Write::Put));
+    store.write(&key, value.as_deref().map_or(Write::Delete, Write::Put));
 }
 
 struct Tenant {

@@ -6,6 +6,7 @@
 mod cache;
 mod damage;
 mod disk;
+mod layer;
 mod overlay;
 mod pace;
 mod resident;

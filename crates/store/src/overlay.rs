@@ -1,34 +1,19 @@
 //! One machine's state: its recent writes in memory, above its prefix of the store.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::iter::Peekable;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
-use crate::cache::Key;
+use crate::layer::{Change, Layer};
 use crate::stored::{Stored, Wanted};
 use crate::{Batch, Cache, Fault, Scan, Source, State, Write};
-
-/// What a changed key costs in memory, beyond its own bytes.
-const CHANGE_OVERHEAD_BYTES: usize = 112;
-
-pub type Layer = BTreeMap<Key, Change>;
-
-#[derive(Clone)]
-pub struct Change {
-    pub value: Option<Bytes>,
-    /// Whether the key is absent below, so that deleting it need leave no trace.
-    is_new: bool,
-}
 
 /// A write-back [`State`]. Writing to it never touches the disk.
 pub struct Overlay {
     pub(crate) below: Arc<Stored>,
     dirty: Layer,
-    dirty_bytes: usize,
     /// On its way to the store. Until it is there, it answers for its keys.
     flushing: Arc<Layer>,
 }
@@ -42,8 +27,15 @@ pub struct Changes {
 impl Changes {
     /// Adds them to `batch`, under their prefix.
     pub fn add_to(&self, batch: &mut Batch) {
-        let whole = |key: &Key| self.below.whole_key(key).into();
-        batch.extend(self.layer.iter().map(|(key, change)| (whole(key), change.value.clone())));
+        // They share one buffer, which saves two allocations for each.
+        let mut buffer = BytesMut::with_capacity(self.layer.size_bytes());
+        let mut joined = |parts: &[&[u8]]| {
+            parts.iter().for_each(|part| buffer.extend_from_slice(part));
+            buffer.split().freeze()
+        };
+        for (key, value) in self.layer.all() {
+            batch.push((joined(&[&self.below.prefix, key]), value.map(|value| joined(&[value]))));
+        }
     }
 
     /// Tells the cache that the store has them.
@@ -57,19 +49,18 @@ impl Overlay {
     /// may write to them while this is in use.
     pub fn new(below: Arc<dyn Source>, cache: Arc<Cache>, prefix: Bytes) -> Overlay {
         let below = Arc::new(Stored::new(below, cache, prefix));
-        Overlay { below, dirty: Layer::new(), dirty_bytes: 0, flushing: Arc::default() }
+        Overlay { below, dirty: Layer::default(), flushing: Arc::default() }
     }
 
     /// About how much memory the writes since the last flush began take. Only a flush lowers it.
     pub fn dirty_bytes(&self) -> usize {
-        self.dirty_bytes
+        self.dirty.size_bytes()
     }
 
     /// Hands over the writes so far. Call [`Overlay::end_flush`] after [`Changes::written`].
     pub fn begin_flush(&mut self) -> Changes {
         assert!(self.flushing.is_empty(), "one flush at a time");
         self.flushing = Arc::new(std::mem::take(&mut self.dirty));
-        self.dirty_bytes = 0;
         Changes { below: self.below.clone(), layer: self.flushing.clone() }
     }
 
@@ -81,7 +72,7 @@ impl Overlay {
     /// A copy that later writes do not reach, given the store as it is at this moment.
     pub fn freeze(&self, frozen: Arc<dyn Source>) -> Overlay {
         let (dirty, flushing) = (self.dirty.clone(), self.flushing.clone());
-        Overlay { below: Arc::new(self.below.within(frozen)), dirty, dirty_bytes: 0, flushing }
+        Overlay { below: Arc::new(self.below.within(frozen)), dirty, flushing }
     }
 
     /// Every key from `from` on.
@@ -92,10 +83,9 @@ impl Overlay {
     fn range(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
         let stored = self.below.scan(from, to);
         let mut scan = stored.unwrap_or_else(|fault| Box::new(std::iter::once(Err(fault))));
-        let bounds = (Included(from), to.map_or(Unbounded, |to| Excluded(to.max(from))));
         for layer in [&*self.flushing, &self.dirty] {
-            let changes = layer.range::<[u8], _>(bounds);
-            if changes.clone().next().is_some() {
+            let mut changes = layer.range(from, to).peekable();
+            if changes.peek().is_some() {
                 scan = cover(scan, changes);
             }
         }
@@ -105,7 +95,7 @@ impl Overlay {
     /// The value at `key`, or what must be fetched to know it.
     pub(crate) fn in_memory(&self, key: &[u8]) -> Result<Option<Bytes>, Wanted> {
         match self.dirty.get(key).or_else(|| self.flushing.get(key)) {
-            Some(change) => Ok(change.value.clone()),
+            Some(value) => Ok(value.map(Bytes::copy_from_slice)),
             None => self.below.cached(key),
         }
     }
@@ -121,32 +111,16 @@ impl State for Overlay {
     }
 
     fn write(&mut self, key: &[u8], write: Write) {
-        let (value, is_new) = match write {
-            Write::Put(value) => (Some(value), false),
-            Write::Insert(value) => (Some(value), true),
-            Write::Delete => (None, false),
-        };
-        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len);
-        match self.dirty.entry(Key::from_slice(key)) {
-            Entry::Occupied(old) if value.is_none() && old.get().is_new => drop(old.remove()),
-            Entry::Occupied(mut old) => {
-                self.dirty_bytes += size(&value).saturating_sub(size(&old.get().value));
-                old.get_mut().value = value;
-            }
-            Entry::Vacant(place) => {
-                self.dirty_bytes += CHANGE_OVERHEAD_BYTES + key.len() + size(&value);
-                place.insert(Change { value, is_new });
-            }
-        }
+        self.dirty.write(key, write);
     }
 }
 
 /// Merges two ordered streams. Where both have a key, the change wins.
 fn cover<'a>(
     below: Scan<'a>,
-    changes: impl Iterator<Item = (&'a Key, &'a Change)> + 'a,
+    mut changes: Peekable<impl Iterator<Item = Change<'a>> + 'a>,
 ) -> Scan<'a> {
-    let (mut below, mut changes) = (below.peekable(), changes.peekable());
+    let mut below = below.peekable();
     Box::new(std::iter::from_fn(move || {
         loop {
             let order = match (below.peek(), changes.peek()) {
@@ -159,8 +133,8 @@ fn cover<'a>(
                 Ordering::Equal => drop(below.next()),
                 Ordering::Greater => {}
             }
-            if let (key, Change { value: Some(value), .. }) = changes.next()? {
-                return Some(Ok((Bytes::copy_from_slice(key), value.clone())));
+            if let (key, Some(value)) = changes.next()? {
+                return Some(Ok((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))));
             }
         }
     }))

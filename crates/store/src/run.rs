@@ -8,6 +8,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 
+use crate::layer::Change;
+
 /// A key whose first byte has this bit is in a run, with all the keys that have the same [`Head`].
 pub const IN_RUN: u8 = 0x80;
 
@@ -81,15 +83,13 @@ impl Run {
     }
 
     /// The run after `changes`, which come in key order.
-    pub fn changed<'a>(
-        &self,
-        changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
-    ) -> Packer {
-        let (rows, bytes) = (self.places.len() * 5 / 4, self.bytes.len() * 5 / 4);
+    pub fn changed(&self, changes: &[Change]) -> Packer {
+        let added = changes.iter().filter_map(|&(key, value)| Some(key.len() + value?.len()));
+        let (rows, bytes) = (self.places.len() + added.clone().count(), added.sum::<usize>());
         let (prints, places) = (Vec::with_capacity(rows), Vec::with_capacity(rows));
-        let (mut packer, mut next) =
-            (Packer { prints, places, bytes: Vec::with_capacity(bytes) }, 0);
-        for (key, value) in changes {
+        let bytes = Vec::with_capacity(self.bytes.len() + bytes);
+        let (mut packer, mut next) = (Packer { prints, places, bytes }, 0);
+        for &(key, value) in changes {
             let at = self.seek(key);
             packer.copy(self, next..at);
             let is_replaced = self.places.get(at).is_some_and(|old| self.bytes[old.key()] == *key);
@@ -102,7 +102,7 @@ impl Run {
 }
 
 /// A run that is being put together, in key order.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Packer {
     prints: Vec<u16>,
     places: Vec<Place>,
@@ -131,9 +131,9 @@ impl Packer {
         self.bytes.extend_from_slice(&run.bytes[first.key().start..last.value().end]);
     }
 
-    /// Copies it all, since an allocator may keep the spare room of a vector that shrinks.
+    /// An allocator may keep the spare room of a vector that shrinks, so there should be little.
     pub fn finish(self) -> Run {
-        let (prints, places) = (self.prints[..].into(), self.places[..].into());
-        Run { prints, places, bytes: Bytes::copy_from_slice(&self.bytes) }
+        let Packer { prints, places, bytes } = self;
+        Run { prints: prints.into(), places: places.into(), bytes: bytes.into_boxed_slice().into() }
     }
 }

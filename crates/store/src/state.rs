@@ -27,12 +27,12 @@ pub trait State {
 }
 
 /// A change to one key.
-#[derive(Debug, Clone)]
-pub enum Write {
+#[derive(Debug, Clone, Copy)]
+pub enum Write<'a> {
     /// Sets its value.
-    Put(Bytes),
+    Put(&'a [u8]),
     /// Sets the value of a key that has none. If it is deleted soon, the disk hears of neither.
-    Insert(Bytes),
+    Insert(&'a [u8]),
     /// Removes it, if it is there.
     Delete,
 }
@@ -55,7 +55,7 @@ impl State for MemoryState {
         let is_new = matches!(write, Write::Insert(_));
         let old = match write {
             Write::Put(value) | Write::Insert(value) => {
-                self.0.insert(Bytes::copy_from_slice(key), value)
+                self.0.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))
             }
             Write::Delete => self.0.remove(key),
         };

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 
 use crate::cache::{Cache, Key, Known, Owner, RowKey};
-use crate::overlay::Layer;
+use crate::layer::Layer;
 use crate::run::{Head, Packer, head_of};
 use crate::{Fault, Scan, Source};
 
 pub struct Stored {
     source: Arc<dyn Source>,
-    prefix: Bytes,
+    pub prefix: Bytes,
     cache: Arc<Cache>,
     owner: Owner,
     /// How many flushes the cache has been told of. It is locked while it is being told.
@@ -39,7 +39,7 @@ impl Stored {
     }
 
     /// The key as the store has it.
-    pub fn whole_key(&self, key: &[u8]) -> Vec<u8> {
+    fn whole_key(&self, key: &[u8]) -> Vec<u8> {
         [&self.prefix, key].concat()
     }
 
@@ -99,18 +99,19 @@ impl Stored {
     pub fn note_written(&self, layer: &Layer) {
         let mut flushes = self.flushes.write();
         *flushes += 1;
-        let changes: Vec<_> = layer.iter().map(|(key, change)| (key, &change.value)).collect();
+        let changes: Vec<_> = layer.all().collect();
         for &(key, value) in &changes {
             if self.cache.rows.contains_key(&RowKey(self.owner, key)) {
+                let (key, value) = (Key::from_slice(key), value.map(Bytes::copy_from_slice));
                 // This fails only if the row has just been evicted.
-                let _ = self.cache.rows.replace((self.owner, key.clone()), value.clone(), true);
+                let _ = self.cache.rows.replace((self.owner, key), value, true);
             }
         }
         for changes in changes.chunk_by(|(a, _), (b, _)| head_of(a) == head_of(b)) {
             if let Some(head) = head_of(changes[0].0)
                 && let Some(Known::Whole(run)) = self.cache.runs.peek(&(self.owner, head))
             {
-                let run = run.changed(changes.iter().map(|(key, it)| (&key[..], it.as_deref())));
+                let run = run.changed(changes);
                 let _ = self.cache.runs.replace((self.owner, head), self.cache.finish(run), true);
             }
         }
@@ -133,7 +134,8 @@ impl Stored {
                     break;
                 }
             }
-            Ok(self.cache.finish(run))
+            // A copy has no spare room.
+            Ok(self.cache.finish(run.clone()))
         };
         self.load(read, |known| self.cache.runs.insert((self.owner, head), known))
     }

@@ -62,8 +62,8 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
         match step {
             Step::Put(key, value) => {
                 let is_insert = model.get(&key).unwrap().is_none() && value.len() % 2 == 0;
-                let write = if is_insert { Write::Insert(value) } else { Write::Put(value) };
-                state.write(&key, write.clone());
+                let write = if is_insert { Write::Insert(&value) } else { Write::Put(&value) };
+                state.write(&key, write);
                 model.write(&key, write);
             }
             Step::Delete(key) => {
@@ -151,7 +151,7 @@ fn a_fetch_fills_the_cache_unless_a_flush_overtakes_it() {
         let read = |state: &Overlay| state.if_resident(|it| it.get(key).unwrap_or_default());
 
         let miss = read(&state).unwrap_err();
-        state.write(key, Write::Put("new".into()));
+        state.write(key, Write::Put(b"new"));
         *slow.overtaking.lock() = Some(state.begin_flush());
         miss.fetch().unwrap();
         state.end_flush();

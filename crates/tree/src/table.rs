@@ -30,9 +30,8 @@ pub trait Value: Sized {
 }
 
 impl<V: Serialize + DeserializeOwned> Value for V {
-    /// Leaves the encoder's spare room behind, since the cache may keep these bytes for long.
     fn to_stored(&self) -> Bytes {
-        Bytes::copy_from_slice(&codec::encode(self))
+        codec::encode_shared(self)
     }
 
     fn from_stored(bytes: Bytes) -> Result<V, Fault> {
@@ -40,7 +39,7 @@ impl<V: Serialize + DeserializeOwned> Value for V {
     }
 }
 
-/// Bytes that are stored as they are, and so are never copied.
+/// Bytes that are stored as they are.
 #[derive(Default)]
 pub struct Raw(pub Bytes);
 
@@ -70,12 +69,12 @@ impl<K: Key, V: Value> Table<K, V> {
     }
 
     pub fn put(&self, state: &mut dyn State, key: &K, value: &V) {
-        state.write(&self.encode(key), Write::Put(value.to_stored()));
+        state.write(&self.encode(key), Write::Put(&value.to_stored()));
     }
 
     /// Puts a row whose key has none. If it is deleted soon, the disk hears of neither.
     pub fn insert(&self, state: &mut dyn State, key: &K, value: &V) {
-        state.write(&self.encode(key), Write::Insert(value.to_stored()));
+        state.write(&self.encode(key), Write::Insert(&value.to_stored()));
     }
 
     pub fn delete(&self, state: &mut dyn State, key: &K) {

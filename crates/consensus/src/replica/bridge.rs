@@ -57,7 +57,7 @@ impl<M: Machine> Replica<M> {
 
     /// Adds an entry to a leader's log, and returns its index. The end of the turn sends it.
     pub(super) fn append(&mut self, payload: &Payload) -> u64 {
-        let entry = Entry { index: 0, term: 0, data: codec::encode(payload).into() };
+        let entry = Entry { index: 0, term: 0, data: codec::encode_shared(payload) };
         let appended = self.raft.append_entry(&mut [to_raft(entry)]);
         assert!(appended && self.is_leader(), "a leader's log takes any entry");
         self.collect_entries();

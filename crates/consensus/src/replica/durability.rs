@@ -123,7 +123,7 @@ impl<M: Machine> Replica<M> {
         (durability.is_record_stale, self.is_due_a_write) = (false, false);
         durability.writing = Some(Writing { last, is_whole, held: take(&mut durability.held) });
         let (clear, entries) = self.raft.mut_store().take_unwritten();
-        let (first_index, record) = (self.tail().cut().index + 1, codec::encode(&record).into());
+        let (first_index, record) = (self.tail().cut().index + 1, codec::encode_shared(&record));
         GroupWrite { group: self.group, clear, entries, first_index, record }
     }
 

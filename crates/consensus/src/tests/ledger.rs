@@ -84,7 +84,7 @@ impl Machine for Ledger {
             applied.push(line.clone());
         }
         assert_eq!(applied[self.count], line, "{} forked at line {}", self.group, self.count);
-        state.write(&self.count.to_be_bytes(), Write::Put(line.0));
+        state.write(&self.count.to_be_bytes(), Write::Put(&line.0));
         if self.is_doomed {
             return Err(Fault("the store cannot be read".into()));
         }
