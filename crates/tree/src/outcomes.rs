@@ -4,10 +4,11 @@
 //! never run. Both go by log time, which never falls, so no request finds a gap between the two.
 //!
 //! Outcomes are kept in pages, like the leaves of a B-tree, so that the store sees one row for many.
-//! Requests sort by when they were first sent. Nearly all belong to one of the last pages, which
-//! are in memory, and the first pages expire whole.
+//! Requests sort by when they were first sent. Nearly all belong to the last page, which is in
+//! memory, and the first pages expire whole.
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 
 use bytes::Bytes;
 use tidewater_protocol::planted::{self, Bug};
@@ -16,10 +17,10 @@ use tidewater_protocol::{ClientId, Failure, Time, codec};
 use tidewater_store::{Fault, State};
 
 use crate::key::Key;
-use crate::table::{Cell, Raw, Table, decode, due_keys};
+use crate::table::{Cell, Table, Value, decode, due_keys};
 
 /// A page is stored under its *bound*, and holds the requests up to that from the bound before.
-const PAGES: Table<RequestId, Raw> = Table::new(b'o');
+const PAGES: Table<RequestId, Page> = Table::new(b'o');
 const LAST_BOUND: RequestId =
     RequestId { first_sent: Time::MAX, client: ClientId(u64::MAX), sequence: u64::MAX };
 
@@ -33,7 +34,11 @@ const SPLIT_SLOTS: usize = 24;
 /// The page of a request that is older than this many pages takes a scan to find.
 const MAX_KNOWN_BOUNDS: usize = 512;
 
-/// A page is slots in no order. Each has a request's id as a key, the length of its outcome, and that.
+/// Slots in no order.
+#[derive(Debug, Default)]
+struct Page(Vec<Slot>);
+
+/// A request's id as a key, the length of its outcome, and that.
 type Slot = [u8; SLOT_BYTES];
 const ID_BYTES: usize = 24;
 const SLOT_BYTES: usize = 44;
@@ -43,15 +48,15 @@ const SLOT_BYTES: usize = 44;
 pub struct Outcomes {
     /// The highest bounds, without a gap. It only saves time, so replicas need not agree on it.
     bounds: BTreeSet<RequestId>,
-}
-
-impl Default for Outcomes {
-    fn default() -> Outcomes {
-        Outcomes { bounds: [LAST_BOUND].into() }
-    }
+    /// A copy of the page at [`LAST_BOUND`].
+    last: Page,
 }
 
 impl Outcomes {
+    pub fn load(state: &dyn State) -> Result<Outcomes, Fault> {
+        Ok(Outcomes { bounds: [LAST_BOUND].into(), last: page_at(state, &LAST_BOUND)? })
+    }
+
     /// The reply to a request that must not be run, because it has been or may have been.
     pub fn recall(
         &self,
@@ -59,10 +64,13 @@ impl Outcomes {
         id: &RequestId,
         now: Time,
     ) -> Result<Option<Result<Outcome, Failure>>, Fault> {
-        let ((_, page), key) = (self.page_of(state, id)?, id.to_bytes());
-        Ok(match slots(&page).iter().find(|slot| slot[..ID_BYTES] == key) {
+        let slot = match self.bound_of(state, id)? {
+            LAST_BOUND => self.last.find(id),
+            bound => page_at(state, &bound)?.find(id),
+        };
+        Ok(match slot {
             Some(_) if planted::is(Bug::ForgetOutcomes) => None,
-            Some(slot) => Some(Ok(outcome_in(slot)?)),
+            Some(slot) => Some(Ok(outcome_in(&slot)?)),
             None => is_past_horizon(id, now).then_some(Err(Failure::Expired)),
         })
     }
@@ -79,12 +87,16 @@ impl Outcomes {
         if is_past_horizon(id, now) {
             return Ok(());
         }
-        let (bound, page) = self.page_of(state, id)?;
-        let mut slots = [slots(&page), &[slot_of(id, outcome)]].concat();
-        if slots.len() >= FULL_SLOTS {
-            slots.sort_unstable();
-            let new_bound = id_in(&slots[SPLIT_SLOTS - 1]);
-            PAGES.put(state, &new_bound, &page_from(slots.drain(..SPLIT_SLOTS).collect()));
+        let bound = self.bound_of(state, id)?;
+        let page = match bound {
+            LAST_BOUND => &mut self.last,
+            _ => &mut page_at(state, &bound)?,
+        };
+        page.0.push(slot_of(id, outcome));
+        if page.0.len() >= FULL_SLOTS {
+            page.0.sort_unstable();
+            let new_bound = id_in(&page.0[SPLIT_SLOTS - 1]);
+            PAGES.put(state, &new_bound, &Page(page.0.drain(..SPLIT_SLOTS).collect()));
             if self.bounds.contains(&bound) {
                 self.bounds.insert(new_bound);
             }
@@ -92,13 +104,13 @@ impl Outcomes {
                 self.bounds.pop_first();
             }
         }
-        PAGES.put(state, &bound, &page_from(slots));
+        PAGES.put(state, &bound, page);
         Ok(())
     }
 
     /// Whether [`Outcomes::prune`] would drop anything.
     pub fn any_expired(&self, state: &dyn State, now: Time) -> Result<bool, Fault> {
-        Ok(expired(state, now)?.next().transpose()?.is_some() || is_last_expired(state, now)?)
+        Ok(expired(state, now)?.next().transpose()?.is_some() || self.is_last_expired(now))
     }
 
     /// Drops a batch of the pages whose requests are all past the horizon.
@@ -109,28 +121,45 @@ impl Outcomes {
             PRUNED.put(state, &(), &bound.first_sent);
             self.bounds.remove(&bound);
         }
-        if is_last_expired(state, now)? {
+        if self.is_last_expired(now) {
+            self.last.0.clear();
             PAGES.delete(state, &LAST_BOUND);
         }
         Ok(())
     }
 
-    /// The page that `id` belongs to, and its bound.
-    fn page_of(&self, state: &dyn State, id: &RequestId) -> Result<(RequestId, Raw), Fault> {
+    fn is_last_expired(&self, now: Time) -> bool {
+        self.last.0.iter().max().is_some_and(|newest| is_past_horizon(&id_in(newest), now))
+    }
+
+    /// The bound of the page that `id` belongs to.
+    fn bound_of(&self, state: &dyn State, id: &RequestId) -> Result<RequestId, Fault> {
         if self.bounds.first() < Some(id) {
-            let bound = *self.bounds.range(id..).next().expect("nothing is above the last bound");
-            return Ok((bound, PAGES.get(state, &bound)?.unwrap_or_default()));
+            return Ok(*self.bounds.range(id..).next().expect("nothing is above the last bound"));
         }
-        Ok(PAGES.scan(state, &(), id).next().transpose()?.unwrap_or((LAST_BOUND, Raw::default())))
+        Ok(PAGES.scan(state, &(), id).next().transpose()?.map_or(LAST_BOUND, |(bound, _)| bound))
     }
 }
 
-fn slots(page: &Raw) -> &[Slot] {
-    page.0.as_chunks().0
+impl Page {
+    fn find(&self, id: &RequestId) -> Option<Slot> {
+        let key: [u8; ID_BYTES] = id.to_bytes()[..].try_into().expect("an id is three numbers");
+        self.0.iter().find(|slot| slot.first_chunk() == Some(&key)).copied()
+    }
 }
 
-fn page_from(slots: Vec<Slot>) -> Raw {
-    Raw(slots.into_flattened().into())
+impl Value for Page {
+    fn to_stored(&self) -> impl Deref<Target = [u8]> {
+        self.0.as_flattened()
+    }
+
+    fn from_stored(bytes: Bytes) -> Result<Page, Fault> {
+        Ok(Page(bytes.as_chunks().0.to_vec()))
+    }
+}
+
+fn page_at(state: &dyn State, bound: &RequestId) -> Result<Page, Fault> {
+    Ok(PAGES.get(state, bound)?.unwrap_or_default())
 }
 
 fn slot_of(id: &RequestId, outcome: &Outcome) -> Slot {
@@ -158,12 +187,6 @@ fn expired(
     Ok(due_keys(rows, move |bound| is_past_horizon(bound, now)))
 }
 
-fn is_last_expired(state: &dyn State, now: Time) -> Result<bool, Fault> {
-    let newest =
-        PAGES.get(state, &LAST_BOUND)?.and_then(|page| slots(&page).iter().max().map(id_in));
-    Ok(newest.is_some_and(|id| is_past_horizon(&id, now)))
-}
-
 fn is_past_horizon(id: &RequestId, now: Time) -> bool {
     id.first_sent + HORIZON < now
 }
@@ -188,7 +211,8 @@ mod tests {
         fn every_request_is_recalled_or_expired_in_whatever_order_they_come(
             ages_s in vec(prop_oneof![0..3u64, 0..700u64], 0..1500),
         ) {
-            let (mut state, mut outcomes) = (MemoryState::default(), Outcomes::default());
+            let mut state = MemoryState::default();
+            let mut outcomes = Outcomes::load(&state).unwrap();
             let (mut restarted, mut model) = (MemoryState::default(), BTreeMap::new());
             let mut now = Time::ZERO + HORIZON * 2;
             for (sequence, age_s) in (0..).zip(ages_s) {
@@ -199,7 +223,8 @@ mod tests {
                 assert_eq!(outcomes.recall(&state, &id, now).unwrap(), expired);
                 let value = if age_s == 0 { Err(No::Exists) } else { Ok(Some(DirId(!age_s))) };
                 let outcome = Timed { time: now, value };
-                for (it, state) in [(&mut outcomes, &mut state), (&mut <_>::default(), &mut restarted)] {
+                let mut loaded = Outcomes::load(&restarted).unwrap();
+                for (it, state) in [(&mut outcomes, &mut state), (&mut loaded, &mut restarted)] {
                     it.remember(state, &id, &outcome, now).unwrap();
                     it.prune(state, now).unwrap();
                 }

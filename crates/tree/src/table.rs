@@ -3,6 +3,7 @@
 //! A row is stored under its table's tag, followed by its [`Key`].
 
 use std::marker::PhantomData;
+use std::ops::Deref;
 
 use bytes::{Buf, Bytes};
 use serde::Serialize;
@@ -25,31 +26,17 @@ pub type Cell<V> = Table<(), V>;
 
 /// What a row can hold.
 pub trait Value: Sized {
-    fn to_stored(&self) -> Bytes;
+    fn to_stored(&self) -> impl Deref<Target = [u8]>;
     fn from_stored(bytes: Bytes) -> Result<Self, Fault>;
 }
 
 impl<V: Serialize + DeserializeOwned> Value for V {
-    fn to_stored(&self) -> Bytes {
+    fn to_stored(&self) -> impl Deref<Target = [u8]> {
         codec::encode_shared(self)
     }
 
     fn from_stored(bytes: Bytes) -> Result<V, Fault> {
         decode(&bytes)
-    }
-}
-
-/// Bytes that are stored as they are.
-#[derive(Default)]
-pub struct Raw(pub Bytes);
-
-impl Value for Raw {
-    fn to_stored(&self) -> Bytes {
-        self.0.clone()
-    }
-
-    fn from_stored(bytes: Bytes) -> Result<Raw, Fault> {
-        Ok(Raw(bytes))
     }
 }
 

@@ -119,7 +119,7 @@ impl Coordinator {
             shards,
             reign: REIGN.get(state, &())?.unwrap_or(Reign(0)),
             unsettled: UNSETTLED.all(state).try_fold(0, |count, row| row.map(|_| count + 1))?,
-            outcomes: Outcomes::default(),
+            outcomes: Outcomes::load(state)?,
         })
     }
 

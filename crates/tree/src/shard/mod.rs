@@ -74,7 +74,7 @@ impl Shard {
             intents: Intents::load(state)?,
             breaks: Breaks::load(state)?,
             files: Files::load(id, map.regions.len(), state)?,
-            outcomes: Outcomes::default(),
+            outcomes: Outcomes::load(state)?,
             history_begins: history::begins(state)?,
         })
     }
