@@ -103,11 +103,10 @@ async fn serve_metadata(
     use tidewater_metadata::{Config, StartError};
 
     let (node, cache) = (config.id()?, cache_of(config).as_u64());
-    // A quarter is for the store's blocks, half for what the machines have read from them, and the
-    // rest for paths.
-    let blocks_bytes = cache / 4;
-    let limits = Limits { cache_bytes: cache / 2, ..Limits::default() };
-    let disks = match tidewater_consensus::open(data_dir, config.cluster.id, node, blocks_bytes) {
+    // A ninth is for the store, six for what the machines have read from it, and the rest for paths.
+    let store_bytes = cache / 9;
+    let limits = Limits { cache_bytes: cache / 9 * 6, ..Limits::default() };
+    let disks = match tidewater_consensus::open(data_dir, config.cluster.id, node, store_bytes) {
         Ok(disks) => disks,
         Err(error @ OpenError::Fault(_)) => Err(error)?,
         Err(error @ OpenError::Io { .. }) => {

@@ -13,10 +13,10 @@ const OVERHEAD: ByteSize = ByteSize::mib(256);
 
 const MIN_CACHE: ByteSize = ByteSize::mib(16);
 
-/// The `cache` of a node that has `memory` to itself. Most is left for the kernel's cache, where a
-/// compressed file takes a fifth of the room that it takes in ours.
+/// The `cache` of a node that has `memory` to itself. A page of the kernel's cache holds ninety
+/// files, but is there for one of them. So that needs only room for the directories.
 pub fn cache_within(memory: ByteSize) -> ByteSize {
-    ByteSize(memory.as_u64().saturating_sub(OVERHEAD.as_u64()) / 4).max(MIN_CACHE)
+    ByteSize(memory.as_u64().saturating_sub(OVERHEAD.as_u64()) / 2).max(MIN_CACHE)
 }
 
 /// The memory of this machine, or the lowest limit of a cgroup that this process is in.

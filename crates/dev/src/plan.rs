@@ -214,8 +214,8 @@ impl Shape {
             true => cores.div_ceil(3 * self.meta_nodes).max(MIN_META_THREADS),
             false => cores.div_ceil(self.storage_nodes),
         });
-        // Left to itself, each would take the machine's memory for its own.
-        let share = ByteSize(memory().as_u64() / (self.regions * self.meta_nodes) as u64);
+        // Left to itself, each would take the machine's memory for its own. They share half of it.
+        let share = ByteSize(memory().as_u64() / (2 * self.regions * self.meta_nodes) as u64);
         config.cache = config.disks.is_empty().then(|| cache_within(share));
     }
 }

@@ -77,7 +77,7 @@ impl Node {
             shards: map.shards,
             host: Host::start(env, map::host_config(config), disks, &peers, load).await?,
             leaders: Leaders::default(),
-            paths: KnownPaths::new(config.limits.cache_bytes / 2),
+            paths: KnownPaths::new(config.limits.cache_bytes / 3),
             regions: Regions::new(map.regions.len()),
             seals: Seals::default(),
             tide: watch::Sender::new(tide),

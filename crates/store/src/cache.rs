@@ -7,12 +7,12 @@ use std::hash::Hash;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use bytes::Bytes;
 use foldhash::fast::FixedState;
 use quick_cache::sync::DefaultLifecycle;
-use quick_cache::{Equivalent, OptionsBuilder, Weighter};
+use quick_cache::{OptionsBuilder, Weighter};
 use smallvec::SmallVec;
 
+use crate::row::Row;
 use crate::run::{Head, Packer, Run};
 
 /// A run that is larger is read row by row. Each flush that changes a cached run copies all of it.
@@ -20,11 +20,12 @@ const MAX_RUN_BYTES: usize = 192 << 10;
 
 /// What an item costs beyond its own bytes: its slot, half a slot to remember one that was evicted,
 /// their places in the hash table, and the count of references to its bytes.
-const ITEM_OVERHEAD_BYTES: usize = 208;
+const ROW_OVERHEAD_BYTES: usize = 96;
+const RUN_OVERHEAD_BYTES: usize = 208;
 
 /// Guesses, by which the cache sizes its memory of what it has evicted.
 const TYPICAL_RUN_BYTES: u64 = 4096;
-const TYPICAL_ROW_BYTES: u64 = 320;
+const TYPICAL_ROW_BYTES: u64 = 176;
 
 /// Each part has its own lock.
 const PARTS: usize = 64;
@@ -34,7 +35,7 @@ pub type Key = SmallVec<[u8; 32]>;
 
 /// Whose keys these are. A state that a snapshot replaces gets a new one.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Owner(u64);
+pub struct Owner(pub u64);
 
 /// What is known of a run.
 #[derive(Clone)]
@@ -47,7 +48,7 @@ pub enum Known {
 pub struct Cache {
     pub(crate) runs: Items<(Owner, Head), Known>,
     /// It also remembers which keys are absent.
-    pub(crate) rows: Items<(Owner, Key), Option<Bytes>>,
+    pub(crate) rows: Items<u64, Row>,
     owners: AtomicU64,
     /// It stays set, since adding up the weights takes every lock.
     has_filled: AtomicBool,
@@ -59,7 +60,7 @@ impl Cache {
     /// An empty cache that grows to `bytes`.
     pub fn new(bytes: u64) -> Cache {
         let (runs, rows) =
-            (items(bytes / 2, TYPICAL_RUN_BYTES), items(bytes / 2, TYPICAL_ROW_BYTES));
+            (items(bytes / 3, TYPICAL_RUN_BYTES), items(bytes / 3 * 2, TYPICAL_ROW_BYTES));
         Cache { runs, rows, owners: AtomicU64::new(0), has_filled: AtomicBool::new(false) }
     }
 
@@ -95,28 +96,18 @@ where
     Items::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default())
 }
 
-/// Looks a row up without making a key of its own.
-#[derive(Hash)]
-pub struct RowKey<'a>(pub Owner, pub &'a [u8]);
-
-impl Equivalent<(Owner, Key)> for RowKey<'_> {
-    fn equivalent(&self, (owner, key): &(Owner, Key)) -> bool {
-        self.0 == *owner && self.1 == &key[..]
-    }
-}
-
 #[derive(Clone)]
 pub struct BySize;
 
-impl Weighter<(Owner, Key), Option<Bytes>> for BySize {
-    fn weight(&self, (_, key): &(Owner, Key), value: &Option<Bytes>) -> u64 {
-        (ITEM_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)) as u64
+impl Weighter<u64, Row> for BySize {
+    fn weight(&self, _: &u64, row: &Row) -> u64 {
+        (ROW_OVERHEAD_BYTES + row.size_bytes()) as u64
     }
 }
 
 impl Weighter<(Owner, Head), Known> for BySize {
     fn weight(&self, _: &(Owner, Head), known: &Known) -> u64 {
         let own_bytes = if let Known::Whole(run) = known { run.size_bytes() } else { 0 };
-        (ITEM_OVERHEAD_BYTES + own_bytes) as u64
+        (RUN_OVERHEAD_BYTES + own_bytes) as u64
     }
 }

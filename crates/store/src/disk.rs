@@ -5,12 +5,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fjall::config::{CompressionPolicy, PartitioningPolicy};
+use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::pace::Pace;
+use crate::read_ahead::ReadAhead;
 use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward};
 
 /// Small enough that replaying the journal at start takes about a second.
@@ -25,6 +26,7 @@ pub struct DiskStore {
     tree: Tree,
     database: Database,
     pace: Pace,
+    read_ahead: ReadAhead,
     /// The number of the last write.
     ///
     /// fjall silently cuts a damaged journal short even when newer journals follow it, and has no
@@ -40,13 +42,15 @@ struct Tree {
 }
 
 impl DiskStore {
-    /// Opens the ward's directory, empty if it was damaged. Its cache of blocks grows to `cache_bytes`.
-    pub fn open(ward: Ward, cache_bytes: u64) -> Result<DiskStore, Fault> {
-        let (database, keys, serial) = ward.open(|directory| recover(directory, cache_bytes))?;
+    /// Opens the ward's directory, empty if it was damaged. Its recent writes and its cache of blocks
+    /// take about `memory_bytes`.
+    pub fn open(ward: Ward, memory_bytes: u64) -> Result<DiskStore, Fault> {
+        let (database, keys, serial) = ward.open(|directory| recover(directory, memory_bytes))?;
         Ok(DiskStore {
             tree: Tree { keys, ward },
             database,
             pace: Pace::default(),
+            read_ahead: ReadAhead::default(),
             serial: serial.into(),
         })
     }
@@ -70,13 +74,14 @@ impl DiskStore {
     }
 }
 
-fn recover(directory: &Path, cache_bytes: u64) -> Result<(Database, Keyspace, u64), Trouble> {
+fn recover(directory: &Path, memory_bytes: u64) -> Result<(Database, Keyspace, u64), Trouble> {
     check_manifests(directory)?;
-    let builder = Database::builder(directory).cache_size(cache_bytes);
+    // Few blocks are read again soon, since what was wanted of them is cached above the store.
+    let builder = Database::builder(directory).cache_size(memory_bytes / 4);
     let database = builder.max_journaling_size(JOURNAL_BYTES).open().map_err(trouble)?;
-    let memtable_bytes = MEMTABLE_BYTES.min(cache_bytes);
-    // A table's filter or index in one piece can be too large for a shard of fjall's cache. It is
-    // then read and checksummed anew for every key.
+    let memtable_bytes = MEMTABLE_BYTES.min(memory_bytes);
+    // Every table's index and filter stay in memory, so that a get reads one block. They are about a
+    // fortieth of the store. In fjall's cache, the blocks that are read once would push them out.
     let options = || {
         KeyspaceCreateOptions::default()
             .max_memtable_size(memtable_bytes)
@@ -84,10 +89,12 @@ fn recover(directory: &Path, cache_bytes: u64) -> Result<(Database, Keyspace, u6
                 CompressionType::None,
                 CompressionType::Lz4,
             ]))
-            // The last level's filters would take the memory that its index needs.
+            // The last level's filters would double that.
             .expect_point_read_hits(true)
-            .filter_block_partitioning_policy(PartitioningPolicy::all(true))
-            .index_block_partitioning_policy(PartitioningPolicy::all(true))
+            .filter_block_partitioning_policy(PartitioningPolicy::all(false))
+            .index_block_partitioning_policy(PartitioningPolicy::all(false))
+            .filter_block_pinning_policy(PinningPolicy::all(true))
+            .index_block_pinning_policy(PinningPolicy::all(true))
     };
     let keys = database.keyspace("state", options).map_err(trouble)?;
     if keys.is_empty().map_err(trouble)? {
@@ -160,6 +167,7 @@ impl Tree {
 
 impl Source for DiskStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.read_ahead.keep_off(&self.tree.keys);
         self.tree.value(self.pace.time(|| self.tree.keys.get(key)))
     }
 

@@ -1,9 +1,10 @@
 //! Reading without waiting for a slow disk.
 //!
 //! A reader that waits holds up its thread, and by its lock the writer and all readers after that.
-//! So it gives up at the first miss, has that fetched elsewhere, and begins again.
+//! So it gives up at the first miss, has that fetched elsewhere, and begins again. If it knows what
+//! else it will need, it asks for that before it gives up.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,13 +15,13 @@ use crate::{Fault, Overlay, Scan, State};
 /// What a read needed and the cache did not have.
 pub struct Miss {
     stored: Arc<Stored>,
-    wanted: Wanted,
+    wanted: Vec<Wanted>,
 }
 
 impl Miss {
     /// Brings it into the cache. This blocks, and needs no lock on the overlay.
     pub fn fetch(self) -> Result<(), Fault> {
-        self.stored.fetch(&self.wanted)
+        self.wanted.iter().try_for_each(|wanted| self.stored.fetch(wanted))
     }
 }
 
@@ -31,22 +32,26 @@ impl Overlay {
         if !self.below.is_slow() {
             return Ok(read(self));
         }
-        let resident = Resident { overlay: self, wanted: Cell::new(None) };
+        let resident = Resident { overlay: self, wanted: RefCell::default() };
         let result = read(&resident);
-        let miss = |wanted| Err(Miss { stored: self.below.clone(), wanted });
-        resident.wanted.take().map_or(Ok(result), miss)
+        let wanted = resident.wanted.into_inner();
+        if wanted.is_empty() {
+            Ok(result)
+        } else {
+            Err(Miss { stored: self.below.clone(), wanted })
+        }
     }
 }
 
 struct Resident<'a> {
     overlay: &'a Overlay,
-    wanted: Cell<Option<Wanted>>,
+    wanted: RefCell<Vec<Wanted>>,
 }
 
 impl Resident<'_> {
     /// The fault only ends the read. Nobody sees it.
     fn give_up(&self, wanted: Wanted) -> Fault {
-        self.wanted.set(Some(wanted));
+        self.wanted.borrow_mut().push(wanted);
         Fault(String::new())
     }
 }

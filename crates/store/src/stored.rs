@@ -8,8 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::RwLock;
 
-use crate::cache::{Cache, Key, Known, Owner, RowKey};
+use crate::cache::{Cache, Key, Known, Owner};
 use crate::layer::Layer;
+use crate::row::{Row, place_of};
 use crate::run::{Head, Packer, head_of};
 use crate::{Fault, Scan, Source};
 
@@ -53,7 +54,8 @@ impl Stored {
         if let Some((_, Some(Known::Whole(run)))) = run {
             return Ok(run.get(key));
         }
-        self.cache.rows.get(&RowKey(self.owner, key)).ok_or_else(|| match run {
+        let row = self.cache.rows.get(&place_of(self.owner, key));
+        row.and_then(|row| row.value_of(self.owner, key)).ok_or_else(|| match run {
             Some((head, None)) if self.cache.has_spare_room() => Wanted::Run(head),
             _ => Wanted::Row(Key::from_slice(key)),
         })
@@ -101,10 +103,10 @@ impl Stored {
         *flushes += 1;
         let changes: Vec<_> = layer.all().collect();
         for &(key, value) in &changes {
-            if self.cache.rows.contains_key(&RowKey(self.owner, key)) {
-                let (key, value) = (Key::from_slice(key), value.map(Bytes::copy_from_slice));
+            let place = place_of(self.owner, key);
+            if self.cache.rows.contains_key(&place) {
                 // This fails only if the row has just been evicted.
-                let _ = self.cache.rows.replace((self.owner, key), value, true);
+                let _ = self.cache.rows.replace(place, Row::new(self.owner, key, value), true);
             }
         }
         for changes in changes.chunk_by(|(a, _), (b, _)| head_of(a) == head_of(b)) {
@@ -118,10 +120,11 @@ impl Stored {
     }
 
     fn load_row(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        self.load(
-            || self.source.get(&self.whole_key(key)),
-            |value| self.cache.rows.insert((self.owner, Key::from_slice(key)), value),
-        )
+        let cache = |value: &Option<Bytes>| {
+            let row = Row::new(self.owner, key, value.as_deref());
+            self.cache.rows.insert(place_of(self.owner, key), row);
+        };
+        self.load(|| self.source.get(&self.whole_key(key)), cache)
     }
 
     fn load_run(&self, head: Head) -> Result<Known, Fault> {
@@ -137,21 +140,21 @@ impl Stored {
             // A copy has no spare room.
             Ok(self.cache.finish(run.clone()))
         };
-        self.load(read, |known| self.cache.runs.insert((self.owner, head), known))
+        self.load(read, |known| self.cache.runs.insert((self.owner, head), known.clone()))
     }
 
     /// Caches what `read` finds, unless a flush has overtaken it, which would never correct it.
-    fn load<T: Clone>(
+    fn load<T>(
         &self,
         read: impl FnOnce() -> Result<T, Fault>,
-        cache: impl FnOnce(T),
+        cache: impl FnOnce(&T),
     ) -> Result<T, Fault> {
         let before = self.flushes.try_read().map(|flushes| *flushes);
         let found = read()?;
         if let Some(flushes) = self.flushes.try_read()
             && Some(*flushes) == before
         {
-            cache(found.clone());
+            cache(&found);
         }
         Ok(found)
     }

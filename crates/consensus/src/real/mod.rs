@@ -43,12 +43,12 @@ pub enum OpenError {
 }
 
 /// Opens a node's data directory, or makes it. A damaged log or store is set aside, and the node
-/// then catches up like one with an empty disk. The store's cache of blocks grows to `cache_bytes`.
+/// then catches up like one with an empty disk. The store gets `store_bytes` of memory.
 pub fn open(
     directory: &Path,
     cluster: ClusterId,
     node: NodeId,
-    cache_bytes: u64,
+    store_bytes: u64,
 ) -> Result<Disks, OpenError> {
     fs::create_dir_all(directory).map_err(at(directory))?;
     check_unoccupied(directory)?;
@@ -56,7 +56,7 @@ pub fn open(
     check_identity(directory, &format!("node {node} of cluster {cluster}"))?;
     let [log, store] = wards(directory);
     let disks = Disks {
-        store: Arc::new(DiskStore::open(store, cache_bytes)?),
+        store: Arc::new(DiskStore::open(store, store_bytes)?),
         log: Arc::new(FileLog::open(log, lock, Ring::default())?),
         high_water: Arc::new(high_water::SharedMemory::open(cluster, node)?),
     };

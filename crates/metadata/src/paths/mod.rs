@@ -37,13 +37,15 @@ call!(Trace => Timed<Traced>);
 struct Traced {
     links: Vec<Link>,
     /// Some directories beside the last, if they were asked for and the links reach it.
-    /// They warm a node many times faster.
+    /// They warm a node many times faster, which one that has the coordinator itself does not need.
     siblings: Vec<(Name, DirId)>,
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::by_path::<Lookup>).on(node, Node::by_path::<List>);
-    router.on(node, |node, _, call: Trace| async move { node.trace_here(&call).await });
+    router.on(node, |node, _, call: Trace| async move {
+        node.trace_here(&call.names, call.with_siblings).await
+    });
 }
 
 impl Node {
@@ -99,14 +101,15 @@ impl Node {
 
     /// The links along a path as far as the coordinator has them, and its time.
     async fn trace(&self, call: Trace) -> Result<Timed<Vec<Link>>, Failure> {
-        let Timed { time, value: Traced { links, siblings } } = match self.trace_here(&call).await {
-            Ok(traced) => traced,
-            Err(_) => {
-                let map = self.map();
-                let replicas = map.replicas(GroupId::Coordinator, self.region);
-                self.call_any(replicas, &call).await?
-            }
-        };
+        let Timed { time, value: Traced { links, siblings } } =
+            match self.trace_here(&call.names, false).await {
+                Ok(traced) => traced,
+                Err(_) => {
+                    let map = self.map();
+                    let replicas = map.replicas(GroupId::Coordinator, self.region);
+                    self.call_any(replicas, &call).await?
+                }
+            };
         self.paths.learn(&call.names, &links, time);
         if let Some((last, above)) = links.split_last() {
             let parent = above.last().map_or(DirId::ROOT, |link| link.id);
@@ -120,12 +123,13 @@ impl Node {
 
     async fn trace_here(
         &self,
-        Trace { names, with_siblings }: &Trace,
+        names: &[Name],
+        with_siblings: bool,
     ) -> Result<Timed<Traced>, Failure> {
         self.read_or_fetch(TheCoordinator, |_, state, time| {
             let links = coordinator::trace(state, names)?;
             let siblings = match &links[..] {
-                [.., parent, _] if *with_siblings && links.len() == names.len() => {
+                [.., parent, _] if with_siblings && links.len() == names.len() => {
                     coordinator::first_children(state, parent.id)?
                 }
                 _ => Vec::new(),

@@ -13,7 +13,9 @@ use crate::table::Table;
 
 /// A removed directory leaves `None`, so that its id is not used again.
 const DIRS: Table<DirId, Option<Dir>> = Table::new(b'd');
-const CHILDREN: Table<(DirId, Name), DirId> = Table::in_runs(b'e');
+
+/// Each with the time at which it got that place, so that a path needs no row for its last directory.
+const CHILDREN: Table<(DirId, Name), Timed<DirId>> = Table::in_runs(b'e');
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Dir {
@@ -44,7 +46,7 @@ pub fn parent(state: &dyn State, id: DirId) -> Result<DirId, Fault> {
 }
 
 pub fn child(state: &dyn State, parent: DirId, name: &Name) -> Result<Option<DirId>, Fault> {
-    CHILDREN.get(state, &(parent, name.clone()))
+    Ok(CHILDREN.get(state, &(parent, name.clone()))?.map(|child| child.value))
 }
 
 /// The first id from `id` on that no directory has ever had.
@@ -81,7 +83,7 @@ pub fn subtree(state: &dyn State, top: DirId, limit: usize) -> Result<Option<Vec
             if found.len() >= limit {
                 return Ok(None);
             }
-            found.push(row?.1);
+            found.push(row?.1.value);
         }
         walked += 1;
     }
@@ -102,12 +104,12 @@ pub fn resolve(
 /// The links along `names` from the root, as far as they are directories.
 pub fn trace(state: &dyn State, names: &[Name]) -> Result<Vec<Link>, Fault> {
     let mut links = Vec::new();
-    let (mut id, mut parent) = (DirId::ROOT, existing(state, DirId::ROOT)?);
+    let mut id = DirId::ROOT;
     for name in names.iter().take(MAX_DEPTH) {
-        let Some(next) = child(state, id, name)? else { break };
-        let dir = existing(state, next)?;
-        links.push(Link { id: next, gate: parent.access, since: parent.changed.max(dir.changed) });
-        (id, parent) = (next, dir);
+        let Some(child) = CHILDREN.get(state, &(id, name.clone()))? else { break };
+        let Dir { access: gate, changed, .. } = existing(state, id)?;
+        id = child.value;
+        links.push(Link { id, gate, since: changed.max(child.time) });
     }
     Ok(links)
 }
@@ -116,7 +118,7 @@ pub fn trace(state: &dyn State, names: &[Name]) -> Result<Vec<Link>, Fault> {
 pub fn first_children(state: &dyn State, parent: DirId) -> Result<Vec<(Name, DirId)>, Fault> {
     const MAX_CHILDREN: usize = 128;
     let rows = CHILDREN.scan(state, &parent, &()).take(MAX_CHILDREN);
-    rows.map(|row| row.map(|((_, name), id)| (name, id))).collect()
+    rows.map(|row| row.map(|((_, name), child)| (name, child.value))).collect()
 }
 
 /// Applies what a decision at `time` does to directories.
@@ -136,7 +138,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
                 DIRS.put(state, id, &Some(dir));
             }
             Effect::Put(parent, name, Entry::Directory(id)) => {
-                CHILDREN.put(state, &(*parent, name.clone()), id);
+                CHILDREN.put(state, &(*parent, name.clone()), &Timed { time, value: *id });
                 update(state, id, &|dir| Dir { parent: *parent, ..dir })?;
             }
             Effect::Remove(parent, name) | Effect::MoveOut(parent, name) if ends_a_link => {
@@ -160,7 +162,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
 
 /// Fills `page` with the directories. One whose two rows disagree is left out, and so is missed.
 pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
-    CHILDREN.inspect(state, page, |(parent, name), id| {
+    CHILDREN.inspect(state, page, |(parent, name), Timed { value: id, .. }| {
         let dir = get(state, id)?.filter(|dir| dir.parent == parent);
         Ok(dir.map(|dir| Row::Link { id, parent, name, access: dir.access, since: dir.changed }))
     })

@@ -135,7 +135,11 @@ fn answer<Q: Query>(
     }
     // The path to a removed directory may lead to another one by now.
     let even_removed = Q::READS_REMOVED && dir.via.is_empty();
-    let value = match View::of(state, dir.id, read_at, even_removed)? {
+    let view = View::of(state, dir.id, read_at, even_removed).inspect_err(|_| {
+        // A state that has given up at the directory's row can fetch the entry along with that.
+        query.name().map(|name| dirs::entry(state, dir.id, name));
+    });
+    let value = match view? {
         Some(view) if view.directory.access.allows(user, Q::NEEDS) => query.read(&view)?,
         Some(_) => Err(No::AccessDenied),
         None => Err(dir.gone()),

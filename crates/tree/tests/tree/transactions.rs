@@ -231,7 +231,8 @@ fn resolving_stops_where_the_user_may_not_search_or_the_tree_has_changed_since()
     };
     assert_eq!(resolve(0, after), [A, DirId(13)]);
     assert_eq!(resolve(7, after), [A]);
-    assert_eq!(resolve(0, before), []);
+    assert_eq!(resolve(0, before), [A]);
+    assert_eq!(resolve(0, Time::ZERO), []);
 }
 
 #[test]

@@ -1,0 +1,57 @@
+//! A single row as the cache holds it: in one allocation, under a hash of its key.
+//!
+//! The cache has a slot for each row, and more to remember rows that it has evicted. With the key in
+//! its slot a row took five times the size of its value.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+
+use crate::cache::Owner;
+
+/// Its owner, the length of its key, that key, and a mark followed by its value unless it is absent.
+#[derive(Clone)]
+pub struct Row(Arc<[u8]>);
+
+const PRESENT: u8 = 1;
+
+/// Where the cache has the row. Rows that share a place only push each other out.
+pub fn place_of(owner: Owner, key: &[u8]) -> u64 {
+    FixedState::default().hash_one((owner, key))
+}
+
+impl Row {
+    pub fn new(owner: Owner, key: &[u8], value: Option<&[u8]>) -> Row {
+        let mark = value.map(|_| PRESENT);
+        let parts = [&head(owner, key), key, mark.as_slice(), value.unwrap_or_default()];
+        Row(parts.concat().into())
+    }
+
+    /// The value, if this is that row.
+    pub fn value_of(&self, owner: Owner, key: &[u8]) -> Option<Option<Bytes>> {
+        let rest = self.0.strip_prefix(&head(owner, key))?.strip_prefix(key)?;
+        Some(rest.strip_prefix(&[PRESENT]).map(Bytes::copy_from_slice))
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// No key is as long as 64 KiB, and no node has 2^48 states in its life.
+fn head(owner: Owner, key: &[u8]) -> [u8; 8] {
+    (owner.0 << u16::BITS | key.len() as u64).to_le_bytes()
+}
+
+#[test]
+fn a_row_answers_for_no_other_that_has_its_place() {
+    for value in [None, Some(&b""[..]), Some(b"\x01value")] {
+        let row = Row::new(Owner(1), b"key", value);
+        assert_eq!(row.value_of(Owner(1), b"key"), Some(value.map(Bytes::from)));
+        for (owner, key) in [(2, &b"key"[..]), (1, b"kez"), (1, b"ke"), (1, b"key\x01")] {
+            assert_eq!(row.value_of(Owner(owner), key), None);
+        }
+    }
+}
