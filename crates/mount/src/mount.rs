@@ -1,7 +1,9 @@
 //! Mounting, serving and unmounting.
 
+use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -9,16 +11,18 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
+use futures::future::join_all;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{UnmountFlags, unmount};
-use tidewater_client::Client;
+use tidewater_client::{Client, Name};
 use tidewater_net::Task;
 use tidewater_protocol::Role;
 use tokio::runtime::Handle as Runtime;
 
 use crate::fs::FileSystem;
 use crate::fuse::Fuse;
+use crate::inodes::Ino;
 use crate::linger::Linger;
 use crate::scout::Scout;
 
@@ -32,6 +36,10 @@ const READ_AHEAD_KIB: &str = "4096";
 /// the mount asks it to.
 const MAX_KNOWN_FILES: usize = 100_000;
 const TRIM_EVERY: Duration = Duration::from_millis(250);
+
+/// To drop a name the kernel locks its directory, and so takes turns with all the lookups in it. Each
+/// thread gets one name dropped in a turn, so they keep up with this many callers in one directory.
+const TRIM_THREADS: usize = 64;
 
 /// How often the mount looks whether the kernel has ended the connection.
 const WATCH_EVERY: Duration = Duration::from_secs(1);
@@ -177,14 +185,17 @@ async fn trim(fs: Arc<FileSystem>, kernel: Notifier) {
         fs.sightings.drop_old();
         fs.scout.drop_old();
         let surplus = fs.inodes.lock().surplus(MAX_KNOWN_FILES, || fs.open_inodes());
-        let kernel = kernel.clone();
-        let drop_names = move || {
-            for (parent, name) in surplus {
-                let name = std::os::unix::ffi::OsStrExt::from_bytes(name.as_bytes());
-                // It fails if the kernel has dropped the name already.
-                drop(kernel.inval_entry(INodeNo(parent), name));
-            }
+        let drop_some = |names: &[(Ino, Name)]| {
+            let (kernel, names) = (kernel.clone(), names.to_vec());
+            fs.client.env().blocking(move || drop_names(&kernel, &names))
         };
-        fs.client.env().blocking(drop_names).await;
+        join_all(surplus.chunks(surplus.len() / TRIM_THREADS + 1).map(drop_some)).await;
+    }
+}
+
+fn drop_names(kernel: &Notifier, names: &[(Ino, Name)]) {
+    for (parent, name) in names {
+        // It fails if the kernel has dropped the name already.
+        drop(kernel.inval_entry(INodeNo(*parent), OsStr::from_bytes(name.as_bytes())));
     }
 }

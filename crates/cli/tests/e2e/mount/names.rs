@@ -395,13 +395,16 @@ fn a_million_entries_are_listed_in_bounded_memory() {
     };
     let puts = stream::iter(0..1_000_000).map(put).buffer_unordered(1024).map(Result::unwrap);
     machine.cluster.block_on(puts.try_collect::<()>()).unwrap();
-    // Each stat gives the kernel an inode, and these are more than the mount keeps.
+    // Each stat gives the kernel an inode, and these are more than the mount keeps. They come from many
+    // processes at once, which compete for the directory with the mount's efforts to drop them.
     machine.python(
         r#"
-        names = set()
-        for entry in os.scandir("a"):
-            names.add(entry.name)
-            entry.stat()
+        import itertools, multiprocessing
+        names, entries = set(), os.scandir("a")
+        with multiprocessing.get_context("fork").Pool(16) as pool:
+            while batch := list(itertools.islice(entries, 4096)):
+                names.update(entry.name for entry in batch)
+                assert not any(pool.map(os.path.getsize, [entry.path for entry in batch]))
         assert names == {f"entry-{number}" for number in range(1_000_000)}
         "#,
     );
