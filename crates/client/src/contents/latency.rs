@@ -28,6 +28,10 @@ const CREDIT_PAGES: usize = 1024;
 /// How many times as long a reader waits while it is beyond that.
 const PATIENCE_IN_DEBT: u32 = 5;
 
+/// Slowness is reckoned against this if reads are usually quicker. Below it they differ mostly by the order in
+/// which the reader got to them, and rebuilding a block would cost it more than waiting does.
+const MIN_USUAL: Duration = Duration::from_millis(10);
+
 /// No one read counts as more than this many times as slow as usual.
 const MAX_SLOWNESS: f32 = 8.0;
 
@@ -81,7 +85,7 @@ impl Latencies {
         let Estimate { mean, deviation } = state.estimates[class(pages)].get_or_insert(first);
         *deviation = (*deviation * 7 + mean.abs_diff(took)) / 8;
         *mean = (*mean * 15 + took) / 16;
-        let usual = Duration::from_micros(1).max(*mean);
+        let usual = MIN_USUAL.max(*mean);
         state.note(node, took.div_duration_f32(usual));
     }
 
