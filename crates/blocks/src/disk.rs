@@ -91,26 +91,13 @@ impl Disk {
         self.write_all(&[(block, epoch)])[0]
     }
 
-    /// Like [`Disk::write`] of each block, except that the [short](crate::is_short) ones share syncs.
+    /// Like [`Disk::write`] of each block, except that the [short](crate::is_packable) ones share syncs.
     pub fn write_all<'a>(&self, writes: &[(&'a Block, Epoch)]) -> Vec<Result<(), Refusal>> {
         let _turns = self.lock(writes.iter().map(|(block, _)| block.id()));
         let (measured, mut new) = (self.attempt(|| self.measure()), Vec::<&Block>::new());
         let mut admit = |&(block, epoch): &(&'a Block, Epoch)| {
-            let id = block.id();
-            measured.and_then(|_| self.epochs.admit(id.span.volume, epoch))?;
-            let other = match new.iter().find(|other| other.id() == id) {
-                Some(&other) => Ok(other.clone()),
-                None if self.attempt(|| self.store.contains(id))? => self.read_block(id),
-                None => {
-                    let taken = self.space.take(cost_bytes(id), |usage| usage.room_bytes);
-                    return taken.map(|()| new.push(block));
-                }
-            };
-            match other {
-                Ok(other) if other == *block => Ok(()),
-                Ok(_) | Err(Refusal::Damaged) => Err(Refusal::Conflict),
-                Err(refusal) => Err(refusal),
-            }
+            measured.and_then(|_| self.epochs.admit(block.id().span.volume, epoch))?;
+            self.take_room_if_new(block, &mut new)
         };
         let admitted: Vec<_> = writes.iter().map(&mut admit).collect();
         let added = self.add(&new);
@@ -118,6 +105,29 @@ impl Disk {
             admitted.and(added).and_then(|()| self.acknowledge(block.id(), epoch))
         };
         admitted.into_iter().zip(writes).map(finish).collect()
+    }
+
+    /// Adds a block to the `new` ones of a batch, unless the very same is among them or is stored.
+    fn take_room_if_new<'a>(
+        &self,
+        block: &'a Block,
+        new: &mut Vec<&'a Block>,
+    ) -> Result<(), Refusal> {
+        let id = block.id();
+        let other = match new.iter().find(|other| other.id() == id) {
+            Some(&other) => Ok(other.clone()),
+            None if self.attempt(|| self.store.contains(id))? => self.read_block(id),
+            None => {
+                self.space.take(cost_bytes(id), |usage| usage.room_bytes)?;
+                new.push(block);
+                return Ok(());
+            }
+        };
+        match other {
+            Ok(other) if other == *block => Ok(()),
+            Ok(_) | Err(Refusal::Damaged) => Err(Refusal::Conflict),
+            Err(refusal) => Err(refusal),
+        }
     }
 
     /// Durably stores a block in place of whatever is there, in the slack if need be.

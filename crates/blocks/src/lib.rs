@@ -26,4 +26,4 @@ pub use identity::{OpenError, REVOKED_FILE};
 pub use pages::{Block, Pages, crc32c, crc32c_extend};
 pub use space::Usage;
 pub use span::{CodedSpan, Piece, pieces};
-pub use store::is_short;
+pub use store::is_packable;

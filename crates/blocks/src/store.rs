@@ -29,7 +29,7 @@ pub(crate) const MAX_PACKED_BLOCKS: usize = 2_000_000;
 const ALLOCATION_BYTES: usize = 4096;
 
 /// Whether a block is short enough to be packed. Such blocks are best written many at a time.
-pub fn is_short(block: BlockId) -> bool {
+pub fn is_packable(block: BlockId) -> bool {
     block.span.block_bytes() <= MAX_PACKED_BYTES
 }
 
@@ -61,7 +61,7 @@ impl Store {
         for volume in files.volumes()? {
             for block in files.list(volume)? {
                 used_bytes += cost_bytes(block);
-                has_overflowed |= is_short(block);
+                has_overflowed |= is_packable(block);
             }
         }
         let has_overflowed = has_overflowed.into();
@@ -69,7 +69,7 @@ impl Store {
     }
 
     fn may_have_file(&self, block: BlockId) -> bool {
-        !is_short(block) || self.has_overflowed.load(Relaxed)
+        !is_packable(block) || self.has_overflowed.load(Relaxed)
     }
 
     fn has_file(&self, block: BlockId) -> io::Result<bool> {
@@ -92,10 +92,10 @@ impl Store {
         let mut packing = Vec::new();
         for &block in blocks {
             let id = block.id();
-            if self.packs.contains(id) || is_short(id) && has_room && !self.has_file(id)? {
+            if self.packs.contains(id) || is_packable(id) && has_room && !self.has_file(id)? {
                 packing.push(block);
             } else {
-                self.has_overflowed.fetch_or(is_short(id), Relaxed);
+                self.has_overflowed.fetch_or(is_packable(id), Relaxed);
                 self.files.put(block)?;
             }
         }

@@ -103,13 +103,21 @@ impl Queue {
 struct Follower {
     keeper: Arc<Keeper>,
     queues: Mutex<BTreeMap<ShardId, Queue>>,
-    allowances: [Arc<Semaphore>; 2],
+    allowances: Allowances,
+}
+
+/// How many more chores each cursor may start. All of a node's followers share them.
+#[derive(Clone)]
+struct Allowances {
+    new: Arc<Semaphore>,
+    failed: Arc<Semaphore>,
 }
 
 impl Keeper {
     pub async fn follow_chores(self: Arc<Self>) {
         self.mirror.caught_up().await;
-        let allowances = [(); 2].map(|()| Arc::new(Semaphore::new(MAX_UNDER_WAY)));
+        let allowance = || Arc::new(Semaphore::new(MAX_UNDER_WAY));
+        let allowances = Allowances { new: allowance(), failed: allowance() };
         loop {
             let sets = self.client.map().sets(self.region).len();
             let follow = |set| {
@@ -193,7 +201,7 @@ impl Follower {
                 {
                     queue.next = last.number + 1;
                 }
-                self.start(shard, chores, &self.allowances[0]).await;
+                self.start(shard, chores, &self.allowances.new).await;
             }
             if !has_more {
                 sleep(pause).await;
@@ -219,7 +227,7 @@ impl Follower {
                     chores.retain(|chore| chore.number < seen);
                     let next = chores.last().map(|last| last.number + 1);
                     cursors.extend(next.filter(|&next| next < seen).map(|next| (shard, next)));
-                    self.start(shard, chores, &self.allowances[1]).await;
+                    self.start(shard, chores, &self.allowances.failed).await;
                 }
             }
             sleep((RETRY_PAUSE + began.elapsed()).min(MAX_RETRY_PAUSE)).await;

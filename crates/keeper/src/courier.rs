@@ -5,23 +5,23 @@
 //! lacked. Readers are answered from memory as soon as the span is verified, so they do not depend on
 //! the local disks being alive or having room.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_blocks::CodedSpan;
-use tidewater_protocol::block::{ConfirmBlock, FetchBlock, Refusal, SpanId};
+use tidewater_protocol::block::{FetchBlock, Refusal, SpanId};
 use tidewater_protocol::fetch::{CopySpan, couriers, is_short};
-use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{Failure, HashMap, RegionId};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::gather::Lane;
+use crate::calls::Lane;
+use crate::holding::Holding;
 use crate::keeper::{Keeper, Setback};
+use crate::kept::{Kept, Limits};
 use crate::lending::reply;
 use crate::mirror::POLL_PERIOD;
 
@@ -36,9 +36,7 @@ const URGENT_BYTES: usize = 256 << 20;
 const MAX_TRIPS: usize = 16_384;
 
 /// A span that a reader wanted stays in memory this long, since it will want more of it.
-const KEEP_FOR: Duration = Duration::from_secs(5);
-const MAX_KEPT_BYTES: usize = 192 << 20;
-const MAX_KEPT_SPANS: usize = 1024;
+const KEPT_SPANS: Limits = Limits { age: Duration::from_secs(5), bytes: 192 << 20, copies: 1024 };
 
 /// How long a caller waits for a trip before it is told to ask again.
 const READER_PATIENCE: Duration = Duration::from_secs(1);
@@ -46,9 +44,6 @@ const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A trip that has queued for longer asks the disks again. Another node may have brought its span.
 const HOLDING_AGES: Duration = Duration::from_millis(100);
-
-/// How often a span is offered to the disks while they say that its volume has changed.
-const STORE_ATTEMPTS: usize = 4;
 
 /// Trips for short spans that no reader waits for make their calls on this beat. Then the calls to one
 /// node share a packet and a wake-up, and the writes to one disk share its syncs.
@@ -58,7 +53,7 @@ const MIN_TRIPS_IN_STEP: usize = 8;
 pub struct Courier {
     first_step: Instant,
     trips: Mutex<HashMap<SpanId, Trip>>,
-    kept: Mutex<VecDeque<(Instant, Arc<CodedSpan>)>>,
+    kept: Mutex<Kept<SpanId, Arc<CodedSpan>>>,
     backlog_bytes: Semaphore,
     urgent_bytes: Semaphore,
 }
@@ -75,67 +70,32 @@ struct Progress {
     whole: Option<bool>,
 }
 
-/// What the disks of a site say of one span.
-#[derive(Default)]
-struct Holding {
-    /// The epoch under which they were asked.
-    epoch: Epoch,
-    /// How many hold their block.
-    present: usize,
-    /// Those that do not, and could take it.
-    lacking: Vec<(usize, DiskAt)>,
-    /// How many do not answer, or are full.
-    unable: usize,
-}
-
-impl Holding {
-    fn is_whole(&self) -> bool {
-        self.lacking.is_empty() && self.unable == 0
-    }
-
-    /// Blocks that are too few to be read are not worth it: they would have to cross the link again.
-    fn is_worth_filling(&self, id: SpanId) -> bool {
-        !self.lacking.is_empty() && self.present + self.lacking.len() >= id.geometry.data()
-    }
-}
-
 impl Courier {
     pub fn new() -> Courier {
         Courier {
             first_step: Instant::now(),
             trips: Mutex::default(),
-            kept: Mutex::default(),
+            kept: Mutex::new(Kept::new(KEPT_SPANS)),
             backlog_bytes: Semaphore::new(BACKLOG_BYTES),
             urgent_bytes: Semaphore::new(URGENT_BYTES),
         }
     }
 
-    /// Forgets the spans that have been kept for long enough, or that there is no room for.
     pub fn expire(&self) {
-        let mut kept = self.kept.lock();
-        let mut bytes: usize = kept.iter().map(|(_, span)| span.id().len as usize).sum();
-        while let Some((since, span)) = kept.front()
-            && (since.elapsed() > KEEP_FOR || bytes > MAX_KEPT_BYTES || kept.len() > MAX_KEPT_SPANS)
-        {
-            bytes -= span.id().len as usize;
-            kept.pop_front();
-        }
+        self.kept.lock().expire();
     }
 
-    fn keep(&self, span: Arc<CodedSpan>) {
-        self.kept.lock().push_back((Instant::now(), span));
-        self.expire();
+    fn keep(&self, span: &Arc<CodedSpan>) {
+        self.kept.lock().keep(span.id(), span.clone(), span.id().len as usize);
     }
 
     /// A span that was kept, which is then kept for as long again.
     fn recall(&self, id: SpanId) -> Option<Arc<CodedSpan>> {
-        let mut kept = self.kept.lock();
-        let position = kept.iter().rposition(|(_, span)| span.id() == id)?;
-        let (_, span) = kept.remove(position)?;
-        kept.push_back((Instant::now(), span.clone()));
-        Some(span)
+        let span = self.kept.lock().get(id);
+        span.inspect(|span| self.keep(span))
     }
 
+    /// Waits for the next [`STEP`], if this trip is one of those that keep to it.
     async fn keep_step(&self, id: SpanId, trip: &Trip) {
         if is_short(id) && !trip.borrow().urgent && self.trips.lock().len() >= MIN_TRIPS_IN_STEP {
             let now = Instant::now();
@@ -231,7 +191,7 @@ impl Keeper {
         let whole = self.bring(id, origin, &trip).await;
         self.courier.keep_step(id, &trip).await;
         if let Progress { urgent: true, span: Some(Ok(span)), .. } = &*trip.borrow() {
-            self.courier.keep(span.clone());
+            self.courier.keep(span);
         }
         self.courier.trips.lock().remove(&id);
         trip.send_modify(|progress| progress.whole = Some(whole));
@@ -296,65 +256,6 @@ impl Keeper {
             }
         }
         self.gather_any(id, sources, Lane::Urgent).await
-    }
-
-    /// The regions to read a span from, the best first. There are none if none seems to have it.
-    async fn sources(&self, id: SpanId, origin: RegionId, here: &Holding) -> Vec<RegionId> {
-        let (needed, mut regions) = (id.geometry.data(), self.other_regions(origin));
-        if here.present >= needed {
-            regions.insert(0, self.region);
-            return regions;
-        }
-        while let Some(&region) = regions.first() {
-            let likely = match self.mirror.site(id.volume, region) {
-                Ok((_, site)) if region == origin => {
-                    site.holders().filter(|(_, at)| !self.mirror.is_silent(at.node)).count()
-                }
-                _ => self.holding(id, region).await.present,
-            };
-            if likely >= needed {
-                break;
-            }
-            regions.remove(0);
-        }
-        regions
-    }
-
-    /// Writes the blocks that are lacking. Returns whether all are then held under one epoch.
-    async fn store(&self, span: &CodedSpan, mut holding: Holding) -> bool {
-        for _ in 0..STORE_ATTEMPTS {
-            let write = |&(index, at): &(usize, DiskAt)| {
-                self.write_block(at, holding.epoch, &span.blocks()[index])
-            };
-            let written = join_all(holding.lacking.iter().map(write)).await;
-            if !written.contains(&Err(Refusal::StaleEpoch.into())) {
-                return holding.unable == 0 && written.iter().all(Result::is_ok);
-            }
-            sleep(POLL_PERIOD).await;
-            holding = self.holding(span.id(), self.region).await;
-        }
-        false
-    }
-
-    async fn holding(&self, id: SpanId, region: RegionId) -> Holding {
-        let Ok((_, site)) = self.mirror.site(id.volume, region) else {
-            return Holding { unable: id.geometry.width(), ..Holding::default() };
-        };
-        // Blocks that are only to be read are good under any epoch.
-        let epoch = if region == self.region { site.epoch } else { Epoch::ANY };
-        let confirm = |(index, at): (usize, DiskAt)| async move {
-            let call = ConfirmBlock { disk: at.disk, epoch, block: id.block(index) };
-            (index, at, self.ask(at.node, call).await)
-        };
-        let mut holding = Holding { epoch, ..Holding::default() };
-        for (index, at, confirmed) in join_all(site.holders().map(confirm)).await {
-            match confirmed {
-                Ok(()) => holding.present += 1,
-                Err(Setback::Disk(Refusal::Missing)) => holding.lacking.push((index, at)),
-                Err(_) => holding.unable += 1,
-            }
-        }
-        holding
     }
 }
 

@@ -3,27 +3,16 @@
 //! What it should hold is the union of what the volume's disks do hold. The shards cannot say, since
 //! they know nothing of a file that is still open, whose writer has been promised its blocks.
 
-use std::collections::BTreeMap;
-
 use futures::{StreamExt, stream};
-use tidewater_blocks::Block;
-use tidewater_protocol::block::{BlockId, Refusal, SpanId};
-use tidewater_protocol::upkeep::Fates;
+use tidewater_protocol::block::{Refusal, SpanId};
 use tidewater_protocol::volume::{DiskAt, Epoch, Site};
-use tidewater_protocol::{FileId, Layout, RegionId, ShardId};
 
-use crate::gather::Lane;
 use crate::inventory::Inventory;
 use crate::keeper::{Keeper, Place, Setback};
+use crate::records::names;
 
 /// How many blocks of one volume are restored at once.
 const BLOCKS_AT_ONCE: usize = 8;
-
-/// The most files in one call about their fates. A file's layout can take most of a megabyte.
-const FATES_AT_ONCE: usize = 128;
-
-/// How many such calls are made at once.
-const FATE_CALLS_AT_ONCE: usize = 16;
 
 /// What the disks of this region said of one span.
 struct Sighting {
@@ -87,7 +76,7 @@ impl Keeper {
         let block = span.block(place.index);
         let worth_reading = seen.twin.is_some() || seen.held >= span.geometry.data();
         let nearby = match worth_reading {
-            true => self.mend(place, span, self.read_nearby(block, seen.twin)).await,
+            true => self.mend_from_nearby(place, span, seen.twin).await,
             false => Err(Setback::TooFewBlocks),
         };
         let Err(setback) = nearby else { return Ok(()) };
@@ -112,97 +101,4 @@ impl Keeper {
         }
         self.mend_from_abroad(place, span, origin).await
     }
-
-    /// The last resort, for a block of a saved file that this region could not rebuild.
-    pub async fn mend_from_abroad(
-        &self,
-        place: Place,
-        span: SpanId,
-        origin: RegionId,
-    ) -> Result<(), Setback> {
-        let mended =
-            self.mend(place, span, self.read_abroad(span.block(place.index), origin)).await;
-        self.mending.lock().failed_repairs += u64::from(mended.is_err());
-        mended
-    }
-
-    /// Stores the block that `read` gives, behind users unless one more failure would lose data.
-    pub async fn mend(
-        &self,
-        place: Place,
-        span: SpanId,
-        read: impl Future<Output = Result<Block, Setback>>,
-    ) -> Result<(), Setback> {
-        let work = async {
-            let block = read.await?;
-            self.on_disk(place.disk, move |disk| disk.replace(&block, Epoch::ANY)).await?;
-            let mut mending = self.mending.lock();
-            mending.restored_blocks += 1;
-            mending.restored_bytes += span.block_bytes() as u64;
-            Ok(())
-        };
-        let (geometry, site) = self.mirror.site(place.volume, self.region)?;
-        match self.margin(geometry, &site) {
-            ..=0 => self.pace.at_once(span, work).await,
-            _ => self.pace.behind_users(place.disk, span, work).await,
-        }
-    }
-
-    /// Copies a block from its `twin`, or failing that rebuilds it from the rest of its span.
-    pub async fn read_nearby(
-        &self,
-        block: BlockId,
-        twin: Option<DiskAt>,
-    ) -> Result<Block, Setback> {
-        if let Some(twin) = twin
-            && let Ok(copy) = self.read_block(twin, block, Lane::Background).await
-        {
-            return Ok(copy);
-        }
-        let span = self.gather(block.span, self.region, Lane::Background).await?;
-        Ok(span.blocks()[usize::from(block.index)].clone())
-    }
-
-    pub async fn read_abroad(&self, block: BlockId, origin: RegionId) -> Result<Block, Setback> {
-        let span = self.gather_abroad(block.span, origin).await?;
-        Ok(span.blocks()[usize::from(block.index)].clone())
-    }
-
-    /// Where a span's file was written, if that file's record names the span.
-    pub async fn origin_if_saved(&self, span: SpanId) -> Result<Option<RegionId>, Setback> {
-        let records = self.records(vec![span.file]).await?;
-        Ok(records.get(&span.file).filter(|layout| names(layout, span)).map(|layout| layout.origin))
-    }
-
-    /// The layouts of those of `files` that have a record, as far as this region knows.
-    pub async fn records(&self, files: Vec<FileId>) -> Result<BTreeMap<FileId, Layout>, Setback> {
-        let ask = |(shard, files): (ShardId, Vec<FileId>)| async move {
-            let call = Fates { shard, files };
-            let fates = self.client.call_replica(shard.into(), &call).await;
-            fates.map(|fates| call.files.into_iter().zip(fates))
-        };
-        let mut replies =
-            stream::iter(self.by_home(files)).map(ask).buffer_unordered(FATE_CALLS_AT_ONCE);
-        let mut records = BTreeMap::new();
-        while let Some(fates) = replies.next().await {
-            records.extend(fates?.filter_map(|(file, layout)| Some((file, layout?))));
-        }
-        Ok(records)
-    }
-
-    /// Sorts files into batches by their home shards. One whose id names no shard is left out.
-    pub fn by_home(&self, mut files: Vec<FileId>) -> Vec<(ShardId, Vec<FileId>)> {
-        let shards = self.client.map().shards;
-        files.retain(|file| shards.contains(file.home()));
-        files.sort_unstable_by_key(|&file| (file.home(), file));
-        files.dedup();
-        let homes = files.chunk_by(|a, b| a.home() == b.home());
-        let batches = homes.flat_map(|files| files.chunks(FATES_AT_ONCE));
-        batches.map(|files| (files[0].home(), files.to_vec())).collect()
-    }
-}
-
-/// Whether `span` is the one that `layout` has in its place.
-pub fn names(layout: &Layout, span: SpanId) -> bool {
-    layout.spans.get(span.number as usize) == Some(&span.span())
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
@@ -11,13 +10,13 @@ use parking_lot::Mutex;
 use tidewater_blocks::Disk;
 use tidewater_client::Client;
 use tidewater_client::contents::BlockIo;
-use tidewater_net::{Peer, Peers};
+use tidewater_net::Peers;
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
 use tidewater_protocol::vitals::Mending;
-use tidewater_protocol::{Call, DiskId, Failure, GroupId, NodeId, RegionId, VolumeId};
+use tidewater_protocol::{DiskId, Failure, GroupId, NodeId, RegionId, VolumeId};
 use tidewater_storage::{Storage, Urgency};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::courier::Courier;
 use crate::lending::Lending;
@@ -29,9 +28,6 @@ const URGENT_LANES: Range<u8> = 1..3;
 
 /// Those for the rest, in a pool of their own. One TCP stream cannot fill a long link.
 const BACKGROUND_LANES: Range<u8> = 0..5;
-
-/// The longest wait for a node that is alive. Its disk may hang, or a frame be lost.
-const CALL_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Volumes share this many locks.
 const VOLUME_LOCKS: usize = 1024;
@@ -92,7 +88,7 @@ impl Keeper {
             region: client.region(),
             mirror: Mirror::new(node),
             courier: Courier::new(),
-            lending: Lending::default(),
+            lending: Lending::new(),
             pace: Pace::new(&storage.disks()),
             working: Mutex::default(),
             checked: Mutex::default(),
@@ -138,36 +134,6 @@ impl Keeper {
 
     pub fn disks(&self) -> Vec<DiskId> {
         self.working.lock().clone()
-    }
-
-    pub fn peer(&self, node: NodeId) -> Result<Peer, Failure> {
-        let map = self.client.map();
-        Ok(self
-            .client
-            .peers()
-            .node(node, &map.nodes.get(&node).ok_or(Failure::Unreachable)?.address))
-    }
-
-    /// Fails if the node is known to be silent, which spares waiting for it.
-    pub fn require_heard(&self, node: NodeId) -> Result<(), Failure> {
-        if self.mirror.is_silent(node) { Err(Failure::Unreachable) } else { Ok(()) }
-    }
-
-    /// Makes a short call to a storage node, unless that is known to be silent.
-    pub async fn ask<T, C>(&self, node: NodeId, call: C) -> Result<T, Setback>
-    where
-        C: Call<Reply = Result<T, Refusal>>,
-    {
-        self.require_heard(node)?;
-        self.ask_anyway(node, call).await
-    }
-
-    pub async fn ask_anyway<T, C>(&self, node: NodeId, call: C) -> Result<T, Setback>
-    where
-        C: Call<Reply = Result<T, Refusal>>,
-    {
-        let reply = timeout(CALL_PATIENCE, self.peer(node)?.call(&call)).await;
-        Ok(reply.unwrap_or(Err(Failure::Lost))??)
     }
 
     /// Runs `work` on one of this node's disks, behind what users want of it.

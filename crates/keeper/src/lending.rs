@@ -2,63 +2,47 @@
 //!
 //! The block is read from its disk once, however many ask, and is then served from memory.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_blocks::{Block, Pages};
+use tidewater_protocol::Failure;
 use tidewater_protocol::block::{BlockId, BorrowBlock, Refusal};
-use tidewater_protocol::{Failure, HashMap};
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
-use crate::gather::Lane;
+use crate::calls::Lane;
 use crate::keeper::{Keeper, Setback};
+use crate::kept::{Kept, Limits};
 
 /// A copy goes after this long, even if it is in use. Its block may have been erased or mended.
-const KEEP_FOR: Duration = Duration::from_secs(10);
-const MAX_KEPT_BYTES: usize = 256 << 20;
-const MAX_KEPT_BLOCKS: usize = 4096;
+const KEPT_BLOCKS: Limits = Limits { age: Duration::from_secs(10), bytes: 256 << 20, copies: 4096 };
 
 /// How long a reader waits for a copy before it is sent back to the disk.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
-pub struct Lending(Mutex<Copies>);
-
-#[derive(Default)]
-struct Copies {
-    by_id: HashMap<BlockId, Arc<OnceCell<Block>>>,
-    oldest_first: VecDeque<(Instant, BlockId)>,
-    bytes: usize,
-}
+/// Each copy is empty until its first borrower has read it.
+pub struct Lending(Mutex<Kept<BlockId, Arc<OnceCell<Block>>>>);
 
 impl Lending {
-    /// Forgets the copies that have been kept for long enough, or that there is no room for.
+    pub fn new() -> Lending {
+        Lending(Mutex::new(Kept::new(KEPT_BLOCKS)))
+    }
+
     pub fn expire(&self) {
-        let Copies { by_id, oldest_first, bytes } = &mut *self.0.lock();
-        while let Some(&(since, id)) = oldest_first.front()
-            && (since.elapsed() > KEEP_FOR
-                || *bytes > MAX_KEPT_BYTES
-                || by_id.len() > MAX_KEPT_BLOCKS)
-        {
-            oldest_first.pop_front();
-            by_id.remove(&id);
-            *bytes -= id.span.block_bytes();
-        }
+        self.0.lock().expire();
     }
 
     fn copy_of(&self, id: BlockId) -> Arc<OnceCell<Block>> {
-        self.expire();
-        let Copies { by_id, oldest_first, bytes } = &mut *self.0.lock();
-        let begin = || {
-            oldest_first.push_back((Instant::now(), id));
-            *bytes += id.span.block_bytes();
-            Arc::default()
-        };
-        by_id.entry(id).or_insert_with(begin).clone()
+        let mut kept = self.0.lock();
+        kept.expire();
+        kept.get(id).unwrap_or_else(|| {
+            let copy = Arc::<OnceCell<Block>>::default();
+            kept.keep(id, copy.clone(), id.span.block_bytes());
+            copy
+        })
     }
 }
 

@@ -6,22 +6,28 @@
 //! | bring a span from another region (`courier`) | the live node with the best claim to the span | the disks are asked first |
 //! | serve a crowded block from memory (`lending`) | the nodes with the best claims to the block | nothing need be |
 //! | `fill` a successor, or a disk that has booted | that disk's node | the disks are listed first |
+//! | `mend` a block that a reader has reported | that disk's node | the next reader or the scrub finds it again |
 //! | `scrub` and sweep (`reap`) a disk | that disk's node | the time says where it had got to |
 //!
 //! So a keeper stores nothing of its own, and two that disagree about who is alive only repeat work.
 //! Every erasure is in `reap`, and each rests on a logged decision.
 
+mod calls;
 mod chores;
 mod courier;
 mod fill;
 mod gather;
+mod holding;
 mod inventory;
 mod keeper;
+mod kept;
 mod lending;
+mod mend;
 mod mirror;
 mod node;
 mod pace;
 mod reap;
+mod records;
 mod repair;
 mod scrub;
 

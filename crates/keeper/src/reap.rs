@@ -21,8 +21,8 @@ use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{DiskId, GroupId, Time, VolumeId};
 use tokio::time::{Instant, sleep};
 
-use crate::fill::names;
 use crate::keeper::{Keeper, Setback};
+use crate::records::names;
 
 /// How often a node looks for volumes that have left its disks.
 const TICK: Duration = Duration::from_secs(1);
@@ -69,9 +69,8 @@ impl Keeper {
                 (batch, self.ask(at.node, EraseBlocks { disk: at.disk, blocks }).await)
             });
         }
-        for (batch, _) in join_all(erasures).await.into_iter().filter(|(_, erased)| erased.is_err())
-        {
-            batch.iter().for_each(|&(position, _)| done[position] = false);
+        for (batch, erased) in join_all(erasures).await {
+            batch.iter().for_each(|&(position, _)| done[position] &= erased.is_ok());
         }
         done
     }
@@ -100,10 +99,9 @@ impl Keeper {
             rounds.pop_front();
             rounds.push_back(self.storage.take_leftovers());
             let mut by_disk = BTreeMap::<DiskId, Vec<BlockId>>::new();
-            rounds
-                .iter()
-                .flatten()
-                .for_each(|&(disk, block)| by_disk.entry(disk).or_default().push(block));
+            for &(disk, block) in rounds.iter().flatten() {
+                by_disk.entry(disk).or_default().push(block);
+            }
             for (disk, blocks) in by_disk {
                 for batch in blocks.chunks(Listing::MAX_BLOCKS) {
                     if let Err(setback) = self.erase_closed(disk, batch.to_vec()).await {

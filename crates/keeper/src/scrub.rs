@@ -1,4 +1,4 @@
-//! Finding damage before it is needed, and mending what readers have found.
+//! Finding damage before a reader does.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,13 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use tidewater_blocks::CodedSpan;
+use tidewater_protocol::Time;
 use tidewater_protocol::block::{BlockId, Refusal, SpanId};
 use tidewater_protocol::fetch::claim;
-use tidewater_protocol::volume::{DiskAt, Epoch};
-use tidewater_protocol::{DiskId, Time};
+use tidewater_protocol::volume::DiskAt;
 use tokio::time::sleep;
 
-use crate::gather::{Lane, decode};
+use crate::calls::Lane;
+use crate::gather::decode;
 use crate::keeper::{Keeper, Place, Setback};
 
 /// How often the scrub looks for places whose time has come.
@@ -102,11 +103,8 @@ impl Keeper {
             return Ok(());
         }
         let known = found.clone();
-        let right = match self
-            .background
-            .compute(id.len as usize, move || decode_despite_errors(id, &known))
-            .await
-        {
+        let decoding = move || decode_despite_errors(id, &known);
+        let right = match self.background.compute(id.len as usize, decoding).await {
             Some(right) => right,
             None => match self.origin_if_saved(id).await? {
                 Some(origin) => self.gather_abroad(id, origin).await?,
@@ -120,33 +118,6 @@ impl Keeper {
             }
         }
         Ok(())
-    }
-
-    pub async fn mend_reported(self: Arc<Self>) {
-        self.mirror.caught_up().await;
-        loop {
-            let (disk, block) = self.storage.next_damaged().await;
-            if let Err(setback) = self.mend_block(disk, block).await {
-                tracing::debug!(?block, %setback, "a reported block was not mended");
-            }
-        }
-    }
-
-    /// Writes a block again that is damaged or missing on a disk that ought to hold it.
-    async fn mend_block(&self, disk: DiskId, block: BlockId) -> Result<(), Setback> {
-        let (span, index) = (block.span, usize::from(block.index));
-        let (_, site) = self.mirror.site(span.volume, self.region)?;
-        if site.disks.get(index).is_none_or(|at| at.disk != disk) {
-            return Ok(());
-        }
-        let place = Place { volume: span.volume, index, disk };
-        if self.mend(place, span, self.read_nearby(block, None)).await.is_ok() {
-            return Ok(());
-        }
-        // A block that is merely missing may not have arrived yet, and is the courier's to bring.
-        self.on_disk(disk, move |disk| disk.confirm(block, Epoch::ANY)).await?;
-        let origin = self.origin_if_saved(span).await?.ok_or(Setback::TooFewBlocks)?;
-        self.mend_from_abroad(place, span, origin).await
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use tidewater_blocks::{Block, Disk};
 use tidewater_net::{Env, Task};
 use tidewater_protocol::block::Refusal;
@@ -26,25 +26,9 @@ pub(crate) struct Batches {
 
 impl Batches {
     pub fn start(env: &Env, disk: Arc<Disk>) -> Batches {
-        let [(of_users, users), (of_nodes, nodes)] = [(); 2].map(|()| {
-            let (sender, mut queue) = mpsc::channel::<Write>(BATCH_BLOCKS);
-            (sender, stream::poll_fn(move |context| queue.poll_recv(context)))
-        });
-        let (mut batches, same) =
-            (stream::select(users, nodes).ready_chunks(BATCH_BLOCKS), env.clone());
-        let writing = env.spawn_owned(async move {
-            while let Some(batch) = batches.next().await {
-                let disk = disk.clone();
-                let work = move || {
-                    let writes = batch.iter().map(|(block, epoch, _)| (block, *epoch));
-                    (disk.write_all(&writes.collect::<Vec<_>>()), batch)
-                };
-                let (outcomes, batch) = same.blocking(work).await;
-                for (outcome, (.., writer)) in outcomes.into_iter().zip(batch) {
-                    _ = writer.send(outcome);
-                }
-            }
-        });
+        let ((of_users, users), (of_nodes, nodes)) = (queue(), queue());
+        let batches = stream::select(users, nodes).ready_chunks(BATCH_BLOCKS);
+        let writing = env.spawn_owned(write_in_turn(env.clone(), disk, batches));
         Batches { of_users, of_nodes, _writing: writing }
     }
 
@@ -53,5 +37,28 @@ impl Batches {
         let (writer, outcome) = oneshot::channel();
         queue.send((block, epoch, writer)).await.map_err(|_| Refusal::Broken)?;
         outcome.await.unwrap_or(Err(Refusal::Broken))
+    }
+}
+
+fn queue() -> (mpsc::Sender<Write>, impl Stream<Item = Write> + Unpin) {
+    let (sender, mut queue) = mpsc::channel(BATCH_BLOCKS);
+    (sender, stream::poll_fn(move |context| queue.poll_recv(context)))
+}
+
+async fn write_in_turn(
+    env: Env,
+    disk: Arc<Disk>,
+    mut batches: impl Stream<Item = Vec<Write>> + Unpin,
+) {
+    while let Some(batch) = batches.next().await {
+        let disk = disk.clone();
+        let work = move || {
+            let writes = batch.iter().map(|(block, epoch, _)| (block, *epoch));
+            (disk.write_all(&writes.collect::<Vec<_>>()), batch)
+        };
+        let (outcomes, batch) = env.blocking(work).await;
+        for (outcome, (.., writer)) in outcomes.into_iter().zip(batch) {
+            _ = writer.send(outcome);
+        }
     }
 }

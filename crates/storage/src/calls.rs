@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_blocks::{Block, Disk, is_short};
+use tidewater_blocks::{Block, Disk, is_packable};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::Failure;
 use tidewater_protocol::block::{
@@ -38,7 +38,7 @@ fn urgency(context: &Context, of_a_user: Urgency) -> Urgency {
 impl Storage {
     /// A router that answers the calls about blocks. The keeper adds its own to it.
     pub fn router(self: &Arc<Self>) -> Router {
-        let (mut router, storage, same) = (Router::new(), self.clone(), self.clone());
+        let (mut router, for_leftovers, for_damage) = (Router::new(), self.clone(), self.clone());
         router
             .on(self, |storage, context, call| storage.store(context, call, Existing::Stays))
             .on(self, |storage, context, ReplaceBlock(call)| {
@@ -51,8 +51,8 @@ impl Storage {
             .on(self, Storage::list)
             .on(self, Storage::erase)
             .on(self, Storage::past)
-            .on_notice(move |_, report| same.note_leftover(report))
-            .on_notice(move |_, ReportDamage { disk, block }| storage.suspects.add(disk, block));
+            .on_notice(move |_, report| for_leftovers.note_leftover(report))
+            .on_notice(move |_, ReportDamage { disk, block }| for_damage.suspects.add(disk, block));
         router
     }
 
@@ -77,7 +77,7 @@ impl Storage {
         }
         let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
         let check = move || Block::check(block, sums, data);
-        let stored = if existing == Existing::Stays && is_short(block) {
+        let stored = if existing == Existing::Stays && is_packable(block) {
             let write =
                 async { self.drive(disk, urgency)?.batches.write(urgency, check()?, epoch).await };
             timeout(DISK_PATIENCE, write).await.unwrap_or(Err(Refusal::Broken))

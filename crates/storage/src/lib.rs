@@ -6,9 +6,9 @@
 mod batches;
 mod calls;
 mod crowds;
-mod damage;
 mod leftovers;
 mod node;
+mod suspects;
 
 pub use node::{DiskConfig, StartError, Storage, Urgency};
 pub use tidewater_blocks::REVOKED_FILE;

@@ -19,8 +19,8 @@ use tokio::time::timeout;
 
 use crate::batches::Batches;
 use crate::crowds::Crowds;
-use crate::damage::Suspects;
 use crate::leftovers::Leftovers;
+use crate::suspects::Suspects;
 
 /// How long work may wait for its turn and run. A disk that takes longer is as good as broken.
 pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(30);
@@ -43,7 +43,7 @@ pub enum Urgency {
 }
 
 impl Urgency {
-    /// How many of each kind run on one disk at once.
+    /// How many of each kind run on one disk at once, in the order of the kinds.
     const TURNS: [usize; 4] = [16, 48, 8, 2];
 }
 
@@ -150,7 +150,11 @@ impl Storage {
             let turn = turns[urgency as usize].clone().acquire_owned().await;
             let disk = disk.clone();
             // The turn goes with the work, which runs on even if nobody waits for it any more.
-            self.env.blocking(move || (work(&disk), drop(turn)).0).await
+            let work = move || {
+                let _turn = turn;
+                work(&disk)
+            };
+            self.env.blocking(work).await
         };
         timeout(DISK_PATIENCE, run).await.unwrap_or(Err(Refusal::Broken))
     }

@@ -17,6 +17,7 @@ use tidewater_protocol::{Failure, FileId, Layout};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::stored_file::StoredFile;
+use super::stretches::cut;
 use crate::{Client, Error, Result};
 
 /// A run of reads earns this many times its length in reading ahead.
@@ -137,11 +138,8 @@ impl Download {
 
     fn begin(&self, number: usize) -> WholeSpan {
         let (file, all) = (self.file.clone(), self.within(number, 0..u64::MAX));
-        self.file
-            .client
-            .env()
-            .spawn_owned(async move { file.read_span(number, all).await })
-            .shared()
+        let read = async move { file.read_span(number, all).await };
+        self.file.client.env().spawn_owned(read).shared()
     }
 
     /// Reads what span `number` holds of `range`.
@@ -178,18 +176,6 @@ impl Ahead {
         self.spans
             .retain(|&number, (whole, _)| number > first || number == first && !has_failed(whole));
     }
-}
-
-/// The part in `range` of some stretches laid end to end.
-fn cut(stretches: &[Bytes], range: Range<usize>) -> Vec<Bytes> {
-    let mut start = 0;
-    let parts = stretches.iter().map(|stretch| {
-        let within = |offset: usize| offset.saturating_sub(start).min(stretch.len());
-        let part = stretch.slice(within(range.start)..within(range.end));
-        start += stretch.len();
-        part
-    });
-    parts.filter(|part| !part.is_empty()).collect()
 }
 
 /// The error for a file whose parts are each sound, but do not add up to what its entry says.

@@ -9,15 +9,16 @@ mod download;
 mod gather;
 mod latency;
 mod open_volumes;
+mod placing;
 mod span_read;
 mod span_write;
 mod stored_file;
+mod stretches;
 mod upload;
 mod volumes;
 
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
 use tidewater_net::{Env, Peers};
 use tokio::sync::Semaphore;
 
@@ -25,6 +26,7 @@ pub use block_io::{BlockError, BlockIo};
 pub(crate) use download::{Download, mismatch};
 pub use span_read::Unreadable;
 pub use span_write::Unwritten;
+pub(crate) use stretches::append;
 pub(crate) use upload::Upload;
 
 /// The most bytes of files that one client has on their way to disks. Their parity comes on top.
@@ -52,27 +54,4 @@ impl Contents {
             reading_ahead: Arc::new(Semaphore::new(MAX_READ_AHEAD_BYTES)),
         }
     }
-}
-
-/// A file's length is only its writer's word, so no more than this is set aside for it in advance.
-const MAX_RESERVED_BYTES: usize = 1 << 30;
-
-/// Appends `tail` to `head`. Nothing is copied if `head` is empty, and `head` itself only if it has
-/// to grow, which it then does to `expected_len` at least, within reason.
-pub(crate) fn append(head: &mut Bytes, tail: Bytes, expected_len: usize) {
-    if head.is_empty() {
-        *head = tail;
-        return;
-    }
-    let mut joined = BytesMut::from(std::mem::take(head));
-    joined.reserve(expected_len.min(MAX_RESERVED_BYTES).saturating_sub(joined.len()));
-    joined.extend_from_slice(&tail);
-    *head = joined.freeze();
-}
-
-#[test]
-fn a_length_that_is_made_up_is_not_allocated() {
-    let mut head = Bytes::from("real ");
-    append(&mut head, "bytes".into(), 1 << 60);
-    assert_eq!(head, "real bytes");
 }

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tidewater_blocks::CodedSpan;
 use tidewater_net::Peer;
 use tidewater_protocol::block::{PAGE_BYTES, ReadBlock, Refusal, ReportDamage, SpanId};
@@ -77,6 +77,7 @@ impl BlockIo {
         self.compute(range.len(), work).await
     }
 
+    /// Returns the work that makes the wanted bytes, once enough has arrived.
     async fn gather(
         &self,
         map: &ClusterMap,
@@ -91,20 +92,16 @@ impl BlockIo {
         while !gather.is_hopeless() {
             if let Some(ask) = gather.asks.get(sent.len()) {
                 let DiskAt { node, disk } = disks[ask.index];
-                let peer = self.peer(map, node, ask.pages.len() * PAGE_BYTES);
-                if gather.asks.iter().any(|ask| ask.state == State::Late) {
-                    self.latencies.record_hedge(ask.pages.len());
-                }
-                let limit = self.latencies.limit(ask.pages.len(), self.patience.min_hedge);
-                let (number, at) = (sent.len(), Instant::now());
-                sent.push(Sent { node, peer: peer.clone(), at, due: at + limit });
                 let call =
                     ReadBlock { disk, block: span.block(ask.index), pages: ask.pages.clone() };
+                let is_hedge = gather.asks.iter().any(|ask| ask.state == State::Late);
+                let (number, sending) = (sent.len(), self.note_sending(map, node, &call, is_hedge));
                 if ask.state != State::Spared {
-                    answers.push(async move {
-                        (number, async { self.read_pages(map, (node, &peer?), call).await }.await)
-                    });
+                    let peer = sending.peer.clone();
+                    let read = async move { self.read_pages(map, (node, &peer?), call).await };
+                    answers.push(read.map(move |answer| (number, answer)));
                 }
+                sent.push(sending);
                 continue;
             }
             let look = self.mark_late(&mut gather, &sent);
@@ -131,6 +128,22 @@ impl BlockIo {
             }
         }
         None
+    }
+
+    /// Picks a read's connection, and settles when it will be late.
+    fn note_sending(
+        &self,
+        map: &ClusterMap,
+        node: NodeId,
+        call: &ReadBlock,
+        is_hedge: bool,
+    ) -> Sent {
+        let (pages, at) = (call.pages.len(), Instant::now());
+        let peer = self.peer(map, node, pages * PAGE_BYTES);
+        if is_hedge {
+            self.latencies.record_hedge(pages);
+        }
+        Sent { node, peer, at, due: at + self.latencies.limit(pages, self.patience.min_hedge) }
     }
 
     /// Marks the reads that are overdue or whose nodes are silent, and says when to look again.

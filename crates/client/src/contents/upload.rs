@@ -6,17 +6,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::FutureExt;
-use tidewater_blocks::{CodedSpan, crc32c_extend};
+use tidewater_blocks::crc32c_extend;
 use tidewater_net::Task;
 use tidewater_protocol::block::{BlockId, ReportLeftover, WriteKey};
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::write::NewContents;
-use tidewater_protocol::{Failure, FileId, Layout, MAX_INLINE_BYTES, MAX_SPANS, No, Span};
-use tokio::time::{Instant, timeout_at};
+use tidewater_protocol::{Failure, FileId, Layout, MAX_INLINE_BYTES, MAX_SPANS, No};
+use tokio::time::Instant;
 
-use super::open_volumes::Choice;
-use super::{BlockError, append};
-use crate::retry::{Purpose, deadline_after};
+use super::append;
+use super::placing::Placed;
 use crate::{Client, Error, Result};
 
 /// The length of each block of a full span. It takes a spinning disk several times as long to move
@@ -28,9 +27,6 @@ const FULL_BLOCK_BYTES: usize = 4 << 20;
 const FIRST_WINDOW: usize = 2;
 const MAX_WINDOW: usize = 8;
 const SLOW_SPAN: Duration = Duration::from_secs(2);
-
-/// How many volumes a span tries without a pause in between.
-const PROMPT_TRIES: usize = 8;
 
 /// The contents of a file that is being written.
 pub(crate) struct Upload {
@@ -50,12 +46,6 @@ pub(crate) struct Upload {
     left_behind: Vec<(DiskAt, BlockId)>,
     /// Once bytes have been lost, nothing may succeed: the file would be saved without them.
     broken: Option<Error>,
-}
-
-/// A span that is stored, and where blocks of it may be in the volumes that it tried first.
-struct Placed {
-    span: Span,
-    left_behind: Vec<(DiskAt, BlockId)>,
 }
 
 impl Upload {
@@ -167,58 +157,5 @@ impl Upload {
         self.stored.spans.push(span);
         let window = if took < SLOW_SPAN { self.window + 1 } else { self.window / 2 };
         self.window = window.clamp(1, MAX_WINDOW);
-    }
-}
-
-impl Client {
-    /// How many full blocks make a span, in the volumes that are open now.
-    async fn blocks_in_a_span(&self) -> Result<usize> {
-        let deadline = deadline_after(self.timeout);
-        let mut retry = self.retry(Purpose::Read, deadline);
-        loop {
-            match self.choose_volume(None, deadline).await.map_err(Error::before_write)? {
-                Some(choice) => return Ok(choice.geometry.data()),
-                None => retry.recover(Failure::NoVolume, 1).await.map_err(Error::before_write)?,
-            }
-        }
-    }
-
-    /// Stores one span, in one volume after another until all of its blocks are acknowledged.
-    async fn store_span(
-        &self,
-        (file, key): (FileId, WriteKey),
-        number: u32,
-        stretches: Vec<Bytes>,
-        len: usize,
-    ) -> Result<Placed> {
-        let (contents, deadline) = (&self.shared.contents, deadline_after(self.timeout));
-        let (io, mut left_behind) = (contents.io.clone().with_key(key), Vec::new());
-        let mut retry = self.retry(Purpose::Read, deadline);
-        loop {
-            let Some(Choice { volume, geometry, site }) =
-                self.choose_volume(Some(len), deadline).await?
-            else {
-                retry.recover(Failure::NoVolume, 1).await?;
-                continue;
-            };
-            let stretches = stretches.clone();
-            let code = move || CodedSpan::new(volume, geometry, file, number, &stretches);
-            let span = contents.io.compute(len, code).await.expect("the volume was chosen to fit");
-            let (map, late) = (self.map(), Error::Refused(Failure::NoVolume));
-            let written = timeout_at(deadline, io.write_span(&map, &site, &span));
-            let Err(unwritten) = written.await.map_err(|_| late)? else {
-                return Ok(Placed { span: span.id().span(), left_behind });
-            };
-            left_behind.extend(site.holders().map(|(index, at)| (at, span.id().block(index))));
-            tracing::debug!(%file, number, %volume, %unwritten, "a span goes to another volume");
-            contents.open.failed(volume, &unwritten);
-            let failure = match unwritten.error {
-                BlockError::Failed(failure) if !failure.is_transient() => failure,
-                _ => Failure::NoVolume,
-            };
-            // A node may have moved to another address.
-            self.refresh_aside();
-            retry.recover(failure, PROMPT_TRIES).await?;
-        }
     }
 }

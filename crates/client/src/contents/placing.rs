@@ -1,0 +1,75 @@
+//! Stores one span of a new file, in whichever volume will take all of it.
+
+use bytes::Bytes;
+use tidewater_blocks::CodedSpan;
+use tidewater_protocol::block::{BlockId, WriteKey};
+use tidewater_protocol::volume::DiskAt;
+use tidewater_protocol::{Failure, FileId, Span};
+use tokio::time::timeout_at;
+
+use super::BlockError;
+use super::open_volumes::Choice;
+use crate::retry::{Purpose, deadline_after};
+use crate::{Client, Error, Result};
+
+/// How many volumes a span tries without a pause in between.
+const PROMPT_TRIES: usize = 8;
+
+/// A span that is stored, and where blocks of it may be in the volumes that it tried first.
+pub(super) struct Placed {
+    pub span: Span,
+    pub left_behind: Vec<(DiskAt, BlockId)>,
+}
+
+impl Client {
+    /// How many full blocks make a span, in the volumes that are open now.
+    pub(super) async fn blocks_in_a_span(&self) -> Result<usize> {
+        let deadline = deadline_after(self.timeout);
+        let mut retry = self.retry(Purpose::Read, deadline);
+        loop {
+            match self.choose_volume(None, deadline).await.map_err(Error::before_write)? {
+                Some(choice) => return Ok(choice.geometry.data()),
+                None => retry.recover(Failure::NoVolume, 1).await.map_err(Error::before_write)?,
+            }
+        }
+    }
+
+    /// Stores one span, in one volume after another until all of its blocks are acknowledged.
+    pub(super) async fn store_span(
+        &self,
+        (file, key): (FileId, WriteKey),
+        number: u32,
+        stretches: Vec<Bytes>,
+        len: usize,
+    ) -> Result<Placed> {
+        let (contents, deadline) = (&self.shared.contents, deadline_after(self.timeout));
+        let (io, mut left_behind) = (contents.io.clone().with_key(key), Vec::new());
+        let mut retry = self.retry(Purpose::Read, deadline);
+        loop {
+            let Some(Choice { volume, geometry, site }) =
+                self.choose_volume(Some(len), deadline).await?
+            else {
+                retry.recover(Failure::NoVolume, 1).await?;
+                continue;
+            };
+            let stretches = stretches.clone();
+            let code = move || CodedSpan::new(volume, geometry, file, number, &stretches);
+            let span = contents.io.compute(len, code).await.expect("the volume was chosen to fit");
+            let (map, late) = (self.map(), Error::Refused(Failure::NoVolume));
+            let written = timeout_at(deadline, io.write_span(&map, &site, &span));
+            let Err(unwritten) = written.await.map_err(|_| late)? else {
+                return Ok(Placed { span: span.id().span(), left_behind });
+            };
+            left_behind.extend(site.holders().map(|(index, at)| (at, span.id().block(index))));
+            tracing::debug!(%file, number, %volume, %unwritten, "a span goes to another volume");
+            contents.open.failed(volume, &unwritten);
+            let failure = match unwritten.error {
+                BlockError::Failed(failure) if !failure.is_transient() => failure,
+                _ => Failure::NoVolume,
+            };
+            // A node may have moved to another address.
+            self.refresh_aside();
+            retry.recover(failure, PROMPT_TRIES).await?;
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! What a region's disks hold of one span, and giving them what they lack.
+
+use futures::future::join_all;
+use tidewater_blocks::CodedSpan;
+use tidewater_protocol::RegionId;
+use tidewater_protocol::block::{ConfirmBlock, Refusal, SpanId};
+use tidewater_protocol::volume::{DiskAt, Epoch};
+use tokio::time::sleep;
+
+use crate::keeper::{Keeper, Setback};
+use crate::mirror::POLL_PERIOD;
+
+/// How often a span is offered to the disks while they say that its volume has changed.
+const STORE_ATTEMPTS: usize = 4;
+
+/// What the disks of a site say of one span.
+#[derive(Default)]
+pub struct Holding {
+    /// The epoch under which they were asked.
+    epoch: Epoch,
+    /// How many hold their block.
+    present: usize,
+    /// Those that do not, and could take it.
+    lacking: Vec<(usize, DiskAt)>,
+    /// How many do not answer, or are full.
+    unable: usize,
+}
+
+impl Holding {
+    pub fn is_whole(&self) -> bool {
+        self.lacking.is_empty() && self.unable == 0
+    }
+
+    /// Blocks that are too few to be read are not worth it: they would have to cross the link again.
+    pub fn is_worth_filling(&self, id: SpanId) -> bool {
+        !self.lacking.is_empty() && self.present + self.lacking.len() >= id.geometry.data()
+    }
+}
+
+impl Keeper {
+    /// Asks each of a region's disks whether it holds its block.
+    pub async fn holding(&self, id: SpanId, region: RegionId) -> Holding {
+        let Ok((_, site)) = self.mirror.site(id.volume, region) else {
+            return Holding { unable: id.geometry.width(), ..Holding::default() };
+        };
+        // Blocks that are only to be read are good under any epoch.
+        let epoch = if region == self.region { site.epoch } else { Epoch::ANY };
+        let confirm = |(index, at): (usize, DiskAt)| async move {
+            let call = ConfirmBlock { disk: at.disk, epoch, block: id.block(index) };
+            (index, at, self.ask(at.node, call).await)
+        };
+        let mut holding = Holding { epoch, ..Holding::default() };
+        for (index, at, confirmed) in join_all(site.holders().map(confirm)).await {
+            match confirmed {
+                Ok(()) => holding.present += 1,
+                Err(Setback::Disk(Refusal::Missing)) => holding.lacking.push((index, at)),
+                Err(_) => holding.unable += 1,
+            }
+        }
+        holding
+    }
+
+    /// The regions to read a span from, the best first. There are none if none seems to have it.
+    pub async fn sources(&self, id: SpanId, origin: RegionId, here: &Holding) -> Vec<RegionId> {
+        let (needed, mut regions) = (id.geometry.data(), self.other_regions(origin));
+        if here.present >= needed {
+            regions.insert(0, self.region);
+            return regions;
+        }
+        while let Some(&region) = regions.first() {
+            let likely = match self.mirror.site(id.volume, region) {
+                Ok((_, site)) if region == origin => {
+                    site.holders().filter(|(_, at)| !self.mirror.is_silent(at.node)).count()
+                }
+                _ => self.holding(id, region).await.present,
+            };
+            if likely >= needed {
+                break;
+            }
+            regions.remove(0);
+        }
+        regions
+    }
+
+    /// Writes the blocks that are lacking. Returns whether all are then held under one epoch.
+    pub async fn store(&self, span: &CodedSpan, mut holding: Holding) -> bool {
+        for _ in 0..STORE_ATTEMPTS {
+            let write = |&(index, at): &(usize, DiskAt)| {
+                self.write_block(at, holding.epoch, &span.blocks()[index])
+            };
+            let written = join_all(holding.lacking.iter().map(write)).await;
+            if !written.contains(&Err(Refusal::StaleEpoch.into())) {
+                return holding.unable == 0 && written.iter().all(Result::is_ok);
+            }
+            sleep(POLL_PERIOD).await;
+            holding = self.holding(span.id(), self.region).await;
+        }
+        false
+    }
+}

@@ -1,0 +1,97 @@
+//! Writing one block of this node again: from its twin, from the rest of its span, or from another region.
+
+use std::sync::Arc;
+
+use tidewater_blocks::Block;
+use tidewater_protocol::block::{BlockId, SpanId};
+use tidewater_protocol::volume::{DiskAt, Epoch};
+use tidewater_protocol::{DiskId, RegionId};
+
+use crate::calls::Lane;
+use crate::keeper::{Keeper, Place, Setback};
+
+impl Keeper {
+    /// Mends the blocks that readers have reported, for good.
+    pub async fn mend_reported(self: Arc<Self>) {
+        self.mirror.caught_up().await;
+        loop {
+            let (disk, block) = self.storage.next_damaged().await;
+            if let Err(setback) = self.mend_block(disk, block).await {
+                tracing::debug!(?block, %setback, "a reported block was not mended");
+            }
+        }
+    }
+
+    /// Writes a block again that is damaged or missing on a disk that ought to hold it.
+    pub async fn mend_block(&self, disk: DiskId, block: BlockId) -> Result<(), Setback> {
+        let (span, index) = (block.span, usize::from(block.index));
+        let (_, site) = self.mirror.site(span.volume, self.region)?;
+        if site.disks.get(index).is_none_or(|at| at.disk != disk) {
+            return Ok(());
+        }
+        let place = Place { volume: span.volume, index, disk };
+        if self.mend_from_nearby(place, span, None).await.is_ok() {
+            return Ok(());
+        }
+        // A block that is merely missing may not have arrived yet, and is the courier's to bring.
+        self.on_disk(disk, move |disk| disk.confirm(block, Epoch::ANY)).await?;
+        let origin = self.origin_if_saved(span).await?.ok_or(Setback::TooFewBlocks)?;
+        self.mend_from_abroad(place, span, origin).await
+    }
+
+    /// Copies a block from its `twin`, or failing that rebuilds it from the rest of its span.
+    pub async fn mend_from_nearby(
+        &self,
+        place: Place,
+        span: SpanId,
+        twin: Option<DiskAt>,
+    ) -> Result<(), Setback> {
+        let read = async {
+            if let Some(twin) = twin
+                && let Ok(copy) =
+                    self.read_block(twin, span.block(place.index), Lane::Background).await
+            {
+                return Ok(copy);
+            }
+            Ok(self.gather(span, self.region, Lane::Background).await?.blocks()[place.index]
+                .clone())
+        };
+        self.mend(place, span, read).await
+    }
+
+    /// The last resort, for a block of a saved file that this region could not rebuild.
+    pub async fn mend_from_abroad(
+        &self,
+        place: Place,
+        span: SpanId,
+        origin: RegionId,
+    ) -> Result<(), Setback> {
+        let read =
+            async { Ok(self.gather_abroad(span, origin).await?.blocks()[place.index].clone()) };
+        let mended = self.mend(place, span, read).await;
+        self.mending.lock().failed_repairs += u64::from(mended.is_err());
+        mended
+    }
+
+    /// Stores the block that `read` gives, behind users unless one more failure would lose data.
+    async fn mend(
+        &self,
+        place: Place,
+        span: SpanId,
+        read: impl Future<Output = Result<Block, Setback>>,
+    ) -> Result<(), Setback> {
+        let work = async {
+            let block = read.await?;
+            self.on_disk(place.disk, move |disk| disk.replace(&block, Epoch::ANY)).await?;
+            let mut mending = self.mending.lock();
+            mending.restored_blocks += 1;
+            mending.restored_bytes += span.block_bytes() as u64;
+            Ok(())
+        };
+        let (geometry, site) = self.mirror.site(place.volume, self.region)?;
+        match self.margin(geometry, &site) {
+            ..=0 => self.pace.at_once(span, work).await,
+            _ => self.pace.behind_users(place.disk, span, work).await,
+        }
+    }
+}
