@@ -12,6 +12,9 @@ The log and the store are set aside separately, since either is useful without t
 errors count as damage. A fault that a machine raises stops the node and erases nothing, because a bug would raise
 it on every replica. Damage found while running leaves a note for the next start.
 
+`EIO` can mean a bad sector or a disk that is away. At a start it counts as damage if it comes twice, and in between a file beside the directory could
+be written and synced. While running it only stops the node, so a bad sector in a table that opening does not read stops it again and again, until an operator empties the directory.
+
 A damaged entry that has been applied stops nothing: the log is cut past it, and a follower that needs it gets a
 snapshot.
 

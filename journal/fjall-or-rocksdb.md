@@ -45,3 +45,15 @@ That was the third form of the test. The first noted the last sync some batches 
 the shutdown, and RocksDB "lost a synced batch" in 3 of 25; fjall's series ended at once with an I/O error on opening, which we put down to
 a failed remount but did not confirm. The third notes it just before. Recording both showed one more such loss in 50, of a sync that had
 been acknowledged only after the shutdown began, which a machine without power could not have done.
+
+## Power cuts that tear
+
+Reading fjall for the cause of that error found worse, which shutting a file system down does not show. `crates/consensus/tests/power_cuts` replaces `fsync` in its own
+program. Before each one it copies the directory as POSIX allows a cut to leave it: each unsynced name, and each unsynced sector, old or new. It needs no privileges. It found:
+
+* **A torn last write cost the whole store.** If a lost sector lies within one value and the batch's end has survived, fjall reports a wrong checksum and does not open.
+  We took that for damage, and set the store aside. One cut can do that to most of a set, whose logs are cut behind their stores. Now the journal is cut before that batch (`store/src/torn.rs`).
+* **fjall does not sync the name of a new keyspace**, so a store could come back empty after its first synced writes. We sync it, and the data directory's own name.
+  We believe that ext4 hides both, by committing all earlier names with any new file's sync.
+
+The test writes too little for fjall to begin a second journal. The runs on a loop device do.

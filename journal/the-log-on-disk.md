@@ -43,7 +43,7 @@ The worse tail is probably the zeros, which were synced 8 MiB at a time. They ar
   Now the unused rest of every file is searched for a pair of frames of the newest sequence or a later one. A sequence that is found so is not
   used again. A node with no sound frame at all also used to ignore the finding.
 - **Recovery did not sync the directory.** A process that was killed while it made a file could leave a name that was not durable, and the
-  next would write entries there. No test holds this in place, since the log uses real files and we cannot cut their power.
+  next would write entries there. [The test of power cuts](fjall-or-rocksdb.md#power-cuts-that-tear) now holds this in place.
 - Nothing had torn a write over a segment's last use, or filled the disk under the log. Tests now do both.
 
 ## On a real disk

@@ -39,4 +39,4 @@ pub use group::{Machine, Seat, Seats, Status};
 pub use host::{Host, MAX_COMMAND_BYTES};
 pub use layout::SERVER_KEY;
 pub use members::Placement;
-pub use real::{OpenError, forget_high_water, is_damaged, open};
+pub use real::{FileLog, OpenError, Ring, forget_high_water, is_damaged, open};

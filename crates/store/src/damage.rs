@@ -12,34 +12,44 @@ use crate::Fault;
 /// Why a library could not read or write its directory.
 #[derive(Debug)]
 pub struct Trouble {
-    /// Whether the files are wrong. If not, the machine is: a full disk, say. That is no reason to
-    /// give up any data.
-    pub is_damage: bool,
+    blame: Blame,
     /// For the operator.
-    pub reason: String,
+    reason: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Blame {
+    Files,
+    /// A full disk, say. That is no reason to give up any data.
+    Machine,
+    /// A bad sector under one file gives the same error as a disk that is away for a while.
+    Either,
 }
 
 impl Trouble {
     /// The files are wrong.
     pub fn damage(reason: impl fmt::Display) -> Trouble {
-        Trouble { is_damage: true, reason: reason.to_string() }
+        Trouble { blame: Blame::Files, reason: reason.to_string() }
     }
 
     /// The files may well be right.
     pub fn other(reason: impl fmt::Display) -> Trouble {
-        Trouble { is_damage: false, reason: reason.to_string() }
+        Trouble { blame: Blame::Machine, reason: reason.to_string() }
     }
 }
 
 impl From<io::Error> for Trouble {
     fn from(error: io::Error) -> Trouble {
         use ErrorKind::{AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof};
-        // A file that is in the way was left by a creation that was cut short.
-        let is_damage = matches!(
-            error.kind(),
-            AlreadyExists | InvalidData | InvalidInput | NotFound | UnexpectedEof
-        );
-        Trouble { is_damage, reason: error.to_string() }
+        let blame = match (error.kind(), error.raw_os_error()) {
+            // A file that is in the way was left by a creation that was cut short.
+            (AlreadyExists | InvalidData | InvalidInput | NotFound | UnexpectedEof, _) => {
+                Blame::Files
+            }
+            (_, Some(libc::EIO)) => Blame::Either,
+            _ => Blame::Machine,
+        };
+        Trouble { blame, reason: error.to_string() }
     }
 }
 
@@ -56,10 +66,9 @@ impl Ward {
     /// Calls `open` on the directory, or on an empty one if it is damaged.
     pub fn open<T>(&self, open: impl Fn(&Path) -> Result<T, Trouble>) -> Result<T, Fault> {
         if !self.is_damaged() {
-            match open(&self.0).map_err(|trouble| (trouble.is_damage, self.report(trouble))) {
-                Ok(opened) => return Ok(opened),
-                Err((false, fault)) => return Err(fault),
-                Err((true, _)) => {}
+            match self.try_twice(&open) {
+                Err(damage @ Trouble { blame: Blame::Files, .. }) => drop(self.report(damage)),
+                outcome => return outcome.map_err(|trouble| self.report(trouble)),
             }
         }
         self.set_aside().map_err(|error| self.report(Trouble::other(error)))?;
@@ -77,9 +86,9 @@ impl Ward {
     }
 
     /// Leaves a note if the trouble is damage.
-    pub fn report(&self, Trouble { is_damage, reason }: Trouble) -> Fault {
+    pub fn report(&self, Trouble { blame, reason }: Trouble) -> Fault {
         let directory = self.0.display();
-        if !is_damage {
+        if blame != Blame::Files {
             return Fault(format!("{directory}: {reason}"));
         }
         tracing::error!(%directory, reason, "found damage");
@@ -87,6 +96,25 @@ impl Ward {
             tracing::error!(%directory, %error, "cannot note the damage");
         }
         Fault(format!("{directory} is damaged, and the next start will set it aside: {reason}"))
+    }
+
+    /// The files are to blame if they cannot be read, both before and after the disk has shown that it works.
+    fn try_twice<T>(&self, open: impl Fn(&Path) -> Result<T, Trouble>) -> Result<T, Trouble> {
+        let is_unclear = |trouble: &Trouble| trouble.blame == Blame::Either;
+        match open(&self.0) {
+            Err(trouble) if is_unclear(&trouble) && self.probe_disk().is_ok() => open(&self.0)
+                .map_err(
+                    |again| if is_unclear(&again) { Trouble::damage(again.reason) } else { again },
+                ),
+            outcome => outcome,
+        }
+    }
+
+    fn probe_disk(&self) -> io::Result<()> {
+        let path = self.0.with_extension("probe");
+        fs::write(&path, "This shows that the disk takes writes.")?;
+        fs::File::open(&path)?.sync_all()?;
+        fs::remove_file(path)
     }
 
     fn note(&self) -> PathBuf {

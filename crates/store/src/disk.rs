@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::pace::Pace;
 use crate::read_ahead::ReadAhead;
-use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward};
+use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward, torn};
 
 /// Small enough that replaying the journal at start takes about a second.
 const MEMTABLE_BYTES: u64 = 32 << 20;
@@ -77,8 +77,13 @@ impl DiskStore {
 fn recover(directory: &Path, memory_bytes: u64) -> Result<(Database, Keyspace, u64), Trouble> {
     check_manifests(directory)?;
     // Few blocks are read again soon, since what was wanted of them is cached above the store.
-    let builder = Database::builder(directory).cache_size(memory_bytes / 4);
-    let database = builder.max_journaling_size(JOURNAL_BYTES).open().map_err(trouble)?;
+    let builder = || Database::builder(directory).cache_size(memory_bytes / 4);
+    let open = || builder().max_journaling_size(JOURNAL_BYTES).open();
+    let database = match open() {
+        Err(fjall::Error::JournalRecovery(_)) => torn::cut_journal(directory).map(|()| open())?,
+        opened => opened,
+    };
+    let database = database.map_err(trouble)?;
     let memtable_bytes = MEMTABLE_BYTES.min(memory_bytes);
     // Every table's index and filter stay in memory, so that a get reads one block. They are about a
     // fortieth of the store. In fjall's cache, the blocks that are read once would push them out.
@@ -110,6 +115,8 @@ fn recover(directory: &Path, memory_bytes: u64) -> Result<(Database, Keyspace, u
     };
     // After a kill, the last writes may be only in the page cache, yet they count as synced now.
     database.persist(PersistMode::SyncAll).map_err(trouble)?;
+    // fjall does not sync the name of a new keyspace's directory.
+    fs::File::open(directory.join("keyspaces"))?.sync_all()?;
     Ok((database, keys, serial))
 }
 

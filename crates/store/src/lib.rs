@@ -16,6 +16,7 @@ mod run;
 mod state;
 mod store;
 mod stored;
+mod torn;
 
 pub use cache::Cache;
 pub use damage::{Trouble, Ward};

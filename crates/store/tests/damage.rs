@@ -1,5 +1,6 @@
 //! What is set aside, and what is not.
 
+use std::cell::Cell;
 use std::fs::{self, OpenOptions};
 use std::io::{Error, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -52,4 +53,27 @@ fn damage_that_only_a_compaction_meets_is_noted_too() {
         }
     }
     panic!("the damage was never met");
+}
+
+#[test]
+fn a_directory_that_stays_unreadable_on_a_disk_that_works_is_set_aside() {
+    let directory = TempDir::new().unwrap();
+    let (store, unreadable) = (directory.path().join("store"), Error::from_raw_os_error);
+    let (ward, failures) = (Ward::new(store.clone()), Cell::new(0));
+    let open_failing = |times: u32| {
+        failures.set(times);
+        ward.open(|path| match failures.replace(failures.get().saturating_sub(1)) {
+            1.. if path.exists() => Err(unreadable(libc::EIO).into()),
+            _ => Ok(path.exists()),
+        })
+    };
+    fs::create_dir(&store).unwrap();
+    assert!(open_failing(1).unwrap(), "one error may pass");
+
+    // Nothing can be written beside it, as when the whole disk is out of order.
+    fs::create_dir(store.with_extension("probe")).unwrap();
+    assert!(open_failing(u32::MAX).is_err() && !ward.is_damaged());
+    fs::remove_dir(store.with_extension("probe")).unwrap();
+
+    assert!(!open_failing(u32::MAX).unwrap() && store.with_extension("set-aside").exists());
 }

@@ -5,9 +5,10 @@
 //! * `log/` and `store/`, and beside each the last damaged one that was set aside.
 
 mod high_water;
+mod lock;
 mod log;
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tidewater_protocol::{ClusterId, NodeId};
 use tidewater_store::{DiskStore, Fault, Trouble, Ward};
 
 use crate::Disks;
+use lock::Lock;
 pub use log::{FileLog, Ring};
 
 /// The version of all that a data directory holds.
@@ -52,7 +54,7 @@ pub fn open(
 ) -> Result<Disks, OpenError> {
     fs::create_dir_all(directory).map_err(at(directory))?;
     check_unoccupied(directory)?;
-    let lock = lock(directory)?;
+    let lock = Lock::take(directory)?;
     check_identity(directory, &format!("node {node} of cluster {cluster}"))?;
     let [log, store] = wards(directory);
     let disks = Disks {
@@ -61,6 +63,10 @@ pub fn open(
         high_water: Arc::new(high_water::SharedMemory::open(cluster, node)?),
     };
     File::open(directory).and_then(|entries| entries.sync_all()).map_err(at(directory))?;
+    // If the node may not read the parent, it will hardly have made the directory either.
+    if let Ok(parent) = File::open(directory.join("..")) {
+        parent.sync_all().map_err(at(directory))?;
+    }
     Ok(disks)
 }
 
@@ -94,16 +100,6 @@ fn check_unoccupied(directory: &Path) -> Result<(), OpenError> {
     match names.into_iter().find(|name| !was_opened && !is_ours(name)) {
         Some(stray) => Err(OpenError::Occupied { directory: directory.to_owned(), stray }),
         None => Ok(()),
-    }
-}
-
-fn lock(directory: &Path) -> Result<File, OpenError> {
-    let path = directory.join("lock");
-    let file = File::create(&path).map_err(at(&path))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => Err(OpenError::InUse(directory.to_owned())),
-        Err(TryLockError::Error(error)) => Err(at(&path)(error)),
     }
 }
 

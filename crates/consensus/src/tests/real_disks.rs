@@ -153,6 +153,19 @@ fn a_directory_is_refused_to_a_second_process_to_others_and_in_another_format() 
     assert!(refusal(site.cluster, site.node).contains("but this program only knows format"));
 }
 
+/// A child has a copy of the lock's descriptor from its fork until its exec.
+#[test]
+fn a_directory_is_free_at_once_though_another_thread_starts_programs() {
+    let site = Site::new(NodeId(1));
+    drop(site.open().unwrap());
+    let start = || (0..100).for_each(|_| drop(std::process::Command::new("true").status()));
+    let starter = std::thread::spawn(start);
+    while !starter.is_finished() {
+        let refusal = open(site.path(), site.cluster, NodeId(2), 0).err().unwrap();
+        assert!(matches!(refusal, OpenError::NotOurs { .. }), "{refusal}");
+    }
+}
+
 #[test]
 fn a_flipped_bit_in_the_log_makes_it_old_or_short_and_never_wrong() {
     for seed in flips() {

@@ -39,8 +39,7 @@ struct Pair {
 }
 
 fn open(site: &Site) -> FileLog {
-    let lock = File::open(site.path()).unwrap();
-    FileLog::open(Ward::new(site.path().join("log")), lock, RING).unwrap()
+    FileLog::open(Ward::new(site.path().join("log")), (), RING).unwrap()
 }
 
 impl Pair {
@@ -285,10 +284,7 @@ fn a_disk_that_fills_under_the_log_loses_no_write_and_is_no_damage() {
         return assert!(said.contains("ok. 1 passed"), "{said}");
     }
     let (site, mut written) = (Site::new(NodeId(1)), Vec::new());
-    let open = || {
-        let (ward, lock) = (Ward::new(site.path().join("log")), File::open(site.path()).unwrap());
-        FileLog::open(ward, lock, Ring::default()).unwrap()
-    };
+    let open = || FileLog::open(Ward::new(site.path().join("log")), (), Ring::default()).unwrap();
     for round in 1..=3 {
         let log = open();
         let write = |index| {

@@ -51,6 +51,7 @@ const MAX_SPARES: u64 = 8;
 /// the head of a frame.
 const SEQUENCES_AHEAD: Sequence = 1024;
 
+/// A [`Log`] in a directory.
 pub struct FileLog {
     directory: PathBuf,
     ring: Ring,
@@ -60,7 +61,7 @@ pub struct FileLog {
     /// Held only briefly.
     state: Mutex<State>,
     /// The data directory's lock, which must outlast the files.
-    _lock: File,
+    _lock: Box<dyn Send + Sync>,
 }
 
 #[derive(Default)]
@@ -79,9 +80,15 @@ struct State {
 }
 
 impl FileLog {
-    pub fn open(ward: Ward, lock: File, ring: Ring) -> Result<FileLog, Fault> {
+    /// Opens the ward's directory, empty if it was damaged, and holds `lock` until it is dropped.
+    pub fn open(
+        ward: Ward,
+        lock: impl Send + Sync + 'static,
+        ring: Ring,
+    ) -> Result<FileLog, Fault> {
         let (directory, state) = ward.open(|it| Ok((it.to_owned(), State::recover(it)?)))?;
-        Ok(FileLog { directory, ring, ward, writer: None.into(), state: state.into(), _lock: lock })
+        let _lock = Box::new(lock);
+        Ok(FileLog { directory, ring, ward, writer: None.into(), state: state.into(), _lock })
     }
 
     fn fault(&self, error: io::Error) -> Fault {
