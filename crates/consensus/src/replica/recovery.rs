@@ -43,7 +43,10 @@ impl<M: Machine> Replica<M> {
         let proof = record.proof.filter(|proof| proof.lineage == cx.lineage && tail.is_some());
         let had_a_log = !record.terms.is_empty() || applied > FOUNDING;
         let has_lost = record.has_lost || record.loss != cx.loss || (had_a_log && tail.is_none());
-        let tail = tail.unwrap_or_else(|| Tail::after(applied));
+        let tail = tail.unwrap_or_else(|| match record.terms.is_empty() {
+            true => Tail::after(applied),
+            false => Tail::instead_of_stranded(applied),
+        });
         let stamps = tail.recent_from(applied.index + 1).filter_map(|e| Payload::stamp(&e.data));
         cx.shared.clock.observe(stamps.fold(checkpoint.applied.time, Ord::max));
 

@@ -28,6 +28,8 @@ pub struct Tail {
     /// The first entry that the disk has yet to be given, and whether it must drop the others.
     unwritten_from: Option<u64>,
     must_clear: bool,
+    /// Whether that can wait until there is something else to write.
+    may_delay_clear: bool,
     /// What a new `Raft` starts from.
     pub initial: RaftState,
 }
@@ -42,6 +44,12 @@ impl Tail {
     /// A log of no entries, which replaces whatever is on the disk.
     pub fn after(cut: Position) -> Tail {
         Tail { terms: vec![cut], last_index: cut.index, must_clear: true, ..Tail::default() }
+    }
+
+    /// The same, for a log on the disk that the state no longer leads up to. That is left alone for as
+    /// long as can be, since it is of use again if an operator puts the right state back.
+    pub fn instead_of_stranded(cut: Position) -> Tail {
+        Tail { may_delay_clear: true, ..Tail::after(cut) }
     }
 
     /// The log to go with a snapshot at `cut`. Entries that follow on from it are kept, since they
@@ -107,7 +115,7 @@ impl Tail {
     }
 
     pub fn has_unwritten(&self) -> bool {
-        self.must_clear || self.unwritten_from.is_some()
+        (self.must_clear && !self.may_delay_clear) || self.unwritten_from.is_some()
     }
 
     /// Whether the disk must drop its entries, and the entries that it must then add.

@@ -340,3 +340,26 @@ fn a_loss_that_has_been_made_up_for_no_longer_counts() {
     }
     cluster.expect(1, &["before"]);
 }
+
+#[test]
+fn stores_that_were_set_aside_can_be_put_back_with_nothing_lost() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 1, TINY);
+    cluster.fill(40);
+    let [leader, follower, away] = cluster.cast();
+    cluster.cut_power(away);
+    cluster.write("only in the logs");
+    let harmed = [leader, follower].map(|id| {
+        cluster.cut_power(id);
+        let image = cluster.server(id).disks.image();
+        cluster.server(id).disks.restore_store(Image::default());
+        (id, image)
+    });
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.expect_no_service(&cluster.ids());
+    for (id, image) in harmed {
+        cluster.server(id).disks.restore_store(image);
+        cluster.start(id);
+    }
+    cluster.catch_up(away);
+    assert_eq!(cluster.held(away, FIRST).unwrap().last().unwrap(), "only in the logs");
+}
