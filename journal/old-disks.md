@@ -93,10 +93,23 @@ After `vouch`, a learner may hold entries that the primary has given up. Each no
 just be newer. Comparing indexes alone would stop working once the primary had written as much again. A vouched voter also skips a million terms,
 so that a new entry cannot have the term and index of a lost one.
 
+## A diverged learner stands still
+
+It used to be "only reported", and was in fact worse. It could take none of the primary's new entries, but it took the new leader's [seals](seals.md), whose
+indexes it had passed. So its time moved on: `sync` succeeded, in a region that lacked the primary's newest files. A seal now comes with its term, and is
+refused by a replica whose committed entries are older. The learner is then like one that is cut off. If most of its set are sound the mark leaves it behind, and it
+answers no read. If not, the region shows its own tree at an old time, `sync` fails, and the alerts on lag apply.
+
+It does not empty itself, or refuse those reads, because it may hold the last copy of writes that were confirmed.
+
+## A log outlives its store
+
+A voter whose store was set aside cannot use a log that starts later than its empty state. It used to clear that log at once. If that happened to a majority, putting
+the stores back was of no use: all since their last flush was gone. Now the log stays until there is something else to write, and nothing is while the set waits for its operator.
+
 ## What is not covered
 
 - A majority that is rolled back *and* rebooted knows nothing of it, nor does one whose logs are damaged only in their last write. It skips no terms, so in theory a learner's divergence can then be hidden.
-- A diverged learner is only reported. It goes on serving its old tree until it is emptied or is sent a snapshot.
 - If every voter of some past membership comes back with a disk from that time, they form a group of their own.
   Nothing that they can see tells them otherwise.
 - A survey does not ask a voter that has been removed. In theory one that does not know of its removal could win

@@ -73,7 +73,7 @@ pub enum Message {
     /// The answer to a motion, if the sender upholds it.
     Uphold { term: u64, time: Time },
     /// From the leader, to all members.
-    Sealed(Seal),
+    Sealed { term: u64, seal: Seal },
 
     /// From a replica that is unsure of its past, or of its membership.
     Inquire,
@@ -149,7 +149,7 @@ impl Message {
                     && chunk.applied.members.placement.is_valid()
                     && chunk.pairs.is_sorted_by(|(a, _), (b, _)| a < b)
             }
-            Message::Sealed(_) | Message::Inquire | Message::Pull { .. } => true,
+            Message::Sealed { .. } | Message::Inquire | Message::Pull { .. } => true,
         }
     }
 }

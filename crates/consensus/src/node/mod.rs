@@ -148,8 +148,10 @@ impl<M: Machine> Node<M> {
         let blank = || Box::new(Replica::blank(&self.cx, group));
         let replica = self.replicas.entry(group).or_insert_with(blank);
         // Seals come for every group many times a second, and leave nothing for the end of the turn.
-        if !matches!(message, Message::Motion { .. } | Message::Uphold { .. } | Message::Sealed(_))
-        {
+        if !matches!(
+            message,
+            Message::Motion { .. } | Message::Uphold { .. } | Message::Sealed { .. }
+        ) {
             activate(&mut self.active, replica);
         }
         replica.handle_message(&mut self.cx, from, message);

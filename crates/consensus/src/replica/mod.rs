@@ -93,7 +93,7 @@ impl<M: Machine> Replica<M> {
             }
             Message::Motion { term, time } => self.handle_motion(cx, from, term, time),
             Message::Uphold { term, time } => self.handle_uphold(cx, from, term, time),
-            Message::Sealed(seal) => self.handle_sealed(cx, seal),
+            Message::Sealed { term, seal } => self.handle_sealed(cx, term, seal),
             Message::Inquire => self.handle_inquiry(cx, from),
             Message::Report(report) => self.handle_report(cx, from, *report),
             Message::Pull { index, from: key, max_bytes } => {

@@ -102,15 +102,21 @@ impl<M: Machine> Replica<M> {
         };
         let Some(Motion { seal, .. }) = reign.motion.take_if(is_carried) else { return };
         reign.sealed = seal.time;
+        let term = self.raft.term;
         for &node in reign.followers.keys() {
-            cx.links.send(node, self.group, Message::Sealed(seal));
+            cx.links.send(node, self.group, Message::Sealed { term, seal });
         }
-        self.handle_sealed(cx, seal);
+        self.handle_sealed(cx, term, seal);
     }
 
     /// A replica that lacks entries has no use for a seal. Those entries will move its time.
-    pub(super) fn handle_sealed(&mut self, cx: &mut Context<M>, seal: Seal) {
-        if seal.index <= self.committed_index() && seal.time > self.seals.heard.time {
+    ///
+    /// The entry at the seal's index is of `term`. A learner that has committed an older one there or
+    /// beyond has writes that the voters have lost. Its time must stand still, like its tree.
+    pub(super) fn handle_sealed(&mut self, cx: &mut Context<M>, term: u64, seal: Seal) {
+        let committed = self.committed_index();
+        let has_entries = seal.index <= committed && self.tail().term_at(committed) >= Some(term);
+        if has_entries && seal.time > self.seals.heard.time {
             self.seals.heard = seal;
             match self.is_voter() {
                 true => self.trust_seal(cx, seal),

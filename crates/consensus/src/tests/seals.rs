@@ -123,7 +123,7 @@ fn a_seal_waits_until_its_index_is_committed() {
     let tape = cluster.tape.take().unwrap();
     let sent = || tape.iter().flat_map(|parcel| parcel.messages()).map(|(_, message)| message);
     assert!(sent().any(|message| matches!(message, Message::Uphold { .. })));
-    assert!(!sent().any(|message| matches!(message, Message::Sealed(_))));
+    assert!(!sent().any(|message| matches!(message, Message::Sealed { .. })));
 
     cluster.filter = None;
     cluster.answer(pending).unwrap();
@@ -131,5 +131,5 @@ fn a_seal_waits_until_its_index_is_committed() {
 }
 
 fn is_about_a_seal(message: &Message) -> bool {
-    matches!(message, Message::Motion { .. } | Message::Uphold { .. } | Message::Sealed(_))
+    matches!(message, Message::Motion { .. } | Message::Uphold { .. } | Message::Sealed { .. })
 }

@@ -34,6 +34,30 @@ async fn forget(cluster: &Cluster, old: usize, death: Death) -> Result<Vec<Node>
     Ok(nodes)
 }
 
+/// Restarts the primary's voters with these disks.
+fn roll_back(cluster: &Cluster, images: Vec<Image>) {
+    let voters = cluster.nodes(EAST, NodeKind::Meta);
+    for (node, image) in voters.iter().zip(images) {
+        node.machine.stop(Death::Kill);
+        cluster.meta_disks(node.id).restore(image);
+    }
+    voters.iter().for_each(Node::start);
+}
+
+async fn vouch(cluster: &Cluster, nodes: &[Node]) {
+    for node in nodes {
+        cluster.observer.call(&cluster.map().nodes[&node.id].address, &Vouch).await.unwrap();
+    }
+}
+
+async fn rebuild_the_west(cluster: &Cluster) -> Result<(), Violation> {
+    let learners = cluster.nodes(WEST, NodeKind::Meta);
+    learners.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+    learners.iter().for_each(|node| cluster.meta_disks(node.id).restore(Image::default()));
+    learners.iter().for_each(Node::start);
+    cluster.until_caught_up().await
+}
+
 /// With the primary cut off, the old disks alone must not answer.
 fn only_old_disks_return(old: usize, death: Death) {
     check(0..8, two_regions(), async |cluster| {
@@ -108,10 +132,7 @@ fn a_third_disk_that_is_empty_or_damaged_does_not_speak_for_the_other_two() {
             let read = west.call_as(User::ROOT, "get /later".into(), A_WHILE).await;
             assert_eq!(read.outcome, Outcome::RetryLater);
             if old == 0 {
-                for node in &nodes[..2] {
-                    let address = &cluster.map().nodes[&node.id].address;
-                    cluster.observer.call(address, &Vouch).await.unwrap();
-                }
+                vouch(cluster, &nodes[..2]).await;
                 west.must("get /earlier").await?;
             }
             cluster.world.mend(cut);
@@ -121,10 +142,35 @@ fn a_third_disk_that_is_empty_or_damaged_does_not_speak_for_the_other_two() {
 }
 
 #[test]
+fn a_diverged_region_shows_its_own_tree_as_old_and_never_as_the_present() {
+    check(0..4, two_regions(), async |cluster| {
+        let (east, voters) =
+            (cluster.caller(EAST).await?.client, cluster.nodes(EAST, NodeKind::Meta));
+        let images: Vec<_> = voters.iter().map(|it| cluster.meta_disks(it.id).image()).collect();
+        // So many that the learners' logs are still the longer ones when the primary has gone on.
+        for number in 0..20 {
+            east.put(format!("/lost-{number}").as_str(), "x").await.unwrap();
+        }
+        cluster.until_caught_up().await?;
+        roll_back(cluster, images);
+        sleep(A_WHILE).await;
+        vouch(cluster, &voters).await;
+        east.put("/new", "y").await.unwrap();
+
+        let west = cluster.caller(WEST).await?.client.with_timeout(A_WHILE);
+        assert!(west.sync().await.is_err(), "the west lacks /new");
+        west.stat("/lost-19").await.unwrap();
+
+        east.remove("/new").await.unwrap();
+        rebuild_the_west(cluster).await
+    });
+}
+
+#[test]
 fn a_primary_that_is_rolled_back_waits_and_then_shows_who_has_diverged() {
     check(0..4, two_regions(), async |cluster| {
         let (east, voters) = (cluster.caller(EAST).await?, cluster.nodes(EAST, NodeKind::Meta));
-        let (map, learners) = (cluster.map(), cluster.nodes(WEST, NodeKind::Meta));
+        let learners = cluster.nodes(WEST, NodeKind::Meta);
         let diverged = async || east.client.status().await.unwrap().diverged.len();
         east.must("put /earlier 1").await?;
         let images: Vec<_> = voters.iter().map(|it| cluster.meta_disks(it.id).image()).collect();
@@ -134,17 +180,11 @@ fn a_primary_that_is_rolled_back_waits_and_then_shows_who_has_diverged() {
         cluster.until_caught_up().await?;
         assert_eq!(diverged().await, 0);
 
-        for (node, image) in voters.iter().zip(images) {
-            node.machine.stop(Death::Kill);
-            cluster.meta_disks(node.id).restore(image);
-        }
-        voters.iter().for_each(Node::start);
+        roll_back(cluster, images);
         let read = east.call_as(User::ROOT, "get /earlier".into(), A_WHILE).await;
         assert_eq!((read.outcome, diverged().await), (Outcome::RetryLater, learners.len()));
 
-        for node in &voters {
-            cluster.observer.call(&map.nodes[&node.id].address, &Vouch).await.unwrap();
-        }
+        vouch(cluster, &voters).await;
         // Now the primary's log is the longer one.
         other.client.put("/new", "y").await.unwrap();
         other.client.remove("/new").await.unwrap();
@@ -154,10 +194,7 @@ fn a_primary_that_is_rolled_back_waits_and_then_shows_who_has_diverged() {
         let named = problems.iter().filter(|it| it.kind() == "diverged-node");
         assert_eq!(named.count(), learners.len());
 
-        learners.iter().for_each(|node| node.machine.stop(Death::PowerCut));
-        learners.iter().for_each(|node| cluster.meta_disks(node.id).restore(Image::default()));
-        learners.iter().for_each(Node::start);
-        cluster.until_caught_up().await?;
+        rebuild_the_west(cluster).await?;
         assert_eq!(diverged().await, 0);
         Ok(())
     });
