@@ -5,10 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
 use tidewater_protocol::node::{NodeStatus, ReplicaStatus, Status};
 use tidewater_protocol::volume::{Health, RegionHealth};
-use tidewater_protocol::{ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardId, Time};
+use tidewater_protocol::{
+    Call, ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardId, Time,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::divergence::{Statuses, find_diverged};
@@ -42,12 +46,10 @@ impl Client {
 
     /// Asks every metadata node of every region how it is.
     pub async fn status(&self) -> Result<ClusterStatus> {
-        let (map, patience) = (self.map(), PATIENCE.min(self.timeout));
+        let map = self.map();
         let metadata = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
         let asked = self.ask_status(&map, metadata.map(|(&id, _)| id));
-        let impatient = self.with_timeout(patience);
-        let health = impatient.call_replica(GroupId::Registry, &Health);
-        let (nodes, health) = tokio::join!(asked, health);
+        let (nodes, storage) = tokio::join!(asked, self.ask_health(&map));
         if nodes.is_empty() {
             return Err(Error::RetryLater(Failure::Unreachable));
         }
@@ -58,16 +60,38 @@ impl Client {
             let later = self.ask_status(&map, nodes.keys().copied().filter(is_primary)).await;
             diverged = find_diverged(&map, &nodes, &later);
         }
-        Ok(ClusterStatus { map, nodes, diverged, storage: health.unwrap_or_default() })
+        Ok(ClusterStatus { map, nodes, diverged, storage })
+    }
+
+    /// From afar, a region whose storage nodes are all dead looks like one that is cut off. So each
+    /// region speaks for itself, if it can be reached.
+    async fn ask_health(&self, map: &ClusterMap) -> Vec<RegionHealth> {
+        let impatient = self.with_timeout(PATIENCE.min(self.timeout));
+        let others = map.region_ids().filter(|&region| region != self.region());
+        let others = others.map(async |region| {
+            let replicas = map.replicas(GroupId::Registry, region).iter();
+            let asked =
+                replicas.map(|&id| self.ask(map, id, &Health)).collect::<FuturesUnordered<_>>();
+            let regions = asked.filter_map(ready).next().await?;
+            Some((index(region), regions.get(index(region))?.clone()))
+        });
+        let here = impatient.call_replica(GroupId::Registry, &Health);
+        let (regions, others) = tokio::join!(here, join_all(others));
+        let mut regions = regions.unwrap_or_default();
+        for (at, health) in others.into_iter().flatten() {
+            regions.get_mut(at).into_iter().for_each(|seen| *seen = health.clone());
+        }
+        regions
     }
 
     async fn ask_status(&self, map: &ClusterMap, nodes: impl Iterator<Item = NodeId>) -> Statuses {
-        let asked = nodes.map(|id| {
-            let peer = self.peers().node(id, &map.nodes[&id].address);
-            let answer = peer.call_within(PATIENCE.min(self.timeout), &Status);
-            async move { Some((id, answer.await.ok()?)) }
-        });
+        let asked = nodes.map(async |id| Some((id, self.ask(map, id, &Status).await?)));
         join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    async fn ask<C: Call>(&self, map: &ClusterMap, id: NodeId, call: &C) -> Option<C::Reply> {
+        let peer = self.peers().node(id, &map.nodes[&id].address);
+        peer.call_within(PATIENCE.min(self.timeout), call).await.ok()
     }
 
     /// Like [`Client::sync`], and also waits until the contents of the files that the primary had
@@ -107,8 +131,7 @@ impl ClusterStatus {
 
     /// How far the region's tide mark is behind the present, by the node that has heard of it last.
     pub fn lag(&self, region: RegionId) -> Option<Duration> {
-        let lag = |node: &NodeStatus| Some(node.clock.since(*node.marks.get(index(region))?));
-        self.nodes.values().filter_map(lag).min()
+        self.nodes.values().filter_map(|node| node.lag(region)).min()
     }
 
     /// The bytes of files that have yet to be copied to the region.

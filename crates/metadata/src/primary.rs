@@ -47,11 +47,19 @@ pub struct Regions {
     marks: Mutex<Vec<Time>>,
     /// For each set of the primary, when one of its groups was last said to have a leader.
     led_at: Mutex<Vec<Instant>>,
+    /// Of the last report to the primary.
+    round_trip: Mutex<Duration>,
 }
 
 impl Regions {
     pub fn new(count: usize) -> Regions {
-        Regions { marks: vec![Time::ZERO; count].into(), led_at: Mutex::default() }
+        let (led_at, round_trip) = Default::default();
+        Regions { marks: vec![Time::ZERO; count].into(), led_at, round_trip }
+    }
+
+    /// How long news takes from the primary to here.
+    pub fn delay(&self) -> Duration {
+        *self.round_trip.lock() / 2
     }
 
     fn raise(&self, region: RegionId, mark: Time) {
@@ -164,12 +172,13 @@ impl Node {
     }
 
     async fn report_to(&self, peer: Peer) {
-        let report = RegionMark(self.region, self.tide.borrow().mark());
+        let (report, sent) = (RegionMark(self.region, self.tide.borrow().mark()), Instant::now());
         if let Ok(Ok(News { marks, led })) = timeout(MAX_SILENCE, peer.call(&report)).await {
             (0..=u8::MAX)
                 .zip(marks)
                 .for_each(|(region, mark)| self.regions.raise(RegionId(region), mark));
             let (map, now) = (self.map(), Instant::now());
+            *self.regions.round_trip.lock() = now - sent;
             let mut led_at = self.led_at(&map);
             led.into_iter().for_each(|group| led_at[map.set_of(group, RegionId::PRIMARY)] = now);
         }

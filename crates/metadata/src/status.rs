@@ -80,6 +80,7 @@ impl Node {
         let replicas = replicas.collect();
         Ok(NodeStatus {
             clock: self.now(),
+            delay: self.regions.delay(),
             map_version: self.map().version,
             marks: self.marks(),
             replicas,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,8 @@ call!(Status => NodeStatus);
 pub struct NodeStatus {
     /// The node's clock.
     pub clock: Time,
+    /// How far that is behind the primary's, which reaches another region late.
+    pub delay: Duration,
     /// The version of its map.
     pub map_version: u64,
     /// Each region's tide mark, as far as the node has heard. The primary's is the clock.
@@ -63,6 +66,11 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// How far the region's tide mark is behind the present, as far as the node has heard.
+    pub fn lag(&self, region: RegionId) -> Option<Duration> {
+        Some((self.clock + self.delay).since(*self.marks.get(usize::from(region.0))?))
+    }
+
     /// The groups that `map` gives to `id`, the node that said this, and that it cannot yet be relied
     /// on for: it has no replica, or one that is to vote and is unproven.
     pub fn catching_up(&self, id: NodeId, map: &ClusterMap) -> Vec<GroupId> {

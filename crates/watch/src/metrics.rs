@@ -178,7 +178,7 @@ fn load(page: &mut Page, id: NodeId, meta: &MetaReading, reads: &[u64]) {
 fn regions(page: &mut Page, id: NodeId, meta: &MetaReading) {
     let status = &meta.status;
     let names = || meta.map.regions.iter().map(|region| &region.name);
-    let lags = status.marks.iter().map(|&mark| status.clock.since(mark).as_secs_f64());
+    let lags = meta.map.region_ids().map_while(|region| Some(status.lag(region)?.as_secs_f64()));
     page.gauge("region_lag_seconds", "How old a region's tide mark is, as last heard here.")
         .by("of_region", names().zip(lags).skip(1));
     if let Some(own) = meta.region_of(id).filter(|&own| own != RegionId::PRIMARY) {

@@ -1,0 +1,42 @@
+//! What a client in one region is told of another.
+
+use std::time::Duration;
+
+use tidewater_lab::cluster::Shape;
+use tidewater_lab::sim::Death;
+use tidewater_protocol::NodeKind;
+use tokio::time::sleep;
+
+use crate::{EAST, NORTH, WEST, check};
+
+#[test]
+fn a_region_whose_storage_nodes_are_all_dead_is_degraded_from_everywhere() {
+    check(0..2, Shape { regions: 2, storage_nodes: 3, ..Shape::default() }, async |cluster| {
+        let (east, nodes) = (cluster.caller(EAST).await?, cluster.nodes(WEST, NodeKind::Storage));
+        cluster.until_storage_is_whole().await?;
+        nodes.iter().for_each(|node| node.machine.stop(Death::Kill));
+        sleep(Duration::from_secs(4)).await;
+        let storage = east.client.status().await.unwrap().storage;
+        let [own, other] = &storage[..] else { panic!("{storage:?}") };
+        assert_eq!((own.degraded_volumes, other.disks), (0, 0));
+        assert!(other.degraded_volumes == other.volumes && other.volumes > 0);
+        nodes.iter().for_each(|node| node.start());
+        Ok(())
+    });
+}
+
+#[test]
+fn lag_is_never_less_than_the_time_that_news_takes_from_the_primary() {
+    const ONE_WAY: Duration = Duration::from_millis(50);
+    check(0..2, Shape { regions: 3, ..Shape::default() }, async |cluster| {
+        let east = cluster.caller(EAST).await?;
+        cluster.until_caught_up().await?;
+        sleep(Duration::from_secs(1)).await;
+        let mut least = Duration::MAX;
+        for _ in 0..100 {
+            least = least.min(east.client.status().await.unwrap().lag(NORTH).unwrap());
+        }
+        assert!((ONE_WAY..3 * ONE_WAY).contains(&least), "{least:?}");
+        Ok(())
+    });
+}
