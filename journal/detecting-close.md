@@ -62,12 +62,37 @@ file. It now gives the pipe the higher descriptor.
 * **A killed bystander does not**, or ending a pool of forked workers would lose a file whose close had returned 0.
 * **A writer's close waits half a second for children whose descriptors are close-on-exec.** Otherwise a close in one thread returns
   unsaved whenever another thread is between `fork` and `exec`. Saving at once instead would cut off a forked child that means to write.
-* **After that wait, the close of a file's only author saves it.** At first it returned 0 and left the save to the children. With a
-  `multiprocessing.Pool` made inside `with open(...)`, the file was then missing on other mounts for as long as the pool lived. Nothing tells such
-  a worker from a child that will write later, so one of them must lose. We chose the one that is told: its write gets `EPERM`, though its
-  parent's part is saved as the file. A parent that wrote nothing, or whose children have written, evidently shares the file, and still leaves it to them.
-  Failing the close instead would break every program that hands a file on.
+* **After that wait, the close saves, unless the file has been handed on.** [See below](#children-that-hold-the-file).
 * **A writer outside the mount's pid namespace is refused.** The kernel gives its id as 0, so its death looks like a close. At first we
   saved such files at the release, half-written ones too. An error at the first open is found on the day that the mount is set up.
 * **Two opens with `O_TRUNC` share a draft only if the first is the caller's standard output or error, and empty.** With a draft each,
   `> f 2> f` saved the silent stream over the other. Sharing within any process or thread would mix the files of a server's tasks.
+
+## Children that hold the file
+
+P1 says that a file is saved once close succeeds. At first a close returned 0 and left the save to whichever child still held the file. With a
+`multiprocessing.Pool` made inside `with open(...)`, the file was then missing on other mounts for as long as the pool lived.
+
+**No design saves at every close and never shows half a file.** Up to `cat`'s close, `cat a > f` and `{ cat a; cat b; } > f` send the mount the same
+requests from processes that look the same. That close can only:
+
+| | But then |
+|---|---|
+| save, and be replaced by the next | readers see `a` alone as `f`, and if `cat b` is killed the earlier `f` is gone |
+| save where nobody sees it, to be shown if the mount dies | the same half file appears after the crash; if it is never shown, it was not saved |
+| wait for the other holders | the shell waits for `cat`, so both wait for ever |
+| fail | `cat` reports it, and every redirection fails |
+| return 0, and leave the file open | P1 speaks of the file's close, not of each descriptor's |
+
+So the question is only who else is a *writer*. A child that will write later and one that never will look alike too, and one of them must lose. We chose
+the one that is told: its write gets `EPERM`. That is fair only if the usual ways of handing a file on are recognised, and `close/sharing.rs` lists their signs.
+
+The first rule was that the closer is the only author, and all descriptors left are close-on-exec. Tests showed it wrong in both directions:
+
+* C's `fopen` does not set close-on-exec, so `fclose` beside an idle child saved nothing. Now a child's hold is an accident if it is *no firmer
+  than the writer's own*, which is read at its first write. `pass_fds` and `stdout=` make it firmer, so they still work.
+* A shell keeps its output as a close-on-exec copy while an inner redirection runs. So `{ echo 1; { { sleep 2; } > /dev/null; echo 2; } & } > f` **was saved
+  with its first line only**. Now a file that its opener has had as a standard stream is never saved before its last close.
+
+The price is one more look into `/proc` for each file, and that a C program which writes a header, forks, and closes over half a second before its child's
+first write now has the header saved alone. What remains: an *empty* file that idle children hold waits for them, since that is just how a file is opened for a child.

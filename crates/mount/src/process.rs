@@ -4,6 +4,7 @@
 //! whatever calls into the mount, and whatever takes the lock that some kernels hold while `exec`
 //! closes descriptors: `maps`, and the `stat` of a process that is not exiting.
 
+use std::cmp::Reverse;
 use std::fs::{File, read_dir, read_to_string};
 use std::io::{self, Read};
 use std::str::FromStr;
@@ -16,6 +17,9 @@ const SIGNAL_BITS: u32 = 0x7f;
 
 /// The task flag of a process that has forked and not yet run a program of its own.
 const PF_FORKNOEXEC: u32 = 0x40;
+
+/// Input, output and error are the lowest descriptors.
+const STANDARD_STREAMS: u32 = 3;
 
 /// Positions in `/proc/PID/stat`, counted from the field after the name.
 const FLAGS_FIELD: usize = 6;
@@ -45,7 +49,10 @@ pub enum Killed {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hold {
     None,
+    /// By a descriptor that is close-on-exec.
     UntilExec,
+    Inheritable,
+    /// As a standard stream.
     Firm,
 }
 
@@ -82,14 +89,19 @@ impl Thread {
     /// other file system has the same.
     pub fn hold(&self, inode: u64) -> io::Result<Hold> {
         if !self.is_exiting {
-            return hold_in_table(self.id, inode);
+            return hold_in_table(self.id, inode, Hold::Inheritable);
         }
         if self.is_alone {
             return Ok(Hold::None);
         }
         let siblings = numbered(&format!("/proc/{}/task", self.process))?;
         let living = siblings.into_iter().filter_map(Thread::find).find(|other| !other.is_exiting);
-        living.map_or(Ok(Hold::None), |other| hold_in_table(other.id, inode))
+        living.map_or(Ok(Hold::None), |other| hold_in_table(other.id, inode, Hold::Inheritable))
+    }
+
+    /// The same for a thread that is writing to that file, by the first descriptor that is found.
+    pub fn hold_in_use(&self, inode: u64) -> io::Result<Hold> {
+        hold_in_table(self.id, inode, Hold::UntilExec)
     }
 }
 
@@ -116,12 +128,14 @@ pub fn prints_to(thread: Pid, inode: u64) -> bool {
     streams.iter().any(|&stream| hold_by(thread, stream, inode).is_ok_and(|it| it > Hold::None))
 }
 
-fn hold_in_table(thread: Pid, inode: u64) -> io::Result<Hold> {
-    let mut hold = Hold::None;
+/// The firmest hold, or the first that is firm `enough`. The standard streams come first.
+fn hold_in_table(thread: Pid, inode: u64, enough: Hold) -> io::Result<Hold> {
+    let (mut descriptors, mut hold) = (numbered(&format!("/proc/{thread}/fdinfo"))?, Hold::None);
     // A new file tends to have one of the highest descriptors.
-    for descriptor in numbered(&format!("/proc/{thread}/fdinfo"))?.into_iter().rev() {
+    descriptors.sort_by_key(|&descriptor| (descriptor >= STANDARD_STREAMS, Reverse(descriptor)));
+    for descriptor in descriptors {
         hold = hold.max(hold_by(thread, descriptor, inode)?);
-        if hold == Hold::Firm {
+        if hold >= enough {
             break;
         }
     }
@@ -139,7 +153,8 @@ fn hold_by(thread: Pid, descriptor: u32, inode: u64) -> io::Result<Hold> {
     if inode != found || flags & libc::O_ACCMODE == libc::O_RDONLY {
         return Ok(Hold::None);
     }
-    Ok(if flags & libc::O_CLOEXEC == 0 { Hold::Firm } else { Hold::UntilExec })
+    let open = if descriptor < STANDARD_STREAMS { Hold::Firm } else { Hold::Inheritable };
+    Ok(if flags & libc::O_CLOEXEC == 0 { open } else { Hold::UntilExec })
 }
 
 /// The entries of a directory in `/proc` that are numbers. None, if its process is gone.

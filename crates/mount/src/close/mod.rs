@@ -8,11 +8,13 @@
 //! When in doubt, the answer is that it is not the last. The release then saves the file.
 
 mod births;
+mod sharing;
 
 use std::collections::{HashMap, HashSet};
 use std::io;
 
 pub use births::{Census, Moment};
+use sharing::Sharing;
 
 use crate::error::{Error, Result};
 use crate::process::{Hold, Killed, Pid, Thread};
@@ -27,9 +29,9 @@ pub enum Verdict {
     Last,
     /// Something still can, or may.
     NotLast,
-    /// A writer has closed it. It is still held by children that will lose it when they `exec`,
-    /// as happens whenever another thread starts a program.
-    LastButForExec,
+    /// A writer has closed it. It is still held by children that may soon lose it to `exec`, as happens
+    /// whenever another thread starts a program, or that seem to have it by accident.
+    LastButForChildren,
     /// The file is unfinished, because a writer was killed.
     WriterKilled,
 }
@@ -54,16 +56,8 @@ pub struct Holders {
     has_unseen_writer: bool,
     /// Whether a program that had been handed the file was killed before it wrote.
     lost_a_program: bool,
-    authors: Authors,
+    sharing: Sharing,
     was_closed: bool,
-}
-
-/// Which processes have ever written bytes to a draft.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Authors {
-    None,
-    One(Pid),
-    Several,
 }
 
 impl Holders {
@@ -74,24 +68,31 @@ impl Holders {
             writers: HashMap::new(),
             has_unseen_writer: false,
             lost_a_program: false,
-            authors: Authors::None,
+            sharing: Sharing::default(),
             was_closed: false,
         }
     }
 
     pub fn opened_by(&mut self, thread: Pid) {
-        if !self.writers.contains_key(&thread) {
-            let found = Thread::find(thread);
-            self.has_unseen_writer |= found.is_none();
-            self.writers.extend(found.map(|found| (thread, found.process)));
-        }
+        self.enrol(thread).inspect(|opener| self.sharing.opened_by(opener.process));
+    }
+
+    /// Whether a write by the thread would be no news.
+    pub fn wrote_last(&self, thread: Pid) -> bool {
+        self.writers.get(&thread).is_some_and(|&process| self.sharing.author == Some(process))
     }
 
     pub fn written_by(&mut self, thread: Pid) {
-        self.opened_by(thread);
-        let author = self.writers.get(&thread).map_or(Authors::Several, |&id| Authors::One(id));
-        let is_only = [Authors::None, author].contains(&self.authors);
-        self.authors = if is_only { author } else { Authors::Several };
+        if let Some(author) = self.enrol(thread) {
+            self.sharing.written_by(&author, author.hold_in_use(self.inode).unwrap_or(Hold::None));
+        }
+    }
+
+    fn enrol(&mut self, thread: Pid) -> Option<Thread> {
+        let found = Thread::find(thread);
+        self.has_unseen_writer |= found.is_none();
+        self.writers.extend(found.as_ref().map(|found| (thread, found.process)));
+        found
     }
 
     /// Whether the thread's process has the draft open for writing.
@@ -116,14 +117,19 @@ impl Holders {
             Some(_) if is_writer => return Verdict::WriterKilled,
             killed => self.lost_a_program |= killed == Some(Killed::Program),
         }
-        if !matches!(closer.hold(self.inode), Ok(Hold::None)) {
+        let Ok(hold) = closer.hold(self.inode) else { return Verdict::NotLast };
+        self.sharing.held_by(closer.process, hold);
+        if hold > Hold::None {
             return Verdict::NotLast;
         }
+        let passing = self.sharing.accidental_hold(closer.process).max(Hold::UntilExec);
         self.writers.retain(|_, process| *process != closer.process);
         match self.hold_of_others(&closer) {
             Ok(Hold::None) if self.is_a_writer_dying() => Verdict::WriterKilled,
             Ok(Hold::None) if !self.has_unseen_writer => self.released(),
-            Ok(Hold::UntilExec) if is_writer => Verdict::LastButForExec,
+            Ok(hold) if is_writer && (Hold::UntilExec..=passing).contains(&hold) => {
+                Verdict::LastButForChildren
+            }
             Ok(_) => Verdict::NotLast,
             Err(error) => {
                 tracing::info!(%error, "cannot tell whether a close is the last");
@@ -132,26 +138,25 @@ impl Holders {
         }
     }
 
-    /// Judges a close again, after its children have had time to `exec` and have not. If the closer
-    /// wrote the whole file, and they have never touched it, they are workers that happened to be
-    /// forked while it was open. Its close must not report a save that waits for them to end.
+    /// Judges a close again, after its children have had time to let go or to write. If they have
+    /// done neither, it must not report a save that waits for them to end.
     pub fn outwaited_by(&self, thread: Pid) -> Verdict {
         let is_finished = Thread::find(thread).is_some_and(|closer| {
+            let accidental = self.sharing.accidental_hold(closer.process);
             // An exit promises nothing, and is how a daemon leaves its log to its child.
             !closer.is_exiting
-                && self.authors == Authors::One(closer.process)
                 && !self.has_unseen_writer
                 && self.writers.is_empty()
-                && self.hold_of_others(&closer).is_ok_and(|hold| hold < Hold::Firm)
+                && self.hold_of_others(&closer).is_ok_and(|hold| hold <= accidental)
         });
-        if is_finished { Verdict::Last } else { Verdict::NotLast }
+        if is_finished { self.released() } else { Verdict::NotLast }
     }
 
     /// Judges the file once it is certain that nothing holds it.
     pub fn released(&self) -> Verdict {
         // The first is `program > file`, killed before it printed. The second is an open that failed.
         let is_unfinished =
-            (self.lost_a_program && self.authors == Authors::None) || !self.was_closed;
+            (self.lost_a_program && self.sharing.author.is_none()) || !self.was_closed;
         if is_unfinished { Verdict::WriterKilled } else { Verdict::Last }
     }
 
@@ -201,7 +206,7 @@ impl Holders {
         let is_writer = self.is_writer(other.process);
         let is_family = is_writer || self.is_writer(other.parent) || other.parent == closer.process;
         match look().and_then(|hold| if hold == Hold::None { look() } else { Ok(hold) }) {
-            Ok(Hold::UntilExec) if is_writer => Ok(Hold::Firm),
+            Ok(hold) if is_writer && hold > Hold::None => Ok(Hold::Firm),
             // A mount without privileges sees into no other user's process, nor into `sudo`.
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied && !is_family => {
                 Ok(Hold::None)

@@ -25,8 +25,8 @@ use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inodes, Place, number_of};
 use crate::process::Pid;
 
-/// How long a writer's close waits for children that seem about to `exec`.
-const EXEC_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a writer's close waits for children to let go of the file, or to write to it.
+const CHILD_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What all drafts of a mount share.
 pub struct Desk {
@@ -153,7 +153,9 @@ impl Draft {
     pub async fn write(&self, thread: Pid, offset: u64, bytes: Bytes) -> Result<()> {
         let (mut work, len) = (self.work.lock().await, bytes.len() as u64);
         work.require_unsettled()?;
-        self.holders.lock().written_by(thread);
+        if !self.holders.lock().wrote_last(thread) {
+            self.with_holders(move |holders| holders.written_by(thread)).await;
+        }
         let written = match require_seen(thread) {
             Ok(()) => work.spool.write(offset, bytes).await.map_err(Error::from),
             refused => refused,
@@ -237,13 +239,13 @@ impl Draft {
         }
         let verdict = self.with_holders(move |holders| holders.flushed_by(thread)).await;
         tracing::debug!(ino = self.ino, thread, ?verdict, "flushed");
-        if verdict != Verdict::LastButForExec {
+        if verdict != Verdict::LastButForChildren {
             return self.act_on(verdict, &mut work).await;
         }
         let ending = self.ending.notified();
         drop(work);
         // The last of those children saves the file with its own flush.
-        drop(tokio::time::timeout(EXEC_PATIENCE, ending).await);
+        drop(tokio::time::timeout(CHILD_PATIENCE, ending).await);
         let mut work = self.work.lock().await;
         if let Some(fate) = work.fate {
             return fate;
@@ -266,7 +268,7 @@ impl Draft {
 
     async fn act_on(&self, verdict: Verdict, work: &mut Work) -> Result<()> {
         let fate = match (verdict, self.place()) {
-            (Verdict::NotLast | Verdict::LastButForExec, _) | (_, None) => return Ok(()),
+            (Verdict::NotLast | Verdict::LastButForChildren, _) | (_, None) => return Ok(()),
             (Verdict::WriterKilled, _) => Err(Error::WRITER_KILLED),
             (Verdict::Last, Some(place)) => self.save(work, place).await,
         };

@@ -129,6 +129,66 @@ fn a_close_saves_though_a_pool_of_workers_has_inherited_the_file() {
 }
 
 #[test]
+fn a_close_saves_though_idle_children_have_inherited_what_is_not_close_on_exec() {
+    Machine::new().python(
+        r#"
+        libc, idle = ctypes.CDLL(None), ["sleep", "1000"]
+        libc.fopen.restype = ctypes.c_void_p
+        for name, start in [
+            ("forked", lambda: fork(lambda: time.sleep(1000))),
+            ("started", lambda: subprocess.Popen(idle, close_fds=False)),
+        ]:
+            file = ctypes.c_void_p(libc.fopen(f"a/{name}".encode(), b"w"))
+            start()
+            libc.fputs(b"whole", file)
+            assert libc.fclose(file) == 0
+            assert read(f"b/{name}") == b"whole"
+
+        with open("a/printed", "w") as file:
+            fork(lambda: time.sleep(1000))
+            subprocess.run(["printf", "whole"], stdout=file)
+        assert read("b/printed") == b"whole"
+        "#,
+    );
+}
+
+#[test]
+fn a_file_that_was_begun_and_then_handed_on_waits_for_its_child() {
+    let machine = Machine::new();
+    machine.python(
+        r#"
+        for name, is_inheritable, hand_on in [
+            ("passed", False, lambda fd: dict(args=["bash", "-c", f"read w; printf $w >&{fd}"], pass_fds=[fd])),
+            ("output", False, lambda fd: dict(args=["cat"], stdout=fd)),
+            ("inheritable", True, lambda fd: dict(args=["cat"], stdout=fd, close_fds=False)),
+        ]:
+            fd = create(f"a/{name}")
+            os.set_inheritable(fd, is_inheritable)
+            os.write(fd, b"head ")
+            child = subprocess.Popen(stdin=subprocess.PIPE, **hand_on(fd))
+            os.close(fd)
+            assert not exists(f"b/{name}")
+            child.communicate(b"rest")
+            assert read(f"b/{name}") == b"head rest"
+        "#,
+    );
+    for shell in SHELLS {
+        machine.shell(
+            shell,
+            r#"
+            exec 3> a/numbered; echo 1 >&3
+            { sleep 1; echo 2 >&3; } &
+            exec 3>&-; wait; holds b/numbered '1\n2'
+
+            # While the inner group runs, its shell has the file only as a close-on-exec copy.
+            { echo 1; { { sleep 2; :; } > /dev/null; echo 2; } & sleep 0.2; } > a/nested
+            wait; holds b/nested '1\n2'
+            "#,
+        );
+    }
+}
+
+#[test]
 fn a_descriptor_that_keeps_moving_is_not_missed() {
     Machine::new().python(
         r#"
