@@ -43,8 +43,12 @@ flushing its journal or any data. After a remount every batch had to be whole, i
 
 That was the third form of the test. The first noted the last sync some batches too early, and both passed it. The second noted it after
 the shutdown, and RocksDB "lost a synced batch" in 3 of 25; fjall's series ended at once with an I/O error on opening, which we put down to
-a failed remount but did not confirm. The third notes it just before. Recording both showed one more such loss in 50, of a sync that had
+a failed remount. The third notes it just before. Recording both showed one more such loss in 50, of a sync that had
 been acknowledged only after the shutdown began, which a machine without power could not have done.
+
+**That error, made again.** The second form was not kept, so this is a likeness and no proof. A file system that has been shut down gives `EIO` for everything. Opening the store
+gave just that error when we left the remount out, and also when `mount` *succeeded* while a descriptor still held the old file system. After a true remount, the same two stores
+opened whole. So did 60 more, each cut once and remounted. A file's contents cannot cause `EIO`, and the node was right to set nothing aside.
 
 ## Power cuts that tear
 
@@ -56,4 +60,4 @@ program. Before each one it copies the directory as POSIX allows a cut to leave 
 * **fjall does not sync the name of a new keyspace**, so a store could come back empty after its first synced writes. We sync it, and the data directory's own name.
   We believe that ext4 hides both, by committing all earlier names with any new file's sync.
 
-The test writes too little for fjall to begin a second journal. The runs on a loop device do.
+The test writes too little for fjall to begin a second journal.

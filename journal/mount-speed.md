@@ -57,6 +57,7 @@ files would lose the cache between opens, and cost a request for each small read
 pages that the reader has locked, and a mount that was killed then would hang its callers. We built neither.
 
 **One process with 2 MB files.** By the median call we are about twice as quick as CephFS (5.7 to 6.5 ms against 11.3 to 13.8 for a read), but in some runs one call
-in ten takes 15 to 45 ms. We suspected the allocator's huge pages; it happened without them too. Our next guess, untested, is the virtual machine's first touch of fresh memory.
+in ten takes 15 to 45 ms. We suspected the allocator's huge pages; it happened without them too. Nor does it seem to be the virtual machine's first touch of fresh memory:
+of 4,500 writes of 2 MiB to fresh pages, none took over 3.4 ms. It is still unexplained.
 
 **`ls -l`** makes two calls for each file, and each must ask the cluster. Readdirplus would not spare them, while the kernel may keep no name.
