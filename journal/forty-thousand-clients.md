@@ -18,4 +18,5 @@ Not built, and in the order of our confidence:
 1. Pings and dials that back off for as long as they go unanswered, with jitter, and a client that does not hang up on a node while it has no better one.
 2. Clients that go back to a returning node over many seconds, and leadership that goes back to it only once its caches are warm.
 3. Letting the mark pass an intent that the coordinator's sealed time shows to be undecided. A remote write would then wait for settles only.
+   [Postdating](tide-mark.md) has since been built instead.
 4. A coordinator's leader that leads no shards and serves no reads, where there are nodes to spare.

@@ -69,7 +69,7 @@ All steps for the shards of one node travel in one call. We tried limits of 1, 2
 | 4 | 380, 344, 421 | 434, 407, 397 | 2.4 |
 
 One is the cheapest under load, since each shard's entry holds more, and four seems the quickest without. The row for two is
-mostly noise. So up to four go out, but none while 64 steps are under way.
+mostly noise. So up to four go out at once, unless 64 steps are under way. Beyond that one leaves every 2 ms (see below).
 
 ## Where that leaves us
 
@@ -81,9 +81,38 @@ mostly noise. So up to four go out, but none while 64 steps are under way.
 | `mkdir` | 33,425, 34,504, 33,201 | 33,592, 34,905, 33,555 | 35,000 |
 | `move-hot` | 31,324, 31,897, 28,511 | 25,994, 27,437, 27,349 | 20,000 |
 
-So `move` is about at its target, and `mkdir` 5% short. Only 10 or 11 cores are busy: calls still wait for each other, and we have
-not found where. The limit of 64 steps was reasoned, and not compared with others on that machine. With one thread a node, on the
+So `move` is about at its target, and `mkdir` 5% short. Only 10 or 11 cores are busy.
+The limit of 64 steps was reasoned, and not compared with others on that machine. With one thread a node, on the
 busy machine, `move` and `mkdir` made only 20,000 to 28,000.
+
+## Where a move waits
+
+On [real machines](../docs/scaling.md) a move took three to six times as long as a `remove`. We timed each stage, with patches that were not kept. Means in ms, one run each.
+The first column is the [set-up with delayed frames](tide-mark.md), where a round trip is 6 ms and a `remove` took 12.6.
+
+| | 940 a second, 6 ms apart | `move`, 512 in flight | `move-hot`, 16 in flight |
+|---|---|---|---|
+| a prepare waits for its wave | 1.5 | 2.9 | 0.2 |
+| a wave, there and back | 11.8 | 4.1 | 1.2 |
+| from the start to the last vote | 14.3 | 8.6 | 1.6 |
+| the votes wait for a command | 1.9 | 1.6 | 0.1 |
+| the decision is logged and applied | 6.7 | 4.9 | 0.8 |
+| the whole handler | 23.1 | 15.9 | 2.6 |
+
+No prepare was ever refused for a conflict or for being overtaken, which we had suspected. There is no one queue. A move is four round trips to the two of a `remove`, and it waits for the
+slower of two shards. Three things came on top of that:
+
+- **Fixed windows.** With at most four waves and two commands under way, the wait for a place grew with the round trip. Now one also leaves every 2 ms (`metadata/src/window.rs`).
+  The two waits fell from 1.5 and 1.9 ms to 0.8 and 0.3, for 1,780 waves a second in place of 1,380.
+- **A client that has not cached the target.** Among thousands of clients that is nearly every move. It looked the directory up at its parent's shard, which takes two round trips
+  in the primary, and now asks the coordinator, which takes one. With 600 clients the median move went from 41 and 40 ms to 34 and 35, and its slowest 1% from 64 and 58 to 47 and 52.
+- **The leader waited for its own state.** It read that to start a transaction while a batch of decisions was being applied, which blocked one of its two threads for a seventh of the time.
+  Now requests wait, and the thread does not. `move` went from 29,600 and 28,600 a second to 31,900 and 33,200, on 14 cores of a busy machine.
+
+Wider windows, and a batch of its own for the coordinator's entries, made no difference that showed through the noise.
+
+The rest of `move-hot` is two log rounds of 0.7 ms. In each, a turn of the driver takes 0.03 and the write 0.06, so most of it passes between threads and processes.
+Under `move` the profile is flat: two fifths of the busy time is applying, on five replicas, and no function has more than a sixteenth.
 
 ## Two checks that speed had cost
 

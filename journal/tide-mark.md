@@ -80,3 +80,41 @@ the same shards, so little is lost.
 A cut can leave one learner behind the mark for as long as it lasts. That learner used to keep each read for 50 ms before it sent the
 client on. It now does so only while it hears the shard's leader. We saw this once the scenario that cuts during a move had been given
 slow disks, because by chance alone its 16 seeds had stopped catching `MarkPastIntent`. Now 4 of them do.
+
+## Intents are postdated
+
+An intent held the mark at the time when it was logged, so a write from another region waited until every older transaction had voted, been decided
+and settled. That is four round trips inside the primary, of the slowest of them, where the seal that it needs anyway takes one. On
+[real machines](../docs/scaling.md) such writes took 130 to 200 ms more than the round trip between the regions.
+
+Only the last of these was built. What is said of the others is reasoning.
+
+1. **Pass an intent that the coordinator's sealed time shows to be undecided.** It saves the voting. But only one set holds the coordinator, so the others would
+   need lists of transactions by gossip, and would have to store them, or the mark would fall in a restart. And a decision that is missing there may just have been finished.
+2. **Have the coordinator log "not decided yet" on the shard.** It saves the same, and is stored for free, but costs up to half as many entries again.
+3. **Pass every intent, and let a read that meets one ask the region's replica of the coordinator.** This saves everything. But decisions would have to be kept through a
+   cut, reads would have to lay them over the shard's state, and each listing of a busy directory would cost a call to one set.
+4. **Promise in the prepare that the commit time will be later than some time ahead.** It saves the voting, and costs no message.
+
+**Why P7 holds.** The mark needs one thing of an intent: a time that its commit is sure to be after. The shard logs the promised time with the intent and gives it as its vote, and a
+decision is later than all its votes, as it always was. The shard asserts that when it settles. So no clock and no forecast is trusted, and whatever survives of an intent survives of its promise.
+Reads of the latest state still go by when the intent was logged, since the coordinator's time can be past the promise while an idle shard's is not. That mistake is planted as
+`ReadPastPostdatedIntent`, and seed 15 caught it when this was written.
+
+A transaction whose votes come early waits for the clock. Deciding at once would be correct too, but each such decision would push every clock ahead for good.
+That also rules out promising the time of the settle.
+
+### Measured
+
+Two sets of three in each region, on one machine. A patch that was not kept delayed every frame at random, which made a round trip inside a region 6 ms. The load had the writes of
+`main.toml` at 300,000 a second, and few reads. One run each, of 4 s; medians and slowest 1% in ms.
+
+| The promise | intents hold safe time back by | `remove` from west | `move` from west | `move` in the primary |
+|---|---|---|---|---|
+| none | 17 | 126 / 142 | 142 / 158 | 28 / 49 |
+| **the median of the last 32 votings** | 8 | 117 / 131 | 133 / 151 | 29 / 50 |
+| their third quartile | 7 | 116 / 131 | 135 / 150 | 31 / 53 |
+| their ninth decile | 6 | 115 / 129 | 135 / 150 | 32 / 54 |
+
+With the [older waves](logging-only-decisions.md) and no promise it was 20, and a `remove` took 130 / 146. What is left beyond the 60 ms between the regions is mostly not intents:
+20 ms pass until every shard is sealed and a learner has that on its disk, and 19 in the five hops of [gossip](gossip.md). It has not been run on separate machines.

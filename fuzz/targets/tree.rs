@@ -247,7 +247,10 @@ impl Groups {
         let (coordinator, Replica { state, now }) = &mut self.coordinator;
         (self.entries, *now) = (self.entries + 1, now.next());
         match coordinator.apply(state, self.entries, now, command)? {
-            coordinator::Output::Advanced(verdicts) => self.driver.handle_verdicts(state, verdicts),
+            coordinator::Output::Advanced(verdicts) => {
+                self.driver.handle_verdicts(verdicts);
+                self.driver.move_up(state)
+            }
             _ => Ok(()),
         }
     }

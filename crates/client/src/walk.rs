@@ -42,6 +42,8 @@ pub(crate) struct Walk<'a> {
     pub stale_tries: u32,
     /// How far every shortcut has led already, and to which directory.
     pub head_start: Option<(usize, Resolved)>,
+    /// Whether the coordinator is asked even for a single name.
+    pub prefers_coordinator: bool,
     detours: Vec<Detour>,
 }
 
@@ -72,6 +74,7 @@ impl<'a> Walk<'a> {
             links: 0,
             stale_tries: 0,
             head_start: None,
+            prefers_coordinator: false,
             detours: Vec::new(),
         }
     }
@@ -116,7 +119,8 @@ impl<'a> Walk<'a> {
     pub async fn shortcut(&self, end: usize) -> Result<(usize, Resolved)> {
         let known = self.longest_cached(end);
         // A single name costs one request either way, and only its shard has the last word.
-        if known.0 < self.path.before(end) && self.path.base == DirId::ROOT && self.may_shortcut() {
+        let enough = if self.prefers_coordinator { end } else { self.path.before(end) };
+        if known.0 < enough && self.path.base == DirId::ROOT && self.may_shortcut() {
             return self.resolve(end, known).await;
         }
         Ok(known)

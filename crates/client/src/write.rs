@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering;
 
 use tidewater_protocol::write::{Change, Mutate, Op, RequestId};
-use tidewater_protocol::{DirId, Entry, Failure, FileId, No, Place, Time, Timed};
+use tidewater_protocol::{DirId, Entry, Failure, FileId, No, Place, RegionId, Time, Timed};
 
 use crate::error::{IsNo, answered};
 use crate::path::{Ending, Path};
@@ -83,6 +83,9 @@ impl Client {
 
     async fn move_entry(&self, from: &Path, to: &Path, replace: bool) -> Result<Time> {
         let (mut source, mut target) = (self.walk_to_write(from)?, self.walk_to_write(to)?);
+        // A move to another directory is likely to need the coordinator anyway. And in the primary a shard
+        // takes a second round trip to confirm a lookup, where the coordinator answers at once.
+        target.prefers_coordinator = self.shared.routing.region == RegionId::PRIMARY;
         loop {
             let moved = source.move_to(&mut target, replace).await;
             if source.stands(&moved).await? {

@@ -158,6 +158,11 @@ impl<M: Machine> Host<M> {
         self.for_reader(group)?.read(read)
     }
 
+    /// Whether [`Host::read`] would now have to wait, and its thread with it.
+    pub fn is_applying(&self, group: GroupId) -> bool {
+        self.0.shared.group(group).is_ok_and(|group| group.contents.is_locked_exclusive())
+    }
+
     /// Waits, without limit, until the group's log time is later than `time`, and returns it. Every
     /// command raises the log time, so given the time of a read this waits for the next change.
     pub async fn wait_past(&self, group: GroupId, time: Time) -> Result<Time, Failure> {

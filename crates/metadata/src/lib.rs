@@ -22,6 +22,7 @@ mod tide;
 mod transactions;
 mod upkeep;
 mod vitals;
+mod window;
 mod writes;
 
 use std::sync::Arc;

@@ -46,6 +46,11 @@ impl Seals {
     pub fn want(&self, time: Time) {
         self.wanted.send_modify(|wanted| *wanted = time.max(*wanted));
     }
+
+    /// Whether anyone in the cluster has lately had to wait for time to move.
+    pub fn are_awaited(&self, now: Time) -> bool {
+        now.since(*self.owed.borrow()) < EAGER_FOR
+    }
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {

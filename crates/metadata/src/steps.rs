@@ -1,8 +1,7 @@
 //! Taking the coordinator's batches of steps to the shards' leaders.
 //!
-//! All that is ready for the shards of one node goes in one call, a *wave*. While little is under way
-//! to that node a wave leaves at once. Otherwise it waits and grows, and so makes fewer log entries. A batch
-//! that fails takes a *detour*, on its own, for as long as that takes.
+//! All that is ready for the shards of one node goes in one call, a *wave*, when that node's `window` is open.
+//! A batch that fails takes a *detour*, on its own, for as long as that takes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,16 +15,13 @@ use tidewater_protocol::txn::{Steps, Vote, Wave};
 use tidewater_protocol::{Failure, HashMap, NodeId, ShardId, call};
 use tidewater_tree::coordinator::Driver;
 use tidewater_tree::shard::{Command, Output};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
+use crate::window::Window;
 
 /// The pause before something that must succeed is tried again.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
-
-/// A node gets no further wave while this many waves, or this many steps, are under way to it.
-const BUSY_WAVES: usize = 4;
-const BUSY_STEPS: usize = 64;
 
 /// A wave takes no more batches once it has this many steps, which keeps its votes within one message.
 const FULL_WAVE_STEPS: usize = 1024;
@@ -51,45 +47,33 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 pub struct Deliveries<'a> {
     node: &'a Node,
     under_way: FuturesUnordered<BoxFuture<'a, Returned>>,
-    loads: HashMap<NodeId, Load>,
+    windows: HashMap<NodeId, Window>,
     /// A shard gets no new batch while it has any of these.
     detours: HashMap<ShardId, usize>,
-}
-
-/// What is under way to one node.
-#[derive(Default)]
-struct Load {
-    waves: usize,
-    steps: usize,
-}
-
-impl Load {
-    fn is_busy(&self) -> bool {
-        self.waves >= BUSY_WAVES || self.steps >= BUSY_STEPS
-    }
 }
 
 fn count_steps(batches: &[Steps]) -> usize {
     batches.iter().map(|steps| steps.settles.len() + steps.prepares.len()).sum()
 }
 
-enum Returned {
+pub enum Returned {
     Wave(NodeId, Wave, Vec<Option<Vec<Vote>>>),
     Detour(Steps, Vec<Vote>),
 }
 
 impl<'a> Deliveries<'a> {
     pub fn new(node: &'a Node) -> Deliveries<'a> {
-        let (under_way, loads, detours) = Default::default();
-        Deliveries { node, under_way, loads, detours }
+        let (under_way, windows, detours) = Default::default();
+        Deliveries { node, under_way, windows, detours }
     }
 
     /// Sends all that `driver` has for the nodes that can take a wave.
     pub fn send(&mut self, driver: &mut Driver) {
         let mut waves: HashMap<NodeId, (Vec<Steps>, usize)> = HashMap::default();
+        let now = Instant::now();
         for shard in driver.ready() {
             let leader = self.node.likely_leader(shard.into());
-            if self.loads.get(&leader).is_some_and(Load::is_busy)
+            if self.windows.get(&leader).is_some_and(|window| !window.is_open(now))
                 || self.detours.get(&shard).is_some_and(|&detours| detours > 0)
             {
                 continue;
@@ -100,18 +84,20 @@ impl<'a> Deliveries<'a> {
             }
         }
         for (leader, (batches, _)) in waves {
-            let load = self.loads.entry(leader).or_default();
-            load.waves += 1;
-            load.steps += count_steps(&batches);
+            self.windows.entry(leader).or_default().handle_departure(count_steps(&batches), now);
             self.under_way.push(self.node.send_wave(leader, Wave(batches)).boxed());
         }
     }
 
-    /// Waits for votes, and gives `driver` all that have come.
-    pub async fn receive(&mut self, driver: &mut Driver) {
-        let Some(first) = self.under_way.next().await else { return std::future::pending().await };
-        self.handle(driver, first);
-        while let Some(Some(next)) = self.under_way.next().now_or_never() {
+    /// Waits until a wave or a detour has returned.
+    pub async fn next(&mut self) -> Option<Returned> {
+        self.under_way.next().await
+    }
+
+    /// Gives `driver` the votes of `first`, and all others that have come.
+    pub fn receive(&mut self, driver: &mut Driver, first: Option<Returned>) {
+        first.into_iter().for_each(|first| self.handle(driver, first));
+        while let Some(Some(next)) = self.next().now_or_never() {
             self.handle(driver, next);
         }
     }
@@ -119,9 +105,7 @@ impl<'a> Deliveries<'a> {
     fn handle(&mut self, driver: &mut Driver, returned: Returned) {
         match returned {
             Returned::Wave(leader, Wave(batches), mut replies) => {
-                let load = self.loads.entry(leader).or_default();
-                load.waves -= 1;
-                load.steps -= count_steps(&batches);
+                self.windows.entry(leader).or_default().handle_return(count_steps(&batches));
                 replies.resize(batches.len(), None);
                 for (steps, reply) in batches.into_iter().zip(replies) {
                     match reply {

@@ -10,11 +10,12 @@ use tidewater_protocol::write::{Mutate, RequestId};
 use tidewater_protocol::{Failure, GroupId, HashMap, codec};
 use tidewater_tree::coordinator::{Command, Driver, Output, Reply, Txn};
 use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::machine::TheCoordinator;
 use crate::node::{Node, within};
 use crate::steps::{Deliveries, RETRY_PAUSE};
+use crate::window::Window;
 
 /// How many requests can wait for the driver to look at them.
 const MAX_QUEUED: usize = 4096;
@@ -24,9 +25,6 @@ const MAX_REQUEST_BYTES: usize = MAX_COMMAND_BYTES / 2;
 
 /// How long a request waits for its decision. The client then asks again.
 const PATIENCE: Duration = Duration::from_secs(3);
-
-/// Decisions that wait for room join one entry, so a low limit makes larger batches.
-const MAX_COMMANDS_UNDER_WAY: usize = 2;
 
 /// The end of a transaction is logged with the next decision, or on its own after about this long.
 const TIDY_PERIOD: Duration = Duration::from_millis(100);
@@ -111,49 +109,78 @@ struct Reigning<'a> {
     node: &'a Node,
     driver: Driver,
     deliveries: Deliveries<'a>,
+    /// For its commands, and the decisions in them.
+    window: Window,
+    /// The requests that the driver has yet to be given.
+    arrived: Vec<Request>,
     /// A repeat takes the place of the first.
     waiters: HashMap<RequestId, oneshot::Sender<Reply>>,
 }
 
 impl<'a> Reigning<'a> {
     fn new(node: &'a Node, driver: Driver) -> Reigning<'a> {
-        Reigning { node, driver, deliveries: Deliveries::new(node), waiters: HashMap::default() }
+        let (window, arrived, waiters) = Default::default();
+        Reigning { node, driver, deliveries: Deliveries::new(node), window, arrived, waiters }
     }
 
     async fn run(mut self, requests: &mut mpsc::Receiver<Request>) -> Result<(), Failure> {
-        let (mut commands, mut arrived) = (FuturesUnordered::new(), Vec::new());
+        let mut commands = FuturesUnordered::new();
         let (mut tidy, mut is_time_to_tidy) = (interval(TIDY_PERIOD), false);
         tidy.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            if commands.len() < MAX_COMMANDS_UNDER_WAY
-                && (std::mem::take(&mut is_time_to_tidy) || self.driver.has_decisions())
-            {
-                commands.extend(self.driver.poll_command().map(|command| self.node.log(command)));
+            if let Some(command) = self.poll_command(std::mem::take(&mut is_time_to_tidy)) {
+                commands.push(self.node.log(command));
             }
             self.deliveries.send(&mut self.driver);
+            let postdated = self.driver.next_decision_in().filter(|wait| !wait.is_zero());
+            let room = MAX_QUEUED - self.arrived.len();
+            let (mut logged, mut returned) = (None, None);
             tokio::select! {
                 biased;
-                Some(output) = commands.next() => self.handle_output(output?)?,
-                () = self.deliveries.receive(&mut self.driver) => {}
-                _ = requests.recv_many(&mut arrived, MAX_QUEUED) => {}
+                Some(output) = commands.next() => logged = Some(output?),
+                Some(first) = self.deliveries.next() => returned = Some(first),
+                _ = requests.recv_many(&mut self.arrived, room), if room > 0 => {}
                 _ = tidy.tick() => is_time_to_tidy = true,
+                () = sleep(postdated.unwrap_or_default()), if postdated.is_some() => {}
             }
+            let clock = self.node.now();
+            self.driver.handle_clock(clock, self.node.seals.are_awaited(clock));
+            logged.into_iter().try_for_each(|output| self.handle_output(output))?;
+            self.deliveries.receive(&mut self.driver, returned);
             // Those that have come meanwhile share the batches that go out next.
-            arrived.extend(std::iter::from_fn(|| requests.try_recv().ok()).take(MAX_QUEUED));
-            self.handle_requests(&mut arrived)?;
+            let room = MAX_QUEUED - self.arrived.len();
+            self.arrived.extend(std::iter::from_fn(|| requests.try_recv().ok()).take(room));
+            // Waiting for the state would hold up votes, answers and this thread's other tasks. The
+            // output of the command that is being applied will bring the loop back here.
+            if commands.is_empty() || !self.node.host.is_applying(GroupId::Coordinator) {
+                self.start_transactions()?;
+            }
             while let Some((request, reply)) = self.driver.poll_answer() {
                 self.waiters.remove(&request).map(|waiter| waiter.send(reply));
             }
         }
     }
 
-    fn handle_requests(&mut self, arrived: &mut Vec<Request>) -> Result<(), Failure> {
-        arrived.retain(|(_, waiter)| !waiter.is_closed());
-        if arrived.is_empty() {
+    fn poll_command(&mut self, is_time_to_tidy: bool) -> Option<Command> {
+        let now = Instant::now();
+        let is_wanted = is_time_to_tidy || self.driver.next_decision_in() == Some(Duration::ZERO);
+        let command =
+            (is_wanted && self.window.is_open(now)).then(|| self.driver.poll_command())??;
+        let Command::Advance { decide, .. } = &command else {
+            unreachable!("a driver only advances")
+        };
+        self.window.handle_departure(decide.len(), now);
+        Some(command)
+    }
+
+    fn start_transactions(&mut self) -> Result<(), Failure> {
+        self.arrived.retain(|(_, waiter)| !waiter.is_closed());
+        if self.arrived.is_empty() && !self.driver.can_move_up() {
             return Ok(());
         }
         self.node.read(TheCoordinator, |coordinator, state, now| {
-            arrived.drain(..).try_for_each(|(txn, waiter)| {
+            self.driver.move_up(state)?;
+            self.arrived.drain(..).try_for_each(|(txn, waiter)| {
                 self.waiters.insert(txn.request.id, waiter);
                 self.driver.handle_request(coordinator, state, now, txn)
             })
@@ -162,6 +189,8 @@ impl<'a> Reigning<'a> {
 
     fn handle_output(&mut self, output: Output) -> Result<(), Failure> {
         let Output::Advanced(verdicts) = output else { return Err(Failure::Lost) };
-        self.node.read(TheCoordinator, |_, state, _| self.driver.handle_verdicts(state, verdicts))
+        self.window.handle_return(verdicts.len());
+        self.driver.handle_verdicts(verdicts);
+        Ok(())
     }
 }

@@ -16,6 +16,8 @@ pub enum Bug {
     ForgetOutcomes,
     /// A read does not wait for the intent on its name.
     ReadPastIntent,
+    /// A read of the latest state takes a postdated intent for one that came after the read.
+    ReadPastPostdatedIntent,
     /// A prepare that arrives after its settle is accepted.
     AcceptLatePrepare,
     /// A new leader of the coordinator drops the intents of transactions that were decided.

@@ -36,6 +36,8 @@ call!(Wave => Vec<Option<Vec<Vote>>>);
 pub struct Prepare {
     /// For which transaction.
     pub txn: TxnId,
+    /// A promise that the commit time will be later than this, which may still lie ahead.
+    pub after: Time,
     /// What the intent locks.
     pub locks: Vec<Lock>,
 }
@@ -75,7 +77,7 @@ pub enum Fact {
 pub struct Vote {
     /// For which transaction.
     pub txn: TxnId,
-    /// The shard's log time when it logged the intent. The commit time will be later.
+    /// The commit time must be later than this: the intent's log time, or the time that it was promised.
     pub time: Time,
     /// What it found.
     pub facts: Vec<Fact>,

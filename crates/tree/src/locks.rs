@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 
+use serde::{Deserialize, Serialize};
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{DirId, HashMap, Name, Time};
@@ -18,24 +19,40 @@ pub fn needed_by(op: &Op) -> Vec<Lock> {
     names.chain(other).collect()
 }
 
-/// Held locks, each with the time when it was taken. A lock excludes itself, and a whole directory
+/// The times of an intent, or the earliest of those of several.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Held {
+    /// When it was logged.
+    pub since: Time,
+    /// Its transaction will commit later than this, which is no earlier.
+    pub commits_after: Time,
+}
+
+impl Held {
+    pub fn earliest(self, other: Held) -> Held {
+        let commits_after = self.commits_after.min(other.commits_after);
+        Held { since: self.since.min(other.since), commits_after }
+    }
+}
+
+/// Held locks, each with the times of its intent. A lock excludes itself, and a whole directory
 /// excludes the names in it. Nothing else conflicts: moves into one directory run side by side.
 #[derive(Debug, Default)]
 pub struct Locks {
-    names: HashMap<DirId, HashMap<Name, Time>>,
-    dirs: HashMap<DirId, Time>,
-    others: HashMap<Lock, Time>,
+    names: HashMap<DirId, HashMap<Name, Held>>,
+    dirs: HashMap<DirId, Held>,
+    others: HashMap<Lock, Held>,
 }
 
 impl Locks {
-    pub fn take(&mut self, locks: &[Lock], time: Time) {
+    pub fn take(&mut self, locks: &[Lock], held: Held) {
         for lock in locks {
             match lock {
                 Lock::Name(dir, name) => {
-                    self.names.entry(*dir).or_default().insert(name.clone(), time)
+                    self.names.entry(*dir).or_default().insert(name.clone(), held)
                 }
-                Lock::Directory(dir) | Lock::NewDirectory(dir) => self.dirs.insert(*dir, time),
-                _ => self.others.insert(lock.clone(), time),
+                Lock::Directory(dir) | Lock::NewDirectory(dir) => self.dirs.insert(*dir, held),
+                _ => self.others.insert(lock.clone(), held),
             };
         }
     }
@@ -71,20 +88,20 @@ impl Locks {
     }
 
     /// Since when `lock`, which is on neither a name nor a directory, has been held.
-    pub fn on(&self, lock: &Lock) -> Option<Time> {
+    pub fn on(&self, lock: &Lock) -> Option<Held> {
         self.others.get(lock).copied()
     }
 
     /// Since when a name has been locked, alone or with its whole directory.
-    pub fn on_name(&self, dir: DirId, name: &Name) -> Option<Time> {
+    pub fn on_name(&self, dir: DirId, name: &Name) -> Option<Held> {
         let own = self.names.get(&dir).and_then(|names| names.get(name)).copied();
-        own.into_iter().chain(self.dirs.get(&dir).copied()).min()
+        own.into_iter().chain(self.dirs.get(&dir).copied()).reduce(Held::earliest)
     }
 
     /// Since when anything in a directory has been locked.
-    pub fn in_dir(&self, dir: DirId) -> Option<Time> {
+    pub fn in_dir(&self, dir: DirId) -> Option<Held> {
         let names = self.names.get(&dir).into_iter().flat_map(|names| names.values().copied());
-        names.chain(self.dirs.get(&dir).copied()).min()
+        names.chain(self.dirs.get(&dir).copied()).reduce(Held::earliest)
     }
 
     /// The time when the earliest of the locked removed versions was removed.

@@ -68,7 +68,8 @@ impl Rogue<'_> {
 
     fn prepare(&mut self) -> Time {
         self.txn.number += 1;
-        self.step(vec![Prepare { txn: self.txn, locks: Vec::new() }], Vec::new()).unwrap()
+        self.step(vec![Prepare { txn: self.txn, after: Time::ZERO, locks: Vec::new() }], Vec::new())
+            .unwrap()
     }
 
     fn apply(&mut self, effects: Vec<Effect>) {

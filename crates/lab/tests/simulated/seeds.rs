@@ -60,6 +60,7 @@ tests! {
     catches_read_without_confirming: is_caught(Bug::ReadWithoutConfirming),
     catches_forget_outcomes: is_caught(Bug::ForgetOutcomes),
     catches_read_past_intent: is_caught(Bug::ReadPastIntent),
+    catches_read_past_postdated_intent: is_caught(Bug::ReadPastPostdatedIntent),
     catches_accept_late_prepare: is_caught(Bug::AcceptLatePrepare),
     catches_forget_decisions: is_caught(Bug::ForgetDecisions),
     catches_skip_sweep: is_caught(Bug::SkipSweep),

@@ -5,6 +5,7 @@
 //! at the same time, but nothing that it prepares is decided.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Lock, Prepare, Settle, Steps, Vote};
@@ -14,6 +15,7 @@ use tidewater_protocol::{
 };
 use tidewater_store::{Fault, State};
 
+use super::forecast::Forecast;
 use super::outbox::Outboxes;
 use super::queue::{Claim, Queue};
 use super::reach::{self, Reach, shard_of_effect, shard_of_lock};
@@ -34,14 +36,28 @@ pub struct Driver {
     requests: HashSet<RequestId>,
     queue: Queue,
     started: HashMap<TxnId, Started>,
-    /// Those that are being prepared, with the shards that have yet to vote.
-    voting: HashMap<TxnId, (Prepared, usize)>,
-    to_decide: VecDeque<Prepared>,
+    voting: HashMap<TxnId, Voting>,
+    /// In the order of the times that they were promised to commit after.
+    to_decide: VecDeque<(Time, Prepared)>,
     /// Those that are decided, with the shards that have yet to settle.
     settling: HashMap<TxnId, usize>,
     to_finish: Vec<TxnId>,
     outboxes: Outboxes,
     answers: VecDeque<(RequestId, Reply)>,
+    /// As [`Driver::handle_clock`] last had them.
+    clock: Time,
+    postdates: bool,
+    forecast: Forecast,
+}
+
+/// A transaction that is being prepared.
+#[derive(Debug)]
+struct Voting {
+    prepared: Prepared,
+    /// How many shards have yet to vote.
+    missing: usize,
+    began: Time,
+    promised: Time,
 }
 
 #[derive(Debug)]
@@ -68,11 +84,19 @@ impl Driver {
             to_finish: Vec::new(),
             outboxes: Outboxes::new(shards, reign),
             answers: VecDeque::new(),
+            clock: Time::ZERO,
+            postdates: false,
+            forecast: Forecast::default(),
         };
         if !planted::is(Bug::ForgetDecisions) {
             unsettled.into_iter().for_each(|(id, decision)| driver.settle(id, decision));
         }
         driver
+    }
+
+    /// Tells it the time, and whether to postdate. That pays only while someone waits for a tide mark.
+    pub fn handle_clock(&mut self, clock: Time, postdates: bool) {
+        (self.clock, self.postdates) = (clock, postdates);
     }
 
     /// Takes on a request, unless it has been seen before. `now` is the coordinator's log time.
@@ -127,9 +151,9 @@ impl Driver {
         }
     }
 
-    /// Whether anyone is waiting for the next command. If not, it only tidies up, and can wait.
-    pub fn has_decisions(&self) -> bool {
-        !self.to_decide.is_empty()
+    /// How long until a command would decide something. Without that it only tidies up, and can wait.
+    pub fn next_decision_in(&self) -> Option<Duration> {
+        self.to_decide.front().map(|(promised, _)| promised.since(self.clock))
     }
 
     /// Whether it has seen through all that it took on.
@@ -144,7 +168,8 @@ impl Driver {
     pub fn poll_command(&mut self) -> Option<Command> {
         let (mut decide, mut bytes) = (Vec::new(), 0);
         while bytes < FULL_COMMAND_BYTES
-            && let Some(prepared) = self.to_decide.pop_front()
+            && let Some((_, prepared)) =
+                self.to_decide.pop_front_if(|(after, _)| *after <= self.clock)
         {
             bytes += codec::size(&prepared);
             decide.push(prepared);
@@ -153,12 +178,8 @@ impl Driver {
         (decide.len() + finish.len() > 0).then_some(Command::Advance { reign, decide, finish })
     }
 
-    /// Takes what came of a command, which has been applied to `state`.
-    pub fn handle_verdicts(
-        &mut self,
-        state: &dyn State,
-        verdicts: Vec<(TxnId, Verdict)>,
-    ) -> Result<(), Fault> {
+    /// Takes what came of a command, which may let the queue move up.
+    pub fn handle_verdicts(&mut self, verdicts: Vec<(TxnId, Verdict)>) {
         for (id, verdict) in verdicts {
             let started = self.started.remove(&id).expect("it is decided once");
             match verdict {
@@ -174,6 +195,15 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Whether [`Driver::move_up`] has anything to look at.
+    pub fn can_move_up(&self) -> bool {
+        self.queue.can_move_up()
+    }
+
+    /// Starts those whose locks the verdicts so far have freed. `state` must have those applied.
+    pub fn move_up(&mut self, state: &dyn State) -> Result<(), Fault> {
         self.queue.move_up(state)?.into_iter().try_for_each(|claim| self.start(state, claim))
     }
 
@@ -190,22 +220,30 @@ impl Driver {
     }
 
     fn prepare(&mut self, id: TxnId, (txn, locks): Claim, reach: Reach) {
+        let forecast = self.postdates.then(|| self.forecast.end_of_voting(self.clock));
+        let promised = forecast.flatten().unwrap_or_default();
         for &shard in &reach {
             let locks = part(&locks, shard, |lock| shard_of_lock(self.shards, lock));
-            self.outboxes.prepare(shard, Prepare { txn: id, locks });
+            self.outboxes.prepare(shard, Prepare { txn: id, after: promised, locks });
         }
         self.started.insert(id, Started { request: txn.request.id, locks });
         let (missing, vote) = (reach.len(), Vote { txn: id, time: Time::ZERO, facts: Vec::new() });
-        self.voting.insert(id, (Prepared { txn, reach, vote }, missing));
+        let prepared = Prepared { txn, reach, vote };
+        self.voting.insert(id, Voting { prepared, missing, began: self.clock, promised });
     }
 
     fn count_vote(&mut self, vote: Vote) {
-        let (all, missing) = self.voting.get_mut(&vote.txn).expect("each prepare has one vote");
+        let Voting { prepared: all, missing, .. } =
+            self.voting.get_mut(&vote.txn).expect("each prepare has one vote");
         all.vote.time = all.vote.time.max(vote.time);
         all.vote.facts.extend(vote.facts);
         *missing -= 1;
-        if *missing == 0 {
-            self.to_decide.extend(self.voting.remove(&vote.txn).map(|(prepared, _)| prepared));
+        if *missing == 0
+            && let Some(Voting { prepared, began, promised, .. }) = self.voting.remove(&vote.txn)
+        {
+            self.forecast.note(began, self.clock);
+            let place = self.to_decide.partition_point(|(other, _)| *other <= promised);
+            self.to_decide.insert(place, (promised, prepared));
         }
     }
 

@@ -14,6 +14,7 @@
 
 mod dirs;
 mod driver;
+mod forecast;
 mod outbox;
 mod queue;
 mod reach;
@@ -172,7 +173,7 @@ impl Coordinator {
         now: &mut Time,
         Prepared { txn, reach, vote }: Prepared,
     ) -> Result<Verdict, Fault> {
-        // After every prepare, so that no shard has called that time safe. And after every earlier
+        // After every vote, so that no shard has called that time safe. And after every earlier
         // decision, so that the order of commit times is the order in which these checks were made.
         *now = vote.time.max(*now).next();
         let (time, request) = (*now, txn.request.id);

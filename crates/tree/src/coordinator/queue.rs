@@ -5,11 +5,11 @@
 use tidewater_protocol::permissions::changed_access;
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::write::{Mutate, Op};
-use tidewater_protocol::{Access, Place, Time};
+use tidewater_protocol::{Access, Place};
 use tidewater_store::{Fault, State};
 
 use super::{Txn, dirs};
-use crate::locks::{self, Locks};
+use crate::locks::{self, Held, Locks};
 use crate::rules::alters_search;
 
 /// A transaction, and its locks.
@@ -23,6 +23,8 @@ pub struct Queue {
     waiting: Vec<Claim>,
     /// Those locks. A newcomer queues behind these too, so nobody starves.
     wanted: Locks,
+    /// Whether locks have been freed since those who wait were looked at.
+    can_move_up: bool,
 }
 
 impl Queue {
@@ -33,19 +35,27 @@ impl Queue {
             self.wait((txn, locks));
             return Ok(None);
         }
-        self.held.take(&locks, Time::ZERO);
+        self.held.take(&locks, Held::default());
         Ok(Some((txn, locks)))
     }
 
     /// Frees the locks of a transaction whose decision has been applied.
     pub fn release(&mut self, locks: &[Lock]) {
         self.held.release(locks);
+        self.can_move_up = !self.waiting.is_empty();
+    }
+
+    pub fn can_move_up(&self) -> bool {
+        self.can_move_up
     }
 
     /// Starts those that need not wait any longer.
     pub fn move_up(&mut self, state: &dyn State) -> Result<Vec<Claim>, Fault> {
-        self.wanted = Locks::default();
         let mut started = Vec::new();
+        if !std::mem::take(&mut self.can_move_up) {
+            return Ok(started);
+        }
+        self.wanted = Locks::default();
         for (txn, locks) in std::mem::take(&mut self.waiting) {
             match self.must_wait(&locks) {
                 true => self.wait((txn, locks)),
@@ -61,7 +71,7 @@ impl Queue {
     }
 
     fn wait(&mut self, claim: Claim) {
-        self.wanted.take(&claim.1, Time::ZERO);
+        self.wanted.take(&claim.1, Held::default());
         self.waiting.push(claim);
     }
 }

@@ -1,24 +1,27 @@
 //! Intents: a shard's promises to transactions that it has prepared and not yet settled.
 //!
 //! Under an intent the truth is at the coordinator, which may have decided already. So nobody reads or
-//! writes there until the settle comes, and safe time stays where it was when the intent was logged.
+//! writes there until the settle comes, and safe time stops at the time that the commit is sure to be after.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Lock, Prepare, Steps};
-use tidewater_protocol::{Reign, Resolved, Time, Timed, TxnId};
+use tidewater_protocol::{Reign, Resolved, Time, TxnId};
 use tidewater_store::{Fault, State};
 
-use crate::locks::Locks;
+use crate::locks::{Held, Locks};
 use crate::table::{Cell, Table};
 
-const OPEN: Table<TxnId, Timed<Vec<Lock>>> = Table::new(b'i');
+const OPEN: Table<TxnId, Intent> = Table::new(b'i');
 const LATEST: Cell<(Reign, u64)> = Table::new(b's');
+
+type Intent = (Held, Vec<Lock>);
 
 #[derive(Debug)]
 pub struct Intents {
-    open: BTreeMap<TxnId, Timed<Vec<Lock>>>,
+    open: BTreeMap<TxnId, Intent>,
+    /// By the time that each commits after.
     by_time: BTreeSet<(Time, TxnId)>,
     locks: Locks,
     /// The reign and the number of the latest batch of steps.
@@ -53,25 +56,26 @@ impl Intents {
         batch == self.latest || planted::is(Bug::AcceptLatePrepare)
     }
 
-    /// Logs an intent unless it is there, and returns its time. `None` if it must wait.
+    /// Logs an intent unless it is there, and returns the time for its vote. `None` if it must wait.
     pub fn prepare(&mut self, state: &mut dyn State, prepare: &Prepare, now: Time) -> Option<Time> {
-        let Prepare { txn, locks } = prepare;
-        if let Some(intent) = self.open.get(txn) {
-            return Some(intent.time);
+        let Prepare { txn, after, locks } = prepare;
+        if let Some((held, _)) = self.open.get(txn) {
+            return Some(held.commits_after);
         }
         if self.locks.excludes(locks) {
             return None;
         }
-        let intent = Timed { time: now, value: locks.clone() };
+        let held = Held { since: now, commits_after: now.max(*after) };
+        let intent = (held, locks.clone());
         OPEN.insert(state, txn, &intent);
         self.hold(*txn, intent);
-        Some(now)
+        Some(held.commits_after)
     }
 
     /// Ends an intent. False if it has ended before: every shard votes before any is settled.
     pub fn settle(&mut self, state: &mut dyn State, txn: TxnId, commit_time: Time) -> bool {
-        let Some(since) = self.end(state, txn) else { return false };
-        assert!(since < commit_time, "a transaction commits after all of its prepares");
+        let Some(held) = self.end(state, txn) else { return false };
+        assert!(held.commits_after < commit_time, "a transaction commits after all of its votes");
         true
     }
 
@@ -82,21 +86,23 @@ impl Intents {
         }
     }
 
-    /// A transaction commits later than its intent was logged, so the state at that time is final.
+    /// The latest time by which no open transaction can commit, so that the state at that time is final.
     pub fn safe_time(&self, now: Time) -> Time {
-        self.oldest().filter(|_| !planted::is(Bug::MarkPastIntent)).unwrap_or(now)
+        let first = self.by_time.first().filter(|_| !planted::is(Bug::MarkPastIntent));
+        first.map_or(now, |&(time, _)| time.min(now))
     }
 
     pub fn oldest(&self) -> Option<Time> {
-        self.by_time.first().map(|(time, _)| *time)
+        self.open.values().map(|(held, _)| held.since).min()
     }
 
     /// Since when a transaction has been about to break the path to `dir`.
-    pub fn on_path(&self, dir: &Resolved) -> Option<Time> {
+    pub fn on_path(&self, dir: &Resolved) -> Option<Held> {
         if self.open.is_empty() {
             return None;
         }
-        dir.relied_on().filter_map(|step| self.locks.on(&Lock::PathsThrough(step))).min()
+        let held = dir.relied_on().filter_map(|step| self.locks.on(&Lock::PathsThrough(step)));
+        held.reduce(Held::earliest)
     }
 
     pub fn locks(&self) -> &Locks {
@@ -107,18 +113,17 @@ impl Intents {
         self.open.len()
     }
 
-    /// Returns when the intent was logged, if there was one.
-    fn end(&mut self, state: &mut dyn State, txn: TxnId) -> Option<Time> {
-        let intent = self.open.remove(&txn)?;
+    fn end(&mut self, state: &mut dyn State, txn: TxnId) -> Option<Held> {
+        let (held, locks) = self.open.remove(&txn)?;
         OPEN.delete(state, &txn);
-        self.by_time.remove(&(intent.time, txn));
-        self.locks.release(&intent.value);
-        Some(intent.time)
+        self.by_time.remove(&(held.commits_after, txn));
+        self.locks.release(&locks);
+        Some(held)
     }
 
-    fn hold(&mut self, txn: TxnId, intent: Timed<Vec<Lock>>) {
-        self.locks.take(&intent.value, intent.time);
-        self.by_time.insert((intent.time, txn));
-        self.open.insert(txn, intent);
+    fn hold(&mut self, txn: TxnId, (held, locks): Intent) {
+        self.locks.take(&locks, held);
+        self.by_time.insert((held.commits_after, txn));
+        self.open.insert(txn, (held, locks));
     }
 }

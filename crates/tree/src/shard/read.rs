@@ -11,6 +11,7 @@ use tidewater_store::{Fault, State};
 
 use super::dirs::Live;
 use super::{Shard, dirs, history};
+use crate::locks::Held;
 use crate::rules::times_at;
 
 /// A read of one directory.
@@ -90,7 +91,12 @@ impl Reading {
             Some(name) => shard.intents.locks().on_name(dir.id, name),
             None => shard.intents.locks().in_dir(dir.id),
         };
-        let may_commit_by = |intent: Option<Time>, time| intent.is_some_and(|since| since < time);
+        let may_commit_by =
+            |intent: Option<Held>, time| intent.is_some_and(|it| it.commits_after < time);
+        let logged = |it: Held| match planted::is(Bug::ReadPastPostdatedIntent) {
+            true => it.commits_after.min(now.next()),
+            false => it.since,
+        };
         let stale = |time| Ok(Some(Timed { time, value: Err(No::StalePath) }));
         loop {
             self.0 = match self.0 {
@@ -100,7 +106,8 @@ impl Reading {
                 }
                 Stage::Latest => Stage::LatestSince(now),
                 Stage::LatestSince(_) if !shard.breaks.holds(dir, Time::MAX) => return stale(now),
-                Stage::LatestSince(arrived) => match on_target {
+                Stage::LatestSince(arrived) => match on_target.map(logged) {
+                    // However it is postdated: the coordinator's time may be past that, and this shard's not.
                     Some(since) if since <= arrived => return Ok(None),
                     // Later intents are not waited for, or a busy name would never be read. Under one,
                     // a name is as it was when the intent was logged, which was during this call.

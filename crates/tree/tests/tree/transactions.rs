@@ -1,5 +1,7 @@
 //! Two-phase commit, one hard interleaving at a time.
 
+use std::time::Duration;
+
 use tidewater_protocol::read::{List, When};
 use tidewater_protocol::write::{Change, HORIZON, Op};
 use tidewater_protocol::{DirId, Failure, No, Place, Resolved, Time, User};
@@ -94,6 +96,59 @@ fn safe_time_stays_below_the_commit_time_until_the_settle() {
     world.finish();
     assert_eq!(world.names(B, When::At(committed)), Some(Ok("f".into())));
     assert_eq!(world.names(B, When::At(Time(committed.0 - 1))), Some(Ok("".into())));
+}
+
+/// After votings that each took `lead`, the move of `/a/f` is prepared. Returns the time that it promised.
+fn postdated(lead: Duration) -> (World, Time) {
+    let (mut world, mut clock) = (World::new(), Time(1000));
+    world.run(save(at(A, "f"), file(1))).unwrap();
+    for _ in 0..16 {
+        world.leader.driver().handle_clock(clock, false);
+        let request = world.request(mv(at(A, "x"), at(B, "x")));
+        world.begin(&request);
+        clock = clock + lead;
+        world.leader.driver().handle_clock(clock, true);
+        world.finish();
+    }
+    let request = world.request(mv(at(A, "f"), at(B, "f")));
+    world.begin(&request);
+    world.advance();
+    (world, clock + lead)
+}
+
+#[test]
+fn a_postdated_intent_lets_safe_time_run_up_to_its_promise() {
+    let (mut world, promised) = postdated(Duration::from_millis(10));
+    let now = world.shards[1].now;
+    assert_eq!(world.shard(1).safe_time(now), now);
+    world.shards[1].now = promised.next();
+    assert_eq!(world.shard(1).safe_time(promised.next()), promised);
+    assert_eq!(world.names(B, When::At(promised)), Some(Ok("".into())));
+    assert_eq!(world.names(B, When::At(promised.next())), None);
+}
+
+#[test]
+fn a_postdated_transaction_waits_for_the_clock_and_commits_after_its_promise() {
+    let (mut world, promised) = postdated(Duration::from_millis(10));
+    assert_eq!(world.leader.driver().next_decision_in(), Some(Duration::from_millis(10)));
+    assert_eq!(world.leader.driver().poll_command(), None);
+    world.leader.driver().handle_clock(promised, true);
+    world.advance();
+    assert!(world.leader.driver().poll_answer().unwrap().1.unwrap().time > promised);
+
+    // It has been answered, though the shard's time is still far from the promise.
+    assert_eq!(world.read(&lookup(at(B, "f"), LATEST)), None);
+    world.finish();
+    assert_eq!(world.ls(B), "f");
+}
+
+#[test]
+fn slow_votings_are_soon_forgotten() {
+    let (mut world, promised) = postdated(Duration::from_millis(10));
+    let request = world.request(mv(at(A, "x"), at(B, "x")));
+    world.leader.driver().handle_clock(promised + Duration::from_secs(1), true);
+    world.begin(&request);
+    world.finish();
 }
 
 #[test]

@@ -144,7 +144,8 @@ impl World {
         if let Some(command) = self.leader.driver().poll_command() {
             let output = self.on_coordinator(command);
             let coordinator::Output::Advanced(verdicts) = output else { panic!("{output:?}") };
-            self.leader.driver().handle_verdicts(&self.coordinator.state, verdicts).unwrap();
+            self.leader.driver().handle_verdicts(verdicts);
+            self.leader.driver().move_up(&self.coordinator.state).unwrap();
         }
     }
 
