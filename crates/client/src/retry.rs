@@ -15,7 +15,7 @@ use crate::{Client, Error, Result};
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_millis(300);
 
 /// Where there is lag, packets get lost and TCP takes a while to send them again. Going to another
-/// node would only add to them, so a node may be silent for this many times its lag more.
+/// node would only add to them, so a node may be silent, or take to answer, this many times its lag more.
 const LAGS_OF_SILENCE: u32 = 10;
 
 /// How long a live node gets for the first attempt. It is longer than a node holds a long poll, and
@@ -27,6 +27,9 @@ const SLOW_ANSWER_COUNTS_FOR: Duration = Duration::from_secs(10);
 
 const MIN_PAUSE: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+/// Where there is lag, a call pauses at least this many times that before it adds to it.
+const LAGS_OF_PAUSE: u32 = 4;
 
 /// A call that has failed this many times for each node that it may go to suspects the map.
 const ROUNDS_BEFORE_REFRESH: usize = 2;
@@ -44,7 +47,7 @@ pub(crate) fn is_silent(peer: &Peer, now: Instant) -> bool {
 }
 
 fn silence_allowed(peer: &Peer) -> Duration {
-    FIRST_PATIENCE.min(SILENCE_LIMIT + LAGS_OF_SILENCE * peer.lag())
+    SILENCE_LIMIT + LAGS_OF_SILENCE * peer.lag()
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,6 +86,8 @@ pub(crate) struct Retry<'a> {
     /// When the attempt under way began.
     attempt_began: Instant,
     failures: usize,
+    /// That of the node which failed the last attempt.
+    lag: Duration,
     untrusted_in_a_row: usize,
     /// How many nodes in a row have said that they cannot reach the primary, dead ones aside.
     cut_off_in_a_row: usize,
@@ -101,6 +106,7 @@ impl<'a> Retry<'a> {
             patience: FIRST_PATIENCE,
             attempt_began: began,
             failures: 0,
+            lag: Duration::ZERO,
             untrusted_in_a_row: 0,
             cut_off_in_a_row: 0,
             may_have_applied: false,
@@ -113,15 +119,17 @@ impl<'a> Retry<'a> {
 
     /// Sends `call` once. Giving up on the node is [`Failure::Lost`].
     pub async fn attempt<C: Call>(&self, peer: &Peer, call: &C) -> Result<C::Reply, Failure> {
-        let earlier_silence = peer.silence_at(self.attempt_began);
+        // A node that is asked although it is silent has no better one beside it.
+        let is_last_resort = is_silent(peer, self.attempt_began);
         let mut answer = pin!(peer.call(call));
         let first_look = self.deadline.min(self.attempt_began + SILENCE_LIMIT);
         if let Ok(answer) = timeout_at(first_look, &mut answer).await {
             return answer;
         }
         loop {
-            let silence_limit = earlier_silence + silence_allowed(peer);
-            let patience = self.patience.max(2 * self.pace.slowest(self.purpose));
+            let silence_limit = if is_last_resort { FOREVER } else { silence_allowed(peer) };
+            let slowest = self.pace.slowest(self.purpose);
+            let patience = self.patience.max(2 * slowest) + LAGS_OF_SILENCE * peer.lag();
             let give_up = self.deadline.min(self.attempt_began + patience);
             let look = give_up.min(Instant::now() + silence_limit.saturating_sub(peer.silence()));
             if look <= Instant::now() {
@@ -149,7 +157,7 @@ impl<'a> Retry<'a> {
         if self.attempt_began.elapsed() >= self.patience {
             self.patience *= 2;
         }
-        let resume = Instant::now() + self.pause(&failure, nodes);
+        let resume = Instant::now() + self.pause(&failure, nodes).max(LAGS_OF_PAUSE * self.lag);
         if self.is_hopeless(&failure, nodes) || resume >= self.deadline {
             return Err(self.verdict(failure));
         }
@@ -234,7 +242,10 @@ impl Client {
                 Err(failure) => failure,
             };
             routing.failed(&route, &failure);
-            let is_lost = retry.failures() >= ROUNDS_BEFORE_REFRESH * route.replicas;
+            retry.lag = route.peer.lag();
+            // A node that is slow or busy is still there, and greeting all the others would add to the load.
+            let is_lost = retry.failures() >= ROUNDS_BEFORE_REFRESH * route.replicas
+                && !matches!(failure, Failure::Lost | Failure::Busy);
             if self.hints_at_stranger(&failure) && routing.claim_refresh() {
                 self.greet_aside(route.peer, None);
             } else if is_lost || failure == Failure::NotHere {

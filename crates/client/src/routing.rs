@@ -51,13 +51,20 @@ struct State {
     map: Arc<ClusterMap>,
     /// By the number of each group.
     leaders: Vec<Option<NodeId>>,
-    /// When each last failed a request or was probed.
-    shunned: HashMap<NodeId, Instant>,
+    shunned: HashMap<NodeId, Shunned>,
     /// The nodes of this map that have been used, which saves looking up their addresses.
     known: HashMap<NodeId, Peer>,
     refreshes: usize,
     last_refresh: Option<Instant>,
     last_used: Instant,
+}
+
+struct Shunned {
+    /// When it last failed a request or was probed.
+    since: Instant,
+    /// If it was only left for its silence, its [`Peer::heard`] at the time. Any more clears it, so that
+    /// on a congested network clients keep to one node, and do not fill a connection to each.
+    heard: Option<u64>,
 }
 
 /// Where one attempt goes.
@@ -141,6 +148,9 @@ impl Routing {
             }
         };
         let is_silent = |peer: &Peer| is_silent(peer, now);
+        shunned.retain(|&node, it| {
+            it.heard.is_none_or(|heard| peer_of(node).is_some_and(|peer| peer.heard() == heard))
+        });
         let needs_leader = purpose == Purpose::Write && self.region == RegionId::PRIMARY;
         let (leading, replicas) = (needs_leader.then_some(group), map.replicas(group, self.region));
 
@@ -149,14 +159,12 @@ impl Routing {
         let (node, peer) = leader.filter(|(_, peer)| !is_silent(peer)).unwrap_or_else(|| {
             let in_turn =
                 in_turn(replicas, self.affinity).filter_map(|it| Some((it, peer_of(it)?)));
-            best_of(in_turn, |(node, peer)| (is_silent(peer), shunned.get(node).copied()))
+            best_of(in_turn, |(node, peer)| (is_silent(peer), shunned.get(node).map(|it| it.since)))
         });
 
-        let is_due = |(other, last): &(&NodeId, &mut Instant)| {
-            **other != node && now - **last >= PROBE_INTERVAL
-        };
-        let to_probe = shunned.iter_mut().find(is_due).and_then(|(&other, last)| {
-            *last = now;
+        let mut passed_over = in_turn(replicas, self.affinity).take_while(|&other| other != node);
+        let to_probe = passed_over.find_map(|other| {
+            shunned.get_mut(&other).filter(|it| now - it.since >= PROBE_INTERVAL)?.since = now;
             Some((other, peer_of(other)?))
         });
         Route {
@@ -205,13 +213,16 @@ impl Routing {
             _ => {}
         }
         // What is learnt of a dead node through one group holds for all that it led.
-        if *failure == Failure::Unreachable || is_silent(&route.peer, Instant::now()) {
+        let since = Instant::now();
+        let is_silent = is_silent(&route.peer, since);
+        if *failure == Failure::Unreachable || is_silent {
             state
                 .leaders
                 .iter_mut()
                 .for_each(|known| *known = known.filter(|&node| node != route.node));
         }
-        state.shunned.insert(route.node, Instant::now());
+        let heard = is_silent.then(|| route.peer.heard());
+        state.shunned.insert(route.node, Shunned { since, heard });
     }
 
     /// Whether the caller may ask for the map, which it may not if someone did a moment ago.

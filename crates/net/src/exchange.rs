@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::poll_fn;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Connection, Frame, FrameKind, FrameSender};
 
@@ -35,7 +36,7 @@ struct Queue {
     writer: Option<Waker>,
     /// Whether the writer was asleep when the oldest frame came.
     woke_writer: bool,
-    /// How long the writer rests after a batch, unless a ping or a full packet waits.
+    /// How long the writer rests after a batch, unless a ping, a pong or a full packet waits.
     gap: Duration,
 }
 
@@ -75,24 +76,31 @@ impl Outbox {
     }
 
     pub fn set_gap(&self, gap: Duration) {
-        self.0.lock().gap = gap;
+        let mut queue = self.0.lock();
+        if gap < std::mem::replace(&mut queue.gap, gap)
+            && let Some(writer) = &queue.writer
+        {
+            writer.wake_by_ref();
+        }
     }
 
     async fn rest(&self) {
-        let gap = self.0.lock().gap;
-        if gap.is_zero() {
+        if self.0.lock().gap.is_zero() {
             return;
         }
-        let is_urgent = poll_fn(|context| {
+        let began = Instant::now();
+        let mut over = pin!(sleep_until(began));
+        poll_fn(|context| {
             let mut queue = self.0.lock();
-            let is_ping = |frame: &Frame| frame.kind == FrameKind::Ping;
+            let is_ping = |frame: &Frame| matches!(frame.kind, FrameKind::Ping | FrameKind::Pong);
             if queue.bytes >= PACKET_BYTES || queue.frames.iter().any(is_ping) {
                 return Poll::Ready(());
             }
             queue.writer = Some(context.waker().clone());
-            Poll::Pending
-        });
-        drop(tokio::time::timeout(gap, is_urgent).await);
+            over.as_mut().reset(began + queue.gap);
+            over.as_mut().poll(context)
+        })
+        .await;
     }
 
     async fn next_batch(&self) -> Vec<Frame> {
@@ -190,7 +198,7 @@ async fn send_forever(mut sender: Box<dyn FrameSender>, outbox: &Outbox) -> io::
 mod tests {
     use futures::future::BoxFuture;
     use tokio::sync::mpsc;
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
 
     use super::*;
 

@@ -7,41 +7,89 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::link::PING_INTERVAL;
+
 /// A shorter round trip is not worth holding any call back for.
 const MIN_LAG: Duration = Duration::from_millis(10);
 
-/// The longest that a call is held back.
-const MAX_GAP: Duration = Duration::from_millis(100);
+/// Calls are held back for this many times the lag, less the part of it that any network has.
+const GAP_IN_LAGS: u32 = 4;
 
-/// Times one ping at a time, and goes by the quicker of the last two. So one stall means nothing.
+/// The longest that a call is held back. Even a client that calls a few times a second then shares packets.
+pub const MAX_GAP: Duration = Duration::from_secs(1);
+
+/// A connection that is seldom used is seldom pinged, and must not go by what was true long ago.
+const EXPIRY: Duration = Duration::from_secs(3);
+
+/// Times one ping at a time, and rises to the quicker of the last two. So one stall means nothing.
 #[derive(Default)]
 pub struct Lag {
     /// The ping that is being timed, by its id, and when it was sent.
     timed: Option<(u64, Instant)>,
-    round_trips: [Duration; 2],
+    last_ping: Option<Instant>,
+    /// The last round trip, and when it ended.
+    last: Option<(Duration, Instant)>,
+    lag: Duration,
+    /// When a call was last made beside another.
+    overlapped: Option<Instant>,
 }
 
 impl Lag {
+    pub fn handle_overlap(&mut self, now: Instant) {
+        self.overlapped = Some(now);
+    }
+
     pub fn handle_ping(&mut self, id: u64, now: Instant) {
+        if self.has_expired(now) {
+            (self.last, self.lag) = (None, Duration::ZERO);
+        }
         self.timed.get_or_insert((id, now));
+        self.last_ping = Some(now);
+    }
+
+    /// Pings keep the gap too. Each goes just before that ends, so it shares the packet of the calls.
+    pub fn is_ping_due(&self, now: Instant) -> bool {
+        self.last_ping.is_none_or(|last| now + PING_INTERVAL >= last + self.spacing(now))
     }
 
     /// The pong of a later ping will do, in case one was lost.
     pub fn handle_pong(&mut self, id: u64, now: Instant) {
         if let Some((_, sent)) = self.timed.take_if(|(timed, _)| *timed <= id) {
-            self.round_trips = [now - sent, self.round_trips[0]];
+            // If it fell at once, a whole crowd would fill the queue again as soon as it had drained.
+            self.lag = self.lasting(now - sent).max(self.lag.min(MAX_GAP / GAP_IN_LAGS) / 2);
+            self.last = Some((now - sent, now));
         }
     }
 
     /// The round trip, if it has been long for a while, or else zero.
-    pub fn get(&self) -> Duration {
-        let lag = self.round_trips[0].min(self.round_trips[1]);
-        if lag < MIN_LAG { Duration::ZERO } else { lag }
+    pub fn get(&self, now: Instant) -> Duration {
+        let lag = self.lag.max(self.lasting(self.unanswered(now)));
+        if lag < MIN_LAG || self.has_expired(now) { Duration::ZERO } else { lag }
     }
 
-    /// How far apart packets should be that are not full.
-    pub fn gap(&self) -> Duration {
-        MAX_GAP.min(2 * self.get())
+    /// How long calls wait for others to share their packet. A caller that waits for each answer has
+    /// nothing to gather, and slows down by itself.
+    pub fn gap(&self, now: Instant) -> Duration {
+        let has_company = self.overlapped.is_some_and(|overlapped| now - overlapped < EXPIRY);
+        if has_company { self.spacing(now) } else { Duration::ZERO }
+    }
+
+    /// How far apart packets should be. While a ping goes unanswered that grows, since more would only join it.
+    fn spacing(&self, now: Instant) -> Duration {
+        let gathering = GAP_IN_LAGS * self.get(now).saturating_sub(MIN_LAG / 2);
+        MAX_GAP.min(gathering.max(self.unanswered(now)))
+    }
+
+    fn unanswered(&self, now: Instant) -> Duration {
+        self.timed.map_or(Duration::ZERO, |(_, sent)| now - sent)
+    }
+
+    fn lasting(&self, round_trip: Duration) -> Duration {
+        self.last.map_or(Duration::ZERO, |(before, _)| before.min(round_trip))
+    }
+
+    fn has_expired(&self, now: Instant) -> bool {
+        self.timed.is_none() && self.last.is_some_and(|(_, ended)| now - ended >= EXPIRY)
     }
 }
 
@@ -49,14 +97,32 @@ impl Lag {
 mod tests {
     use super::*;
 
+    const MS: Duration = Duration::from_millis(1);
+
     #[test]
-    fn only_a_lasting_delay_is_lag_and_one_quick_answer_ends_it() {
+    fn only_a_lasting_delay_is_lag_and_it_ebbs_by_halves() {
         let (mut lag, now) = (Lag::default(), Instant::now());
-        for (id, (took_ms, lag_ms)) in (1..).zip([(900, 0), (2, 0), (40, 0), (60, 40), (3, 0)]) {
+        let pings = [(900, 0), (2, 0), (40, 0), (60, 40), (3, 20), (3, 10), (3, 0)];
+        for (id, (took_ms, lag_ms)) in (1..).zip(pings) {
             lag.handle_ping(id, now);
             lag.handle_pong(0, now);
-            lag.handle_pong(id, now + Duration::from_millis(took_ms));
-            assert_eq!(lag.get(), Duration::from_millis(lag_ms));
+            lag.handle_pong(id, now + took_ms * MS);
+            assert_eq!(lag.get(now), lag_ms * MS);
         }
+    }
+
+    #[test]
+    fn calls_that_overlap_keep_a_gap_that_follows_the_lag_or_an_unanswered_ping() {
+        let (mut lag, now) = (Lag::default(), Instant::now());
+        for id in [1, 2] {
+            lag.handle_ping(id, now);
+            lag.handle_pong(id, now + 30 * MS);
+        }
+        assert_eq!(lag.gap(now), Duration::ZERO);
+        lag.handle_overlap(now);
+        assert_eq!(lag.gap(now), 100 * MS);
+        assert_eq!(lag.get(now + 2 * EXPIRY), Duration::ZERO);
+        lag.handle_ping(3, now);
+        assert_eq!([400, 2000].map(|ms| lag.gap(now + ms * MS)), [400 * MS, MAX_GAP]);
     }
 }

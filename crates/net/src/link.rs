@@ -1,9 +1,11 @@
 //! One lazily made connection to one server, and the calls that are open on it.
 //!
 //! A link rests until it is used. Then it dials, and calls queue meanwhile. If dialing fails or the
-//! server falls silent, the link is *down*: calls fail at once while it dials in the background,
-//! for as long as anyone keeps trying it. After that it forgets, and rests again.
+//! server falls silent, the link is *down*: calls fail at once, and each dial in the background waits
+//! for another call to fail. So a crowd does not all dial a server in the instant of its return.
+//! When nobody has tried it for a while it forgets, and rests again.
 
+use std::mem::{replace, take};
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -11,9 +13,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidewater_protocol::{Failure, HashMap, NodeId, Role};
+use tidewater_protocol::{Failure, HashMap, NodeId, Role, codec};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::exchange::{End, Outbox, exchange};
 use crate::lag::Lag;
@@ -22,12 +24,14 @@ use crate::{Connection, Env, Frame, FrameKind};
 /// How often a server is pinged while it owes an answer or a notice is unconfirmed.
 pub const PING_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A server is silent after this many intervals without a sign of life. Counting intervals instead
-/// of time means that a pause of this process is not blamed on the server.
-pub const SILENT_INTERVALS: u32 = 10;
+/// A link hangs up after this long without a sign of life.
+pub const SILENCE: Duration = Duration::from_secs(2);
 
 /// The same for a connection that is one of many that fill a link. TCP starves some of those for seconds.
-pub const STARVED_INTERVALS: u32 = 75;
+pub const STARVED_SILENCE: Duration = Duration::from_secs(15);
+
+/// Where there is lag it waits this many times that more, since a new connection would add to it.
+const LAGS_OF_SILENCE: u32 = 40;
 
 /// Calls wait this long for a first connection.
 const DIAL_PATIENCE: Duration = Duration::from_secs(2);
@@ -61,7 +65,7 @@ pub struct Link {
     env: Env,
     address: Arc<str>,
     expected: Option<NodeId>,
-    silent_intervals: u32,
+    max_silence: Duration,
     audience: Audience,
     state: Mutex<State>,
     /// Pushed to only under the lock on `state`, so its frames are in order of id.
@@ -76,10 +80,10 @@ struct State {
     down: Option<Down>,
     /// When the oldest thing was sent that no sign of life has followed.
     silent_since: Option<Instant>,
-    /// Whether there was a sign of life in this ping interval.
-    heard: bool,
+    /// Counts signs of life.
+    heard: u64,
     lag: Lag,
-    /// Whether lag makes it gather small calls.
+    /// Whether it measures lag. Far away, a long round trip is only distance.
     is_near: bool,
     /// Whether the server's news is believed.
     is_meta: bool,
@@ -101,11 +105,11 @@ impl Link {
         env: Env,
         address: Arc<str>,
         expected: Option<NodeId>,
-        silent_intervals: u32,
+        max_silence: Duration,
         audience: Audience,
     ) -> Link {
         let (state, outbox, used) = Default::default();
-        Link { env, address, expected, silent_intervals, audience, state, outbox, used }
+        Link { env, address, expected, max_silence, audience, state, outbox, used }
     }
 
     /// Queues a call, and returns its id and where its answer will arrive.
@@ -116,6 +120,9 @@ impl Link {
             return Err(Failure::Busy);
         }
         let id = self.queue(&mut state, frame)?;
+        if state.is_near && !state.calls.is_empty() {
+            state.lag.handle_overlap(Instant::now());
+        }
         state.calls.insert(id, sender);
         Ok((id, answer))
     }
@@ -135,8 +142,12 @@ impl Link {
         self.state.lock().silent_since
     }
 
+    pub fn heard(&self) -> u64 {
+        self.state.lock().heard
+    }
+
     pub fn lag(&self) -> Duration {
-        self.state.lock().lag.get()
+        self.state.lock().lag.get(Instant::now())
     }
 
     pub fn set_near(&self) {
@@ -150,6 +161,7 @@ impl Link {
     fn queue(&self, state: &mut State, mut frame: Frame) -> Result<u64, Failure> {
         if let Some(down) = &mut state.down {
             down.last_tried = Instant::now();
+            self.used.notify_one();
             return Err(down.failure.clone());
         }
         if !state.is_waiting() {
@@ -183,10 +195,14 @@ impl Link {
         let mut dials = FuturesUnordered::new();
         let mut next_dial = pin!(sleep(DIAL_OVERLAP));
         let mut patience = pin!(sleep(DIAL_PATIENCE));
-        let mut backoff = MIN_BACKOFF;
+        let (mut backoff, mut dialed) = (MIN_BACKOFF, Instant::now());
         dials.push(self.dial());
         loop {
             let is_down = self.state.lock().down.is_some();
+            let is_wanted = async {
+                next_dial.as_mut().await;
+                self.is_tried_after(dialed).await
+            };
             tokio::select! {
                 biased;
                 Some(result) = dials.next() => match result {
@@ -199,12 +215,13 @@ impl Link {
                     }
                 },
                 () = &mut patience, if !is_down => self.fail_calls(Some(Failure::Unreachable)),
-                () = &mut next_dial => {
-                    if self.forget_if_unwanted() {
+                is_wanted = is_wanted => {
+                    if !is_wanted {
                         return None;
                     }
                     dials.push(self.dial());
-                    next_dial.as_mut().reset(Instant::now() + DIAL_OVERLAP);
+                    dialed = Instant::now();
+                    next_dial.as_mut().reset(dialed + DIAL_OVERLAP);
                 }
             }
         }
@@ -223,13 +240,23 @@ impl Link {
         }
     }
 
-    fn forget_if_unwanted(&self) -> bool {
-        let mut state = self.state.lock();
-        let forgotten = state.down.take_if(|down| down.last_tried.elapsed() >= FORGET_AFTER);
-        if forgotten.is_some() {
-            state.silent_since = None;
+    /// Waits until calls are queued or have been turned away since `dialed`. If none come, it forgets.
+    async fn is_tried_after(&self, dialed: Instant) -> bool {
+        loop {
+            let forgets_at = {
+                let mut state = self.state.lock();
+                let last_tried = state.down.as_ref().map(|down| down.last_tried);
+                let Some(last_tried) = last_tried.filter(|&last| last < dialed) else {
+                    return true;
+                };
+                if last_tried.elapsed() >= FORGET_AFTER {
+                    (state.down, state.silent_since) = (None, None);
+                    return false;
+                }
+                last_tried + FORGET_AFTER
+            };
+            _ = timeout_at(forgets_at, self.used.notified()).await;
         }
-        forgotten.is_some()
     }
 
     async fn converse(&self, connection: Connection) {
@@ -259,18 +286,31 @@ impl Link {
 
     /// Pings the server while anything is outstanding, and returns if it stops answering.
     async fn until_silent(&self) {
-        let mut missed = 0;
-        while missed < self.silent_intervals {
+        // Adding up the intervals, not reading the clock, keeps a pause of this process from being
+        // blamed on the server.
+        let (mut silence, mut heard) = (Duration::ZERO, self.heard());
+        loop {
             self.until_waiting().await;
             sleep(PING_INTERVAL).await;
-            let mut state = self.state.lock();
-            missed = if std::mem::take(&mut state.heard) { 0 } else { missed + 1 };
-            if state.is_waiting()
-                && !self.is_backed_up()
-                && let Ok(id) = self.queue(&mut state, Frame::empty(FrameKind::Ping, 0))
-            {
-                state.lag.handle_ping(id, Instant::now());
+            let (mut state, now) = (self.state.lock(), Instant::now());
+            let is_alive = replace(&mut heard, state.heard) < state.heard;
+            silence = if is_alive { Duration::ZERO } else { silence + PING_INTERVAL };
+            if silence >= self.max_silence + LAGS_OF_SILENCE * state.lag.get(now) {
+                return;
             }
+            self.outbox.set_gap(state.lag.gap(now));
+            if state.is_waiting() && state.lag.is_ping_due(now) && !self.is_backed_up() {
+                self.ping(&mut state, now);
+            }
+        }
+    }
+
+    /// A ping tells the server the gap, so that it gathers its answers too.
+    fn ping(&self, state: &mut State, now: Instant) {
+        let message = codec::encode_shared(&state.lag.gap(now));
+        let queued = self.queue(state, Frame { message, ..Frame::empty(FrameKind::Ping, 0) });
+        if let (Ok(id), true) = (queued, state.is_near) {
+            state.lag.handle_ping(id, now);
         }
     }
 
@@ -283,7 +323,7 @@ impl Link {
                 drop(caller.send(Err(unsent.clone())));
             }
         }
-        for (_, caller) in std::mem::take(&mut state.calls) {
+        for (_, caller) in take(&mut state.calls) {
             drop(caller.send(Err(Failure::Lost)));
         }
         let last_tried = state.down.as_ref().map_or_else(Instant::now, |down| down.last_tried);
@@ -302,12 +342,11 @@ impl End for &Link {
         }
         let mut state = self.state.lock();
         state.silent_since = None;
-        state.heard = true;
+        state.heard += 1;
         for pong in frames.iter().filter(|frame| frame.kind == FrameKind::Pong) {
-            state.lag.handle_pong(pong.id, Instant::now());
-            if state.is_near {
-                self.outbox.set_gap(state.lag.gap());
-            }
+            let now = Instant::now();
+            state.lag.handle_pong(pong.id, now);
+            self.outbox.set_gap(state.lag.gap(now));
         }
         let answers: Vec<_> = frames
             .into_iter()

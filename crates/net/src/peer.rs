@@ -10,14 +10,14 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Call, Failure, HashMap, NodeId, codec};
 use tokio::time::Instant;
 
-use crate::link::{Audience, Link, PING_INTERVAL, SILENT_INTERVALS, STARVED_INTERVALS};
+use crate::link::{Audience, Link, PING_INTERVAL, SILENCE, STARVED_SILENCE};
 use crate::{Env, Frame, FrameKind, Task};
 
 /// A pool of connections, each made when it is first used. Clones share the pool.
 #[derive(Clone)]
 pub struct Peers {
     env: Env,
-    silent_intervals: u32,
+    max_silence: Duration,
     audience: Audience,
     by_address: Arc<RwLock<HashMap<String, Vec<Peer>>>>,
 }
@@ -26,13 +26,13 @@ impl Peers {
     /// An empty pool.
     pub fn new(env: Env) -> Peers {
         let (audience, by_address) = Default::default();
-        Peers { env, silent_intervals: SILENT_INTERVALS, audience, by_address }
+        Peers { env, max_silence: SILENCE, audience, by_address }
     }
 
     /// An empty pool for bulk transfers that nobody waits for. Its calls fail only after fifteen
     /// seconds of silence, since hanging up throws away all that is on its way.
     pub fn patient(env: Env) -> Peers {
-        Peers { silent_intervals: STARVED_INTERVALS, ..Peers::new(env) }
+        Peers { max_silence: STARVED_SILENCE, ..Peers::new(env) }
     }
 
     /// Gives `hear` what the metadata nodes of this pool [announce](crate::Router::announce) from now on. It
@@ -63,7 +63,7 @@ impl Peers {
                 env: self.env.clone(),
                 address: address.into(),
                 expected,
-                silent_intervals: self.silent_intervals,
+                max_silence: self.max_silence,
                 audience: self.audience.clone(),
                 links: Mutex::default(),
             };
@@ -79,7 +79,7 @@ struct Lanes {
     env: Env,
     address: Arc<str>,
     expected: Option<NodeId>,
-    silent_intervals: u32,
+    max_silence: Duration,
     audience: Audience,
     links: Mutex<BTreeMap<u8, (Arc<Link>, Task)>>,
 }
@@ -92,7 +92,7 @@ impl Lanes {
                 self.env.clone(),
                 self.address.clone(),
                 self.expected,
-                self.silent_intervals,
+                self.max_silence,
                 self.audience.clone(),
             ));
             (link.clone(), self.env.spawn_owned(link.run()))
@@ -115,8 +115,8 @@ impl Peer {
         self.lanes.lane(lane)
     }
 
-    /// Says that the server is in this region, so that any [`Peer::lag`] is congestion. While there
-    /// is some, small calls wait up to a tenth of a second for others to share their packet.
+    /// Says that the server is in this region, so that [`Peer::lag`] can be measured. While there
+    /// is some, small calls wait up to a second for others to share their packet.
     pub fn near(self) -> Peer {
         self.link.set_near();
         self
@@ -199,6 +199,11 @@ impl Peer {
     /// Like [`Peer::silence`], for a caller who has just read the clock.
     pub fn silence_at(&self, now: Instant) -> Duration {
         self.link.silent_since().map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// A count that rises with each sign of life.
+    pub fn heard(&self) -> u64 {
+        self.link.heard()
     }
 
     /// Waits until [`Peer::silence`] reaches `limit`. Racing a call against this gives up on a

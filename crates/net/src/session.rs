@@ -7,6 +7,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_protocol::{Failure, Role, codec};
@@ -16,6 +17,7 @@ use tokio::time::Instant;
 use crate::budget::{Budget, Charge};
 use crate::crowd::Seat;
 use crate::exchange::{End, Outbox, exchange};
+use crate::lag::MAX_GAP;
 use crate::pulse::Pulse;
 use crate::repeats::Repeats;
 use crate::router::Handled;
@@ -155,7 +157,7 @@ impl Session<'_> {
     fn handle(&mut self, frame: Frame, arrived: Instant) {
         match frame.kind {
             FrameKind::Call => self.start(frame, arrived),
-            FrameKind::Ping => self.outbox.push(Frame::empty(FrameKind::Pong, frame.id)),
+            FrameKind::Ping => self.pong(frame),
             FrameKind::Notice => {
                 if let Err(failure) = self.router.notice(&self.role, frame) {
                     tracing::debug!(role = ?self.role, %failure, "dropped a notice");
@@ -163,6 +165,13 @@ impl Session<'_> {
             }
             FrameKind::Reply | FrameKind::Failure | FrameKind::Pong => {}
         }
+    }
+
+    /// A caller that gathers its calls says for how long, and its answers are gathered too.
+    fn pong(&mut self, ping: Frame) {
+        let gap: Duration = codec::decode(&ping.message).unwrap_or_default();
+        self.outbox.set_gap(gap.min(MAX_GAP) / 2);
+        self.outbox.push(Frame::empty(FrameKind::Pong, ping.id));
     }
 
     fn start(&mut self, frame: Frame, arrived: Instant) {

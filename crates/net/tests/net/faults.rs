@@ -58,6 +58,25 @@ async fn a_dead_server_loses_sent_calls_and_is_found_again() {
 }
 
 #[tokio::test]
+async fn a_server_that_is_down_is_dialed_only_as_often_as_it_is_tried() {
+    let (fixture, listener) = (Fixture::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let peers = Peers::new(Env::real(&fixture.file(&Role::Host)).unwrap());
+    let peer = peers.at(&listener.local_addr().unwrap().to_string());
+    let mut dials = 0;
+    let hang_up_on_all = async {
+        while listener.accept().await.is_ok() {
+            dials += 1;
+        }
+    };
+    let try_once = async {
+        assert_eq!(echo(&peer).await, Err(Failure::Unreachable));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    };
+    tokio::select! { () = hang_up_on_all => {}, () = try_once => {} }
+    assert!(dials <= 2, "{dials} dials");
+}
+
+#[tokio::test]
 async fn calls_that_have_begun_run_to_their_end_without_their_connection() {
     let fixture = Fixture::new();
     let peer = fixture.peer(&Role::Host);
