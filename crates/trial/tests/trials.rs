@@ -6,14 +6,17 @@ use std::process::Command;
 use parking_lot::Mutex;
 use serde_json::Value;
 use tempfile::TempDir;
+use tidewater_lab::sweep::cores;
 
-/// One cluster is all that a small machine carries.
+/// One cluster is all that a small machine carries. With this many cores, the tests run side by side.
 static MACHINE: Mutex<()> = Mutex::new(());
+const CORES_FOR_ALL: usize = 16;
 
 /// Runs a command that must find nothing wrong. Returns its directory and what it printed.
 #[track_caller]
 fn passes(line: &str) -> (TempDir, String) {
-    let (_machine, mut dir) = (MACHINE.lock(), TempDir::new().unwrap());
+    let _machine = (cores() < CORES_FOR_ALL).then(|| MACHINE.lock());
+    let mut dir = TempDir::new().unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-trial"));
     let output = command.args(line.split(' ')).arg("--dir").arg(dir.path()).output().unwrap();
     let [stdout, stderr] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
