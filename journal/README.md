@@ -64,6 +64,7 @@ the code as it was then, and most come from a busy machine.
 - [simulator-bugs](simulator-bugs.md): what the simulator has found
 - [fault-runner](fault-runner.md): checking the promises on real processes
 - [bugs-on-real-processes](bugs-on-real-processes.md): what the fault runner has found
+- [test-time](test-time.md): where the suite's minutes went, and how it does on two cores
 - [fuzzing](fuzzing.md): hostile bytes from clients, peers and disks
 - [console](console.md): a verdict in place of graphs, a token in place of a login, and hostile names
 - [counting-calls](counting-calls.md): metrics that cost a call next to nothing

@@ -38,7 +38,7 @@ a leader, and the longest wait was 244 ms.
 ## Any member confirms a read in one round trip
 
 A follower that asks the leader, who then asks a majority, takes two round trips. Instead the reader itself asks
-the leader for its commit index and enough others for their terms (`replica/reads.rs` has the argument). It asks
+the leader for its commit index and enough others for their terms (`reads/mod.rs` has the argument). It asks
 only a bare majority, and the rest after 50 ms. The questions of all groups share the turn's envelopes.
 
 ## Snapshots are pulled

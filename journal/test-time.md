@@ -1,0 +1,30 @@
+# How long the tests take
+
+The whole suite took 19 minutes on 32 cores, and had never run on two. No check was to be dropped or weakened.
+
+## Where the time went
+
+From the log of one run, with the dependencies already built:
+
+| Part | Seconds | Why | What we did |
+|---|---|---|---|
+| End to end | 507 | One test made a million `stat`s, one after another, and waited for each. No other took a minute. | 16 processes share them: 73 s with its set-up, on 16 quiet cores. |
+| The fault runner and scenarios | 256 | They took turns, for the sake of small machines, and mostly wait for the clock. | With 16 cores or more they run side by side: 146 s, on a busy machine. |
+| Simulator | 178 | Each sweep had the machine to itself, even one of a few seeds. | Sweeps share the cores seed by seed. |
+| Keeper's scenarios | 68 | The same. They need 233 core-seconds, so nine tenths of the machine were idle. | The same. |
+| Lints and building | 90 | | The fuzz targets are checked beside the rest, and the tests are built without waiting for the Python package. |
+| All else | 65 | | Nothing. |
+
+The crowd of callers found a bug: the mount's memory was bounded only for one ([mount-inodes](mount-inodes.md)).
+
+## What we left
+
+- **More optimisation.** At level 2 in place of 1, forty seeds took 14.6 core-seconds in place of 18.5. We guess that the longer build takes that back, and every edit would pay for it.
+- **Another allocator for the simulator.** All of libc is 11% of its profile.
+- **The simulator beside the real clusters**, which leave cores idle. The clusters' patience is real time, and so is the limit of the search for a linear order.
+
+## On two cores
+
+We ran some parts, under `taskset` and with priority over the machine's other work. All passed. The four trials took 261 s.
+Ten of the heaviest end-to-end tests took 395 s together: the million entries, `pjdfstest`, a rolling restart of three regions, the demo and the console among them.
+A seed takes 0.46 to 0.48 core-seconds, so the 2,000 are eight minutes. The whole has not been run there; from these parts we expect 60 to 80 minutes, a quarter of it building.
