@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidewater_consensus::memory::MemoryDisks;
 use tidewater_consensus::{Config, Disks, GroupWrite, Host, LogWrite, Machine, Placement};
 use tidewater_fuzz::{Dice, Edits};
