@@ -66,6 +66,29 @@ On the quiet machine, three short runs of each in turn:
 
 Releases are built fat, for a fifth more lookups, though the main job gains nothing clear. `CARGO_PROFILE_RELEASE_LTO=thin` builds sooner.
 
+## What bounds `bench op read`
+
+Cores were idle on both sides, so we looked for something that calls wait for, and found nothing. The load gives each client one thread, so 8 clients can use only 8 of its 12 cores, and they
+used 7.1. The rest is the cost of each byte, with no large part:
+
+| Share of its time | TLS | Copies in the process | The kernel's sockets | Reading tmpfs | Checksums | The load's own comparing |
+|---|---|---|---|---|---|---|
+| client | 19% | 17% | 21% | | 12% | 10% |
+| servers | 14% | 5% | 30% | 25% | | |
+
+Runs of 2 s in turn, on a busy machine, with 9 cores for the servers. The variants were a scratch build.
+
+| MB/s | | |
+|---|---|---|
+| 4 clients on 6 cores, 16 in flight | 5,539 and 4,839 | |
+| with two threads for each client | 5,446 and 5,655 | for two fifths more of the load's CPU |
+| 6 clients | 5,813 and 5,503 | the servers' cores are then 80% busy |
+| 4 clients, 64 in flight | 4,496 and 4,460 | our guess is that the blocks no longer fit the processor's caches |
+| 5 clients on 7 cores, with ring | 5,984 to 6,334 | four runs |
+| the same with aws-lc, which has AVX-512 for AES | 6,320 to 6,649 | a quarter to a third less time in the cipher |
+
+aws-lc was not taken: some 4%, within the noise between other runs, does not pay for a large C library.
+
 ## Not done
 
 - **Our own TLS records.** In `bench op read`, copies were 6% of the storage nodes' time and 17% of the client's, and at most
