@@ -75,6 +75,32 @@ So the limit is now CPU time. On the busy machine a create cost each replica abo
 driver, 4.6 in the network, 1 or 2 in the log, and the rest in waking threads. Log writes could be spaced a millisecond apart to save
 wake-ups, but a lone caller would pay for that, so it was not built.
 
+## A second look at a save
+
+At 158,000 a second we looked for work that a save could do without. **We found about a twentieth, and the target needs three tenths.**
+Shares of the metadata nodes' CPU in `bench op create`, on 13 cores of a busy machine:
+
+| | before, % | after, % |
+|---|---|---|
+| applying | 30.9 | 27.9 to 28.6 |
+| … of which outcomes | 7.5 | under 4 |
+| jobs: the log, the store's journal and memtable, changing cached runs | 18.8 | 16.2 to 18.3 |
+| fjall's own threads | 4.6 | 2.8 to 3.5 |
+| the driver | 19.6 | 22.4 to 23.1, since it now also posts stances for readers |
+| connections | 14.3 | 15.5 |
+
+The last page of outcomes is now in memory, a flush's values share one buffer, and a changed run is copied once and not twice.
+In turns, a save cost a replica 19.8 and 18.3 µs before and 17.9 and 18.0 after, which is within that machine's noise.
+
+- **The shared buffer alone gained nothing** (18.9 and 19.1 µs against 18.5 and 19.0), since each look at a page of outcomes then copied it.
+- **Flushing at 16 MiB for 4, and gathering 48 entries for 12,** gave 20.1 and 20.8 µs, and 21.4 together, against 20.2 and 19.5. So we were
+  wrong that applying is mostly a matter of cold rows: it is the same with four times as many entries together.
+- **The store's journal is not the cost** that we took it for. A whole write to fjall is 6 to 7%, and its memtable is most of that.
+- A save looks up its name and its directory twice each. Handing the first answers on would save about 3%, and was not built.
+
+No function has over 7%. What is left to try is a different design: fewer replicas that apply at once, or one Raft message for
+many groups, since 512 calls over 256 groups put about one entry into each append, acknowledgement and announcement.
+
 ## A fault in the middle of an entry
 
 Found by reading. When a read of the store failed, a batch let go of its group with half an entry written. Readers could see that. The

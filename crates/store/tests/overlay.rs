@@ -160,3 +160,14 @@ fn a_fetch_fills_the_cache_unless_a_flush_overtakes_it() {
         assert_eq!(read(&state).ok(), Some(Some("new".into())));
     }
 }
+
+#[test]
+fn one_fetch_brings_all_that_a_read_has_missed() {
+    let directory = TempDir::new().unwrap();
+    let slow = Arc::new(Slow { store: open(&directory), overtaking: Mutex::default() });
+    let state = Overlay::new(slow, Arc::new(Cache::new(1 << 20)), PREFIX.into());
+    let read = || state.if_resident(|it| [b"one", b"two"].map(|key| it.get(key).is_ok()));
+
+    read().unwrap_err().fetch().unwrap();
+    assert_eq!(read().ok(), Some([true; 2]));
+}
