@@ -26,6 +26,7 @@ mod server;
 mod session;
 mod tls;
 mod traffic;
+mod turns;
 mod waiting;
 
 pub use cluster_file::{

@@ -8,6 +8,7 @@ use crate::budget::Budget;
 use crate::crowd::Crowd;
 use crate::link::MAX_OPEN_CALLS;
 use crate::session::converse;
+use crate::turns::Turns;
 use crate::{Env, Listener, Router, Task};
 
 /// What a server holds for all clients together. Nodes have as much again to themselves, so that
@@ -49,17 +50,18 @@ pub fn serve(env: &Env, address: &str, router: Router) -> io::Result<Server> {
 /// The nodes or the clients of one server.
 struct Callers {
     budget: Arc<Budget>,
-    by_uid: BTreeMap<u32, Arc<Budget>>,
+    by_uid: BTreeMap<u32, (Arc<Budget>, Turns)>,
     crowd: Crowd,
 }
 
 impl Callers {
-    /// The budget that a connection shares with others.
-    fn budget_of(&mut self, uid: Option<u32>) -> Arc<Budget> {
+    /// What a connection shares with others.
+    fn share_of(&mut self, uid: Option<u32>) -> (Arc<Budget>, Option<Turns>) {
         let all = self.budget.clone();
-        let Some(uid) = uid else { return all };
+        let Some(uid) = uid else { return (all, None) };
         let new = || Budget::new(SERVER_CALLS / USER_PARTS, SERVER_BYTES / USER_PARTS, Some(all));
-        self.by_uid.entry(uid).or_insert_with(new).clone()
+        let (budget, turns) = self.by_uid.entry(uid).or_insert_with(|| (new(), Turns::new()));
+        (budget.clone(), Some(turns.clone()))
     }
 }
 
@@ -74,7 +76,8 @@ async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<R
         let callers = if connection.role.node().is_some() { &mut nodes } else { &mut clients };
         let uid = connection.role.user().map(|user| user.uid);
         let Some(seat) = callers.crowd.admit(uid) else { continue };
-        let budget = Budget::new(MAX_OPEN_CALLS, CONNECTION_BYTES, Some(callers.budget_of(uid)));
-        env.spawn(converse(env.clone(), router.clone(), budget, connection, seat));
+        let (shared, turns) = callers.share_of(uid);
+        let budget = Budget::new(MAX_OPEN_CALLS, CONNECTION_BYTES, Some(shared));
+        env.spawn(converse(env.clone(), router.clone(), budget, turns, connection, seat));
     }
 }

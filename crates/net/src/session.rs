@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_protocol::{Failure, Role, codec};
+use tidewater_protocol::{Failure, Method, Role, codec};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -22,6 +22,7 @@ use crate::pulse::Pulse;
 use crate::repeats::Repeats;
 use crate::router::Handled;
 use crate::traffic::{Answered, Ticket};
+use crate::turns::Turns;
 use crate::waiting::{Started, Waiting};
 use crate::{Connection, Env, Frame, FrameKind, Router};
 
@@ -47,6 +48,7 @@ pub async fn converse(
     env: Env,
     router: Arc<Router>,
     budget: Arc<Budget>,
+    turns: Option<Turns>,
     connection: Connection,
     seat: Seat,
 ) {
@@ -65,6 +67,7 @@ pub async fn converse(
         answered: Vec::new(),
         charge: budget.charge(0, 0),
         budget,
+        turns,
     };
     tokio::select! {
         biased;
@@ -113,6 +116,8 @@ struct Session<'a> {
     budget: Arc<Budget>,
     /// For all that are waiting.
     charge: Charge,
+    /// Only a user has to take them.
+    turns: Option<Turns>,
 }
 
 impl End for Session<'_> {
@@ -182,7 +187,14 @@ impl Session<'_> {
         }
         let handling = match self.router.call(&self.role, frame) {
             Ok(handling) if bytes >= INLINE_BYTES => Box::pin(self.env.spawn_owned(handling)),
-            Ok(handling) => handling,
+            Ok(handling) => match &self.turns {
+                Some(turns)
+                    if Method::from_number(ticket.method).is_some_and(Method::is_costly) =>
+                {
+                    Box::pin(turns.clone().pace(handling))
+                }
+                _ => handling,
+            },
             Err(failure) => return self.answer(ticket, Err(failure)),
         };
         if let Some((ticket, result)) = self.waiting.start(Started { ticket, bytes, handling }) {

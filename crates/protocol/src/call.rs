@@ -145,6 +145,13 @@ methods! {
 }
 
 impl Method {
+    /// Whether a user may make this call, and its reply can be a thousand times as long.
+    pub fn is_costly(self) -> bool {
+        use Method::*;
+        let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout);
+        is_listing || matches!(self, Hello | Status | GetVolumes | OpenVolumes | Health)
+    }
+
     /// Whether a holder of `role` may make this call.
     pub fn allows(self, role: &Role) -> bool {
         let held = match role {

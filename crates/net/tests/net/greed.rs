@@ -56,7 +56,7 @@ async fn replies_that_a_user_does_not_read_are_not_kept_without_bound() {
     let (fixture, long) = (Fixture::new(), codec::encode(&Long(1 << 20)));
     let mut stream = raw_with(&fixture, &fixture.file(&user(1)), WIRE_VERSION).await.unwrap();
     for id in 1..=CALLS as u64 {
-        let call = [header(1, Method::StatDir, id, long.len() as u32, 0), long.clone()];
+        let call = [header(1, Method::ListRemoved, id, long.len() as u32, 0), long.clone()];
         stream.write_all(&call.concat()).await.unwrap();
     }
     stream.flush().await.unwrap();
@@ -75,4 +75,22 @@ async fn replies_that_a_user_does_not_read_are_not_kept_without_bound() {
         kept_mib += bytes >> 20;
     }
     assert!((1..300).contains(&kept_mib), "{kept_mib}");
+}
+
+/// All of this runs on one thread, so what is counted is work and not time.
+#[tokio::test]
+async fn others_are_answered_between_a_users_listings() {
+    const CALLS: usize = 8000;
+    let fixture = Fixture::new();
+    let (peer, other) = (fixture.peer(&user(1)), fixture.peer(&user(2)));
+    let lanes = (0..CALLS).map(|index| peer.lane(index as u8 % 8));
+    let _calls: Vec<_> = lanes.map(|lane| lane.call(&Long(0))).collect();
+    fixture.until_waits(CALLS).await;
+    echo(&other).await.unwrap();
+
+    fixture.service.gate.send_replace(true);
+    echo(&other).await.unwrap();
+    let ended = fixture.service.ended_waits.load(SeqCst);
+    assert!(ended < CALLS / 8, "it waited for {ended}");
+    eventually(async || fixture.service.ended_waits.load(SeqCst) == CALLS).await;
 }

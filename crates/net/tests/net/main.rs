@@ -58,7 +58,7 @@ test_call! {
 
 test_call! {
     /// Returns a message of that many bytes, once the gate opens.
-    Long(usize) => Bytes, StatDir
+    Long(usize) => Bytes, ListRemoved
 }
 
 /// What the handlers share with the test.
