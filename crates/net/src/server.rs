@@ -56,11 +56,11 @@ struct Callers {
 
 impl Callers {
     /// What a connection shares with others.
-    fn share_of(&mut self, uid: Option<u32>) -> (Arc<Budget>, Option<Turns>) {
+    fn share_of(&mut self, env: &Env, uid: Option<u32>) -> (Arc<Budget>, Option<Turns>) {
         let all = self.budget.clone();
         let Some(uid) = uid else { return (all, None) };
         let new = || Budget::new(SERVER_CALLS / USER_PARTS, SERVER_BYTES / USER_PARTS, Some(all));
-        let (budget, turns) = self.by_uid.entry(uid).or_insert_with(|| (new(), Turns::new()));
+        let (budget, turns) = self.by_uid.entry(uid).or_insert_with(|| (new(), Turns::new(env)));
         (budget.clone(), Some(turns.clone()))
     }
 }
@@ -76,7 +76,7 @@ async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<R
         let callers = if connection.role.node().is_some() { &mut nodes } else { &mut clients };
         let uid = connection.role.user().map(|user| user.uid);
         let Some(seat) = callers.crowd.admit(uid) else { continue };
-        let (shared, turns) = callers.share_of(uid);
+        let (shared, turns) = callers.share_of(&env, uid);
         let budget = Budget::new(MAX_OPEN_CALLS, CONNECTION_BYTES, Some(shared));
         env.spawn(converse(env.clone(), router.clone(), budget, turns, connection, seat));
     }

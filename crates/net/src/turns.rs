@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use futures::FutureExt;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use crate::Env;
 use crate::router::{Handled, Handling};
 
 /// How many steps of one user's costly calls may run before other tasks have had their turn.
@@ -17,20 +18,35 @@ const STEPS_AT_ONCE: usize = 32;
 
 /// The turns of one user, on all of their connections.
 #[derive(Clone)]
-pub struct Turns(Arc<Semaphore>);
+pub struct Turns {
+    free: Arc<Semaphore>,
+    spent: mpsc::Sender<OwnedSemaphorePermit>,
+}
 
 impl Turns {
-    pub fn new() -> Turns {
-        Turns(Arc::new(Semaphore::new(STEPS_AT_ONCE)))
+    /// A task of its own frees the spent turns, so that no call waits while any is left.
+    pub fn new(env: &Env) -> Turns {
+        let (spent, mut to_free) = mpsc::channel(STEPS_AT_ONCE);
+        env.spawn(async move {
+            let mut turns = Vec::new();
+            while to_free.recv_many(&mut turns, STEPS_AT_ONCE).await > 0 {
+                tokio::task::yield_now().await;
+                turns.clear();
+            }
+        });
+        Turns { free: Arc::new(Semaphore::new(STEPS_AT_ONCE)), spent }
     }
 
     /// Runs each step of a handler in a turn. It holds none while it waits, as for a new leader.
     pub async fn pace(self, mut handling: Handling) -> Handled {
         loop {
-            let mut turn = Some(self.0.acquire().await);
-            tokio::task::yield_now().await;
+            let mut turn = self.free.clone().acquire_owned().await.ok();
             let step = poll_fn(|context| match turn.take() {
-                Some(_turn) => handling.poll_unpin(context).map(Some),
+                Some(turn) => {
+                    let handled = handling.poll_unpin(context);
+                    drop(self.spent.try_send(turn));
+                    handled.map(Some)
+                }
                 None => Poll::Ready(None),
             });
             if let Some(handled) = step.await {
