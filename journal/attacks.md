@@ -5,7 +5,7 @@ We listed every call with what its handler checks, and then made the calls that 
 
 ## A file's own permissions
 
-Shards checked directories, and only the client checked whether a file may be read. Each test had closed the directory too, so none noticed.
+Shards checked directories, and only the client checked whether a file may be read. The tests went through the client.
 
 | Option | Against |
 |---|---|
@@ -33,18 +33,29 @@ One run each, on a busy machine, against a dev cluster with one metadata node. A
 
 | One read-only user | Before | With shares | With turns too |
 |---|---|---|---|
-| 100 connections, each with 300 listings of 1,000 long names, never read: the node's memory | 4,108 MiB | 803 MiB | 713 MiB |
-| the other client's longest wait | 22.8 s | 23.2 s | 0.057 s |
+| 100 connections, each with 300 listings of 1,000 long names, never read: the node's memory | 4,108 MiB | 803 MiB | 696 MiB |
+| the other client's longest wait | 22.8 s | 23.2 s | 0.2 s |
 | 18,600 busy connections to a storage node: another user's `put` | refused | 0.21 s | |
 
 **The wrong guess** was that memory was the harm. With that bounded the node was as silent as before, and with the same at each of three nodes
 a write failed for want of a leader, and revoking took 14 s. All the listings were ready to run at once, and Raft's messages queued behind them.
-Now a user's costly calls take turns, 32 steps at a time, and revoking under that attack took 1.2 s. A turn is held for one step and not for
+Now a user's costly calls take turns, 32 steps at a time, and revoking under that attack took 0.5 s. A turn is held for one step and not for
 the call, or a shard without a leader would stop all of that user's listings.
 
 A first try at dripping frames did no harm to a `put` of 1 MB, which slipped in between the waiters' retries. A block of the greatest size waited for the whole minute of its test.
 
-PERF
+## What it costs
+
+Only a user's credential meets these checks. The main job in one region, at a twentieth of its size, in alternate runs of 2 s:
+
+| Thousands of operations a second | `user` | `host` |
+|---|---|---|
+| each costly step first lets other tasks run; the credential expires | 435, 369, 375 | 481, 397, 409 |
+| it runs at once, and a task frees its turn later; the credential expires | 371, 389, 409 | 430, 421, 413 |
+| the same; it does not expire | 437, 415, 428, 412 | 439, 391, 445, 408 |
+
+We kept the second form: the first added 0.8 ms to the median listing. A `host` that expires did 442, 426, 416 and 406 among the last runs, so the timer
+does not explain the second row, and we do not know that noise does.
 
 ## Left open
 
