@@ -118,3 +118,5 @@ Two sets of three in each region, on one machine. A patch that was not kept dela
 
 With the [older waves](logging-only-decisions.md) and no promise it was 20, and a `remove` took 130 / 146. What is left beyond the 60 ms between the regions is mostly not intents:
 20 ms pass until every shard is sealed and a learner has that on its disk, and 19 in the five hops of [gossip](gossip.md). It has not been run on separate machines.
+
+With no delay added, intents held safe time back by 0.3 ms, and the promise only cost a move 0.1 to 0.7 ms in waiting for a timer. So none is made for less than 2 ms.

@@ -19,6 +19,9 @@ const MIN_VOTINGS: usize = 4;
 /// A voting says nothing of how things are this much later.
 const MAX_AGE: Duration = Duration::from_millis(500);
 
+/// A shorter promise would gain less than it costs to wait for a timer.
+const MIN_LEAD: Duration = Duration::from_millis(2);
+
 /// The longest that a transaction waits for a forecast that was too late.
 const MAX_LEAD: Duration = Duration::from_millis(100);
 
@@ -37,11 +40,13 @@ impl Forecast {
         self.votings.push_back((now, now.since(began).min(MAX_LEAD)));
     }
 
-    /// When half of the votings that begin `now` will be over, if there is any telling.
+    /// When half of the votings that begin `now` will be over, if that is known and worth telling.
     pub fn end_of_voting(&self, now: Time) -> Option<Time> {
         let recent = self.votings.iter().filter(|(ended, _)| now.since(*ended) < MAX_AGE);
         let mut lengths: Vec<_> = recent.map(|(_, length)| *length).collect();
         let middle = lengths.len() / 2;
-        (lengths.len() >= MIN_VOTINGS).then(|| now + *lengths.select_nth_unstable(middle).1)
+        let lead =
+            (lengths.len() >= MIN_VOTINGS).then(|| *lengths.select_nth_unstable(middle).1)?;
+        (lead >= MIN_LEAD).then(|| now + lead)
     }
 }
