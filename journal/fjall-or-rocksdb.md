@@ -58,6 +58,8 @@ program. Before each one it copies the directory as POSIX allows a cut to leave 
 * **A torn last write cost the whole store.** If a lost sector lies within one value and the batch's end has survived, fjall reports a wrong checksum and does not open.
   We took that for damage, and set the store aside. One cut can do that to most of a set, whose logs are cut behind their stores. Now the journal is cut before that batch (`store/src/torn.rs`).
 * **fjall does not sync the name of a new keyspace**, so a store could come back empty after its first synced writes. We sync it, and the data directory's own name.
-  We believe that ext4 hides both, by committing all earlier names with any new file's sync.
+* **A kill, and then a cut, lost synced writes.** fjall builds on whatever the killed process left, without syncing it. We now sync its directories before it opens.
+
+We believe that ext4 hides the last two, by committing all earlier names with any new file's sync.
 
 The test writes too little for fjall to begin a second journal.

@@ -1,8 +1,8 @@
 //! The real store: fjall.
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 
 use bytes::Bytes;
 use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
@@ -75,6 +75,7 @@ impl DiskStore {
 }
 
 fn recover(directory: &Path, memory_bytes: u64) -> Result<(Database, Keyspace, u64), Trouble> {
+    sync_leftovers(directory)?;
     check_manifests(directory)?;
     // Few blocks are read again soon, since what was wanted of them is cached above the store.
     let builder = || Database::builder(directory).cache_size(memory_bytes / 4);
@@ -118,6 +119,17 @@ fn recover(directory: &Path, memory_bytes: u64) -> Result<(Database, Keyspace, u
     // fjall does not sync the name of a new keyspace's directory.
     fs::File::open(directory.join("keyspaces"))?.sync_all()?;
     Ok((database, keys, serial))
+}
+
+/// A process that was killed may have left names that are not durable, or the file `version`. fjall
+/// builds on them, and deletes what they replace.
+fn sync_leftovers(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| sync_leftovers(&entry?.path()))?;
+    } else if !path.ends_with("version") {
+        return Ok(());
+    }
+    fs::File::open(path)?.sync_all()
 }
 
 /// fjall stores a checksum of each keyspace's manifest but never checks it, and it panics on some

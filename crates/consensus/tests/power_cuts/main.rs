@@ -3,6 +3,8 @@
 
 mod supply;
 
+use std::fs::File;
+use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -11,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use supply::{Cut, Supply};
 use tidewater_consensus::{Disks, Entry, FileLog, GroupWrite, Log, LogWrite, Ring};
 use tidewater_protocol::{ClusterId, GroupId, NodeId, ShardId};
-use tidewater_store::{Fault, Store, Ward};
+use tidewater_store::{DiskStore, Fault, Store, Ward};
 
 const GROUP: GroupId = GroupId::Shard(ShardId(0));
 
@@ -55,9 +57,9 @@ fn last_in_log(log: &dyn Log) -> u64 {
     last
 }
 
-fn put(store: &dyn Store, number: u64, sync: bool) {
+fn put(store: &dyn Store, number: u64, sync: bool) -> Result<(), Fault> {
     let batch = vec![(key(number), Some(value(number))), ("last".into(), Some(key(number)))];
-    store.write(batch, sync).unwrap();
+    store.write(batch, sync)
 }
 
 /// Checks the store, and returns the number of its last write.
@@ -84,7 +86,7 @@ fn a_data_directory_keeps_all_that_was_synced() {
             let (logged, stored) = (last_in_log(&*log), last_in_store(&*store));
             assert!(logged.min(stored) >= confirmed, "{logged}, {stored} of {confirmed} are left");
             // What is written next must not be hidden behind what was torn.
-            put(&*store, stored + 1, true);
+            put(&*store, stored + 1, true).unwrap();
             drop((log, store));
             assert_eq!(last_in_store(&*open(remains.path(), cluster).store), stored + 1);
         };
@@ -95,7 +97,7 @@ fn a_data_directory_keeps_all_that_was_synced() {
             for number in numbers {
                 let sync = number % 3 == 0;
                 append(&*log, number).unwrap();
-                put(&*store, number, sync);
+                put(&*store, number, sync).unwrap();
                 confirmed = if sync { number } else { confirmed };
                 supply.confirm(confirmed).into_iter().for_each(check);
             }
@@ -103,32 +105,57 @@ fn a_data_directory_keeps_all_that_was_synced() {
     }
 }
 
-/// A process that is killed leaves files and frames that are not durable. The next one builds on them.
-#[test]
-fn a_log_keeps_all_that_was_synced_though_its_writer_is_killed_again_and_again() {
+/// A process that is killed leaves names and bytes that are not durable, and the next one builds on them.
+/// `write` makes a numbered write durable, and `last` gives the number of the last.
+fn kill_again_and_again<T>(
+    (seeds, max_syncs): (Range<u64>, u32),
+    open: impl Fn(Ward) -> Result<T, Fault>,
+    write: impl Fn(&T, u64) -> Result<(), Fault>,
+    last: impl Fn(&T) -> u64,
+) {
     let open = |directory: &Path| {
-        let ring = Ring { segment_bytes: 8000, segments: 8 };
-        FileLog::open(Ward::new(directory.to_owned()), (), ring)
+        let opened = open(Ward::new(directory.join("ward")))?;
+        let synced = File::open(directory).and_then(|names| names.sync_all());
+        synced.map(|()| opened).map_err(|error| Fault(error.to_string()))
     };
-    for seed in 0..20 {
+    for seed in seeds {
         let (supply, mut rng) = (Supply::new(seed), StdRng::seed_from_u64(seed));
         let check = |Cut { remains, confirmed }| {
-            assert!(last_in_log(&open(remains.path()).unwrap()) >= confirmed, "seed {seed}");
+            assert!(last(&open(remains.path()).unwrap()) >= confirmed, "seed {seed}");
         };
-        let run_until_killed = || -> Result<(), Fault> {
-            let log = open(supply.path())?;
-            for index in last_in_log(&log) + 1.. {
-                append(&log, index)?;
-                supply.confirm(index).into_iter().for_each(check);
-                if index % 8 == 0 {
-                    log.tidy()?;
-                }
-            }
-            unreachable!()
+        let run_until_killed = || {
+            let opened = open(supply.path())?;
+            (last(&opened) + 1..).try_for_each(|number| {
+                write(&opened, number).map(|()| supply.confirm(number).into_iter().for_each(check))
+            })
         };
         for _ in 0..10 {
-            supply.fail_after(rng.random_range(0..12));
+            supply.fail_after(rng.random_range(0..max_syncs));
             run_until_killed().unwrap_err();
         }
     }
+}
+
+#[test]
+fn a_log_keeps_all_that_was_synced_though_its_writer_is_killed_again_and_again() {
+    let ring = Ring { segment_bytes: 8000, segments: 8 };
+    let write = |log: &FileLog, index: u64| {
+        if index.is_multiple_of(8) {
+            log.tidy()?;
+        }
+        append(log, index)
+    };
+    kill_again_and_again(
+        (0..20, 12),
+        |it| FileLog::open(it, (), ring),
+        write,
+        |log| last_in_log(log),
+    );
+}
+
+#[test]
+fn a_store_keeps_all_that_was_synced_though_its_writer_is_killed_again_and_again() {
+    let open = |ward| DiskStore::open(ward, CACHE_BYTES / 4);
+    let write = |store: &DiskStore, number| put(store, number, true);
+    kill_again_and_again((0..4, 50), open, write, |store| last_in_store(store));
 }
