@@ -179,6 +179,14 @@ fn a_file_that_is_damaged_cut_short_or_lost_takes_all_groups_back_together_or_no
 }
 
 #[test]
+fn a_second_copy_of_a_segment_is_damage() {
+    let mut pair = Pair::new(0);
+    pair.write(FIRST, true, 1, 1..4);
+    fs::copy(&pair.files()[0], pair.site.path().join("log/99")).unwrap();
+    assert_eq!(contents(&open(&pair.site)), Contents::default());
+}
+
+#[test]
 fn an_entry_that_is_damaged_while_the_log_is_open_is_not_read() {
     let (mut pair, group) = (Pair::new(0), ShardId(0).into());
     pair.write(group, true, 1, 1..4);

@@ -165,10 +165,10 @@ impl State {
         for (sequence, segment) in found {
             let whole_bytes = state.replay(&segment.read_from(0)?)?;
             rests.push((segment.clone(), whole_bytes as u64));
-            if whole_bytes > 0 {
-                state.used.insert(sequence, segment);
-            } else {
+            if whole_bytes == 0 {
                 state.free.push(segment);
+            } else if state.used.insert(sequence, segment).is_some() {
+                return Err(Trouble::damage("one segment is a copy of another"));
             }
         }
         if !state.index.is_whole() {
