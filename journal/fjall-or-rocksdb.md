@@ -62,4 +62,8 @@ program. Before each one it copies the directory as POSIX allows a cut to leave 
 
 We believe that ext4 hides the last two, by committing all earlier names with any new file's sync.
 
+**Not fixed: a sync that fails, and then a cut.** The test first stood for a kill by failing one sync. If that was of the file `current`, just renamed, a second
+worker of fjall's went on, and wrote the manifest that it names anew. A cut then left the two at odds, and the store was set aside. That takes a disk's error, and costs that
+node's store. No kill does it, so the test now fails every later sync too, and gives fjall one worker.
+
 The test writes too little for fjall to begin a second journal.

@@ -42,7 +42,7 @@ struct Disk {
     rng: StdRng,
     confirmed: u64,
     cuts: Vec<Cut>,
-    syncs_until_failure: Option<u32>,
+    syncs_left: u32,
 }
 
 /// A file or a directory, as it was last synced.
@@ -60,8 +60,8 @@ struct Contents(Vec<u8>, u64);
 impl Supply {
     pub fn new(seed: u64) -> Supply {
         let (directory, rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(seed));
-        let (inodes, cuts, confirmed, syncs_until_failure) = Default::default();
-        let disk = Disk { inodes, rng, confirmed, cuts, syncs_until_failure };
+        let (inodes, cuts, confirmed) = Default::default();
+        let disk = Disk { inodes, rng, confirmed, cuts, syncs_left: u32::MAX };
         DISKS.lock().insert(directory.path().to_owned(), disk);
         Supply(directory)
     }
@@ -78,9 +78,9 @@ impl Supply {
         })
     }
 
-    /// Makes the sync after so many others fail, which leaves what a process killed there would.
+    /// Makes every sync fail after so many more, which leaves what a process killed there would.
     pub fn fail_after(&self, syncs: u32) {
-        self.with_disk(|disk| disk.syncs_until_failure = Some(syncs));
+        self.with_disk(|disk| disk.syncs_left = syncs);
     }
 
     fn with_disk<T>(&self, work: impl FnOnce(&mut Disk) -> T) -> T {
@@ -107,12 +107,11 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
     let path = fs::read_link(&link).unwrap();
     let Some((root, disk)) = disks.iter_mut().find(|it| path.starts_with(it.0)) else { return 0 };
     disk.cut(root);
-    let fails = disk.syncs_until_failure == Some(0);
-    disk.syncs_until_failure = disk.syncs_until_failure.and_then(|left| left.checked_sub(1));
-    if fails {
+    let Some(left) = disk.syncs_left.checked_sub(1) else {
         Errno::ENOSPC.set();
         return -1;
-    }
+    };
+    disk.syncs_left = left;
     disk.sync(&link);
     0
 }
