@@ -11,7 +11,7 @@ can go wrong is behind it. Deriving `Arbitrary` would have put fuzzing into ever
 meet each other's files. Where a type is private, or only the right nonces get a message heard, a target makes
 `Edit`s to genuine bytes. The crates gave two things for it: `net::frames_over` and the simulator's `Machine::tamper`.
 
-## The last run
+## The runs
 
 Ten minutes each, side by side, on a machine with about five runnable threads to a core. It started from the
 corpus of about ten minutes before it. Overflow checks and debug assertions were on. Nothing failed.
@@ -28,7 +28,11 @@ corpus of about ten minutes before it. Overflow checks and debug assertions were
 | `config` | damaged hosts files, cluster files, node configurations and roles | 1,873,950 |
 
 `calls`, `replies` and `raft` found a simulated cluster for each input, which is why they try so few. They deserve
-hours. The files of the log and of `fjall` are not fuzzed: the tests of `consensus` and `store` flip bits in them.
+hours. The files of `fjall` are not fuzzed: the tests of `consensus` and `store` flip bits in them, and tear them.
+
+After the work on speed, those eight ran again from nothing, for about two minutes of CPU each, and nothing failed: `frames` 843,077 inputs, `handshake` 316,723,
+`tree` 353,995, `calls` 1,968, `replies` 4,214, `raft` 9,553, `blocks` 80,467 and `config` 960,417. A ninth, `log`, writes a small ring, and between its starts
+edits, forges, shortens, removes and copies its files. It found one thing, and then tried 31,534 more inputs.
 
 ## What was found
 
@@ -38,6 +42,7 @@ Reading the handlers found more than running them did. A fuzzer does not notice 
 |---|---|---|
 | `tree` | Sums of disks' sizes overflowed. | They saturate. |
 | `raft`, given 150 inputs aimed at the disks | A checkpoint with learners and no voters made the `raft` crate panic. | Records and checkpoints that make no sense are faults. |
+| `log` | A shorter copy of a segment took the place of the real one, whose entries then could not be read. | Two segments of one sequence are damage. |
 | reading | A read could rely on a path of two million directories, each checked while its shard applied nothing. | At most `MAX_DEPTH`, as for writes. |
 | reading | A call of 16 MiB could decode to eight million names. | A user's call has at most 2 MiB. |
 | reading | A reader allocated the whole length that a file's writer claimed, which can be terabytes. | At most 1 GiB in advance. |
