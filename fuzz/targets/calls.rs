@@ -12,7 +12,7 @@ use tidewater_protocol::block::{
     BorrowBlock, FetchBlock, ReadBlock, ReportDamage, ReportLeftover, TryReadBlock, WriteBlock,
 };
 use tidewater_protocol::by_path::ByPath;
-use tidewater_protocol::node::{CatchUp, Hello, Instant, Status};
+use tidewater_protocol::node::{CatchUp, Hello, Instant, Status, TakeNumber};
 use tidewater_protocol::read::{GetLayout, List, ListRemoved, Lookup, Resolve, StatDir};
 use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes};
 use tidewater_protocol::write::Mutate;
@@ -53,6 +53,7 @@ impl Attacker<'_> {
             Method::Status => self.call::<Status>(Meta).await,
             Method::Instant => self.call::<Instant>(Meta).await,
             Method::CatchUp => self.call::<CatchUp>(Meta).await,
+            Method::TakeNumber => self.call::<TakeNumber>(Meta).await,
             Method::Resolve => self.call::<Resolve>(Meta).await,
             Method::LookupByPath => self.call::<ByPath<Lookup>>(Meta).await,
             Method::ListByPath => self.call::<ByPath<List>>(Meta).await,

@@ -15,6 +15,7 @@ use crate::clock::Clock;
 use crate::contents::Contents;
 use crate::retry::Pace;
 use crate::routing::Routing;
+use crate::spread::{BUSY_REQUESTS, Spread};
 
 /// A connection to one region of a cluster. Clones and views are cheap, and are the same client:
 /// each sees what the others have done. An idle client sends nothing.
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     pub requests: AtomicU64,
     pub clock: Clock,
     pub routing: Routing,
+    pub spread: Spread,
     pub pace: Pace,
     pub paths: PathCache,
     pub contents: Contents,
@@ -119,7 +121,10 @@ impl Client {
     }
 
     pub(crate) fn count_request(&self) {
-        self.shared.requests.fetch_add(1, Ordering::Relaxed);
+        let requests = self.shared.requests.fetch_add(1, Ordering::Relaxed) + 1;
+        if requests.is_multiple_of(BUSY_REQUESTS) {
+            self.spread_if_busy();
+        }
     }
 
     pub(crate) fn when(&self) -> When {

@@ -18,6 +18,7 @@ use crate::clock::{Clock, Reading};
 use crate::contents::Contents;
 use crate::retry::{Pace, Purpose, Retry, deadline_after};
 use crate::routing::Routing;
+use crate::spread::Spread;
 use crate::{Client, Error, Result};
 
 /// With a reading of the clock this old, a write waits for a new one.
@@ -87,6 +88,7 @@ impl Client {
                 affinity,
                 env.revocations().clone(),
             )?,
+            spread: Spread::new(),
             pace: Pace::default(),
             paths: Default::default(),
             contents: Contents::new(env.clone(), peers.clone()),
@@ -184,7 +186,7 @@ impl Client {
         loop {
             let map = self.map();
             let sets = map.sets(self.region());
-            let set = &sets[(self.shared.routing.affinity + retry.failures()) % sets.len()];
+            let set = &sets[(self.shared.routing.affinity() + retry.failures()) % sets.len()];
             let members = set.iter().map(|node| self.peers().at(&map.nodes[node].address));
             match self.mark_of_majority(members.collect(), &retry).await {
                 Ok(mark) => {

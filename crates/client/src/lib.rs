@@ -56,6 +56,7 @@ mod remove_all;
 mod restore;
 mod retry;
 mod routing;
+mod spread;
 mod status;
 mod trace;
 mod walk;

@@ -1,11 +1,12 @@
 //! Which node a request goes to.
 //!
-//! A client keeps to one node of each replica set, chosen at random. So it needs few connections,
+//! A client keeps to one node of each replica set, chosen at random or by [`crate::spread`]. So it needs few connections,
 //! and many clients spread even one hot directory over all of its replicas. Only writes in the
 //! primary go to a particular node, the group's leader.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -38,7 +39,7 @@ pub(crate) struct Routing {
     pub region: RegionId,
     pub shards: ShardCount,
     /// Picks this client's node in each replica set.
-    pub affinity: usize,
+    affinity: AtomicUsize,
     /// The addresses that the client began with. They may outlive every node of its map.
     seeds: Vec<String>,
     connected: Instant,
@@ -94,7 +95,7 @@ impl Routing {
         let map = map.ok_or_else(|| Error::Config("the cluster sent no valid map".into()))?;
         let unknown = || Error::Config(format!("the cluster has no region `{region}`"));
         let (region, shards) = (map.region_named(region).ok_or_else(unknown)?, map.shards);
-        let (cluster, connected) = (map.cluster, Instant::now());
+        let (cluster, connected, affinity) = (map.cluster, Instant::now(), affinity.into());
         revocations.add(&map.revoked);
         let state = Mutex::new(State {
             map: Arc::new(map),
@@ -109,6 +110,14 @@ impl Routing {
             Routing { cluster, region, shards, affinity, seeds, connected, revocations, state };
         routing.learn(welcome);
         Ok(routing)
+    }
+
+    pub fn affinity(&self) -> usize {
+        self.affinity.load(Ordering::Relaxed)
+    }
+
+    pub fn set_affinity(&self, affinity: usize) {
+        self.affinity.store(affinity, Ordering::Relaxed);
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -158,11 +167,11 @@ impl Routing {
         let leader = leader.and_then(|node| Some((node, peer_of(node)?)));
         let (node, peer) = leader.filter(|(_, peer)| !is_silent(peer)).unwrap_or_else(|| {
             let in_turn =
-                in_turn(replicas, self.affinity).filter_map(|it| Some((it, peer_of(it)?)));
+                in_turn(replicas, self.affinity()).filter_map(|it| Some((it, peer_of(it)?)));
             best_of(in_turn, |(node, peer)| (is_silent(peer), shunned.get(node).map(|it| it.since)))
         });
 
-        let mut passed_over = in_turn(replicas, self.affinity).take_while(|&other| other != node);
+        let mut passed_over = in_turn(replicas, self.affinity()).take_while(|&other| other != node);
         let to_probe = passed_over.find_map(|other| {
             shunned.get_mut(&other).filter(|it| now - it.since >= PROBE_INTERVAL)?.since = now;
             Some((other, peer_of(other)?))
@@ -241,7 +250,7 @@ impl Routing {
         state.refreshes += 1;
         let known = state.map.nodes_in(self.region, NodeKind::Meta).map(|(_, node)| &node.address);
         let addresses: Vec<_> = known.chain(&self.seeds).collect();
-        addresses[(self.affinity + state.refreshes) % addresses.len()].clone()
+        addresses[(self.affinity() + state.refreshes) % addresses.len()].clone()
     }
 }
 

@@ -81,6 +81,7 @@ methods! {
     5 Vouch: Admin,
     6 FoundEmpty: Admin,
     7 AskPast: Meta,
+    8 TakeNumber: Reader,
     9 Vitals: Admin | Storage,
 
     // The tree.

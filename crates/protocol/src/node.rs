@@ -31,6 +31,11 @@ pub struct Welcome {
     pub leaders: Vec<(GroupId, NodeId)>,
 }
 
+/// Asks a node for the next number of its own count, by which busy clients pick different nodes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakeNumber;
+call!(TakeNumber => u16);
+
 /// Asks for a time at which to read several directories as one snapshot. In the primary it covers
 /// everything that was answered before the call; elsewhere it is the tide mark.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -85,8 +85,9 @@ impl Reads {
         let (next_ticket, voters) = (asks.next_ticket, &standing.members.placement.voters);
         let Arrival { ticket, retries } =
             *arrival.get_or_insert(Arrival { ticket: next_ticket, retries: asks.retries });
+        let heard = voters.iter().filter(|&&voter| asks.has_heard(voter, ticket)).count();
         let stances = asks.heard(group, ticket).chain([(self.me, standing.stance)]);
-        match standing.needed_index(stances) {
+        match (heard >= standing.majority()).then(|| standing.needed_index(stances)).flatten() {
             Some(index) if index <= standing.applied => return Ok(Finding::Confirmed),
             Some(index) => return Ok(Finding::Unapplied(index)),
             None if asks.retries >= retries + MAX_RETRIES => {
@@ -94,7 +95,6 @@ impl Reads {
             }
             None => {}
         }
-        let heard = voters.iter().filter(|&&voter| asks.has_heard(voter, ticket)).count();
         let leader = standing.leader_to_ask(heard).filter(|&it| !asks.has_heard(it, ticket));
         let need = Need { ticket, count: standing.majority().max(heard + 1), leader };
         if asks.retries > retries {

@@ -18,6 +18,7 @@ mod regions;
 mod regressions;
 mod repeats;
 mod seeds;
+mod spreading;
 mod status;
 
 use std::ops::{ControlFlow, Range};
