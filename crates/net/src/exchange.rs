@@ -22,6 +22,9 @@ const PACKET_BYTES: usize = 1000;
 /// An emptied outbox keeps room for this many frames, so that idle connections stay small.
 const IDLE_CAPACITY_FRAMES: usize = 16;
 
+/// After giving other tasks a turn in vain, a writer sends this many batches without doing so.
+const PROMPT_BATCHES: u8 = 8;
+
 /// A connection is closed if the other end takes this long to read one batch.
 const SLOW_READER_LIMIT: Duration = Duration::from_secs(60);
 
@@ -36,6 +39,8 @@ struct Queue {
     writer: Option<Waker>,
     /// Whether the writer was asleep when the oldest frame came.
     woke_writer: bool,
+    /// How many more times the writer will send as soon as it is woken.
+    prompt_batches: u8,
     /// How long the writer rests after a batch, unless a ping, a pong or a full packet waits.
     gap: Duration,
 }
@@ -103,20 +108,32 @@ impl Outbox {
         .await;
     }
 
-    async fn next_batch(&self) -> Vec<Frame> {
-        let woken = poll_fn(|context| {
+    /// Waits for frames. tokio runs a task that was just woken ahead of all others, and unless those get
+    /// their turn to add more, every frame costs a system call. But where frames come singly, as a
+    /// node's asks and envelopes do, that only puts them behind all other work.
+    async fn gather(&self) {
+        let few = poll_fn(|context| {
             let mut queue = self.0.lock();
             if queue.frames.is_empty() {
                 queue.writer = Some(context.waker().clone());
                 return Poll::Pending;
             }
-            Poll::Ready(std::mem::take(&mut queue.woke_writer))
+            let was_woken = std::mem::take(&mut queue.woke_writer);
+            let gives_way = was_woken && queue.prompt_batches == 0;
+            queue.prompt_batches = queue.prompt_batches.saturating_sub(was_woken.into());
+            Poll::Ready(gives_way.then_some(queue.frames.len()))
         });
-        // tokio runs a task that was just woken ahead of all others. Unless those get their turn
-        // to add frames, every frame costs a system call.
-        if woken.await {
+        if let Some(few) = few.await {
             tokio::task::yield_now().await;
+            let mut queue = self.0.lock();
+            if queue.frames.len() <= few {
+                queue.prompt_batches = PROMPT_BATCHES;
+            }
         }
+    }
+
+    async fn next_batch(&self) -> Vec<Frame> {
+        self.gather().await;
         let mut queue = self.0.lock();
         let (mut count, mut bytes) = (0, 0);
         while count < queue.frames.len() && bytes < BATCH_BYTES {
@@ -196,6 +213,7 @@ async fn send_forever(mut sender: Box<dyn FrameSender>, outbox: &Outbox) -> io::
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use futures::future::BoxFuture;
     use tokio::sync::mpsc;
     use tokio::time::sleep;
@@ -210,6 +228,28 @@ mod tests {
             self.1.send((self.0.elapsed().as_millis(), frames.len())).unwrap();
             Box::pin(async { Ok(()) })
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_writer_gives_way_to_other_tasks_only_while_that_gathers_frames() {
+        let outbox = Outbox::default();
+        let push = || outbox.push(Frame::empty(FrameKind::Call, 0));
+        let gives_way = async |others_add_one: bool| {
+            let mut batch = pin!(outbox.next_batch());
+            assert!(batch.as_mut().now_or_never().is_none());
+            push();
+            let gives_way = batch.as_mut().now_or_never().is_none();
+            if gives_way {
+                others_add_one.then(push);
+                assert_eq!(batch.await.len(), 1 + usize::from(others_add_one));
+            }
+            gives_way
+        };
+        assert!(gives_way(true).await && gives_way(true).await && gives_way(false).await);
+        for _ in 0..PROMPT_BATCHES {
+            assert!(!gives_way(true).await);
+        }
+        assert!(gives_way(true).await);
     }
 
     #[tokio::test(start_paused = true)]
