@@ -10,6 +10,7 @@ use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistM
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::memtables::Memtables;
 use crate::pace::Pace;
 use crate::read_ahead::ReadAhead;
 use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward, torn};
@@ -25,6 +26,7 @@ const SERIAL_PREFIX: u8 = 0xff;
 pub struct DiskStore {
     tree: Tree,
     database: Database,
+    memtables: Memtables,
     pace: Pace,
     read_ahead: ReadAhead,
     /// The number of the last write.
@@ -49,6 +51,7 @@ impl DiskStore {
         Ok(DiskStore {
             tree: Tree { keys, ward },
             database,
+            memtables: Memtables::default(),
             pace: Pace::default(),
             read_ahead: ReadAhead::default(),
             serial: serial.into(),
@@ -57,6 +60,7 @@ impl DiskStore {
 
     fn commit(&self, changes: &Batch) -> fjall::Result<()> {
         let keys = &self.tree.keys;
+        self.memtables.tend(keys);
         let mut batch = self.database.batch();
         for (key, value) in changes {
             match value {

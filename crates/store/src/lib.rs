@@ -7,6 +7,7 @@ mod cache;
 mod damage;
 mod disk;
 mod layer;
+mod memtables;
 mod overlay;
 mod pace;
 mod read_ahead;
