@@ -25,10 +25,30 @@ The first is the commit "Confirm reads for a whole node at once, and seal times 
 5% slower in a closed loop, where a reader now waits for particular peers instead of the quickest, and a quarter cheaper. It also
 reads an idle shard while its leader is being replaced. The `stat` figures are single runs.
 
+## Asks that name no group, and rounds that overlap
+
+That design still took every reader through one task, and named each reader's group in an ask. The confirmer alone was 0.8 of the 5.3 cores that
+lookups took. And a reader who came during a round waited for its end before its own began.
+
+Now an answer has the stances that changed since the last one, and the asker keeps a mirror of each peer's. A reader joins those who wait for the
+same peers, and draws its conclusion on its own thread. If the preferred peer has an ask open, a free one is asked. The argument for safety is as it was.
+
+Five voters on 10 cores, built without LTO, on a machine whose other cores were building. Runs of 0.8 s, leaving out the first on each cluster:
+
+| | `lookup` a second | servers' µs each | one client, 64 in flight | 2,000 clients, one call each | one call alone |
+|---|---|---|---|---|---|
+| before (`2ceb71a`) | 600,000; 614,000 | 10.4; 11.1 | 109,000; 103,000 | 329,000 | 0.30; 0.27 ms |
+| mirrors, with [lone frames sent at once](threads-and-memory.md#where-a-lookups-time-goes) | 813,000; 912,000 | 8.8; 7.6 | 134,000; 132,000 | 442,000 | 0.29; 0.30 ms |
+
+In `main.toml` at 220,000 a second the median `stat` in the primary fell from 2.2 and 2.7 ms to 1.9 and 1.8, of which about 1 ms is the load's
+timer. The nodes' CPU did not change, and the slowest 1% not clearly.
+
 ## What was only reasoned about
 
 - **Waiting for the longest log to be applied**, with no leader at all. It is simpler, but a read would wait for any write in flight on its
   shard, and so for the slowest fsyncs. We estimated a tenth of reads at full load.
+- **Looking the name up while the round is in flight.** It is linearizable if the round then asks for no later index. But the ask leaves only when the
+  connection's task gives way, so the lookups would delay it, and they are about an eighth of a batch's time.
 - **Leases**, under which a follower reads with no round. Every write would wait for every voter, and a machine whose monotonic
   clock stood still while it was suspended would give a wrong answer. We did not want that at any price.
 

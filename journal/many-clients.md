@@ -16,6 +16,14 @@ Only the last was built, and it has only a unit test: no rehearsal reached 15,00
 
 All clients of a node that died used to fall back on the same other node, which doubled its load. Their second choices now differ.
 
+## A few busy clients
+
+Chance spreads a crowd evenly, but of eight clients on five nodes three or four usually share one. So a client that makes 512 requests in a quarter of a second
+takes a number, once, from the first of its region's coordinator replicas, and picks its nodes by that. A quiet client never asks, and one that gets no answer stays
+where it is. Asking when a client connects would have sent all 40,000 to one node.
+
+On a busy machine six runs of `lookup` gave 743,000 to 834,000 a second by chance, and ten runs a few minutes later 850,000 to 982,000 with numbers.
+
 ## What else a client sends
 
 - **Greetings.** A busy client asked for the map once a second, which at the target is 40,000 calls a second that no report counts. Since

@@ -89,6 +89,41 @@ Runs of 2 s in turn, on a busy machine, with 9 cores for the servers. The varian
 
 aws-lc was not taken: some 4%, within the noise between other runs, does not pay for a large C library.
 
+## Where a lookup's time goes
+
+All of this section is from a Xeon virtual machine whose other half was building, without LTO, in runs of a second or a few.
+
+**One call alone takes 280 µs**, and 100 to 120 if the nodes' threads never sleep. It wakes four sleeping cores: the node, its peer, the node again and the
+client. So 512 calls in flight could not pass 1.8 million a second even if batches were free. 64 calls of one client take 470 µs. With eight clients
+the busiest node sets the pace, so [busy clients are now spread evenly](many-clients.md#a-few-busy-clients).
+
+**Lone frames are sent at once.** A writer gives other tasks a turn so that they can add to its packet, which put each ask and envelope behind all
+other work. Now one that has gained nothing by it skips the next eight. That gave about 5% more lookups in four comparisons, which is near the noise.
+
+| Tried and not kept | What it gave |
+|---|---|
+| Threads that poll and never sleep | a lone call in 0.12 ms for 0.31, `move-hot` with 16 in flight 10,000 a second for 6,800, but only a tenth more lookups, for all the threads' cores |
+| Sending the next ask before answering the last batch; 16 answers in a turn | nothing beyond the noise, in six runs each |
+| One thread a node | the same lookups for 5 µs each instead of 8, and 12% less CPU in `main.toml`. But a primary node's thread was 90% busy at 220,000 a second |
+| Three threads a node | 600,000 lookups a second, at 12 µs each |
+
+## Where the main job's slowest 1% comes from
+
+At 150,000 a second, the tasks that serve connections were about two fifths of the metadata nodes' CPU, and the storage nodes took a fifth of the cluster's.
+The profile is flat, and the same lookup costs over twice what it does in a batch. We take that for cold caches.
+
+- **Waiting for a core.** From 150,000 a second on 9 to 11 cores, threads spent about as long queued as running, and a read in the primary wakes three in a row.
+- **fjall froze each node for 20 to 36 ms** whenever it changed memtables, since it frees the old one under the lock that every get takes. A trace of context switches
+  showed it. The store now holds the last reference (`store/src/memtables.rs`). We saw the freeing move to the flush, but have no run long and quiet enough to show the gain.
+- **The first touch of a huge page took 7 ms** on this machine, whose host backs memory only when it is used. That was up to 0.7% of the load's threads' time.
+
+| Tried and not kept | What it gave |
+|---|---|
+| Short time slices for metadata nodes; storage nodes or fjall's threads at a lower priority | the slowest 1% was 4 to 8 ms with each and without, in six turns each |
+| Each metadata node kept to its own cores | a median of 1.7 ms for 2.0, and the same slowest 1% |
+| No huge pages | a tenth more CPU, and no shorter waits |
+| A thread that touches free memory ahead of its use | other threads' faults all but vanished, for 55 MB a node. The slowest 1% was 13 and 8 ms against 15 and 14 in the primary, and no better elsewhere |
+
 ## Not done
 
 - **Our own TLS records.** In `bench op read`, copies were 6% of the storage nodes' time and 17% of the client's, and at most
