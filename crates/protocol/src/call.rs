@@ -81,7 +81,7 @@ methods! {
     5 Vouch: Admin,
     6 FoundEmpty: Admin,
     7 AskPast: Meta,
-    8 TakeNumber: Reader,
+    8 TakeNumber: Reader | Storage,
     9 Vitals: Admin | Storage,
 
     // The tree.
