@@ -11,7 +11,8 @@ use tidewater_store::Fault;
 use crate::group::{Contents, Shared};
 use crate::layout;
 use crate::members::Members;
-use crate::message::{Payload, Position};
+use crate::message::Position;
+use crate::payload::Payload;
 use crate::replica::Proposal;
 use crate::{Entry, Machine};
 
@@ -37,7 +38,7 @@ pub struct Progress {
     /// How much the changes that wait for the store have grown.
     pub dirty_bytes: usize,
     /// The entries that are meant for the replica itself, by index.
-    pub notices: Vec<(u64, Payload)>,
+    pub for_replica: Vec<(u64, Payload)>,
 }
 
 impl<M: Machine> Batch<M> {
@@ -67,7 +68,7 @@ impl<M: Machine> Batch<M> {
 }
 
 fn apply<M: Machine>(shared: &Shared<M>, items: &mut [Item<M>]) -> Result<Progress, Fault> {
-    let (group, mut notices) = (items[0].group, Vec::new());
+    let (group, mut for_replica) = (items[0].group, Vec::new());
     let shown = shared.group(group).expect("it has a replica");
     let mut guard = shown.contents.write();
     // A fault can leave half an entry in the contents, and the driver hears of it only later. So they
@@ -85,11 +86,11 @@ fn apply<M: Machine>(shared: &Shared<M>, items: &mut [Item<M>]) -> Result<Progre
                 applied.time = now.max(earliest);
                 *outcome = Some((output, applied.time));
             }
-            Some(notice) => {
-                if let Payload::Members(placement) = &notice {
+            Some(payload) => {
+                if let Payload::Members(placement) = &payload {
                     applied.members = Members { index: *index, placement: placement.clone() };
                 }
-                notices.push((*index, notice));
+                for_replica.push((*index, payload));
             }
         }
         applied.position = Position { term: *term, index: *index };
@@ -98,12 +99,13 @@ fn apply<M: Machine>(shared: &Shared<M>, items: &mut [Item<M>]) -> Result<Progre
     let dirty_bytes = state.dirty_bytes().saturating_sub(dirty_before);
     shared.clock.observe(time);
     let mut standing = shown.standing.lock();
-    // Whoever is answered may tell a reader elsewhere, who then goes by this stance.
+    // A proposer that is answered may start a read at another node, which may ask this one. So the
+    // stance must cover the entry by now, or that read could miss it.
     assert!(standing.stance.covers(position.index), "{group} has applied more than it has shown");
     standing.follow(applied);
     drop(standing);
     *guard = Some(contents);
     drop(guard);
     shown.raise_time(time);
-    Ok(Progress { group, position, time, dirty_bytes, notices })
+    Ok(Progress { group, position, time, dirty_bytes, for_replica })
 }

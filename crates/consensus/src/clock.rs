@@ -49,7 +49,8 @@ impl Clock {
         time - self.started.elapsed()
     }
 
-    /// Takes the origins of the wall clocks that can be heard, out of so many `voters`.
+    /// Rises to the wall time that a majority of so many `voters` have reached. `origins` are those
+    /// of the wall clocks that can be heard, as [`Clock::origin_of`] gives them.
     pub(crate) fn follow(&self, mut origins: Vec<Time>, voters: usize) {
         origins.sort_unstable_by(|a, b| b.cmp(a));
         let agreed = origins.get(voters / 2).copied();

@@ -19,7 +19,7 @@ pub struct Config {
     /// Whether voters whose logs are all empty may begin at once. If not, they wait for
     /// [`Host::allow_founding`](crate::Host::allow_founding), since they may all have lost their disks.
     pub may_found: bool,
-    /// Sizes that tests make tiny.
+    /// The sizes of logs, flushes and the cache.
     pub limits: Limits,
 }
 

@@ -1,59 +1,26 @@
 //! The one task that feeds a node its events, and carries out what it asks for.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use parking_lot::RwLock;
-use tidewater_net::{Env, Peer, Peers, Task};
+use tidewater_net::{Env, Task};
 use tidewater_protocol::NodeId;
 use tidewater_store::Fault;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
+use crate::addresses::Addresses;
 use crate::applier::Progress;
 use crate::job::Done;
 use crate::links::PULSE;
 use crate::message::Envelope;
 use crate::node::{Node, Request};
-use crate::{Config, Disks, Machine};
-
-/// Envelopes have a connection to themselves, so that a beat never queues behind forwarded calls.
-const LANE: u8 = u8::MAX;
+use crate::{Disks, Machine};
 
 /// How much one turn takes in.
 const TURN_ENVELOPES: usize = 256;
 const TURN_REQUESTS: usize = 4096;
-
-/// The connection to each node whose address is known.
-pub struct Addresses {
-    peers: Peers,
-    known: RwLock<BTreeMap<NodeId, Peer>>,
-}
-
-impl Addresses {
-    pub fn new(peers: Peers, config: &Config) -> Addresses {
-        let addresses = Addresses { peers, known: RwLock::default() };
-        config.addresses.iter().for_each(|(&node, address)| addresses.set(node, address));
-        addresses
-    }
-
-    pub fn set(&self, node: NodeId, address: &str) {
-        self.known.write().insert(node, self.peers.node(node, address).lane(LANE));
-    }
-
-    pub fn of(&self, node: NodeId) -> Option<Peer> {
-        self.known.read().get(&node).cloned()
-    }
-
-    /// A node that was away while its leader joined has no other way to learn where that one is.
-    fn learn(&self, node: NodeId, address: &str) {
-        if !self.known.read().contains_key(&node) {
-            self.set(node, address);
-        }
-    }
-}
 
 pub struct Driver<M: Machine> {
     env: Env,
@@ -93,7 +60,8 @@ impl<M: Machine> Driver<M> {
                 () = std::future::ready(()), if self.node.has_work() => {}
                 () = sleep(gathering.unwrap_or_default()), if gathering.is_some() => {}
             }
-            // The tasks that are ready to run may have more for this turn, and then share its packets.
+            // Other tasks that are ready to run may have more for this turn, which then shares its
+            // packets and its write of the log.
             tokio::task::yield_now().await;
             while let Some(Some(done)) = self.jobs.next().now_or_never() {
                 self.node.handle_done(done?)?;
@@ -120,6 +88,7 @@ impl<M: Machine> Driver<M> {
         self.node.handle_envelope(from, envelope);
     }
 
+    /// Runs small batches here, and hands the others to threads that may block.
     fn apply(&mut self) -> Result<(), Fault> {
         while let Some(batch) = self.node.poll_batch() {
             if self.node.is_small(&batch) {
@@ -132,12 +101,13 @@ impl<M: Machine> Driver<M> {
         Ok(())
     }
 
+    /// Starts the disk jobs and sends the envelopes that the turn has produced.
     fn carry_out(&mut self) {
         while let Some(job) = self.node.poll_job() {
             let disks = self.disks.clone();
             self.jobs.push(self.env.blocking(move || job.run(&disks)));
         }
-        let (wall, known) = (self.env.wall_time(), self.addresses.known.read());
+        let (wall, known) = (self.env.wall_time(), self.addresses.all());
         while let Some((to, envelope)) = self.node.poll_envelope(wall) {
             known.get(&to).map(|peer| peer.notify(&envelope));
         }

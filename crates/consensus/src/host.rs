@@ -12,12 +12,12 @@ use tidewater_store::{Fault, Overlay, State};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
-use crate::confirmer::confirm_reads;
-use crate::driver::{Addresses, Driver};
+use crate::addresses::Addresses;
+use crate::driver::Driver;
 use crate::group::{Group, Shared};
 use crate::message::Envelope;
 use crate::node::{Node, Request};
-use crate::reads::{Ask, Reads};
+use crate::reads::{Ask, Reads, confirm_reads};
 use crate::replica::Proposal;
 use crate::{Clock, Config, Disks, Machine, Placement, Seats, Status};
 
@@ -30,7 +30,7 @@ const PROPOSAL_OVERHEAD_BYTES: usize = 512;
 
 const MAX_QUEUED_REQUESTS: usize = 65_536;
 
-/// Peers hold back what they have not seen arrive, which bounds the bytes in these.
+/// Their bytes need no bound here: each peer stops sending at its window (see `links`).
 const MAX_QUEUED_ENVELOPES: usize = 16_384;
 
 /// How long a node that is stopping tries to find new leaders for its groups.
@@ -108,7 +108,7 @@ impl<M: Machine> Host<M> {
         let envelopes = self.0.envelopes.clone();
         router.on_notice(move |context, envelope: Envelope| {
             if let Role::Meta(from) = *context.role {
-                // The sender repeats whatever matters.
+                // If the queue is full the envelope is dropped. The sender repeats whatever matters.
                 drop(envelopes.try_send((from, envelope)));
             }
         });
@@ -186,8 +186,9 @@ impl<M: Machine> Host<M> {
         self.0.shared.seats.borrow().get(&group)?.leader
     }
 
-    /// Has every group that this node leads *seal* a time of `at_least` or later: all its members
-    /// will take their state for that of that time, with no entry. It does not wait for them.
+    /// Has every group that this node leads *seal* a time of `at_least` or later: promise that no
+    /// new entry will be that early. The group's log time then moves on at all its members, though
+    /// nothing is logged. This does not wait for them.
     pub async fn seal(&self, at_least: Time) {
         self.tell(Request::Seal(at_least)).await;
     }
@@ -235,7 +236,7 @@ impl<M: Machine> Host<M> {
         fault.unwrap_or_else(|| Fault("the driver has gone".into()))
     }
 
-    /// The group, which will now apply each entry at once.
+    /// The group, having told its replica that it has a reader, and so must let no entries gather.
     fn for_reader(&self, group: GroupId) -> Result<&Group<M>, Failure> {
         let shown = self.0.shared.group(group)?;
         if !shown.is_read.load(Relaxed) && !shown.is_read.swap(true, Relaxed) {

@@ -15,7 +15,7 @@ use crate::{Disks, Entry, LogWrite, Mark};
 pub const APPEND_BYTES: usize = 256 << 10;
 
 /// How many keys one job removes, so that flushes are not held up behind it.
-const SWEEP_KEYS: usize = 4096;
+const ERASE_KEYS: usize = 4096;
 
 pub enum Job {
     /// Writes and syncs the log, then raises the high-water mark.
@@ -29,14 +29,14 @@ pub enum Job {
     /// Frees changes that have been flushed, which takes milliseconds.
     Discard(Vec<Changes>),
     /// Removes some keys of a generation that is not in use.
-    Sweep(Range<Bytes>),
+    Erase(Range<Bytes>),
     /// Reads a piece of a snapshot.
     ReadChunk { group: GroupId, to: NodeId, snapshot: Arc<Snapshot>, from: Bytes, max_bytes: usize },
     /// Writes a piece of a snapshot, without syncing.
     WriteChunk(GroupId, Batch),
 }
 
-/// The result of the [`Job`] at the same place.
+/// The result of a [`Job`]. The variants are in the same order.
 pub enum Done {
     LogWritten,
     /// These groups should cut their logs that far.
@@ -44,8 +44,8 @@ pub enum Done {
     Fetched(Vec<(Fetch, Vec<Entry>)>),
     Flushed(Vec<Changes>),
     Discarded,
-    /// These keys are left.
-    Swept(Option<Range<Bytes>>),
+    /// These keys have yet to be erased.
+    Erased(Option<Range<Bytes>>),
     ChunkRead(GroupId, NodeId, Box<Chunk>),
     ChunkWritten(GroupId),
 }
@@ -57,7 +57,7 @@ pub struct Fetch {
     pub indexes: Range<u64>,
 }
 
-/// A state that stands still.
+/// A frozen view of a state, which is being sent to another node.
 pub struct Snapshot {
     pub applied: Applied,
     pub state: Overlay,
@@ -93,12 +93,12 @@ impl Job {
                 drop(changes);
                 Ok(Done::Discarded)
             }
-            Job::Sweep(keys) => {
-                let found = store.scan(&keys.start, &keys.end).take(SWEEP_KEYS);
+            Job::Erase(keys) => {
+                let found = store.scan(&keys.start, &keys.end).take(ERASE_KEYS);
                 let batch: Batch =
                     found.map(|pair| Ok((pair?.0, None))).collect::<Result<_, _>>()?;
-                let left = batch.get(SWEEP_KEYS - 1).map(|(last, _)| last.clone()..keys.end);
-                store.write(batch, false).map(|()| Done::Swept(left))
+                let left = batch.get(ERASE_KEYS - 1).map(|(last, _)| last.clone()..keys.end);
+                store.write(batch, false).map(|()| Done::Erased(left))
             }
             Job::ReadChunk { group, to, snapshot, from, max_bytes } => {
                 Ok(Done::ChunkRead(group, to, Box::new(snapshot.chunk(from, max_bytes)?)))

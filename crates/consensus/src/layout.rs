@@ -14,7 +14,6 @@ use tidewater_store::{Fault, Store};
 
 use crate::members::Members;
 use crate::message::{MAX_NUMBER, Position};
-use crate::replica::Seal;
 use crate::{Mark, Placement};
 
 /// A key in the store that the host leaves to the server that uses it.
@@ -54,10 +53,12 @@ pub struct Record {
     /// The last entry that was cut, then the first entry of each later term.
     pub terms: Vec<Position>,
     pub last_index: u64,
+    /// Nothing while the replica is unproven (see `replica/proof.rs`).
     pub proof: Option<Proof>,
-    /// The header's `loss` when this was written, and whether the replica had yet to make up for
-    /// that or any other.
+    /// The header's `loss` when this was written. If the header's is another by now, the log has
+    /// lost writes since.
     pub loss: u64,
+    /// Whether the replica had yet to get back what was lost, then or earlier.
     pub has_lost: bool,
 }
 
@@ -76,9 +77,17 @@ impl Record {
 /// Says that a replica may vote and be counted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proof {
+    /// It is valid only while the header has the same.
     pub lineage: u64,
     /// It may have forgotten entries up to here, so it helps to elect no log that ends earlier.
     pub floor: Position,
+}
+
+/// Says that each entry after `index`, which is committed, is later than `time`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub index: u64,
+    pub time: Time,
 }
 
 /// How far a state has come. The default is that of a blank replica, which has no state.

@@ -29,12 +29,13 @@ pub const WINDOW_BYTES: u64 = 8 << 20;
 const ENVELOPE_BYTES: usize = 1 << 20;
 
 /// What is sent to a peer that is no voter gathers for this long, unless it is large or has a seal.
-/// No commit waits for such a peer, and its region's mark moves only with seals.
+/// No commit waits for such a peer, and its region's tide mark moves only with seals.
 const GATHER: Duration = Duration::from_millis(10);
 const GATHER_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
 struct Link {
+    /// The nonce of the process that was last heard there.
     boot: Option<u64>,
     /// Pulses left until it counts as silent.
     heard_for: u64,
@@ -42,6 +43,7 @@ struct Link {
     steady_pulses: u64,
     hears_me: bool,
     willing: bool,
+    /// What its wall clock would have read when this node's clock started.
     wall_origin: Time,
     /// Running counts of bytes: given to `send`, put in envelopes, seen by the peer, and seen here.
     queued_bytes: u64,
@@ -49,7 +51,9 @@ struct Link {
     delivered_bytes: u64,
     received_bytes: u64,
     outbox: Vec<(GroupId, Message)>,
+    /// Whether an envelope goes at once, even if it is empty.
     owes_envelope: bool,
+    /// Whether messages wait for [`GATHER`], as they do for a peer that is no voter.
     gathers: bool,
     /// When the outbox is next sent.
     due: Time,

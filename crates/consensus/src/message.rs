@@ -1,13 +1,11 @@
-//! What hosts say to each other, and what their entries hold.
+//! What hosts say to each other.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{GroupId, NodeId, Time, call, codec};
+use tidewater_protocol::{GroupId, NodeId, Time, call};
 
-use crate::Placement;
-use crate::layout::Applied;
+use crate::layout::{Applied, Seal};
 use crate::members::Members;
-use crate::replica::Seal;
 
 /// No honest term or index comes near this, and sums below it cannot overflow.
 pub const MAX_NUMBER: u64 = 1 << 62;
@@ -26,8 +24,9 @@ pub struct Envelope {
     pub clock: Time,
     /// The sender's own wall clock.
     pub wall: Time,
-    /// The bytes of messages sent so far, and the last such count that came the other way.
+    /// The bytes of messages that have been sent to the receiver so far.
     pub sent_bytes: u64,
+    /// The last `sent_bytes` that came the other way, which tells the receiver what has arrived.
     pub received_bytes: u64,
     /// Whether the sender has heard from the receiver of late.
     pub hears_you: bool,
@@ -61,18 +60,18 @@ pub enum Message {
     /// From the leader, at each commit and each beat. All members' logs reach `everywhere`.
     Lead { term: u64, commit: u64, everywhere: u64 },
 
-    /// From a candidate, or with `trial` from one that would be if it could win.
+    /// Asks for a vote. With `trial` it is Raft's pre-vote, which asks whether the sender would win.
     Canvass { term: u64, trial: bool, last: Position, commit: Position },
     /// The answer to a canvass.
     Vote { term: u64, trial: bool, granted: bool, commit: Position },
     /// From a leader that hands over: stand for election now.
     Succeed { term: u64 },
 
-    /// From the leader, to the voters: it would seal this time.
+    /// From the leader, to the voters: it wants to seal this time (see `replica/seal.rs`).
     Motion { term: u64, time: Time },
     /// The answer to a motion, if the sender upholds it.
     Uphold { term: u64, time: Time },
-    /// From the leader, to all members.
+    /// From the leader, to all members: a majority has upheld its motion.
     Sealed { term: u64, seal: Seal },
 
     /// From a replica that is unsure of its past, or of its membership.
@@ -86,7 +85,7 @@ pub enum Message {
     Chunk(Box<Chunk>),
 }
 
-/// What a replica knows.
+/// What a replica knows of its group, for one that is unsure of its own past or membership.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Report {
     pub term: u64,
@@ -156,30 +155,4 @@ impl Message {
 
 pub fn pair_bytes((key, value): &(Bytes, Bytes)) -> usize {
     OVERHEAD_BYTES + key.len() + value.len()
-}
-
-/// What an entry holds. The entry that opens a term holds nothing at all.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Payload {
-    /// Changes the part of one node. This comes first, for [`Payload::changes_members`].
-    Members(Placement),
-    /// Proves the replica of the process that drew `boot`.
-    Proof { node: NodeId, boot: u64 },
-    /// For the machine.
-    Command(Time, Bytes),
-}
-
-impl Payload {
-    /// Tells from an entry's data, without decoding it.
-    pub fn changes_members(data: &[u8]) -> bool {
-        data.first() == Some(&0)
-    }
-
-    /// The time in an entry's data, if it has one.
-    pub fn stamp(data: &[u8]) -> Option<Time> {
-        match codec::decode(data).ok()? {
-            Payload::Command(stamp, _) => Some(stamp),
-            Payload::Members(_) | Payload::Proof { .. } => None,
-        }
-    }
 }

@@ -18,9 +18,10 @@ use crate::replica::{Context, Proposal, Replica};
 use crate::{Machine, Placement, Status};
 use schedule::Schedule;
 
-/// What a [`Host`](crate::Host) asks of its node. Each is described at the host's method.
+/// What a [`Host`](crate::Host) asks of its node. Each is described at the method that sends it.
 pub enum Request<M: Machine> {
     Propose(GroupId, Proposal<M>),
+    /// The group has a reader.
     Hurry(GroupId),
     Seal(Time),
     Place(GroupId, Placement),
@@ -36,8 +37,9 @@ pub struct Node<M: Machine> {
     /// The groups that this turn will advance.
     active: Vec<GroupId>,
     schedule: Schedule,
-    /// The voters of the groups held here, whose wall clocks count, and all who get beats.
+    /// The voters of the groups held here. Their wall clocks are the ones that count.
     voters: BTreeSet<NodeId>,
+    /// The nodes that get beats: those voters, and the learners of the groups that this node votes in.
     partners: BTreeSet<NodeId>,
     /// Those who wait for the node to have handed over.
     farewells: Vec<oneshot::Sender<()>>,
@@ -143,7 +145,8 @@ impl<M: Machine> Node<M> {
         Some(self.cx.links.next_due()?.since(self.cx.shared.clock.now()))
     }
 
-    /// A node learns that it is a member of a group from the other members.
+    /// Makes a blank replica if there is none, since a node learns from the other members that it
+    /// belongs to a group.
     fn deliver(&mut self, from: NodeId, group: GroupId, message: Message) {
         let blank = || Box::new(Replica::blank(&self.cx, group));
         let replica = self.replicas.entry(group).or_insert_with(blank);

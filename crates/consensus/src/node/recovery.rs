@@ -7,9 +7,10 @@ use tidewater_protocol::{GroupId, HashMap, codec};
 use tidewater_store::Fault;
 
 use super::{Node, Schedule};
-use crate::group::{Loader, Shared};
+use crate::group::Shared;
 use crate::job::Job;
 use crate::layout::{self, Applied, Checkpoint, Header, Record};
+use crate::machine::Loader;
 use crate::members::Part;
 use crate::replica::{Context, Remains, Replica};
 use crate::{Config, Disks, LogWrite, Machine, Mark};
@@ -26,6 +27,7 @@ impl<M: Machine> Node<M> {
         let recovered = disks.log.recover()?;
         let old: Option<Header> = recovered.header.as_deref().map(layout::decode).transpose()?;
         let lineage = old.as_ref().filter(|old| is_whole(old, disks)).map(|old| old.lineage);
+        // A log that is not known to be whole need not have lost anything: a reboot forgets the mark.
         let has_lost = match &old {
             Some(_) if lineage.is_some() => false,
             Some(old) => recovered.is_cut_short || is_rolled_back(old, disks),
@@ -76,8 +78,8 @@ fn is_whole(header: &Header, disks: &Disks) -> bool {
     disks.high_water.get().is_some_and(|mark| reaches(header, mark))
 }
 
-/// Whether the log is known not to. A process that died between its first write and raising the mark
-/// has left that of the process before, and has lost nothing.
+/// Whether the log is known to lack a write. There is one innocent way to miss the mark: a process
+/// that died between its first write and raising the mark has left that of the process before.
 fn is_rolled_back(header: &Header, disks: &Disks) -> bool {
     let may_be_later = |mark: Mark| header.mark.boot != mark.boot && header.mark.writes == 0;
     disks.high_water.get().is_some_and(|mark| !reaches(header, mark) && !may_be_later(mark))

@@ -18,6 +18,7 @@ use crate::message::Message;
 use crate::replica::{Context, Replica};
 use crate::{LogWrite, Machine};
 
+/// How often states are flushed, and how often the log's space is reclaimed.
 const FLUSH_PULSES: u64 = 10;
 const TIDY_PULSES: u64 = 40;
 
@@ -46,17 +47,18 @@ pub struct Schedule {
     writing: Option<Vec<GroupId>>,
     /// The messages that wait for the header of the running write.
     held: Vec<(NodeId, GroupId, Message)>,
-    /// Since the last write began.
+    /// The pulses since the last write began, and the bytes of the appends that have come since.
     write_pulses: u64,
     admitted_bytes: usize,
-    /// Likewise for flushes.
+    /// The groups that the next flush is for, and those that the running one is for.
     unflushed: BTreeSet<GroupId>,
     flushing: Option<Vec<GroupId>>,
+    /// The pulses since the last flush began, and since the last tidying did.
     flush_pulses: u64,
     tidy_pulses: u64,
     is_tidying: bool,
     is_fetching: bool,
-    is_sweeping: bool,
+    is_erasing: bool,
 }
 
 impl Schedule {
@@ -76,7 +78,7 @@ impl Schedule {
             tidy_pulses: 0,
             is_tidying: false,
             is_fetching: false,
-            is_sweeping: false,
+            is_erasing: false,
         }
     }
 
@@ -127,8 +129,8 @@ impl<M: Machine> Node<M> {
     pub fn poll_job(&mut self) -> Option<Job> {
         self.poll_write()
             .or_else(|| self.poll_flush())
-            .or_else(|| self.poll_chore())
-            .or_else(|| self.cx.chunk_jobs.pop_front())
+            .or_else(|| self.poll_upkeep())
+            .or_else(|| self.cx.ready_jobs.pop_front())
     }
 
     /// Each batch must be run, and its result be given to [`Node::handle_applied`].
@@ -176,7 +178,7 @@ impl<M: Machine> Node<M> {
                 for group in self.schedule.flushing.take().unwrap_or_default() {
                     self.finish(group, Replica::handle_flushed)?;
                 }
-                self.cx.chunk_jobs.push_back(Job::Discard(changes));
+                self.cx.ready_jobs.push_back(Job::Discard(changes));
             }
             Done::Discarded => {}
             Done::LogTidied(crowding) => {
@@ -195,8 +197,8 @@ impl<M: Machine> Node<M> {
                     });
                 }
             }
-            Done::Swept(left) => {
-                self.schedule.is_sweeping = false;
+            Done::Erased(left) => {
+                self.schedule.is_erasing = false;
                 self.cx.garbage.extend(left);
             }
             Done::ChunkRead(group, to, chunk) => {
@@ -207,6 +209,7 @@ impl<M: Machine> Node<M> {
         Ok(())
     }
 
+    /// The clock and the learners' seals are on the disk, so what waited for them may go on.
     fn handle_header_written(&mut self) {
         for (to, group, message) in take(&mut self.schedule.held) {
             match to == self.cx.me {
@@ -220,6 +223,7 @@ impl<M: Machine> Node<M> {
         }
     }
 
+    /// Gives a replica the result of work that it asked for.
     fn finish<R>(
         &mut self,
         group: GroupId,
@@ -273,13 +277,13 @@ impl<M: Machine> Node<M> {
         Some(Job::Flush(flushes))
     }
 
-    fn poll_chore(&mut self) -> Option<Job> {
+    fn poll_upkeep(&mut self) -> Option<Job> {
         let (schedule, cx) = (&mut self.schedule, &mut self.cx);
         if !cx.fetches.is_empty() && !replace(&mut schedule.is_fetching, true) {
             return Some(Job::Fetch(cx.take_fetches()));
         }
-        if !cx.garbage.is_empty() && !replace(&mut schedule.is_sweeping, true) {
-            return cx.garbage.pop_front().map(Job::Sweep);
+        if !cx.garbage.is_empty() && !replace(&mut schedule.is_erasing, true) {
+            return cx.garbage.pop_front().map(Job::Erase);
         }
         if schedule.tidy_pulses >= TIDY_PULSES && !replace(&mut schedule.is_tidying, true) {
             schedule.tidy_pulses = 0;

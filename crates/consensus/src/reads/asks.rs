@@ -1,7 +1,8 @@
 //! Which peers are asked when, and which readers their answers wake.
 //!
-//! One ask is open at a peer, so a paused one holds a single call. Readers that come meanwhile have a
-//! peer asked that is free. So rounds overlap, and the later one also serves those whom a slow peer keeps waiting.
+//! Only one ask is open at a peer, so a paused peer holds up a single call. A reader that comes
+//! meanwhile has another peer asked, one that is free. So rounds overlap, and the later round also
+//! serves the readers that a slow peer keeps waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,12 +16,14 @@ use super::bulletin::{Ask, Mirror, Update};
 /// An ask that outlasts this many retries may have been lost, and makes room for another.
 const ASK_RETRIES: u64 = 40;
 
-/// Counts asks. The answer to one speaks for the readers whose ticket is not higher.
+/// Numbers the asks in the order in which they leave. A reader takes the number of the next ask, so
+/// an answer speaks for it only if the ask has that number or a higher one, and so left after it came.
 pub type Ticket = u64;
 
 pub type Voters = BTreeSet<NodeId>;
 
-/// Whom a reader waits for: so many of the voters, this node too, with the leader among them if it is named.
+/// Whom a reader waits to hear from: `count` of the voters, and among them the leader if it is
+/// named. This node counts as heard, if it is a voter.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Need {
     pub ticket: Ticket,
@@ -63,6 +66,7 @@ struct Peer {
 
 struct Asked {
     ticket: Ticket,
+    /// The count of retries when it left, and the one at which it is given up.
     at_retry: u64,
     last_retry: u64,
 }
@@ -103,7 +107,9 @@ impl Asks {
         bell
     }
 
-    /// Puts first those who cost no further packet, and then those who will be free soonest.
+    /// Orders the voters, the best to ask first: those that have been heard or must be, those that
+    /// have not disappointed, those that cost no further packet, and those that will be free
+    /// soonest. Ties go to the ids that follow this one, which spreads the asks over the nodes.
     fn rank(&self, node: NodeId, Need { ticket, leader, .. }: Need) -> impl Ord + use<> {
         let is_settled = self.has_heard(node, ticket) || Some(node) == leader;
         let prospects = self.peers.get(&node).map_or((false, true, None), |peer| {

@@ -1,11 +1,16 @@
 //! Confirming that a replica is up to date, with no clock and in one round trip.
 //!
+//! A reader needs to hear from a majority of the voters, in answers to asks that left after it came.
 //! One [`Ask`] to a peer speaks for all groups, and for all readers that came before it. Each reader
-//! then draws its own conclusion, on its own thread. Both ends go by each replica's [`Standing`], so no
-//! read waits for a driver's turn.
+//! then draws its own conclusion, on its own thread. Both ends go by each replica's [`Standing`], so
+//! no read waits for a driver's turn.
+//!
+//! Read `standing` first, which says why this is safe. The rest makes it cheap: `bulletin` keeps
+//! answers small, `asks` shares them among readers, and `confirmer` makes the calls.
 
 mod asks;
 mod bulletin;
+mod confirmer;
 mod standing;
 
 use std::pin::pin;
@@ -21,6 +26,7 @@ use crate::group::Group;
 pub use asks::Ticket;
 use asks::{Asks, Need, Voters};
 pub use bulletin::{Ask, Bulletin, Update};
+pub use confirmer::confirm_reads;
 pub use standing::{Claim, Stance, Standing};
 
 /// How often all voters are asked for the readers that still wait.
@@ -34,10 +40,10 @@ pub struct Reads {
     me: NodeId,
     asks: Mutex<Asks>,
     /// Rung when there may be an ask to make, or a reader who relies on retries.
-    pub has_work: Notify,
+    has_work: Notify,
 }
 
-/// When a reader came.
+/// When a reader came: the first ask that can speak for it, and how many retries there had been.
 #[derive(Clone, Copy)]
 struct Arrival {
     ticket: Ticket,
@@ -72,6 +78,8 @@ impl Reads {
         }
     }
 
+    /// Draws a conclusion from what has been heard since `arrival`, which the first look sets, or
+    /// else has more voters asked.
     fn look(
         &self,
         group: GroupId,
@@ -97,6 +105,7 @@ impl Reads {
         }
         let leader = standing.leader_to_ask(heard).filter(|&it| !asks.has_heard(it, ticket));
         let need = Need { ticket, count: standing.majority().max(heard + 1), leader };
+        // After a retry, the few that were asked may be dead or in an election. So all are asked anew.
         if asks.retries > retries {
             voters.iter().for_each(|&voter| asks.want(voter, next_ticket));
             self.has_work.notify_one();
@@ -104,7 +113,8 @@ impl Reads {
         Ok(Finding::Wait(self.bell_for(&mut asks, need, voters)))
     }
 
-    /// A bell is rung only after the lock on `asks` has been taken, so it cannot be missed.
+    /// Ends when the need is met, or at the next retry. It listens before the caller unlocks `asks`,
+    /// and whoever rings takes that lock first, so the bell cannot be missed.
     fn bell_for(&self, asks: &mut Asks, need: Need, voters: &Voters) -> OwnedNotified {
         let bell = asks.join(need, voters).unwrap_or_else(|| {
             self.has_work.notify_one();
@@ -113,6 +123,7 @@ impl Reads {
         bell.notified_owned()
     }
 
+    /// Counts the confirmer's retries to give up, so that no reader needs a timer of its own.
     async fn until_applied<M>(&self, replica: &Group<M>, index: u64) -> Result<(), Failure> {
         let mut changes = replica.time.subscribe();
         let mut applied = pin!(changes.wait_for(|_| replica.standing.lock().applied >= index));

@@ -1,11 +1,11 @@
 //! What replicas say of themselves, and what a reader may conclude from it.
 //!
-//! A reader asks just enough voters to make a majority. Either of two findings will do, if all of
-//! it was sampled after the reader arrived:
+//! A reader asks just enough voters to make a majority, and each answers with its [`Stance`].
+//! Either of two findings will do, if every stance was taken after the reader arrived:
 //!
 //! * None of their logs goes beyond what is applied here. A committed entry is in one of those logs,
 //!   so this replica has them all. That is the usual case, and it needs no leader.
-//! * A leader that has committed in its term gives its commit index, and they are not beyond its
+//! * A leader that has committed in its term gives its commit index, and none of them is in a later
 //!   term. Then no later leader had been elected, so that index covers every write that had been
 //!   answered. The reader waits until it is applied here, and so never waits for a write in flight.
 
@@ -37,7 +37,7 @@ impl Stance {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     pub term: u64,
-    /// Names the voters that it goes by.
+    /// The entry that set the voters that it goes by. A reader must count the same ones.
     pub members_index: u64,
     pub commit: u64,
 }
@@ -89,8 +89,8 @@ impl Standing {
             .then_some(claim.commit)
     }
 
-    /// The leader, if it will take its word: this log is not all applied, or most voters have been
-    /// `heard` in vain.
+    /// The leader, if only its claim is likely to settle the read: this replica's own log is not all
+    /// applied, or a majority has been `heard` and that has settled nothing.
     pub fn leader_to_ask(&self, heard: usize) -> Option<NodeId> {
         self.other_leader
             .filter(|_| heard >= self.majority() || !self.has_applied_all_of(&self.stance))
@@ -104,7 +104,9 @@ impl Standing {
         stance.last_index.is_some_and(|last| last <= self.applied)
     }
 
-    /// These may not be the voters of today. But then most of them hold the entry that changed that.
+    /// Whether a majority of the voters, as this replica knows them, pass the test. If the voters
+    /// have changed since, most of these hold the entry that changed them, which is not applied
+    /// here. So the first finding fails, and a claim names other members.
     fn most_of(&self, stances: impl Stances, test: impl Fn(&Stance) -> bool) -> bool {
         let voters = &self.members.placement.voters;
         stances.filter(|(node, stance)| test(stance) && voters.contains(node)).count()

@@ -5,23 +5,22 @@
 //! * `log/` and `store/`, and beside each the last damaged one that was set aside.
 
 mod high_water;
+mod identity;
 mod lock;
 mod log;
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_protocol::{ClusterId, NodeId};
-use tidewater_store::{DiskStore, Fault, Trouble, Ward};
+use tidewater_store::{DiskStore, Fault, Ward};
 
 use crate::Disks;
+use identity::{FORMAT, check_identity};
 use lock::Lock;
 pub use log::{FileLog, Ring};
-
-/// The version of all that a data directory holds.
-const FORMAT: u32 = 9;
 
 /// What a data directory may hold, each with any extension. The process keeps `revoked` there.
 const OWN_NAMES: [&str; 6] = ["identity", "lock", "log", "store", "revoked", "lost+found"];
@@ -101,50 +100,4 @@ fn check_unoccupied(directory: &Path) -> Result<(), OpenError> {
         Some(stray) => Err(OpenError::Occupied { directory: directory.to_owned(), stray }),
         None => Ok(()),
     }
-}
-
-/// The identity is written three times over. One damaged copy must neither lock a node out of its
-/// own directory nor let it into another's.
-fn check_identity(directory: &Path, owner: &str) -> Result<(), OpenError> {
-    let path = directory.join("identity");
-    let line = format!("tidewater metadata format {FORMAT}: {owner}\n");
-    let found = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        found => found.map_err(at(&path))?,
-    };
-    if found == line.repeat(3).as_bytes() {
-        return Ok(());
-    }
-    let size = found.len() / 3;
-    let most = |i: usize| {
-        let [a, b, c] = [found[i], found[size + i], found[2 * size + i]];
-        a & b | a & c | b & c
-    };
-    let agreed = String::from_utf8_lossy(&(0..size).map(most).collect::<Vec<_>>()).into_owned();
-    let named = agreed.trim_end().strip_prefix("tidewater metadata format ");
-    let (directory, expected) = (directory.to_owned(), owner.to_owned());
-    match named.and_then(|rest| rest.split_once(": ")) {
-        Some((format, _)) if format != FORMAT.to_string() => {
-            Err(OpenError::UnknownFormat { directory, found: format.into() })
-        }
-        Some((_, found)) if found != owner => {
-            Err(OpenError::NotOurs { directory, found: found.into(), expected })
-        }
-        Some(_) => replace(&path, &line.repeat(3)).map_err(at(&path)),
-        None => {
-            // Nothing says whose the contents are, so they cannot be used.
-            for ward in wards(&directory).iter().filter(|ward| ward.exists()) {
-                ward.report(Trouble::damage("the directory has no identity"));
-            }
-            replace(&path, &line.repeat(3)).map_err(at(&path))
-        }
-    }
-}
-
-fn replace(path: &Path, text: &str) -> io::Result<()> {
-    let draft = path.with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(draft, path)
 }

@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering;
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-use tidewater_protocol::Time;
 use tidewater_store::{Fault, Overlay};
 
 use super::{Context, Replica, raft_id};
@@ -11,7 +10,8 @@ use crate::applier::{Batch, Progress};
 use crate::group::Contents;
 use crate::layout::state_prefix;
 use crate::members::{Members, Part};
-use crate::message::{Payload, Position};
+use crate::message::Position;
+use crate::payload::Payload;
 use crate::{Machine, Placement};
 
 /// A follower takes no more entries while this many that it could apply are waiting, or while those
@@ -50,7 +50,8 @@ impl<M: Machine> Replica<M> {
         if !self.needs_applying() {
             return;
         }
-        // Whoever is answered from here on may tell a reader elsewhere.
+        // The batch answers proposers, who may then read at another node. That node must find
+        // these entries covered by the stance of this one.
         self.show_standing();
         self.is_applying = true;
         let count = max_entries.min(self.backlog() as usize);
@@ -62,8 +63,8 @@ impl<M: Machine> Replica<M> {
 
     pub fn handle_applied(&mut self, cx: &mut Context<M>, progress: Progress) -> Result<(), Fault> {
         self.is_applying = false;
-        for (index, notice) in progress.notices {
-            match notice {
+        for (index, payload) in progress.for_replica {
+            match payload {
                 Payload::Members(placement) => self.change_members(cx, index, placement)?,
                 Payload::Proof { node, boot } => self.apply_proof(cx, node, boot),
                 Payload::Command(..) => unreachable!("commands are for the machine"),
@@ -79,14 +80,18 @@ impl<M: Machine> Replica<M> {
         Ok(())
     }
 
+    /// Whether it must take no more entries until it has applied some.
     pub(super) fn is_swamped(&self) -> bool {
         let backlog = self.backlog();
         backlog > MAX_BACKLOG_ENTRIES
             || (backlog > 0 && self.tail().recent_bytes() > MAX_BACKLOG_BYTES)
     }
 
-    /// How many entries could be applied now. A committed entry is safe on a majority, so no proposer
-    /// or reader need wait for this one disk. A proof and a learner's word do rest on it.
+    /// How many entries could be applied now.
+    ///
+    /// A committed entry is safe on a majority, so a proven voter need not wait for its own disk.
+    /// An unproven one must, since the entry that proves it vouches for the log on that disk. A
+    /// learner also waits for its commit index, so that a power cut takes back nothing it has shown.
     pub(super) fn backlog(&self) -> u64 {
         let ready = match (self.is_voter(), self.proof) {
             (true, Some(_)) => self.committed_index(),
@@ -122,7 +127,8 @@ impl<M: Machine> Replica<M> {
         tracing::debug!(group = %self.group, ?placement, "members changed");
         let former =
             std::mem::replace(&mut self.state.applied.members, Members { index, placement });
-        // Back from a power cut without this commit index, it would wait for a voter that has gone.
+        // The commit index must be written. Otherwise a power cut would bring back the old members,
+        // and the replica might wait for a voter that has gone.
         self.durability.is_record_stale = true;
         self.durability.former_members = former.placement;
         cx.members_changed = true;
@@ -132,15 +138,5 @@ impl<M: Machine> Replica<M> {
         self.enrol_followers();
         self.collect(cx);
         Ok(())
-    }
-
-    /// Shows the latest time of which the state that has been applied is the state.
-    pub(super) fn show_time(&self, cx: &mut Context<M>) {
-        let sealed = self.sealed_time();
-        let shown = Time(self.shown.sealed_ns.fetch_max(sealed.0, Ordering::Release));
-        let time = self.state.applied.time.max(sealed).max(shown);
-        cx.shared.clock.observe(time);
-        self.shown.raise_time(time);
-        cx.has_applied = true;
     }
 }

@@ -8,7 +8,8 @@ use super::tail::{Tail, to_raft};
 use super::{Context, Replica, node_id, raft_id};
 use crate::job::APPEND_BYTES;
 use crate::layout::Applied;
-use crate::message::{Message, Payload, Position};
+use crate::message::{Message, Position};
+use crate::payload::Payload;
 use crate::{Entry, Machine};
 
 /// How many appends can be on their way to one follower: a few thousand a second over 150 ms.

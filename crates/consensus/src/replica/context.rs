@@ -11,16 +11,19 @@ use tidewater_store::{Cache, Store};
 use tokio::sync::Semaphore;
 
 use super::download::MAX_DOWNLOADS;
-use crate::group::{Loader, Shared};
+use crate::group::Shared;
 use crate::job::{APPEND_BYTES, Fetch, Job};
 use crate::layout::Header;
 use crate::links::{Links, WINDOW_BYTES};
+use crate::machine::Loader;
 use crate::message::Message;
 use crate::{Config, Limits, Placement};
 
 pub struct Context<M> {
     pub me: NodeId,
+    /// The nonce that this process drew at its start.
     pub boot: u64,
+    /// These two are as in the [`Header`] of the log.
     pub lineage: u64,
     pub loss: u64,
     pub limits: Limits,
@@ -46,17 +49,20 @@ pub struct Context<M> {
     pub seal_wanted: Time,
     pub download_slots: Arc<Semaphore>,
 
-    /// For the disks. A group has at most one fetch and one chunk waiting for each peer.
+    /// Entries to be read back from the log: at most one fetch for each follower of each group.
     pub fetches: VecDeque<Fetch>,
-    pub chunk_jobs: VecDeque<Job>,
+    /// Jobs that wait for no other: the chunks of snapshots, and the freeing of flushed changes.
+    pub ready_jobs: VecDeque<Job>,
+    /// The keys of generations that are not in use, which are to be erased.
     pub garbage: VecDeque<Range<Bytes>>,
-    /// Messages that wait for the log's header, and whether seals do.
+    /// Messages that wait until a write of the log has stored the clock.
     pub after_clock_is_written: Vec<(NodeId, GroupId, Message)>,
+    /// Whether a learner has heard a seal that the log's header lacks.
     pub has_unwritten_seals: bool,
     /// The size of the changes that the next flush will take.
     pub dirty_bytes: usize,
 
-    /// For the node, which clears them.
+    /// News for the node, which clears them when it has acted.
     pub has_applied: bool,
     pub members_changed: bool,
 }
@@ -91,7 +97,7 @@ impl<M> Context<M> {
             seal_wanted: Time::ZERO,
             download_slots: Arc::new(Semaphore::new(MAX_DOWNLOADS)),
             fetches: VecDeque::new(),
-            chunk_jobs: VecDeque::new(),
+            ready_jobs: VecDeque::new(),
             garbage: VecDeque::new(),
             after_clock_is_written: Vec::new(),
             has_unwritten_seals: false,

@@ -9,6 +9,7 @@ use tidewater_store::Fault;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::bridge::new_raft;
+use super::flush::Flushes;
 use super::tail::Tail;
 use super::{Context, Replica, raft_id};
 use crate::Machine;
@@ -53,6 +54,7 @@ impl Download {
 }
 
 impl<M: Machine> Replica<M> {
+    /// An offer is first tried as an empty append, since this log may reach the cut after all.
     pub(super) fn handle_offer(
         &mut self,
         cx: &mut Context<M>,
@@ -106,7 +108,7 @@ impl<M: Machine> Replica<M> {
         let prefix = state_prefix(self.group, checkpoint.generation);
         let pairs = chunk.pairs.into_iter();
         let batch = pairs.map(|(key, value)| ([&prefix[..], &key].concat().into(), Some(value)));
-        cx.chunk_jobs.push_back(Job::WriteChunk(self.group, batch.collect()));
+        cx.ready_jobs.push_back(Job::WriteChunk(self.group, batch.collect()));
         let download = self.download.as_mut().expect("it was there above");
         download.checkpoint = checkpoint;
         download.stage = Stage::Writing { source: sender, next: chunk.next };
@@ -165,6 +167,7 @@ impl<M: Machine> Replica<M> {
         Some(download.checkpoint.clone())
     }
 
+    /// Switches to the new state, now that the store has synced its checkpoint.
     pub(super) fn end_install(&mut self, cx: &mut Context<M>) -> Result<(), Fault> {
         let Some(Download { checkpoint, .. }) = self.download.take() else { return Ok(()) };
         cx.garbage.push_back(state_keys(self.group, self.state.generation));
@@ -177,6 +180,7 @@ impl<M: Machine> Replica<M> {
         // Only the snapshot is known to be synced. The entries after it are written again.
         self.raft.raft_log.persisted = at.index;
         self.durability.installed(at.index);
+        self.flushes = Flushes::at(at.index);
         self.proof = self.proof.filter(|_| !self.is_blank());
         self.uploads.clear();
         self.proposals.abandon_after(0);

@@ -1,14 +1,15 @@
-//! What a replica gives to the disks, and what must wait until it is there.
+//! What a replica writes to the log, and the messages that must wait until that is synced.
+//!
+//! An acknowledgement or a vote is a promise that has to survive a power cut. So it is held until the
+//! write that is due, or else the one that is running, has ended.
 
 use std::mem::take;
 
 use raft::eraftpb::HardState;
 use tidewater_protocol::{NodeId, codec};
-use tidewater_store::{Changes, Fault};
 
 use super::{Context, Replica};
-use crate::group::Contents;
-use crate::layout::{Checkpoint, Record};
+use crate::layout::Record;
 use crate::message::{Message, Position};
 use crate::{GroupWrite, Machine, Placement};
 
@@ -19,24 +20,22 @@ struct Ballot {
 }
 
 pub struct Durability {
-    /// As last given to the log, and as last synced.
+    /// As last given to the log.
     given: Ballot,
     given_commit: u64,
+    /// As last synced.
     synced_term: u64,
     pub synced_commit: u64,
     /// The members before the last change.
     pub former_members: Placement,
-    /// Whether the record has changed in some other way.
+    /// Whether the record must be written though its ballot and its entries are as they were.
     pub is_record_stale: bool,
     /// The messages that wait for the next write.
     held: Vec<(NodeId, Message)>,
     writing: Option<Writing>,
-
-    /// The applied index as last given to the store, and as last synced.
-    flushing_index: u64,
-    flushed_index: u64,
 }
 
+/// This group's part of the write that is running.
 struct Writing {
     last: Position,
     /// Whether the log has all that it may have lost, once this is written.
@@ -45,7 +44,7 @@ struct Writing {
 }
 
 impl Durability {
-    pub fn new(hard: &HardState, applied_index: u64) -> Durability {
+    pub fn new(hard: &HardState) -> Durability {
         Durability {
             given: Ballot { term: hard.term, vote: hard.vote },
             given_commit: hard.commit,
@@ -55,8 +54,6 @@ impl Durability {
             is_record_stale: false,
             held: Vec::new(),
             writing: None,
-            flushing_index: applied_index,
-            flushed_index: applied_index,
         }
     }
 
@@ -70,7 +67,6 @@ impl Durability {
 
     /// The store has synced a whole new state.
     pub fn installed(&mut self, index: u64) {
-        (self.flushing_index, self.flushed_index) = (index, index);
         self.synced_commit = index;
         self.given_commit = index;
     }
@@ -139,7 +135,8 @@ impl<M: Machine> Replica<M> {
         self.collect(cx);
     }
 
-    /// Shows a change only once it would survive a power cut, since operators act on it.
+    /// The members, leaving out a change that a power cut could make this replica forget. Operators
+    /// switch nodes off on the strength of these.
     pub(super) fn durable_members(&self) -> &Placement {
         let is_synced = self.state.applied.members.index <= self.durability.synced_commit;
         if is_synced { self.members() } else { &self.durability.former_members }
@@ -151,53 +148,5 @@ impl<M: Machine> Replica<M> {
 
     fn ballot(&self) -> Ballot {
         Ballot { term: self.raft.term, vote: self.raft.vote }
-    }
-
-    pub fn needs_flush(&self) -> bool {
-        self.durability.flushing_index < self.applied_index() || self.awaits_install()
-    }
-
-    /// Installs go the same way as changes, so that the store gets a group's checkpoints in order.
-    pub fn take_flush(&mut self, cx: &mut Context<M>) -> Option<(Checkpoint, Option<Changes>)> {
-        if let Some(checkpoint) = self.begin_install(cx) {
-            return Some((checkpoint, None));
-        }
-        let mut contents = self.shown.contents.write();
-        let Contents { state, applied, .. } = contents.as_mut()?;
-        self.durability.flushing_index = applied.position.index;
-        let checkpoint = Checkpoint { applied: applied.clone(), generation: self.state.generation };
-        Some((checkpoint, Some(state.begin_flush())))
-    }
-
-    pub fn handle_flushed(&mut self, cx: &mut Context<M>) -> Result<(), Fault> {
-        if self.is_installing() {
-            return self.end_install(cx);
-        }
-        if let Some(contents) = &mut *self.shown.contents.write() {
-            contents.state.end_flush();
-        }
-        self.durability.flushed_index = self.durability.flushing_index;
-
-        // A follower that is in touch and catching up by the log is never cut off from it.
-        let (flushed, limits) = (self.durability.flushed_index, cx.limits);
-        let needless = self.everywhere.min(flushed).saturating_sub(limits.min_log_entries);
-        let excess = flushed.saturating_sub(limits.max_log_entries).min(self.replicated_index(cx));
-        let index = needless.max(excess);
-        // A cut costs a write, so it waits until it is worth one.
-        if index > self.tail().cut().index + limits.min_log_entries / 4 {
-            self.cut_log(index);
-        }
-        Ok(())
-    }
-
-    /// Cuts the log, but only behind a synced state, and not past a snapshot that is being sent.
-    pub fn cut_log(&mut self, index: u64) {
-        let sent = self.uploads.values().map(|upload| upload.index());
-        let done = self.durability.flushed_index.min(self.done_index());
-        let index = sent.fold(index.min(done), Ord::min);
-        if index > self.tail().cut().index {
-            self.raft.mut_store().cut_to(index);
-            self.durability.is_record_stale = true;
-        }
     }
 }

@@ -76,6 +76,7 @@ impl<M: Machine> Replica<M> {
         everywhere: u64,
     ) {
         if term < self.raft.term {
+            // This tells a deposed leader of the later term.
             return self.acknowledge(cx, from, 0);
         }
         if term == self.raft.term && self.is_leader() {
@@ -92,11 +93,13 @@ impl<M: Machine> Replica<M> {
         self.notice_lag(cx, commit);
     }
 
+    /// Gives Raft a message about an election, unless this replica must stay out of it.
     pub(super) fn handle_ballot(&mut self, cx: &mut Context<M>, from: NodeId, message: Message) {
         let takes_part = match message {
             Message::Canvass { trial: true, .. } if self.is_loyal() => false,
             Message::Canvass { last, .. } if !self.may_vote_for(last) => {
-                // It may not even know that it is a voter, or who the others are.
+                // This replica may not even know that it is a voter, or who the others are. The
+                // candidate's report starts its survey.
                 cx.links.send(from, self.group, Message::Inquire);
                 false
             }
@@ -144,7 +147,7 @@ impl<M: Machine> Replica<M> {
             || (self.leader().is_some() && self.timers.silent_pulses < LOYAL_PULSES)
     }
 
-    /// The willing go first, and the dead take no turn.
+    /// Voters that are willing to lead go first, and those that are out of touch take no turn.
     fn is_my_turn(&self, cx: &Context<M>) -> bool {
         let is_willing =
             |voter| if voter == cx.me { cx.willing } else { cx.links.is_willing(voter, 0) };

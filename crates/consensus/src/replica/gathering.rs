@@ -1,7 +1,7 @@
 //! Letting committed entries gather at a follower that nobody reads.
 //!
-//! Most of what an entry costs is fetching its group's rows into the processor's cache, which a run
-//! of entries does once. Whoever could notice the delay ends it.
+//! Most of what applying an entry costs is fetching its group's rows into the processor's cache, and
+//! several entries in a row pay that once. Only a reader could notice the delay, and one ends it.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -17,12 +17,15 @@ const HURRY_PULSES: u64 = 40;
 
 #[derive(Default)]
 pub struct Gathering {
+    /// The pulse at which the entries that have gathered are applied.
     until: u64,
+    /// The pulse before which none gather, since there has been a reader.
     hurried_until: u64,
 }
 
 impl<M: Machine> Replica<M> {
-    /// A learner's entries come gathered already, and its region's mark waits for them.
+    /// Whether its entries should wait for more. A learner's never do: they come gathered already,
+    /// and its region's tide mark waits for them.
     pub fn is_gathering(&self, cx: &Context<M>) -> bool {
         (self.gathering.hurried_until..self.gathering.until).contains(&cx.pulse)
             && self.other_leader().is_some()
@@ -34,11 +37,12 @@ impl<M: Machine> Replica<M> {
         self.gathering.until = cx.pulse + GATHER_PULSES;
     }
 
-    /// It has readers.
+    /// A reader has come, so entries are applied at once for a while.
     pub fn hurry(&mut self, cx: &Context<M>) {
         self.gathering.hurried_until = cx.pulse + HURRY_PULSES;
     }
 
+    /// Has the next reader say so again, in time to keep up the hurry.
     pub(super) fn listen_for_readers(&self, cx: &Context<M>) {
         if cx.pulse + HURRY_PULSES / 2 >= self.gathering.hurried_until {
             self.shown.is_read.store(false, Relaxed);

@@ -1,8 +1,14 @@
 //! One group on one node.
 //!
-//! A [`Replica`] wraps the `raft` crate's state machine, and each file here adds one concern to it.
-//! That crate's timers, heartbeats, reads and snapshots are not used, and no bytes from a peer reach
-//! its protobuf decoder.
+//! A [`Replica`] wraps the `raft` crate's state machine. That crate's timers, heartbeats, reads and
+//! snapshots are not used, and no bytes from a peer reach its protobuf decoder. Each file here adds
+//! one concern:
+//!
+//! * The wrapping: `bridge`, `tail`, and the `context` that a node's replicas share.
+//! * The way of a command: `proposals`, `replication`, `durability`, `gathering`, `apply`, `flush`.
+//! * What others see of it: `showing`, and `seal`, which moves the time of an idle group.
+//! * Who leads and who belongs: `election`, `steering`.
+//! * Coming back: `recovery`, `proof`, and snapshots in `download` and `upload`.
 
 mod apply;
 mod bridge;
@@ -10,12 +16,14 @@ mod context;
 mod download;
 mod durability;
 mod election;
+mod flush;
 mod gathering;
 mod proof;
 mod proposals;
 mod recovery;
 mod replication;
 mod seal;
+mod showing;
 mod steering;
 mod tail;
 mod upload;
@@ -24,25 +32,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raft::{Raft, StateRole};
-use tidewater_protocol::node::Outline;
 use tidewater_protocol::{GroupId, NodeId};
 
 pub use context::Context;
 pub use proposals::Proposal;
 pub use recovery::Remains;
-pub use seal::Seal;
 
 use crate::group::Group;
 use crate::layout::{Checkpoint, Proof};
 use crate::members::Part;
-use crate::message::{Message, Position, Report};
-use crate::reads::{Claim, Stance};
-use crate::{Machine, Placement, Seat, Status};
+use crate::message::{Message, Report};
+use crate::{Machine, Placement, Seat};
 
 pub struct Replica<M: Machine> {
     pub group: GroupId,
-    /// Whether the node has it on its list for this turn, on that for the next log write, and on
-    /// that for a batch.
+    /// Whether it is on the node's lists: of those to advance in this turn, of those for the next
+    /// write of the log, and of those that wait for a batch.
     pub is_active: bool,
     pub is_due_a_write: bool,
     pub is_due_a_batch: bool,
@@ -50,12 +55,14 @@ pub struct Replica<M: Machine> {
     raft: Raft<tail::Tail>,
     /// How far the state in memory has come, and where in the store the rest of it is.
     state: Checkpoint,
+    /// The highest generation that has been used, by the state or by a download.
     last_generation: u32,
     /// Whether a batch has the group. The contents that are shown may then be ahead of `state`.
     is_applying: bool,
     shown: Arc<Group<M>>,
     shown_seat: Option<Seat>,
     durability: durability::Durability,
+    flushes: flush::Flushes,
     gathering: gathering::Gathering,
 
     /// Nothing while the replica is unproven.
@@ -120,80 +127,23 @@ impl<M: Machine> Replica<M> {
         self.listen_for_readers(cx);
     }
 
-    /// Ends a turn.
+    /// Ends a turn: acts on all that was handled in it, and shows the result.
     pub fn advance(&mut self, cx: &mut Context<M>) {
         self.unpark_proposals(cx);
         self.finish_hand_over(cx);
         self.replicate(cx);
         self.pursue_seal(cx);
-        // Followers that are away count too. Reading the entries of each group back from the disk, for
-        // each of them, would keep a region behind for many seconds after a cut.
+        // Entries stay in memory even for followers that are away. Reading them back from the disk,
+        // group by group, would keep a region behind for many seconds after a partition.
         let (done, replicated) = (self.done_index(), self.lowest_held(|_| true));
         self.raft.mut_store().evict(done, replicated);
         self.show_standing();
         self.show_seat(cx);
     }
 
-    pub fn status(&self) -> Option<Status> {
-        Some(Status {
-            group: self.group,
-            seat: self.seat()?,
-            members: self.durable_members().clone(),
-            proven: self.proof.is_some(),
-            caught_up: !self.is_unsure() && !self.has_lost && self.download.is_none(),
-            applied: self.applied_index(),
-            time: self.state.applied.time,
-            log: self.outline(),
-            log_entries: self.tail().last().index - self.tail().cut().index,
-        })
-    }
-
-    fn outline(&self) -> Outline {
-        let pair = |at: &Position| (at.term, at.index);
-        let (terms, last) = (self.tail().terms().iter().map(pair).collect(), self.tail().last());
-        Outline { terms, last: pair(&last), applied: pair(&self.state.applied.position) }
-    }
-
     /// The members, unless the replica is blank.
     pub fn held_members(&self) -> Option<&Placement> {
         (!self.is_blank()).then(|| self.members())
-    }
-
-    fn seat(&self) -> Option<Seat> {
-        self.held_members()?;
-        let (term, leader) = (self.raft.term, self.leader());
-        let (leading, voter) = (self.is_established(), self.is_voter());
-        Some(Seat { term, leader, leading, voter, has_lost: self.has_lost })
-    }
-
-    fn show_seat(&mut self, cx: &Context<M>) {
-        let seat = self.seat();
-        if std::mem::replace(&mut self.shown_seat, seat) != seat {
-            tracing::debug!(group = %self.group, ?seat, "seat changed");
-            cx.shared.seats.send_modify(|seats| {
-                match seat {
-                    Some(seat) => seats.insert(self.group, seat),
-                    None => seats.remove(&self.group),
-                };
-            });
-        }
-    }
-
-    fn show_standing(&self) {
-        let (term, members) = (self.raft.term, &self.state.applied.members);
-        let claim = (self.is_leader() && self.raft.commit_to_current_term()).then(|| Claim {
-            term,
-            members_index: members.index,
-            commit: self.committed_index(),
-        });
-        let mut standing = self.shown.standing.lock();
-        let last_index = (!self.is_unsure()).then(|| self.tail().last().index);
-        let stance = Stance { term: self.proof.map(|_| term), last_index, claim };
-        if std::mem::replace(&mut standing.stance, stance) != stance {
-            self.shown.bulletin.post(self.group, stance);
-        }
-        standing.other_leader = self.other_leader();
-        standing.is_behind = self.download.is_some() || (self.proof.is_none() && self.is_voter());
     }
 
     fn me(&self) -> NodeId {

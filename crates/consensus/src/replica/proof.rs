@@ -23,7 +23,8 @@ use super::{Context, Replica};
 use crate::Machine;
 use crate::layout::{FOUNDING, Proof};
 use crate::members::Members;
-use crate::message::{Message, Payload, Position, Report};
+use crate::message::{Message, Position, Report};
+use crate::payload::Payload;
 
 /// How often a survey is repeated while its floor stands in the way of an election.
 const RESURVEY_PULSES: u64 = 10;
@@ -93,8 +94,9 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// A learner may still hold the lost entries. If their terms were used again, it would take new
-    /// entries for those, and nobody could tell that it had diverged.
+    /// Goes on without the lost entries, in a far later term. A learner may still hold them. If their
+    /// terms were used again, it would mistake them for the new entries at the same indexes, and
+    /// nobody could tell that it had diverged.
     fn give_up_loss(&mut self, cx: &mut Context<M>) {
         let skipped = SKIPPED_TERMS + cx.jitter(self.group, SKIPPED_TERMS);
         self.raft.become_follower(self.raft.term + skipped, raft::INVALID_ID);
@@ -107,7 +109,8 @@ impl<M: Machine> Replica<M> {
         self.proof.is_none_or(|proof| self.tail().last() < proof.floor)
     }
 
-    /// Nothing while a committed change of members is unapplied, so that at most one is proposed.
+    /// What it tells an inquirer. There is no report while a committed change of members is
+    /// unapplied, so the voters of today are either its members or the ones that it calls proposed.
     fn report(&self) -> Option<Report> {
         let mut proposed_voters = Vec::new();
         let unapplied = self.tail().recent_from(self.applied_index() + 1);
@@ -163,10 +166,13 @@ impl<M: Machine> Replica<M> {
         })
     }
 
+    /// Whether no log that was heard of has an entry, so that the group looks newly founded.
     fn finds_no_past(&self) -> bool {
         self.reports.values().map(|it| it.last).fold(self.tail().last(), Ord::max) <= FOUNDING
     }
 
+    /// Ends a survey. The replica may have voted in any term that was reported, so it votes in none
+    /// of them. The best log that was reported becomes its floor.
     fn accept_reports(&mut self, cx: &mut Context<M>) {
         if self.finds_no_past() && !cx.may_found {
             return;

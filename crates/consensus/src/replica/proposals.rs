@@ -8,7 +8,8 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{Context, Replica};
 use crate::Machine;
-use crate::message::{Payload, Position};
+use crate::message::Position;
+use crate::payload::Payload;
 
 /// While nobody is known to lead, a proposal waits this long, so that its caller can be told of the
 /// winner at once instead of guessing when to try again.

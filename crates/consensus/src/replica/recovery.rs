@@ -8,11 +8,13 @@ use tidewater_store::Fault;
 
 use super::bridge::new_raft;
 use super::durability::Durability;
+use super::flush::Flushes;
 use super::tail::Tail;
 use super::{Context, Replica};
 use crate::applier::Batch;
 use crate::layout::{Checkpoint, FOUNDING, Record, state_keys};
-use crate::message::{Payload, Position};
+use crate::message::Position;
+use crate::payload::Payload;
 use crate::{Log, Machine};
 
 /// What was found of one group.
@@ -82,7 +84,8 @@ impl<M: Machine> Replica<M> {
             is_due_a_write: false,
             is_due_a_batch: false,
             is_applying: false,
-            durability: Durability::new(&raft.hard_state(), state.applied.position.index),
+            durability: Durability::new(&raft.hard_state()),
+            flushes: Flushes::at(state.applied.position.index),
             timers: super::election::Timers::new(raft.term),
             raft,
             last_generation: state.generation,
@@ -115,7 +118,8 @@ fn read_tail(
     }
     let stored = |recent| Tail::stored(record.terms.clone(), record.last_index, recent);
     let outline = stored(Vec::new());
-    // The state got ahead, by a snapshot or past a slow write, and the process ended there.
+    // The state is ahead of the log: the process ended after a snapshot was installed, or after a
+    // flush had overtaken a slow write of the log. Nothing is lost by starting the log anew.
     if outline.term_at(applied.index) != Some(applied.term) {
         return Ok(Some(Tail::after(applied)));
     }

@@ -12,7 +12,8 @@ use super::tail::fitting;
 use super::{Context, Replica, node_id, raft_id};
 use crate::job::{APPEND_BYTES, Fetch};
 use crate::members::Part;
-use crate::message::{Message, Payload, Position};
+use crate::message::{Message, Position};
+use crate::payload::Payload;
 use crate::{Entry, Machine};
 
 /// A follower that owes an answer is asked again after this long, which is more than a round trip
@@ -30,7 +31,8 @@ pub struct Reign {
     term: u64,
     pub followers: BTreeMap<NodeId, Follower>,
     announced_commit: u64,
-    /// The safe index, and the last pulse at which that was not stuck.
+    /// How far the log was committed and synced, and the last pulse at which that had moved or had
+    /// no need to.
     safe_index: u64,
     moved_at: u64,
     /// The latest time that it has sealed, and the next.
@@ -119,7 +121,8 @@ impl<M: Machine> Replica<M> {
         if unproven_at.is_none() || !is_voter {
             self.step(cx, from, message);
         } else if progress.state == ProgressState::Probe && index >= progress.next_idx {
-            // Raft would count it toward a commit. So it is fed one append at a time, unknown to Raft.
+            // Raft would count this unproven voter toward a commit. So Raft is not told, and the
+            // voter is fed one append at a time.
             progress.next_idx = index + 1;
             progress.resume();
         }
@@ -262,7 +265,7 @@ impl<M: Machine> Replica<M> {
         self.lowest_held(|node| cx.links.is_in_touch(node))
     }
 
-    /// The same among the followers that `counts` picks.
+    /// How far the logs reach of the followers that `counts` picks, if this log can serve them.
     pub(super) fn lowest_held(&self, counts: impl Fn(NodeId) -> bool) -> u64 {
         let (cut, followers) = (self.tail().cut(), self.reign.iter().flat_map(|r| &r.followers));
         let served = followers.filter(|(node, f)| f.holds >= cut.index && counts(**node));

@@ -12,22 +12,15 @@
 //!
 //! A seal is true for good, whoever has heard of it. So it can be lost, repeated or stored.
 
-use serde::{Deserialize, Serialize};
 use tidewater_protocol::{GroupId, NodeId, Time};
 
 use super::{Context, Replica};
 use crate::Machine;
+use crate::layout::Seal;
 use crate::message::Message;
 
 /// A leader repeats its motion after this long.
 const REPEAT_PULSES: u64 = 4;
-
-/// Says that each entry after `index`, which is committed, is later than `time`.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal {
-    pub index: u64,
-    pub time: Time,
-}
 
 /// A seal that a leader has yet to have upheld.
 pub struct Motion {
@@ -39,9 +32,10 @@ pub struct Motion {
 /// The latest seals that a replica knows.
 #[derive(Default)]
 pub struct Seals {
-    /// A learner shows only what it would show again after a power cut. This is to be written.
+    /// The latest that was heard. A learner writes it to its log first, since it shows only what it
+    /// would show again after a power cut.
     heard: Seal,
-    /// This is shown once its index is applied.
+    /// The latest that is written, or need not be. It is shown once its index is applied.
     sure: Seal,
 }
 
@@ -140,7 +134,7 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// The time through which the state that has been applied is sealed, or zero.
+    /// The time of the latest seal, if all entries before it are applied. Otherwise zero.
     pub(super) fn sealed_time(&self) -> Time {
         let Seal { index, time } = self.seals.sure;
         if index <= self.applied_index() && !self.is_blank() { time } else { Time::ZERO }

@@ -4,7 +4,8 @@ use tidewater_protocol::NodeId;
 
 use super::{Context, Replica};
 use crate::members::Part;
-use crate::message::{Message, Payload, Report};
+use crate::message::{Message, Report};
+use crate::payload::Payload;
 use crate::{Machine, Placement};
 
 /// Leadership moves only after this long, and only to a node that has been willing for as long.
@@ -90,7 +91,7 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// Whether it leads, and some other voter might.
+    /// Whether a node that is stopping should still wait for this group to get another leader.
     pub fn could_hand_over(&self, cx: &Context<M>) -> bool {
         let has_heir = || self.members().voters.iter().any(|&node| cx.links.is_willing(node, 0));
         // A successor may need this node's vote, so the wait goes on until it has won.

@@ -9,7 +9,8 @@ use raft::eraftpb::{self, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
 use crate::Entry;
-use crate::message::{OVERHEAD_BYTES, Payload, Position};
+use crate::message::{OVERHEAD_BYTES, Position};
+use crate::payload::Payload;
 
 /// Applied entries stay in memory for followers that lack them, up to this much.
 const RECENT_BYTES: usize = 512 << 10;
@@ -25,8 +26,9 @@ pub struct Tail {
     /// The last entries.
     recent: VecDeque<Entry>,
     recent_bytes: usize,
-    /// The first entry that the disk has yet to be given, and whether it must drop the others.
+    /// The first entry that the disk has yet to be given.
     unwritten_from: Option<u64>,
+    /// Whether the disk must drop the entries that it has.
     must_clear: bool,
     /// Whether that can wait until there is something else to write.
     may_delay_clear: bool,
@@ -46,8 +48,9 @@ impl Tail {
         Tail { terms: vec![cut], last_index: cut.index, must_clear: true, ..Tail::default() }
     }
 
-    /// The same, for a log on the disk that the state no longer leads up to. That is left alone for as
-    /// long as can be, since it is of use again if an operator puts the right state back.
+    /// Like [`Tail::after`], where the disk has a log that cannot be used, as when the state is
+    /// older than its first entry. That log is kept until something else has to be written, since
+    /// it is of use again if an operator puts the right state back.
     pub fn instead_of_stranded(cut: Position) -> Tail {
         Tail { may_delay_clear: true, ..Tail::after(cut) }
     }

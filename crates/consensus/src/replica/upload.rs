@@ -47,7 +47,7 @@ impl<M: Machine> Replica<M> {
             let from = if index == upload.index() { from } else { Bytes::new() };
             let (group, snapshot) = (self.group, upload.snapshot.clone());
             let max_bytes = max_bytes.min(cx.limits.chunk_bytes);
-            cx.chunk_jobs.push_back(Job::ReadChunk { group, to, snapshot, from, max_bytes });
+            cx.ready_jobs.push_back(Job::ReadChunk { group, to, snapshot, from, max_bytes });
         }
     }
 

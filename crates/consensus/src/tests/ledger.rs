@@ -9,7 +9,7 @@ use tidewater_protocol::{GroupId, Time};
 use tidewater_store::{Fault, State, Write};
 
 use crate::Machine;
-use crate::group::Loader;
+use crate::machine::Loader;
 
 /// What any replica has ever applied at each place of each group.
 #[derive(Clone, Default)]

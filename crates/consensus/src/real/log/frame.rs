@@ -1,7 +1,7 @@
 //! The bytes of one write to the log.
 //!
 //! ```text
-//! frame = checksum (8), sequence (4), size of the outline (4), size of the entries (4), outline, entries
+//! frame = checksum (8), sequence (4), size of the summary (4), size of the entries (4), summary, entries
 //! entry = size of the data (4), term (8), data
 //! ```
 //!
@@ -27,7 +27,7 @@ pub type Sequence = u32;
 
 /// All of a write but its entries.
 #[derive(Serialize, Deserialize)]
-pub struct Outline {
+pub struct Summary {
     pub header: Bytes,
     pub changes: Vec<Change>,
 }
@@ -45,7 +45,7 @@ pub struct Change {
 pub struct Frame<'a> {
     pub bytes: &'a [u8],
     pub checksum: u64,
-    pub outline: Outline,
+    pub summary: Summary,
     entries_at: usize,
 }
 
@@ -64,12 +64,12 @@ impl<'a> Frame<'a> {
         buffer: &'a mut Vec<u8>,
         before: u64,
         sequence: Sequence,
-        outline: Outline,
+        summary: Summary,
         entries: impl Iterator<Item = &'e Entry>,
     ) -> Frame<'a> {
         buffer.clear();
         buffer.resize(HEAD_BYTES, 0);
-        codec::encode_into(&outline, buffer);
+        codec::encode_into(&summary, buffer);
         let entries_at = buffer.len();
         for Entry { term, data, .. } in entries {
             buffer.put_u32(data.len() as u32);
@@ -82,7 +82,7 @@ impl<'a> Frame<'a> {
         fields.into_iter().for_each(|field| head.put_u32(field));
         let checksum = xxh3_64_with_seed(&buffer[CHECKSUM_BYTES..], before);
         buffer.as_mut_slice().put_u64(checksum);
-        Frame { bytes: buffer, checksum, outline, entries_at }
+        Frame { bytes: buffer, checksum, summary, entries_at }
     }
 
     /// The frame at the start of `bytes`, if it is whole and follows one with the checksum `before`.
@@ -94,8 +94,8 @@ impl<'a> Frame<'a> {
         if xxh3_64_with_seed(&bytes[CHECKSUM_BYTES..], before) != checksum {
             return None;
         }
-        let outline = codec::decode(&bytes[HEAD_BYTES..entries_at]).ok()?;
-        Some(Frame { bytes, checksum, outline, entries_at })
+        let summary = codec::decode(&bytes[HEAD_BYTES..entries_at]).ok()?;
+        Some(Frame { bytes, checksum, summary, entries_at })
     }
 
     /// The places of its entries, if it starts at `offset` in its segment.
@@ -111,8 +111,9 @@ impl<'a> Frame<'a> {
     }
 }
 
-/// The one of `sequences` that has a frame in `rest` which a whole one follows, if any does. A write
-/// that was torn is the last, so such a pair beyond the end of a log shows damage.
+/// Searches `rest` for a frame that a whole frame follows, both of one of `sequences`, and returns
+/// that sequence. Only the last write can be torn by a power cut, so such a pair beyond the end of
+/// a log shows that the log was cut short by damage.
 pub fn find_pair(rest: &[u8], sequences: &Range<Sequence>) -> Option<Sequence> {
     let heads = rest.windows(HEAD_BYTES).enumerate();
     heads.filter(|(_, head)| sequences.contains(&sequence_in(head))).find_map(|(at, mut head)| {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidewater_protocol::{GroupId, HashMap};
 
-use super::frame::{Change, Frame, Outline, Place, Sequence};
+use super::frame::{Change, Frame, Place, Sequence, Summary};
 use crate::{GroupWrite, LogWrite, Recovered};
 
 /// No group's log comes near this length.
@@ -28,7 +28,7 @@ struct Group {
 
 impl Index {
     /// Describes a write. With `is_complete` that includes the groups which it does not change.
-    pub fn outline(&self, write: &LogWrite, is_complete: bool) -> Outline {
+    pub fn summary(&self, write: &LogWrite, is_complete: bool) -> Summary {
         let mut changes: Vec<_> = write.groups.iter().map(|it| self.change(it)).collect();
         if is_complete {
             let changed: BTreeSet<_> = write.groups.iter().map(|it| it.group).collect();
@@ -40,7 +40,7 @@ impl Index {
                 added: 0,
             }));
         }
-        Outline { header: write.header.clone(), changes }
+        Summary { header: write.header.clone(), changes }
     }
 
     fn change(&self, write: &GroupWrite) -> Change {
@@ -55,8 +55,8 @@ impl Index {
     /// Takes in a frame that starts at `offset` in its segment, unless it makes no sense.
     pub fn add(&mut self, frame: Frame, offset: u64) -> Option<()> {
         let mut places = frame.places(offset);
-        self.header = Some(frame.outline.header);
-        for Change { group, record, indexes, added } in frame.outline.changes {
+        self.header = Some(frame.summary.header);
+        for Change { group, record, indexes, added } in frame.summary.changes {
             let group = self.groups.entry(group).or_default();
             group.record = record;
             group.keep(&indexes)?;
@@ -85,10 +85,10 @@ impl Index {
     }
 
     /// For each group that has entries, the first and the last segment that they are in.
-    pub fn spans(&self) -> impl Iterator<Item = (Sequence, Sequence)> {
-        let span =
+    pub fn extents(&self) -> impl Iterator<Item = (Sequence, Sequence)> {
+        let extent =
             |it: &Group| Some(((*it.places.front()?)?.sequence, (*it.places.back()?)?.sequence));
-        self.groups.values().filter_map(span)
+        self.groups.values().filter_map(extent)
     }
 
     /// Each group's last entry in the segments up to `sequence`, if it has any there.

@@ -5,8 +5,11 @@
 //!
 //! The first frame of a segment speaks of every group. So the newest segment alone says what the log
 //! is, and the others only hold entries. Nothing is ever moved: a segment is free once its entries
-//! have been cut. Damage in the newest segment makes the log an old one. That is noticed here if whole
-//! frames follow it. If not it looks like a torn write, and only the high-water mark or other voters can tell.
+//! have been cut.
+//!
+//! Damage in the newest segment ends the log early, and so makes it an old one. That is noticed here
+//! if whole frames follow the damage. If none do it looks like a torn write, and only the high-water
+//! mark or the other voters can tell.
 
 mod frame;
 mod index;
@@ -56,7 +59,8 @@ pub struct FileLog {
     directory: PathBuf,
     ring: Ring,
     ward: Ward,
-    /// Held through a write. There is none before the first, so nothing ever follows a torn frame.
+    /// Locked through a write. Each process begins a new segment, and so does a write after one that
+    /// failed, so nothing ever follows a torn frame.
     writer: Mutex<Option<Writer>>,
     /// Held only briefly.
     state: Mutex<State>,
@@ -101,9 +105,9 @@ impl FileLog {
             Some(writer) if writer.offset < self.ring.segment_bytes => (writer, false),
             _ => (self.next_writer()?, true),
         };
-        let outline = self.state.lock().index.outline(&write, is_first);
+        let summary = self.state.lock().index.summary(&write, is_first);
         let (segment, sequence, offset) = (writer.segment.clone(), writer.sequence, writer.offset);
-        let frame = writer.append(outline, write.groups.iter().flat_map(|it| &it.entries))?;
+        let frame = writer.append(summary, write.groups.iter().flat_map(|it| &it.entries))?;
 
         let mut state = self.state.lock();
         state.written_bytes += frame.bytes.len() as u64;
@@ -204,8 +208,8 @@ impl State {
 
     /// Frees the segments that hold no entry any more, except for the newest.
     fn release(&mut self) {
-        let spans: BTreeSet<_> = self.index.spans().collect();
-        let is_needed = |it| spans.iter().any(|&(first, last)| (first..=last).contains(&it));
+        let extents: BTreeSet<_> = self.index.extents().collect();
+        let is_needed = |it| extents.iter().any(|&(first, last)| (first..=last).contains(&it));
         let needless = self.used.extract_if(..self.newest(), |&sequence, _| !is_needed(sequence));
         self.free.extend(needless.map(|(_, segment)| segment));
     }

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use super::frame::{self, Frame, Outline, Sequence};
+use super::frame::{self, Frame, Sequence, Summary};
 use crate::Entry;
 
 /// Zeros are written in pieces, since the kernel would keep a larger write in larger pages.
@@ -73,10 +73,10 @@ impl Writer {
     /// Writes and syncs a frame.
     pub fn append<'a>(
         &mut self,
-        outline: Outline,
+        summary: Summary,
         entries: impl Iterator<Item = &'a Entry>,
     ) -> io::Result<Frame<'_>> {
-        let frame = Frame::encode(&mut self.buffer, self.checksum, self.sequence, outline, entries);
+        let frame = Frame::encode(&mut self.buffer, self.checksum, self.sequence, summary, entries);
         self.segment.file.write_all_at(frame.bytes, self.offset)?;
         self.segment.file.sync_data()?;
         (self.offset, self.checksum) = (self.offset + frame.bytes.len() as u64, frame.checksum);

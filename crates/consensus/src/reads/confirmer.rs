@@ -10,18 +10,15 @@ use futures::future::{BoxFuture, poll_fn};
 use tidewater_protocol::{Failure, NodeId};
 use tokio::time::{Instant, sleep};
 
-use crate::driver::Addresses;
-use crate::reads::{RETRY_PERIOD, Reads, Ticket, Update};
-
-/// Asks have a connection to themselves, so that they never queue behind entries or snapshots.
-const LANE: u8 = u8::MAX - 1;
+use super::{RETRY_PERIOD, Reads, Ticket, Update};
+use crate::addresses::{ASK_LANE, Addresses};
 
 type Answer = Result<Update, Failure>;
 
 /// The open ask at each peer.
 type Calls = BTreeMap<NodeId, (Ticket, BoxFuture<'static, Answer>)>;
 
-/// Never returns.
+/// Never returns. The timer runs only while a reader waits, so an idle node is not woken.
 pub async fn confirm_reads(reads: Arc<Reads>, addresses: Arc<Addresses>) {
     let (mut calls, mut retry, mut owes_retry) = (Calls::new(), pin!(sleep(RETRY_PERIOD)), false);
     loop {
@@ -41,13 +38,16 @@ pub async fn confirm_reads(reads: Arc<Reads>, addresses: Arc<Addresses>) {
         }
         while let Some((to, ticket, ask)) = reads.poll_ask() {
             match addresses.of(to) {
-                Some(peer) => drop(calls.insert(to, (ticket, peer.lane(LANE).call(&ask).boxed()))),
+                Some(peer) => {
+                    drop(calls.insert(to, (ticket, peer.lane(ASK_LANE).call(&ask).boxed())))
+                }
                 None => reads.handle_failure(to),
             }
         }
     }
 }
 
+/// The next ask that has ended. There is one for each peer at most, so polling them all is cheap.
 /// A `FuturesUnordered` would wake this task once more for each ask, and with it another thread.
 fn poll_answer(calls: &mut Calls, context: &mut Context) -> Poll<(NodeId, Ticket, Answer)> {
     for (&from, (ticket, call)) in calls.iter_mut() {

@@ -1,0 +1,23 @@
+//! What a group replicates.
+
+use tidewater_protocol::{GroupId, Time};
+use tidewater_store::{Fault, State};
+
+/// A deterministic state machine. All that it keeps in memory must follow from its [`State`].
+pub trait Machine: Send + Sync + Sized + 'static {
+    /// What a command's proposer gets back.
+    type Output: Send + 'static;
+
+    /// Runs the command at `index` of the log. `now` is later than that of any earlier entry, and
+    /// the machine may raise it. A fault stops the node.
+    fn apply(
+        &mut self,
+        state: &mut dyn State,
+        index: u64,
+        now: &mut Time,
+        command: &[u8],
+    ) -> Result<Self::Output, Fault>;
+}
+
+/// Makes a group's machine from its state, at start and after a snapshot.
+pub type Loader<M> = Box<dyn Fn(GroupId, &dyn State) -> Result<M, Fault> + Send + Sync>;

@@ -1,0 +1,34 @@
+//! What the entries of a group's log hold.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{NodeId, Time, codec};
+
+use crate::Placement;
+
+/// What an entry holds. The entry that opens a term holds nothing at all.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Payload {
+    /// Changes the part of one node. It must stay the first variant: [`Payload::changes_members`]
+    /// goes by its tag.
+    Members(Placement),
+    /// Proves the replica of the process that drew `boot`.
+    Proof { node: NodeId, boot: u64 },
+    /// For the machine, with the leader's clock when it was logged.
+    Command(Time, Bytes),
+}
+
+impl Payload {
+    /// Tells from an entry's data, without decoding it.
+    pub fn changes_members(data: &[u8]) -> bool {
+        data.first() == Some(&0)
+    }
+
+    /// The time in an entry's data, if it has one.
+    pub fn stamp(data: &[u8]) -> Option<Time> {
+        match codec::decode(data).ok()? {
+            Payload::Command(stamp, _) => Some(stamp),
+            Payload::Members(_) | Payload::Proof { .. } => None,
+        }
+    }
+}

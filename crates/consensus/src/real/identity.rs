@@ -1,0 +1,60 @@
+//! The file that says whose a data directory is, and in which format.
+//!
+//! Its one line is written three times over, and read by a majority of each bit. One damaged copy
+//! must neither lock a node out of its own directory nor let it into another's.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+use tidewater_store::Trouble;
+
+use super::{OpenError, at, wards};
+
+/// The version of all that a data directory holds.
+pub const FORMAT: u32 = 9;
+
+/// Checks that the directory is `owner`'s, and writes the file if it is missing or damaged.
+pub fn check_identity(directory: &Path, owner: &str) -> Result<(), OpenError> {
+    let path = directory.join("identity");
+    let line = format!("tidewater metadata format {FORMAT}: {owner}\n");
+    let found = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        found => found.map_err(at(&path))?,
+    };
+    if found == line.repeat(3).as_bytes() {
+        return Ok(());
+    }
+    let size = found.len() / 3;
+    let most = |i: usize| {
+        let [a, b, c] = [found[i], found[size + i], found[2 * size + i]];
+        a & b | a & c | b & c
+    };
+    let agreed = String::from_utf8_lossy(&(0..size).map(most).collect::<Vec<_>>()).into_owned();
+    let named = agreed.trim_end().strip_prefix("tidewater metadata format ");
+    let (directory, expected) = (directory.to_owned(), owner.to_owned());
+    match named.and_then(|rest| rest.split_once(": ")) {
+        Some((format, _)) if format != FORMAT.to_string() => {
+            Err(OpenError::UnknownFormat { directory, found: format.into() })
+        }
+        Some((_, found)) if found != owner => {
+            Err(OpenError::NotOurs { directory, found: found.into(), expected })
+        }
+        Some(_) => replace(&path, &line.repeat(3)).map_err(at(&path)),
+        None => {
+            // Nothing says whose the contents are, so they cannot be used.
+            for ward in wards(&directory).iter().filter(|ward| ward.exists()) {
+                ward.report(Trouble::damage("the directory has no identity"));
+            }
+            replace(&path, &line.repeat(3)).map_err(at(&path))
+        }
+    }
+}
+
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(draft, path)
+}

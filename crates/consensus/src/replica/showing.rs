@@ -1,0 +1,82 @@
+//! What a replica shows of itself: to its server, to readers here and elsewhere, and to operators.
+
+use std::sync::atomic::Ordering;
+
+use tidewater_protocol::Time;
+use tidewater_protocol::node::Outline;
+
+use super::{Context, Replica};
+use crate::message::Position;
+use crate::reads::{Claim, Stance};
+use crate::{Machine, Seat, Status};
+
+impl<M: Machine> Replica<M> {
+    pub fn status(&self) -> Option<Status> {
+        Some(Status {
+            group: self.group,
+            seat: self.seat()?,
+            members: self.durable_members().clone(),
+            proven: self.proof.is_some(),
+            caught_up: !self.is_unsure() && !self.has_lost && self.download.is_none(),
+            applied: self.applied_index(),
+            time: self.state.applied.time,
+            log: self.outline(),
+            log_entries: self.tail().last().index - self.tail().cut().index,
+        })
+    }
+
+    fn outline(&self) -> Outline {
+        let pair = |at: &Position| (at.term, at.index);
+        let (terms, last) = (self.tail().terms().iter().map(pair).collect(), self.tail().last());
+        Outline { terms, last: pair(&last), applied: pair(&self.state.applied.position) }
+    }
+
+    fn seat(&self) -> Option<Seat> {
+        self.held_members()?;
+        let (term, leader) = (self.raft.term, self.leader());
+        let (leading, voter) = (self.is_established(), self.is_voter());
+        Some(Seat { term, leader, leading, voter, has_lost: self.has_lost })
+    }
+
+    pub(super) fn show_seat(&mut self, cx: &Context<M>) {
+        let seat = self.seat();
+        if std::mem::replace(&mut self.shown_seat, seat) != seat {
+            tracing::debug!(group = %self.group, ?seat, "seat changed");
+            cx.shared.seats.send_modify(|seats| {
+                match seat {
+                    Some(seat) => seats.insert(self.group, seat),
+                    None => seats.remove(&self.group),
+                };
+            });
+        }
+    }
+
+    /// Reads are confirmed by what this shows. So it must run before anything that follows from a
+    /// longer log, a higher term or a new commit leaves the node, as a message or as an answer.
+    pub(super) fn show_standing(&self) {
+        let (term, members) = (self.raft.term, &self.state.applied.members);
+        let claim = (self.is_leader() && self.raft.commit_to_current_term()).then(|| Claim {
+            term,
+            members_index: members.index,
+            commit: self.committed_index(),
+        });
+        let mut standing = self.shown.standing.lock();
+        let last_index = (!self.is_unsure()).then(|| self.tail().last().index);
+        let stance = Stance { term: self.proof.map(|_| term), last_index, claim };
+        if std::mem::replace(&mut standing.stance, stance) != stance {
+            self.shown.bulletin.post(self.group, stance);
+        }
+        standing.other_leader = self.other_leader();
+        standing.is_behind = self.download.is_some() || (self.proof.is_none() && self.is_voter());
+    }
+
+    /// Shows readers the group's time: that of its last command, or of a later seal.
+    pub(super) fn show_time(&self, cx: &mut Context<M>) {
+        let sealed = self.sealed_time();
+        let shown = Time(self.shown.sealed_ns.fetch_max(sealed.0, Ordering::Release));
+        let time = self.state.applied.time.max(sealed).max(shown);
+        cx.shared.clock.observe(time);
+        self.shown.raise_time(time);
+        cx.has_applied = true;
+    }
+}

@@ -1,0 +1,49 @@
+//! What a node tells its server, and an operator, about its replicas.
+
+use std::collections::BTreeMap;
+
+use tidewater_protocol::node::Outline;
+use tidewater_protocol::{GroupId, NodeId, Time};
+
+use crate::Placement;
+
+/// This node's place in one group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Seat {
+    /// The Raft term.
+    pub term: u64,
+    /// The leader, as far as this node knows.
+    pub leader: Option<NodeId>,
+    /// Whether this node leads, and has applied all that earlier leaders committed.
+    pub leading: bool,
+    /// Whether it is a voter, and not a learner.
+    pub voter: bool,
+    /// Whether it knows that its disk has lost writes, and has yet to get them back.
+    pub has_lost: bool,
+}
+
+/// The groups that a node holds a state of.
+pub type Seats = BTreeMap<GroupId, Seat>;
+
+/// One replica, for an operator.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Status {
+    /// Of which group.
+    pub group: GroupId,
+    /// Its term, and the leader that it knows of.
+    pub seat: Seat,
+    /// The members, as of its last applied entry.
+    pub members: Placement,
+    /// Whether it is known to have forgotten nothing that matters.
+    pub proven: bool,
+    /// Whether it also holds all that its proof asks of it. A survey proves an empty disk at once.
+    pub caught_up: bool,
+    /// The index of its last applied entry.
+    pub applied: u64,
+    /// The log time of that entry.
+    pub time: Time,
+    /// Which entries its log has.
+    pub log: Outline,
+    /// How many entries its log holds.
+    pub log_entries: u64,
+}
