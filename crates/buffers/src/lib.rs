@@ -2,6 +2,9 @@
 //!
 //! A block's buffer is filled on one thread and freed on another. An allocator with a heap for each
 //! thread then holds several times what is in use, and the kernel zeroes fresh pages for it all the time.
+//!
+//! So a buffer goes round: [`Spares::take`] gives it out, [`Spares::lend`] turns it into `Bytes` once it
+//! is filled, and it comes back when the last slice of those is dropped.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -48,6 +51,7 @@ impl Spares {
         buffer
     }
 
+    /// The newest spare that fits and is not twice too large, or else a new buffer.
     fn take_as_left(&self, bytes: usize) -> Vec<u8> {
         if bytes < MIN_BYTES {
             return Vec::with_capacity(bytes);
@@ -61,7 +65,7 @@ impl Spares {
         spare.unwrap_or_else(|| Vec::with_capacity(capacity))
     }
 
-    /// Shares a buffer that has been filled.
+    /// Shares a buffer that has been filled. It becomes a spare again when nobody uses it.
     pub fn lend(&self, buffer: Vec<u8>) -> Bytes {
         match buffer.len() {
             ..MIN_BYTES => buffer.into(),

@@ -1,7 +1,8 @@
 //! What a node keeps in memory of all its machines' stored keys: whole runs, and single rows.
 //!
-//! Each kind has its own room. A wide run is a dear way to hold one hot row, so once the room for runs
-//! is full only a scan brings a run in, or keeps it there.
+//! Each kind has its own room. While there is room to spare, reading one row brings in its whole run.
+//! But a wide run is a costly way to hold one hot row, so once the room for runs has filled, only a
+//! scan brings a run in, or keeps it there.
 
 use std::hash::Hash;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ const RUN_OVERHEAD_BYTES: usize = 208;
 const TYPICAL_RUN_BYTES: u64 = 4096;
 const TYPICAL_ROW_BYTES: u64 = 176;
 
-/// Each part has its own lock.
+/// The cache is divided into this many parts, each with its own lock.
 const PARTS: usize = 64;
 
 /// Most keys fit inside, and then comparing them follows no pointer.
@@ -50,7 +51,8 @@ pub struct Cache {
     /// It also remembers which keys are absent.
     pub(crate) rows: Items<u64, Row>,
     owners: AtomicU64,
-    /// It stays set, since adding up the weights takes every lock.
+    /// Whether the room for runs has ever been nearly full. It stays set, since finding out anew
+    /// would take the lock of every part.
     has_filled: AtomicBool,
 }
 

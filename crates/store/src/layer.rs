@@ -74,7 +74,7 @@ impl Layer {
         }
     }
 
-    /// What `key` has been changed to, if it has been changed.
+    /// Nothing if `key` is unchanged. Otherwise its new value, or that it is deleted.
     pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
         self.slots.get(key).map(|slot| self.value(slot))
     }

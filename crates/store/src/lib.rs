@@ -1,23 +1,32 @@
 //! Ordered keys and values. This crate knows nothing of what they mean.
 //!
 //! A state machine sees a [`State`]. On a server that is an [`Overlay`], which gathers its writes in
-//! memory above one prefix of a [`Store`] that all the node's machines share, as they do the [`Cache`].
+//! memory above one prefix of a [`Store`]. All the node's machines share the store and the [`Cache`].
+//! A read takes the first answer that it finds on the way down:
+//!
+//! ```text
+//! writes since the last flush -> the flush that is under way -> the cache -> the store
+//! ```
+//!
+//! # Reading order
+//!
+//! 1. `state` and `store`: the two interfaces, above and below.
+//! 2. `overlay` and `layer`: the writes that are still in memory, and how they are flushed.
+//! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row` and
+//!    `run` are what it holds, and `resident` lets a reader avoid waiting for a slow disk.
+//! 4. `disk`: the real store, on fjall. `damage` says what becomes of files that are wrong.
 
 mod cache;
 mod damage;
 mod disk;
 mod layer;
-mod memtables;
 mod overlay;
-mod pace;
-mod read_ahead;
 mod resident;
 mod row;
 mod run;
 mod state;
 mod store;
 mod stored;
-mod torn;
 
 pub use cache::Cache;
 pub use damage::{Trouble, Ward};

@@ -1,8 +1,9 @@
 //! Reading without waiting for a slow disk.
 //!
-//! A reader that waits holds up its thread, and by its lock the writer and all readers after that.
-//! So it gives up at the first miss, has that fetched elsewhere, and begins again. If it knows what
-//! else it will need, it asks for that before it gives up.
+//! A reader that waits for the disk holds up its thread. It also holds its group's lock, so the writer
+//! waits, and all later readers behind the writer. So a reader gives up at the first miss, has that
+//! fetched on another thread, and begins again. If it knows what else it will need, it asks for that
+//! before it gives up, and all of it is fetched together.
 
 use std::cell::RefCell;
 use std::sync::Arc;

@@ -11,7 +11,8 @@ use foldhash::fast::FixedState;
 
 use crate::cache::Owner;
 
-/// Its owner, the length of its key, that key, and a mark followed by its value unless it is absent.
+/// Its owner, the length of its key, and that key. Then, unless the store has no such key,
+/// [`PRESENT`] and the value.
 #[derive(Clone)]
 pub struct Row(Arc<[u8]>);
 
@@ -24,12 +25,12 @@ pub fn place_of(owner: Owner, key: &[u8]) -> u64 {
 
 impl Row {
     pub fn new(owner: Owner, key: &[u8], value: Option<&[u8]>) -> Row {
-        let mark = value.map(|_| PRESENT);
-        let parts = [&head(owner, key), key, mark.as_slice(), value.unwrap_or_default()];
+        let flag = value.map(|_| PRESENT);
+        let parts = [&head(owner, key), key, flag.as_slice(), value.unwrap_or_default()];
         Row(parts.concat().into())
     }
 
-    /// The value, if this is that row.
+    /// Nothing if this is another row. Otherwise its value, or that it has none.
     pub fn value_of(&self, owner: Owner, key: &[u8]) -> Option<Option<Bytes>> {
         let rest = self.0.strip_prefix(&head(owner, key))?.strip_prefix(key)?;
         Some(rest.strip_prefix(&[PRESENT]).map(Bytes::copy_from_slice))

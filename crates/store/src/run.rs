@@ -19,7 +19,7 @@ pub type Head = [u8; 9];
 /// What a row takes beyond its key and its value.
 const ROW_OVERHEAD_BYTES: usize = size_of::<u16>() + size_of::<Place>();
 
-/// How many prints a search passes over at a time.
+/// How many fingerprints a search passes over at a time.
 const STRIDE: usize = 64;
 
 /// The head of the run that `key` is in, if it is in one.
@@ -30,7 +30,7 @@ pub fn head_of(key: &[u8]) -> Option<Head> {
 /// All the rows of a run, packed in key order.
 pub struct Run {
     /// A short hash of each key. Going through these touches less memory than a binary search does.
-    prints: Box<[u16]>,
+    fingerprints: Box<[u16]>,
     places: Box<[Place]>,
     bytes: Bytes,
 }
@@ -49,7 +49,7 @@ impl Place {
     }
 }
 
-fn print_of(key: &[u8]) -> u16 {
+fn fingerprint_of(key: &[u8]) -> u16 {
     FixedState::default().hash_one(key) as u16
 }
 
@@ -59,11 +59,19 @@ impl Run {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
-        let wanted = print_of(key);
-        for (prints, places) in self.prints.chunks(STRIDE).zip(self.places.chunks(STRIDE)) {
-            // Without a branch, this compares many at once.
-            if prints.iter().fold(false, |is_there, print| is_there | (*print == wanted)) {
-                let mut alike = prints.iter().zip(places).filter(|(print, _)| **print == wanted);
+        let wanted = fingerprint_of(key);
+        for (fingerprints, places) in
+            self.fingerprints.chunks(STRIDE).zip(self.places.chunks(STRIDE))
+        {
+            // Unlike `any`, this has no branch, so the compiler compares many at once.
+            if fingerprints
+                .iter()
+                .fold(false, |is_there, fingerprint| is_there | (*fingerprint == wanted))
+            {
+                let mut alike = fingerprints
+                    .iter()
+                    .zip(places)
+                    .filter(|(fingerprint, _)| **fingerprint == wanted);
                 if let Some((_, place)) = alike.find(|(_, place)| self.bytes[place.key()] == *key) {
                     return Some(self.bytes.slice(place.value()));
                 }
@@ -86,9 +94,9 @@ impl Run {
     pub fn changed(&self, changes: &[Change]) -> Packer {
         let added = changes.iter().filter_map(|&(key, value)| Some(key.len() + value?.len()));
         let (rows, bytes) = (self.places.len() + added.clone().count(), added.sum::<usize>());
-        let (prints, places) = (Vec::with_capacity(rows), Vec::with_capacity(rows));
+        let (fingerprints, places) = (Vec::with_capacity(rows), Vec::with_capacity(rows));
         let bytes = Vec::with_capacity(self.bytes.len() + bytes);
-        let (mut packer, mut next) = (Packer { prints, places, bytes }, 0);
+        let (mut packer, mut next) = (Packer { fingerprints, places, bytes }, 0);
         for &(key, value) in changes {
             let at = self.seek(key);
             packer.copy(self, next..at);
@@ -104,7 +112,7 @@ impl Run {
 /// A run that is being put together, in key order.
 #[derive(Clone, Default)]
 pub struct Packer {
-    prints: Vec<u16>,
+    fingerprints: Vec<u16>,
     places: Vec<Place>,
     bytes: Vec<u8>,
 }
@@ -116,7 +124,7 @@ impl Packer {
 
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
         let ends = [0, key.len(), key.len() + value.len()];
-        self.prints.push(print_of(key));
+        self.fingerprints.push(fingerprint_of(key));
         self.places.push(Place(ends.map(|end| (self.bytes.len() + end) as u32)));
         self.bytes.extend_from_slice(key);
         self.bytes.extend_from_slice(value);
@@ -126,14 +134,18 @@ impl Packer {
         let places = &run.places[rows.clone()];
         let (Some(first), Some(last)) = (places.first(), places.last()) else { return };
         let (from, to) = (first.0[0], self.bytes.len() as u32);
-        self.prints.extend_from_slice(&run.prints[rows]);
+        self.fingerprints.extend_from_slice(&run.fingerprints[rows]);
         self.places.extend(places.iter().map(|place| Place(place.0.map(|at| at - from + to))));
         self.bytes.extend_from_slice(&run.bytes[first.key().start..last.value().end]);
     }
 
     /// An allocator may keep the spare room of a vector that shrinks, so there should be little.
     pub fn finish(self) -> Run {
-        let Packer { prints, places, bytes } = self;
-        Run { prints: prints.into(), places: places.into(), bytes: bytes.into_boxed_slice().into() }
+        let Packer { fingerprints, places, bytes } = self;
+        Run {
+            fingerprints: fingerprints.into(),
+            places: places.into(),
+            bytes: bytes.into_boxed_slice().into(),
+        }
     }
 }

@@ -137,13 +137,14 @@ impl Stored {
                     break;
                 }
             }
-            // A copy has no spare room.
+            // The copy sheds the spare capacity of vectors that grew row by row.
             Ok(self.cache.finish(run.clone()))
         };
         self.load(read, |known| self.cache.runs.insert((self.owner, head), known.clone()))
     }
 
-    /// Caches what `read` finds, unless a flush has overtaken it, which would never correct it.
+    /// Caches what `read` finds, unless the cache has been told of a flush meanwhile. What was read
+    /// may then be older than that flush, and nothing would ever correct it.
     fn load<T>(
         &self,
         read: impl FnOnce() -> Result<T, Fault>,

@@ -15,11 +15,11 @@ const WINDOW: u64 = 64;
 
 /// A moving mean of the time that reads take.
 #[derive(Default)]
-pub struct Pace {
+pub struct Latency {
     mean_ns: AtomicU64,
 }
 
-impl Pace {
+impl Latency {
     pub fn time<R>(&self, read: impl FnOnce() -> R) -> R {
         let start = Instant::now();
         let result = read();

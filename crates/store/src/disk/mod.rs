@@ -1,23 +1,22 @@
-//! The real store: fjall.
+//! The real store, on fjall. The other files here each make up for something that fjall lacks.
 
-use std::path::Path;
+mod latency;
+mod memtables;
+mod read_ahead;
+mod recovery;
+mod torn;
+
 use std::sync::Arc;
-use std::{fs, io};
 
 use bytes::Bytes;
-use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
+use fjall::{Database, Keyspace, PersistMode, Readable};
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_128;
 
-use crate::memtables::Memtables;
-use crate::pace::Pace;
-use crate::read_ahead::ReadAhead;
-use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward, torn};
-
-/// Small enough that replaying the journal at start takes about a second.
-const MEMTABLE_BYTES: u64 = 32 << 20;
-const JOURNAL_BYTES: u64 = 128 << 20;
+use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward};
+use latency::Latency;
+use memtables::Memtables;
+use read_ahead::ReadAhead;
+use recovery::recover;
 
 /// Starts the keys that number the writes.
 const SERIAL_PREFIX: u8 = 0xff;
@@ -27,16 +26,18 @@ pub struct DiskStore {
     tree: Tree,
     database: Database,
     memtables: Memtables,
-    pace: Pace,
+    latency: Latency,
     read_ahead: ReadAhead,
     /// The number of the last write.
     ///
     /// fjall silently cuts a damaged journal short even when newer journals follow it, and has no
-    /// checksum on the order of its batches. So each write replaces the key with the last one's
-    /// number by a key with its own, and number 0 stays for good. Any other pattern is a hole.
+    /// checksum on the order of its batches. So each write adds a key with its own number, and
+    /// removes that of the write before. Number 0 stays for good. A third such key shows that the
+    /// write which should have removed it is missing.
     serial: Mutex<u64>,
 }
 
+/// fjall's tree of keys, and the ward that is told of its errors.
 #[derive(Clone)]
 struct Tree {
     keys: Keyspace,
@@ -52,7 +53,7 @@ impl DiskStore {
             tree: Tree { keys, ward },
             database,
             memtables: Memtables::default(),
-            pace: Pace::default(),
+            latency: Latency::default(),
             read_ahead: ReadAhead::default(),
             serial: serial.into(),
         })
@@ -76,81 +77,6 @@ impl DiskStore {
         batch.insert(keys, serial_key(*serial), []);
         batch.commit()
     }
-}
-
-fn recover(directory: &Path, memory_bytes: u64) -> Result<(Database, Keyspace, u64), Trouble> {
-    sync_leftovers(directory)?;
-    check_manifests(directory)?;
-    // Few blocks are read again soon, since what was wanted of them is cached above the store.
-    let builder = || Database::builder(directory).cache_size(memory_bytes / 4);
-    let open = || builder().max_journaling_size(JOURNAL_BYTES).open();
-    let database = match open() {
-        Err(fjall::Error::JournalRecovery(_)) => torn::cut_journal(directory).map(|()| open())?,
-        opened => opened,
-    };
-    let database = database.map_err(trouble)?;
-    let memtable_bytes = MEMTABLE_BYTES.min(memory_bytes);
-    // Every table's index and filter stay in memory, so that a get reads one block. They are about a
-    // fortieth of the store. In fjall's cache, the blocks that are read once would push them out.
-    let options = || {
-        KeyspaceCreateOptions::default()
-            .max_memtable_size(memtable_bytes)
-            .data_block_compression_policy(CompressionPolicy::new([
-                CompressionType::None,
-                CompressionType::Lz4,
-            ]))
-            // The last level's filters would double that.
-            .expect_point_read_hits(true)
-            .filter_block_partitioning_policy(PartitioningPolicy::all(false))
-            .index_block_partitioning_policy(PartitioningPolicy::all(false))
-            .filter_block_pinning_policy(PinningPolicy::all(true))
-            .index_block_pinning_policy(PinningPolicy::all(true))
-    };
-    let keys = database.keyspace("state", options).map_err(trouble)?;
-    if keys.is_empty().map_err(trouble)? {
-        keys.insert(serial_key(0), []).map_err(trouble)?;
-    }
-    let mut serials = Vec::new();
-    for pair in keys.prefix([SERIAL_PREFIX]).take(3) {
-        let number = pair.key().map_err(trouble)?[1..].try_into().map_err(Trouble::damage)?;
-        serials.push(u64::from_be_bytes(number));
-    }
-    let ([serial @ 0] | [0, serial]) = serials[..] else {
-        return Err(Trouble::damage(format!("writes are missing around {serials:?}")));
-    };
-    // After a kill, the last writes may be only in the page cache, yet they count as synced now.
-    database.persist(PersistMode::SyncAll).map_err(trouble)?;
-    // fjall does not sync the name of a new keyspace's directory.
-    fs::File::open(directory.join("keyspaces"))?.sync_all()?;
-    Ok((database, keys, serial))
-}
-
-/// A process that was killed may have left names that are not durable, or the file `version`. fjall
-/// builds on them, and deletes what they replace.
-fn sync_leftovers(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
-        fs::read_dir(path)?.try_for_each(|entry| sync_leftovers(&entry?.path()))?;
-    } else if !path.ends_with("version") {
-        return Ok(());
-    }
-    fs::File::open(path)?.sync_all()
-}
-
-/// fjall stores a checksum of each keyspace's manifest but never checks it, and it panics on some
-/// damaged ones. The file `current` holds the manifest's number and then that checksum.
-fn check_manifests(directory: &Path) -> Result<(), Trouble> {
-    for keyspace in fs::read_dir(directory.join("keyspaces")).into_iter().flatten() {
-        let keyspace = keyspace?.path();
-        // Without one, its creation was cut short, which fjall deals with.
-        let Ok(current) = fs::read(keyspace.join("current")) else { continue };
-        let damage = || Trouble::damage(format!("the manifest in {} is wrong", keyspace.display()));
-        let (number, checksum) = current.split_first_chunk().ok_or_else(damage)?;
-        let manifest = fs::read(keyspace.join(format!("v{}", u64::from_le_bytes(*number))))?;
-        if !checksum.starts_with(&xxh3_128(&manifest).to_le_bytes()) {
-            return Err(damage());
-        }
-    }
-    Ok(())
 }
 
 fn serial_key(serial: u64) -> Vec<u8> {
@@ -191,7 +117,7 @@ impl Tree {
 impl Source for DiskStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
         self.read_ahead.keep_off(&self.tree.keys);
-        self.tree.value(self.pace.time(|| self.tree.keys.get(key)))
+        self.tree.value(self.latency.time(|| self.tree.keys.get(key)))
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
@@ -199,7 +125,7 @@ impl Source for DiskStore {
     }
 
     fn is_slow(&self) -> bool {
-        self.pace.is_slow()
+        self.latency.is_slow()
     }
 }
 
