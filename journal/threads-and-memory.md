@@ -7,7 +7,7 @@ the primary waits to be confirmed, so each became a task of its own, with a char
 
 ## A call stays on its connection's task
 
-Calls that came in one packet and wait for the same confirmation now cost one wake and one write (`net/src/session.rs`). The
+Calls that came in one packet and wait for the same confirmation now cost one wake and one write (`net/src/server/session.rs`). The
 price is that one connection uses one core of a server, unless its calls are long.
 
 The first draft kept them in a `FuturesUnordered`. That wakes its own task whenever it has polled all that it holds, which
@@ -114,7 +114,7 @@ The profile is flat, and the same lookup costs over twice what it does in a batc
 
 - **Waiting for a core.** From 150,000 a second on 9 to 11 cores, threads spent about as long queued as running, and a read in the primary wakes three in a row.
 - **fjall froze each node for 20 to 36 ms** whenever it changed memtables, since it frees the old one under the lock that every get takes. A trace of context switches
-  showed it. The store now holds the last reference (`store/src/memtables.rs`). We saw the freeing move to the flush, but have no run long and quiet enough to show the gain.
+  showed it. The store now holds the last reference (`store/src/disk/memtables.rs`). We saw the freeing move to the flush, but have no run long and quiet enough to show the gain.
 - **The first touch of a huge page took 7 ms** on this machine, whose host backs memory only when it is used. That was up to 0.7% of the load's threads' time.
 
 | Tried and not kept | What it gave |

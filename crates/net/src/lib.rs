@@ -8,38 +8,34 @@
 //!
 //! A platform may lose, delay or repeat whole frames. A call still runs at most once, but it may
 //! never be answered, so callers set their own timeouts.
+//!
+//! # Reading order
+//!
+//! 1. `platform` and `env`: frames, connections, and the door to the machine.
+//! 2. `peer`, then `link`: the caller's end of a connection.
+//! 3. `server`: the other end.
+//! 4. `exchange`: the loop that moves frames at both ends.
+//! 5. `tls`: the real platform, with `cluster_file` and `revocations` for its credentials.
 
-mod budget;
 mod cluster_file;
-mod crowd;
+mod config;
 mod env;
 mod exchange;
 mod lag;
 mod link;
 mod peer;
 mod platform;
-mod pulse;
-mod repeats;
 mod revocations;
-mod router;
 mod server;
-mod session;
 mod tls;
-mod traffic;
-mod turns;
-mod waiting;
 
-pub use cluster_file::{
-    ClusterFile, ConfigError, Format, RegionEntry, Routes, check_address, read_toml,
-};
+pub use cluster_file::{ClusterFile, RegionEntry, Routes};
+pub use config::{ConfigError, Format, check_address, read_toml};
 pub use env::{Env, Task};
 pub use peer::{Peer, Peers};
 pub use platform::{
-    Connection, Frame, FrameKind, FrameReceiver, FrameSender, Listener, MAX_MESSAGE_BYTES,
-    MAX_PAYLOAD_BYTES, Platform,
+    Connection, Frame, FrameKind, FrameReceiver, FrameSender, Listener, MAX_PAYLOAD_BYTES, Platform,
 };
 pub use revocations::Revocations;
-pub use router::{Context, Router};
-pub use server::{Server, serve};
+pub use server::{Context, Router, Server, Traffic, serve};
 pub use tls::{Authority, WIRE_VERSION, frames_over};
-pub use traffic::Traffic;

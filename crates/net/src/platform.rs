@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use tidewater_protocol::{Failure, Role, Time};
 
 /// The largest encoded call or reply.
-pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 /// The largest raw payload: a block of 16 MiB, and room for its checksums.
 pub const MAX_PAYLOAD_BYTES: usize = 17 << 20;

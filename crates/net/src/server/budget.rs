@@ -4,6 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
+use tidewater_protocol::Failure;
+
 /// Room for a number of calls and a number of bytes, within the room of a wider budget.
 ///
 /// Checking and charging are separate steps, so that counters which threads share are written once
@@ -36,6 +39,17 @@ impl Budget {
         charge
     }
 
+    /// Charges for `payload` until its last copy is dropped, or refuses it if it does not fit.
+    pub fn hold(self: &Arc<Self>, payload: Bytes) -> Result<Bytes, Failure> {
+        if payload.is_empty() {
+            return Ok(payload);
+        }
+        if !self.has_room(payload.len()) {
+            return Err(Failure::Busy);
+        }
+        Ok(Bytes::from_owner(Charged { _charge: self.charge(1, payload.len()), payload }))
+    }
+
     fn chain(&self) -> impl Iterator<Item = &Budget> {
         std::iter::successors(Some(self), |budget| budget.within.as_deref())
     }
@@ -64,5 +78,17 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.set(0, 0);
+    }
+}
+
+/// A payload that counts against a budget for as long as it exists.
+struct Charged {
+    payload: Bytes,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.payload
     }
 }

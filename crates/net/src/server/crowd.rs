@@ -18,7 +18,8 @@ const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
 /// Roll calls begin when less than one part in this many is free.
 const RESERVE_PARTS: usize = 6;
 
-/// No one user gets the last part in this many. Roll calls have begun by then, so theirs are all in use.
+/// No one user gets the last part in this many. Roll calls have begun before a user is refused, so
+/// the connections that fill its share are ones that it is using.
 const OTHERS_PARTS: usize = 8;
 
 /// The connections of one kind of caller. Dropping it dismisses them all.
@@ -26,12 +27,12 @@ pub struct Crowd {
     limit: usize,
     roll_calls: watch::Sender<()>,
     next_roll_call: Instant,
-    /// Each of a user's seats holds a clone.
+    /// Each of a user's admissions holds a clone, so the references count that user's connections.
     by_uid: BTreeMap<u32, Arc<()>>,
 }
 
 /// One connection's place in the crowd.
-pub struct Seat {
+pub struct Admission {
     roll_calls: watch::Receiver<()>,
     _of_user: Option<Arc<()>>,
 }
@@ -43,7 +44,7 @@ impl Crowd {
     }
 
     /// A place for a new connection, if there is one. `uid` is that of a user's credential.
-    pub fn admit(&mut self, uid: Option<u32>) -> Option<Seat> {
+    pub fn admit(&mut self, uid: Option<u32>) -> Option<Admission> {
         let free = self.limit - self.roll_calls.receiver_count();
         if free <= self.limit / RESERVE_PARTS && Instant::now() >= self.next_roll_call {
             self.roll_calls.send_replace(());
@@ -51,13 +52,15 @@ impl Crowd {
         }
         let of_user = uid.map(|uid| &*self.by_uid.entry(uid).or_default());
         let fits = of_user.map_or(0, Arc::strong_count) <= self.limit - self.limit / OTHERS_PARTS;
-        (free > 0 && fits)
-            .then(|| Seat { roll_calls: self.roll_calls.subscribe(), _of_user: of_user.cloned() })
+        (free > 0 && fits).then(|| Admission {
+            roll_calls: self.roll_calls.subscribe(),
+            _of_user: of_user.cloned(),
+        })
     }
 }
 
-impl Seat {
-    /// Returns when the connection should close. It sets `is_used` whenever something arrives.
+impl Admission {
+    /// Returns when the connection should close. The caller sets `is_used` whenever something arrives.
     pub async fn until_dismissed(mut self, is_used: &AtomicBool) {
         while self.roll_calls.changed().await.is_ok() && is_used.swap(false, Ordering::Relaxed) {}
     }
@@ -87,12 +90,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn one_user_leaves_seats_for_the_others() {
+    async fn one_user_leaves_room_for_the_others() {
         let mut crowd = Crowd::new(16);
-        let mut seats: Vec<_> = std::iter::from_fn(|| crowd.admit(Some(1))).collect();
-        assert_eq!(seats.len(), 14);
+        let mut admissions: Vec<_> = std::iter::from_fn(|| crowd.admit(Some(1))).collect();
+        assert_eq!(admissions.len(), 14);
         assert!(crowd.admit(Some(2)).is_some() && crowd.admit(None).is_some());
-        seats.pop();
+        admissions.pop();
         assert!(crowd.admit(Some(1)).is_some());
     }
 }

@@ -1,15 +1,32 @@
-//! Accepting connections, and the bounds on what a server holds for them.
+//! Answering calls: accepting connections, and the bounds on what a server holds for them.
+//!
+//! Each connection is a `session`, which has the `router` start a handler for each call, keeps those
+//! that are `waiting`, and counts the `traffic`. It runs no call twice (`repeats`), and shows a caller
+//! with much to send that it is alive (`receipts`). No caller can take more than its share of the
+//! server's memory (`budget`), connections (`crowd`) or time (`turns`).
+
+mod budget;
+mod crowd;
+mod receipts;
+mod repeats;
+mod router;
+mod session;
+mod traffic;
+mod turns;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use crate::budget::Budget;
-use crate::crowd::Crowd;
 use crate::link::MAX_OPEN_CALLS;
-use crate::session::converse;
-use crate::turns::Turns;
-use crate::{Env, Listener, Router, Task};
+use crate::{Env, Listener, Task};
+use budget::Budget;
+use crowd::Crowd;
+pub use router::{Context, Router};
+use session::converse;
+pub use traffic::Traffic;
+use turns::Turns;
 
 /// What a server holds for all clients together. Nodes have as much again to themselves, so that
 /// clients cannot starve them.
@@ -75,9 +92,9 @@ async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<R
         let connection = listener.accept().await;
         let callers = if connection.role.node().is_some() { &mut nodes } else { &mut clients };
         let uid = connection.role.user().map(|user| user.uid);
-        let Some(seat) = callers.crowd.admit(uid) else { continue };
+        let Some(admission) = callers.crowd.admit(uid) else { continue };
         let (shared, turns) = callers.share_of(&env, uid);
         let budget = Budget::new(MAX_OPEN_CALLS, CONNECTION_BYTES, Some(shared));
-        env.spawn(converse(env.clone(), router.clone(), budget, turns, connection, seat));
+        env.spawn(converse(env.clone(), router.clone(), budget, turns, connection, admission));
     }
 }

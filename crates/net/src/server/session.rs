@@ -14,16 +14,16 @@ use tidewater_protocol::{Failure, Method, Role, codec};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::budget::{Budget, Charge};
-use crate::crowd::Seat;
+use super::budget::{Budget, Charge};
+use super::crowd::Admission;
+use super::receipts::Receipts;
+use super::repeats::Repeats;
+use super::router::Handled;
+use super::traffic::{Answered, Arrival};
+use super::turns::Turns;
+use super::waiting::{Started, Waiting};
 use crate::exchange::{End, Outbox, exchange};
 use crate::lag::MAX_GAP;
-use crate::pulse::Pulse;
-use crate::repeats::Repeats;
-use crate::router::Handled;
-use crate::traffic::{Answered, Ticket};
-use crate::turns::Turns;
-use crate::waiting::{Started, Waiting};
 use crate::{Connection, Env, Frame, FrameKind, Router};
 
 /// A connection is not read while this much waits to be sent on it.
@@ -33,7 +33,8 @@ const MAX_UNSENT_BYTES: usize = 32 << 20;
 /// Beyond this much that is unsent, a user's replies count against the budget as payloads do.
 const FREE_UNSENT_BYTES: usize = 64 << 10;
 
-/// But never one this short, which the reply to every write is. To refuse that would deny the write.
+/// A reply this short never counts, and so is never refused. The reply to every write is this short:
+/// to answer `Busy` in its place would say that the write had not happened.
 const FREE_REPLY_BYTES: usize = 128;
 
 /// A call this large gets its own task at once, since its handler will take a while.
@@ -43,14 +44,14 @@ const INLINE_BYTES: usize = 64 << 10;
 /// tasks get a turn.
 const ANSWERS_IN_A_TURN: usize = 32;
 
-/// Answers calls until the connection fails or loses its `seat`, and lets those end that had begun.
+/// Answers calls until the connection fails or loses its `admission`, and lets those end that had begun.
 pub async fn converse(
     env: Env,
     router: Arc<Router>,
     budget: Arc<Budget>,
     turns: Option<Turns>,
     connection: Connection,
-    seat: Seat,
+    admission: Admission,
 ) {
     let (outbox, role) = (Outbox::default(), Arc::new(connection.role.clone()));
     let news = router.news.clone().filter(|_| role.node().is_none());
@@ -62,7 +63,7 @@ pub async fn converse(
         outbox: &outbox,
         is_used: &is_used,
         repeats: Repeats::default(),
-        pulse: Pulse::new(),
+        receipts: Receipts::new(),
         waiting: Waiting::default(),
         answered: Vec::new(),
         charge: budget.charge(0, 0),
@@ -71,7 +72,7 @@ pub async fn converse(
     };
     tokio::select! {
         biased;
-        () = seat.until_dismissed(&is_used) => {}
+        () = admission.until_dismissed(&is_used) => {}
         () = pass_on(news, &outbox) => {}
         error = exchange(connection, &outbox, &mut session) => {
             tracing::debug!(role = ?session.role, %error, "connection closed");
@@ -109,14 +110,14 @@ struct Session<'a> {
     outbox: &'a Outbox,
     is_used: &'a AtomicBool,
     repeats: Repeats,
-    pulse: Pulse,
+    receipts: Receipts,
     waiting: Waiting,
     /// Those of this turn, which are counted together at its end.
     answered: Vec<Answered>,
     budget: Arc<Budget>,
-    /// For all that are waiting.
+    /// What the calls that are waiting take of the budget.
     charge: Charge,
-    /// Only a user has to take them.
+    /// Nothing unless the caller is a user, since only a user's costly calls take turns.
     turns: Option<Turns>,
 }
 
@@ -127,7 +128,7 @@ impl End for Session<'_> {
 
     fn deliver(&mut self, frames: Vec<Frame>) {
         self.is_used.store(true, Ordering::Relaxed);
-        if self.pulse.is_due(&frames) {
+        if self.receipts.is_due(&frames) {
             self.outbox.push(Frame::empty(FrameKind::Pong, 0));
         }
         let arrived = Instant::now();
@@ -140,8 +141,8 @@ impl End for Session<'_> {
 
     fn advance(&mut self, context: &mut Context<'_>) {
         let mut answers = 0;
-        while let Poll::Ready((ticket, result)) = self.waiting.poll_next(context) {
-            self.answer(ticket, result);
+        while let Poll::Ready((arrival, result)) = self.waiting.poll_next(context) {
+            self.answer(arrival, result);
             answers += 1;
             if answers == ANSWERS_IN_A_TURN {
                 context.waker().wake_by_ref();
@@ -153,6 +154,7 @@ impl End for Session<'_> {
 }
 
 impl Session<'_> {
+    /// Brings the budget and the counts up to date, once for all that a turn has done.
     fn settle(&mut self) {
         self.charge.set(self.waiting.calls(), self.waiting.bytes());
         self.router.traffic.count(&mut self.answered);
@@ -180,70 +182,49 @@ impl Session<'_> {
     }
 
     fn start(&mut self, frame: Frame, arrived: Instant) {
-        let ticket = Ticket { id: frame.id, method: frame.method, arrived };
+        let arrival = Arrival { id: frame.id, method: frame.method, arrived };
         let bytes = frame.size_bytes();
         if !self.budget.has_room(bytes) {
-            return self.answer(ticket, Err(Failure::Busy));
+            return self.answer(arrival, Err(Failure::Busy));
         }
         let handling = match self.router.call(&self.role, frame) {
             Ok(handling) if bytes >= INLINE_BYTES => Box::pin(self.env.spawn_owned(handling)),
             Ok(handling) => match &self.turns {
                 Some(turns)
-                    if Method::from_number(ticket.method).is_some_and(Method::is_costly) =>
+                    if Method::from_number(arrival.method).is_some_and(Method::is_costly) =>
                 {
                     Box::pin(turns.clone().pace(handling))
                 }
                 _ => handling,
             },
-            Err(failure) => return self.answer(ticket, Err(failure)),
+            Err(failure) => return self.answer(arrival, Err(failure)),
         };
-        if let Some((ticket, result)) = self.waiting.start(Started { ticket, bytes, handling }) {
-            self.answer(ticket, result);
+        if let Some((arrival, result)) = self.waiting.start(Started { arrival, bytes, handling }) {
+            self.answer(arrival, result);
         }
     }
 
-    fn answer(&mut self, ticket: Ticket, result: Handled) {
-        let id = ticket.id;
+    fn answer(&mut self, arrival: Arrival, result: Handled) {
+        let id = arrival.id;
         let reply = result.and_then(|(message, payload)| {
             Frame::check_size(message.len(), payload.len())?;
             let message =
-                if self.piles_up(&message) { self.charge_until_sent(message)? } else { message };
-            let payload = self.charge_until_sent(payload)?;
+                if self.piles_up(&message) { self.budget.hold(message)? } else { message };
+            let payload = self.budget.hold(payload)?;
             Ok(Frame { message, payload, ..Frame::empty(FrameKind::Reply, id) })
         });
-        self.answered.push(Answered::new(ticket, reply.as_ref().err()));
+        self.answered.push(Answered::new(arrival, reply.as_ref().err()));
         self.outbox.push(reply.unwrap_or_else(|failure| Frame {
             message: codec::encode_shared(&failure),
             ..Frame::empty(FrameKind::Failure, id)
         }));
     }
 
-    /// Calls that have begun are answered however little their caller reads.
+    /// Whether a reply must count against the budget. Calls that have begun go on being answered
+    /// while their caller reads nothing, so a user could otherwise fill the server's memory.
     fn piles_up(&self, reply: &[u8]) -> bool {
         reply.len() > FREE_REPLY_BYTES
             && self.role.user().is_some()
             && self.outbox.holds(usize::MAX, FREE_UNSENT_BYTES.saturating_sub(reply.len()))
-    }
-
-    fn charge_until_sent(&self, payload: Bytes) -> Result<Bytes, Failure> {
-        if payload.is_empty() {
-            return Ok(payload);
-        }
-        if !self.budget.has_room(payload.len()) {
-            return Err(Failure::Busy);
-        }
-        Ok(Bytes::from_owner(Charged { _charge: self.budget.charge(1, payload.len()), payload }))
-    }
-}
-
-/// A payload that counts against a budget for as long as it exists.
-struct Charged {
-    payload: Bytes,
-    _charge: Charge,
-}
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.payload
     }
 }

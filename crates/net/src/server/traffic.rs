@@ -21,7 +21,7 @@ pub struct Traffic {
 
 /// A call that has arrived.
 #[derive(Clone, Copy)]
-pub(crate) struct Ticket {
+pub(crate) struct Arrival {
     pub id: u64,
     pub method: u8,
     pub arrived: Instant,
@@ -29,15 +29,15 @@ pub(crate) struct Ticket {
 
 /// A call that has been answered, and has yet to be counted.
 pub(crate) struct Answered {
-    ticket: Ticket,
+    arrival: Arrival,
     has_failed: bool,
     was_busy: bool,
 }
 
 impl Answered {
-    pub fn new(ticket: Ticket, failure: Option<&Failure>) -> Answered {
+    pub fn new(arrival: Arrival, failure: Option<&Failure>) -> Answered {
         Answered {
-            ticket,
+            arrival,
             has_failed: failure.is_some(),
             was_busy: matches!(failure, Some(Failure::Busy)),
         }
@@ -75,13 +75,13 @@ impl Traffic {
             return;
         }
         let (now, mut tallies) = (Instant::now(), self.tallies.get_or_default().lock());
-        for Answered { ticket, has_failed, was_busy } in answered.drain(..) {
-            let method = usize::from(ticket.method);
+        for Answered { arrival, has_failed, was_busy } in answered.drain(..) {
+            let method = usize::from(arrival.method);
             if method >= tallies.len() {
                 tallies.resize(method + 1, Tally::default());
             }
             let tally = &mut tallies[method];
-            tally.count((now - ticket.arrived).as_micros() as u64);
+            tally.count((now - arrival.arrived).as_micros() as u64);
             tally.failures += u64::from(has_failed);
             tally.busy += u64::from(was_busy);
         }

@@ -10,8 +10,8 @@ use std::task::Poll;
 use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::router::{Handled, Handling};
 use crate::Env;
-use crate::router::{Handled, Handling};
 
 /// How many steps of one user's costly calls may run before other tasks have had their turn.
 const STEPS_AT_ONCE: usize = 32;

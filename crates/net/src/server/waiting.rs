@@ -11,8 +11,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::task::unconstrained;
 
-use crate::router::{Handled, Handling};
-use crate::traffic::Ticket;
+use super::router::{Handled, Handling};
+use super::traffic::Arrival;
 
 /// The slots that a burst has left behind are given up beyond this many.
 const IDLE_SLOTS: usize = 256;
@@ -27,14 +27,14 @@ pub struct Waiting {
     due: VecDeque<usize>,
 }
 
-/// A call, by its ticket and size, and its running handler.
+/// A call, its size, and its running handler.
 pub struct Started {
-    pub ticket: Ticket,
+    pub arrival: Arrival,
     pub bytes: usize,
     pub handling: Handling,
 }
 
-/// Its waker is used again by later calls, which a late wake does no harm.
+/// Later calls use the same waker. A wake that was meant for an earlier one only costs a poll.
 struct Slot {
     call: Option<Started>,
     waker: Waker,
@@ -73,7 +73,7 @@ impl Waiting {
     }
 
     /// Runs the handler until it ends or waits. [`Waiting::poll_next`] must be called after this.
-    pub fn start(&mut self, call: Started) -> Option<(Ticket, Handled)> {
+    pub fn start(&mut self, call: Started) -> Option<(Arrival, Handled)> {
         let slot = self.free.pop().unwrap_or_else(|| {
             let waker = SlotWaker { slot: self.slots.len(), woken: self.woken.clone() };
             self.slots.push(Slot { call: None, waker: Arc::new(waker).into() });
@@ -84,8 +84,8 @@ impl Waiting {
         self.resume(slot)
     }
 
-    /// The ticket and the result of a call that has ended.
-    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<(Ticket, Handled)> {
+    /// The arrival and the result of a call that has ended.
+    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<(Arrival, Handled)> {
         if self.due.is_empty() {
             std::mem::swap(&mut self.due, &mut self.woken.lock().slots);
         }
@@ -106,16 +106,17 @@ impl Waiting {
         Poll::Pending
     }
 
-    fn resume(&mut self, slot: usize) -> Option<(Ticket, Handled)> {
+    fn resume(&mut self, slot: usize) -> Option<(Arrival, Handled)> {
         let Slot { call, waker } = &mut self.slots[slot];
-        // tokio lets a task do only so much in a turn, and that is needed for sending the answers.
+        // tokio makes a task yield after so many operations. If handlers used those up, none would be
+        // left for sending their answers.
         let mut handling = unconstrained(&mut call.as_mut()?.handling);
         let Poll::Ready(result) = handling.poll_unpin(&mut Context::from_waker(waker)) else {
             return None;
         };
-        let Started { ticket, bytes, .. } = call.take()?;
+        let Started { arrival, bytes, .. } = call.take()?;
         self.bytes -= bytes;
         self.free.push(slot);
-        Some((ticket, result))
+        Some((arrival, result))
     }
 }
