@@ -13,7 +13,8 @@ errors count as damage. A fault that a machine raises stops the node and erases 
 it on every replica. Damage found while running leaves a note for the next start.
 
 `EIO` can mean a bad sector or a disk that is away. At a start it counts as damage if it comes twice, and in between a file beside the directory could
-be written and synced. While running it only stops the node, so a bad sector in a table that opening does not read stops it again and again, until an operator empties the directory.
+be written and synced. While running it stops the node and leaves a note, which has the next start read every file as part of opening. At first there was no such note, so a bad sector in a table
+that opening does not read stopped the node again and again. Setting the directory aside at once would have been simpler, but would give up good data whenever a disk was away for a moment.
 
 A damaged entry that has been applied stops nothing: the log is cut past it, and a follower that needs it gets a
 snapshot.

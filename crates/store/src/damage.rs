@@ -2,6 +2,9 @@
 //!
 //! Replicas make its contents replaceable, so it is set aside and begun again. Damage that is found
 //! while running leaves a note for the next start, which therefore cannot fail in the same way.
+//!
+//! An `EIO` while running may be a bad sector, or a disk that is away. It leaves another note, which
+//! has the next start read every file, and so find out which it was.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -66,7 +69,7 @@ impl Ward {
     /// Calls `open` on the directory, or on an empty one if it is damaged.
     pub fn open<T>(&self, open: impl Fn(&Path) -> Result<T, Trouble>) -> Result<T, Fault> {
         if !self.is_damaged() {
-            match self.try_twice(&open) {
+            match self.try_twice(|path| self.examine().and_then(|()| open(path))) {
                 Err(damage @ Trouble { blame: Blame::Files, .. }) => drop(self.report(damage)),
                 outcome => return outcome.map_err(|trouble| self.report(trouble)),
             }
@@ -85,9 +88,13 @@ impl Ward {
         self.note().exists()
     }
 
-    /// Leaves a note if the trouble is damage.
+    /// Leaves a note if the trouble is damage, or may be.
     pub fn report(&self, Trouble { blame, reason }: Trouble) -> Fault {
         let directory = self.0.display();
+        if blame == Blame::Either {
+            // A disk that cannot take this is out of order, and then no file is to blame.
+            _ = fs::write(self.suspicion(), &reason);
+        }
         if blame != Blame::Files {
             return Fault(format!("{directory}: {reason}"));
         }
@@ -110,6 +117,16 @@ impl Ward {
         }
     }
 
+    /// Reads every file if one is suspected, since opening reads only a few of them.
+    fn examine(&self) -> Result<(), Trouble> {
+        if self.suspicion().exists() && self.exists() {
+            tracing::warn!(directory = %self.0.display(), "reading every file, after an I/O error");
+            read_through(&self.0)?;
+            fs::remove_file(self.suspicion()).map_err(Trouble::other)?;
+        }
+        Ok(())
+    }
+
     fn probe_disk(&self) -> io::Result<()> {
         let path = self.0.with_extension("probe");
         fs::write(&path, "This shows that the disk takes writes.")?;
@@ -121,6 +138,10 @@ impl Ward {
         self.0.with_extension("damage")
     }
 
+    fn suspicion(&self) -> PathBuf {
+        self.0.with_extension("suspect")
+    }
+
     fn set_aside(&self) -> io::Result<()> {
         let aside = self.0.with_extension("set-aside");
         tracing::warn!(to = %aside.display(), "setting a damaged directory aside");
@@ -128,9 +149,17 @@ impl Ward {
             unless_absent(fs::remove_dir_all(&aside))?;
             fs::rename(&self.0, &aside)?;
         }
+        unless_absent(fs::remove_file(self.suspicion()))?;
         unless_absent(fs::remove_file(self.note()))?;
         // A note that came back after a power cut would condemn the new contents too.
         fs::File::open(self.0.parent().unwrap_or(&self.0))?.sync_all()
+    }
+}
+
+fn read_through(path: &Path) -> io::Result<()> {
+    match path.is_dir() {
+        true => fs::read_dir(path)?.try_for_each(|entry| read_through(&entry?.path())),
+        false => io::copy(&mut fs::File::open(path)?, &mut io::sink()).map(drop),
     }
 }
 

@@ -77,3 +77,21 @@ fn a_directory_that_stays_unreadable_on_a_disk_that_works_is_set_aside() {
 
     assert!(!open_failing(u32::MAX).unwrap() && store.with_extension("set-aside").exists());
 }
+
+#[test]
+fn after_an_io_error_the_next_start_finds_a_file_that_opening_does_not_read() {
+    let directory = TempDir::new().unwrap();
+    let (store, error) = (directory.path().join("store"), || Error::from_raw_os_error(libc::EIO));
+    let ward = Ward::new(store.clone());
+    let is_kept = || ward.open(|path| Ok(path.exists())).unwrap();
+    fs::create_dir_all(store.join("tables")).unwrap();
+    fs::write(store.join("tables/1"), "sound").unwrap();
+    ward.report(error().into());
+    assert!(is_kept(), "the error has passed");
+
+    // Nothing is mapped at address zero, so reading this fails as a bad sector does.
+    std::os::unix::fs::symlink("/proc/self/mem", store.join("tables/2")).unwrap();
+    assert!(is_kept(), "nothing is suspected");
+    ward.report(error().into());
+    assert!(!is_kept() && store.with_extension("set-aside").exists());
+}
