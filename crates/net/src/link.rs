@@ -18,6 +18,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::exchange::{End, Outbox, exchange};
+use crate::flow::{Flow, Place};
 use crate::lag::Lag;
 use crate::{Connection, Env, Frame, FrameKind};
 
@@ -29,6 +30,9 @@ pub const SILENCE: Duration = Duration::from_secs(2);
 
 /// The same for a connection that is one of many that fill a link. TCP starves some of those for seconds.
 pub const STARVED_SILENCE: Duration = Duration::from_secs(15);
+
+/// A link that has a witness pings that too, once its own silence is this long.
+const DOUBT: Duration = Duration::from_millis(50);
 
 /// Where there is lag it waits this many times that more, since a new connection would add to it.
 const LAGS_OF_SILENCE: u32 = 40;
@@ -71,6 +75,8 @@ pub struct Link {
     /// Pushed to only under the lock on `state`, so its frames are in order of id.
     outbox: Outbox,
     used: Notify,
+    /// Another link to the same server. While that hears from it, this one is only starved.
+    witness: OnceLock<Arc<Link>>,
 }
 
 #[derive(Default)]
@@ -82,6 +88,7 @@ struct State {
     silent_since: Option<Instant>,
     /// Counts signs of life.
     heard: u64,
+    flow: Flow,
     lag: Lag,
     /// Whether it measures lag. Far away, a long round trip is only distance.
     is_near: bool,
@@ -108,8 +115,8 @@ impl Link {
         max_silence: Duration,
         audience: Audience,
     ) -> Link {
-        let (state, outbox, used) = Default::default();
-        Link { env, address, expected, max_silence, audience, state, outbox, used }
+        let (state, outbox, used, witness) = Default::default();
+        Link { env, address, expected, max_silence, audience, state, outbox, used, witness }
     }
 
     /// Queues a call, and returns its id and where its answer will arrive.
@@ -138,8 +145,32 @@ impl Link {
         self.outbox.withdraw(id);
     }
 
+    /// Since when the server has owed a sign of life, and given none here or to the witness.
     pub fn silent_since(&self) -> Option<Instant> {
-        self.state.lock().silent_since
+        let since = self.state.lock().silent_since?;
+        Some(self.witnessed().map_or(since, |witnessed| witnessed.max(since)))
+    }
+
+    pub fn set_witness(&self, witness: impl FnOnce() -> Arc<Link>) {
+        self.witness.get_or_init(witness);
+    }
+
+    fn witnessed(&self) -> Option<Instant> {
+        self.witness.get()?.state.lock().flow.heard
+    }
+
+    /// The place of the latest call.
+    pub fn place(&self) -> Place {
+        let state = self.state.lock();
+        state.flow.place(state.last_id, state.calls.len())
+    }
+
+    /// When the call in `place` was last seen to be held up by the network alone.
+    pub fn moved(&self, place: Place) -> Option<Instant> {
+        let (witnessed, state) = (self.witnessed(), self.state.lock());
+        let is_starved =
+            |&at: &Instant| state.silent_since.is_some_and(|since| at >= since + PING_INTERVAL);
+        state.flow.moved(place).max(witnessed.filter(is_starved))
     }
 
     pub fn heard(&self) -> u64 {
@@ -292,10 +323,11 @@ impl Link {
         loop {
             self.until_waiting().await;
             sleep(PING_INTERVAL).await;
+            let max_silence = self.consult_witness();
             let (mut state, now) = (self.state.lock(), Instant::now());
             let is_alive = replace(&mut heard, state.heard) < state.heard;
             silence = if is_alive { Duration::ZERO } else { silence + PING_INTERVAL };
-            if silence >= self.max_silence + LAGS_OF_SILENCE * state.lag.get(now) {
+            if silence >= max_silence + LAGS_OF_SILENCE * state.lag.get(now) {
                 return;
             }
             self.outbox.set_gap(state.lag.gap(now));
@@ -303,6 +335,20 @@ impl Link {
                 self.ping(&mut state, now);
             }
         }
+    }
+
+    /// Has the witness ping the server if there is doubt of it, and returns how long a silence to bear.
+    fn consult_witness(&self) -> Duration {
+        let (since, now) = (self.state.lock().silent_since, Instant::now());
+        let (Some(witness), Some(since)) = (self.witness.get(), since) else {
+            return self.max_silence;
+        };
+        let mut state = witness.state.lock();
+        if now >= since + DOUBT && state.lag.is_ping_due(now) && !witness.is_backed_up() {
+            witness.ping(&mut state, now);
+        }
+        let is_alive = state.flow.heard.is_some_and(|heard| now - heard < SILENCE);
+        if is_alive { STARVED_SILENCE } else { self.max_silence }
     }
 
     /// A ping tells the server the gap, so that it gathers its answers too.
@@ -340,11 +386,11 @@ impl End for &Link {
             let news = frames.iter().filter(|frame| frame.kind == FrameKind::Notice);
             news.filter(|_| self.state.lock().is_meta).for_each(|frame| hear(&frame.message));
         }
-        let mut state = self.state.lock();
+        let (mut state, now) = (self.state.lock(), Instant::now());
         state.silent_since = None;
         state.heard += 1;
+        state.flow.handle(&frames, now);
         for pong in frames.iter().filter(|frame| frame.kind == FrameKind::Pong) {
-            let now = Instant::now();
             state.lag.handle_pong(pong.id, now);
             self.outbox.set_gap(state.lag.gap(now));
         }

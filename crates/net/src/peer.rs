@@ -1,6 +1,7 @@
 //! Calling other processes.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Call, Failure, HashMap, NodeId, codec};
 use tokio::time::Instant;
 
+use crate::flow::Place;
 use crate::link::{Audience, Link, PING_INTERVAL, SILENCE, STARVED_SILENCE};
 use crate::{Env, Frame, FrameKind, Task};
 
@@ -115,6 +117,19 @@ impl Peer {
         self.lanes.lane(lane)
     }
 
+    /// A lane above 0 for bytes that may fill the network. TCP then starves some connections for
+    /// seconds, so the server counts as silent only if it does not answer pings on lane 0 either.
+    pub fn bulk_lane(&self, lane: NonZeroU8) -> Peer {
+        let peer = self.lane(lane.get());
+        peer.link.set_witness(|| self.lane(0).link);
+        peer
+    }
+
+    /// Follows the call that has just been made, or is about to be.
+    pub fn turn(&self) -> Turn {
+        Turn { link: self.link.clone(), place: self.link.place(), began: Instant::now() }
+    }
+
     /// Says that the server is in this region, so that [`Peer::lag`] can be measured. While there
     /// is some, small calls wait up to a second for others to share their packet.
     pub fn near(self) -> Peer {
@@ -212,6 +227,21 @@ impl Peer {
         while let Some(left) = limit.checked_sub(self.silence()).filter(|left| !left.is_zero()) {
             tokio::time::sleep(left.min(PING_INTERVAL)).await;
         }
+    }
+}
+
+/// A call's wait for the network.
+pub struct Turn {
+    link: Arc<Link>,
+    place: Place,
+    began: Instant,
+}
+
+impl Turn {
+    /// When the call was last seen to wait for the network and not for its server, if it has been:
+    /// its own bytes or those ahead of it were moving, or its connection was starved.
+    pub fn moved(&self) -> Option<Instant> {
+        self.link.moved(self.place).filter(|&moved| moved > self.began)
     }
 }
 

@@ -1,6 +1,8 @@
 //! One call about one block.
 
+use std::num::NonZeroU8;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,15 +18,19 @@ use tidewater_protocol::block::{
 use tidewater_protocol::fetch::lenders;
 use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{Call, ClusterMap, Failure, NodeId, RegionId};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::latency::Latencies;
+use super::progress::Progress;
 
 /// A call that moves more than this takes another connection, so that it delays no short one.
 const BULK_BYTES: usize = 128 << 10;
 
 /// Work on this many bytes is moved off the threads that run tasks.
 const HEAVY_BYTES: usize = 4 << 20;
+
+/// How often a call that waits looks whether its bytes are moving.
+pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Why a call about a block did not succeed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -54,7 +60,7 @@ pub(super) struct Patience {
     /// A write is given up once its node has been silent for this long. That wastes the span's other
     /// blocks, so it takes more to decide than a hedge does.
     pub write_silence: Duration,
-    /// No call is waited for longer than this.
+    /// No call is waited for longer than this, unless it is the network that holds it up.
     pub call: Duration,
 }
 
@@ -84,13 +90,16 @@ pub struct BlockIo {
     pub(super) latencies: Arc<Latencies>,
     requests: Arc<AtomicU64>,
     key: WriteKey,
+    /// Who is told when the bytes of a call move.
+    watchers: Vec<Progress>,
 }
 
 impl BlockIo {
     /// For a user, who is waiting.
     pub fn new(env: Env, peers: Peers) -> BlockIo {
-        let (latencies, requests, key) = Default::default();
-        BlockIo { env, peers, lanes: 0..2, patience: Patience::OF_A_USER, latencies, requests, key }
+        let (latencies, requests, key, watchers) = Default::default();
+        let patience = Patience::OF_A_USER;
+        BlockIo { env, peers, lanes: 0..2, patience, latencies, requests, key, watchers }
     }
 
     /// Uses these connections to each node: the first for short calls, any other for bulk.
@@ -106,6 +115,13 @@ impl BlockIo {
     /// Writes the blocks of the file that has this key. A node can write any without one.
     pub fn with_key(self, key: WriteKey) -> BlockIo {
         BlockIo { key, ..self }
+    }
+
+    /// The same, and the progress of the calls that are made through it.
+    pub(super) fn watched(&self) -> (BlockIo, Progress) {
+        let (mut io, progress) = (self.clone(), Progress::default());
+        io.watchers.push(progress.clone());
+        (io, progress)
     }
 
     /// How many calls it has made.
@@ -232,7 +248,8 @@ impl BlockIo {
             count if count > 1 && bytes > BULK_BYTES => 1 + self.env.random() % (count - 1),
             _ => 0,
         };
-        Ok(self.peers.node(node, address).lane(self.lanes.start + lane as u8))
+        let (peer, lane) = (self.peers.node(node, address), self.lanes.start + lane as u8);
+        Ok(NonZeroU8::new(lane).map(|lane| peer.bulk_lane(lane)).unwrap_or(peer))
     }
 
     async fn call<T, C: Call<Reply = Result<T, Refusal>>>(
@@ -242,9 +259,19 @@ impl BlockIo {
         payload: Bytes,
     ) -> Result<(T, Bytes), BlockError> {
         self.requests.fetch_add(1, Relaxed);
-        let answer = timeout(self.patience.call, peer.call_with(call, payload)).await;
-        let (reply, payload) = answer.unwrap_or(Err(Failure::Lost))?;
-        Ok((reply?, payload))
+        let mut answer = pin!(peer.call_with(call, payload));
+        let (turn, mut still_since) = (peer.turn(), Instant::now());
+        while still_since.elapsed() < self.patience.call {
+            if let Ok(answer) = timeout(LOOK_INTERVAL, &mut answer).await {
+                let (reply, payload) = answer?;
+                return Ok((reply?, payload));
+            }
+            if let Some(moved) = turn.moved() {
+                still_since = still_since.max(moved);
+                self.watchers.iter().for_each(|progress| progress.note(moved));
+            }
+        }
+        Err(Failure::Lost.into())
     }
 
     /// Codes or checks that many bytes, on another thread if that would hold up other tasks.

@@ -29,12 +29,19 @@ pub(super) enum State {
     /// It is not to be sent, as if it were late already.
     Spared,
     Waiting,
+    /// It is overdue, but only behind other bytes, and nothing is asked for in its place.
+    Queued,
     Late,
     Got(Pages),
     Failed,
 }
 
 impl Ask {
+    /// Whether it has been sent and not answered.
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Waiting | State::Queued | State::Late)
+    }
+
     fn covers(&self, pages: &Range<u32>) -> bool {
         self.pages.start <= pages.start && pages.end <= self.pages.end
     }
@@ -86,13 +93,15 @@ impl Gather {
 
     /// Adds a further read to [`Gather::asks`], if one would help.
     pub fn ask_more(&mut self) {
-        let Some(pages) = self.troubled_pages() else { return };
+        let is_prompt =
+            |state: &State| matches!(state, State::Waiting | State::Queued | State::Got(_));
+        let Some(pages) = self.pages_unless(is_prompt) else { return };
         let count = |is_in: fn(&State) -> bool| {
             let helps =
                 |index| self.asks_of(index).any(|ask| ask.covers(&pages) && is_in(&ask.state));
             (0..self.geometry.width()).filter(|&index| helps(index)).count()
         };
-        let prompt = count(|state| matches!(state, State::Waiting | State::Got(_)));
+        let prompt = count(is_prompt);
         let possible = count(|state| *state != State::Failed);
         let is_spare = |&index: &usize| {
             let rules_out = |ask: &Ask| ask.covers(&pages) || ask.state == State::Failed;
@@ -123,7 +132,7 @@ impl Gather {
         if self.direct().any(|ask| ask.state == State::Waiting) {
             return None;
         }
-        let pages = self.troubled_pages().unwrap_or_default();
+        let pages = self.pages_unless(|state| matches!(state, State::Got(_))).unwrap_or_default();
         let known = |index| self.asks_of(index).find_map(|ask| ask.got(&pages));
         let known: Vec<_> = (0..self.geometry.width()).map(known).collect();
         if !pages.is_empty() && known.iter().flatten().count() < self.geometry.data() {
@@ -145,10 +154,9 @@ impl Gather {
         })
     }
 
-    /// The pages that cover every wanted piece whose own read is spared, is late or has failed.
-    fn troubled_pages(&self) -> Option<Range<u32>> {
-        let troubled =
-            self.direct().filter(|ask| !matches!(ask.state, State::Waiting | State::Got(_)));
+    /// The pages that cover every wanted piece but those whose own read is in such a state.
+    fn pages_unless(&self, is_in: fn(&State) -> bool) -> Option<Range<u32>> {
+        let troubled = self.direct().filter(|ask| !is_in(&ask.state));
         troubled.map(|ask| ask.pages.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
     }
 

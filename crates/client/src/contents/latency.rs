@@ -56,6 +56,12 @@ struct Estimate {
     deviation: Duration,
 }
 
+impl Estimate {
+    fn limit(self) -> Duration {
+        self.mean * 3 + self.deviation * 4
+    }
+}
+
 fn class(pages: usize) -> usize {
     (pages.max(1).ilog(4) as usize).min(CLASSES - 1)
 }
@@ -112,8 +118,15 @@ impl Latencies {
     pub fn limit(&self, pages: usize, least: Duration) -> Duration {
         let state = self.0.lock();
         let usual = state.estimates[class(pages)];
-        let limit = usual.map_or(FIRST_LIMIT, |usual| usual.mean * 3 + usual.deviation * 4);
+        let limit = usual.map_or(FIRST_LIMIT, Estimate::limit);
         limit.max(least) * state.patience()
+    }
+
+    /// The same for a read whose bytes are moving, which a hedge would fetch twice for certain. There
+    /// is no limit until others have shown that the network can do better.
+    pub fn limit_on_its_way(&self, pages: usize) -> Option<Duration> {
+        let state = self.0.lock();
+        Some(state.estimates[class(pages)]?.limit() * state.patience().pow(2))
     }
 
     /// After how long a silence a node's reads are late. On full links TCP starves some connections.

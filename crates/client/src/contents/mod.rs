@@ -10,6 +10,7 @@ mod gather;
 mod latency;
 mod open_volumes;
 mod placing;
+mod progress;
 mod span_read;
 mod span_write;
 mod stored_file;

@@ -5,7 +5,6 @@ use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{BlockId, WriteKey};
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{Failure, FileId, Span};
-use tokio::time::timeout_at;
 
 use super::BlockError;
 use super::open_volumes::Choice;
@@ -43,7 +42,8 @@ impl Client {
         len: usize,
     ) -> Result<Placed> {
         let (contents, deadline) = (&self.shared.contents, deadline_after(self.timeout));
-        let (io, mut left_behind) = (contents.io.clone().with_key(key), Vec::new());
+        let (io, progress) = contents.io.watched();
+        let (io, mut left_behind) = (io.with_key(key), Vec::new());
         let mut retry = self.retry(Purpose::Read, deadline);
         loop {
             let Some(Choice { volume, geometry, site }) =
@@ -56,8 +56,8 @@ impl Client {
             let code = move || CodedSpan::new(volume, geometry, file, number, &stretches);
             let span = contents.io.compute(len, code).await.expect("the volume was chosen to fit");
             let (map, late) = (self.map(), Error::Refused(Failure::NoVolume));
-            let written = timeout_at(deadline, io.write_span(&map, &site, &span));
-            let Err(unwritten) = written.await.map_err(|_| late)? else {
+            let written = progress.wait(deadline, self.timeout, io.write_span(&map, &site, &span));
+            let Err(unwritten) = written.await.ok_or(late)? else {
                 return Ok(Placed { span: span.id().span(), left_behind });
             };
             left_behind.extend(site.holders().map(|(index, at)| (at, span.id().block(index))));

@@ -7,17 +7,18 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_blocks::CodedSpan;
-use tidewater_net::Peer;
+use tidewater_net::{Peer, Turn};
 use tidewater_protocol::block::{PAGE_BYTES, ReadBlock, Refusal, ReportDamage, SpanId};
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{ClusterMap, Failure, NodeId};
 use tokio::time::{Instant, timeout_at};
 
+use super::block_io::LOOK_INTERVAL;
 use super::gather::{Gather, State};
 use super::{BlockError, BlockIo};
 
-/// How often a read that waits looks whether a node has fallen silent.
-const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// A read is on its way if its bytes, or those ahead of it, have moved within this long.
+const MAX_LULL: Duration = Duration::from_secs(1);
 
 /// A span that could not be read, and what was wrong with the blocks that were tried.
 #[derive(Debug, Clone, Default, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +33,7 @@ pub struct Unreadable {
 struct Sent {
     node: NodeId,
     peer: Result<Peer, Failure>,
+    turn: Option<Turn>,
     at: Instant,
     due: Instant,
 }
@@ -143,7 +145,14 @@ impl BlockIo {
         if is_hedge {
             self.latencies.record_hedge(pages);
         }
-        Sent { node, peer, at, due: at + self.latencies.limit(pages, self.patience.min_hedge) }
+        let turn = peer.as_ref().ok().map(Peer::turn);
+        Sent {
+            node,
+            peer,
+            turn,
+            at,
+            due: at + self.latencies.limit(pages, self.patience.min_hedge),
+        }
     }
 
     /// Marks the reads that are overdue or whose nodes are silent, and says when to look again.
@@ -152,16 +161,28 @@ impl BlockIo {
         let silence_limit = self.latencies.silence_limit(self.patience.read_silence);
         let is_silent = |peer: &Peer| peer.silence() >= silence_limit;
         let mut look = now + LOOK_INTERVAL;
-        for (ask, sent) in
-            gather.asks.iter_mut().zip(sent).filter(|(ask, _)| ask.state == State::Waiting)
-        {
-            if sent.due <= now || sent.peer.as_ref().is_ok_and(is_silent) {
-                ask.state = State::Late;
-                self.latencies.record_late(sent.node);
-            } else {
+        for (ask, sent) in gather.asks.iter_mut().zip(sent).filter(|(ask, _)| ask.is_open()) {
+            let state = if sent.peer.as_ref().is_ok_and(is_silent) {
+                State::Late
+            } else if now < sent.due {
                 look = look.min(sent.due);
+                continue;
+            } else if self.is_queued(sent, ask.pages.len()) {
+                State::Queued
+            } else {
+                State::Late
+            };
+            if std::mem::replace(&mut ask.state, state) == State::Waiting {
+                self.latencies.record_late(sent.node);
             }
         }
         look
+    }
+
+    /// Whether a read is on its way, and no slower than is to be expected of the network just now.
+    fn is_queued(&self, sent: &Sent, pages: usize) -> bool {
+        let moved = sent.turn.as_ref().and_then(Turn::moved);
+        moved.is_some_and(|moved| moved.elapsed() < MAX_LULL)
+            && self.latencies.limit_on_its_way(pages).is_none_or(|limit| sent.at.elapsed() < limit)
     }
 }

@@ -8,7 +8,7 @@ use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::volume::{DiskAt, Site};
 use tidewater_protocol::{ClusterMap, Failure};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{BlockError, BlockIo};
 
@@ -44,9 +44,10 @@ impl BlockIo {
         span: &CodedSpan,
     ) -> Result<(), Unwritten> {
         assert_eq!(site.disks.len(), span.blocks().len());
+        let (io, progress) = &self.watched();
         let write = |(&at, block)| async move {
             loop {
-                match self.write_block(map, at, site.epoch, block).await {
+                match io.write_block(map, at, site.epoch, block).await {
                     Err(BlockError::Failed(Failure::Busy)) => sleep(BUSY_PAUSE).await,
                     answer => return (at, answer),
                 }
@@ -60,10 +61,11 @@ impl BlockIo {
                 true => STRAGGLER_PATIENCE.max(began.elapsed() * STRAGGLER_FACTOR),
                 false => self.patience.call * 2,
             };
-            let (at, answer) = match timeout(patience, answers.next()).await {
-                Ok(answer) => answer.unwrap_or((straggler, Err(Failure::Lost.into()))),
-                Err(_) => (straggler, Err(Refusal::Broken.into())),
-            };
+            let (at, answer) =
+                match progress.wait(Instant::now() + patience, patience, answers.next()).await {
+                    Some(answer) => answer.unwrap_or((straggler, Err(Failure::Lost.into()))),
+                    None => (straggler, Err(Refusal::Broken.into())),
+                };
             answer.map_err(|error| Unwritten { at, error })?;
             waiting.retain(|&other| other != at);
         }

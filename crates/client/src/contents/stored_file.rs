@@ -11,9 +11,9 @@ use tidewater_protocol::block::{Refusal, SpanId};
 use tidewater_protocol::fetch::couriers;
 use tidewater_protocol::volume::Volume;
 use tidewater_protocol::{Failure, FileId, Layout, NodeId};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
-use super::BlockError;
+use super::{BlockError, BlockIo};
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
 
@@ -38,19 +38,22 @@ enum Miss {
 }
 
 impl StoredFile {
-    /// Reads the bytes in `range` of span `number`, in stretches.
+    /// Reads the bytes in `range` of span `number`, in stretches. At the timeout no new round
+    /// begins, but one whose bytes are moving may end.
     pub async fn read_span(&self, number: usize, range: Range<usize>) -> Result<Vec<Bytes>> {
         let (began, deadline) = (Instant::now(), deadline_after(self.client.timeout));
         let mut retry = self.client.retry(Purpose::Read, deadline);
         let unreadable = Error::RetryLater(Failure::Unreadable);
+        let (io, progress) = self.client.shared.contents.io.watched();
         loop {
-            match timeout_at(deadline, self.round(number, range.clone(), deadline)).await {
-                Ok(round) => match round? {
-                    Ok(stretches) => return Ok(stretches),
-                    Err(Miss::Lost) if began.elapsed() >= LOSS_PATIENCE => return Err(unreadable),
-                    Err(_) => self.client.refresh_aside(),
-                },
-                Err(_) => return Err(unreadable),
+            let round = self.round(&io, number, range.clone(), deadline);
+            match progress.wait(deadline, self.client.timeout, round).await.transpose()? {
+                Some(Ok(stretches)) => return Ok(stretches),
+                Some(Err(Miss::Lost)) if began.elapsed() >= LOSS_PATIENCE => {
+                    return Err(unreadable);
+                }
+                Some(Err(_)) => self.client.refresh_aside(),
+                None => return Err(unreadable),
             }
             retry.recover(Failure::Unreadable, 1).await?;
         }
@@ -58,6 +61,7 @@ impl StoredFile {
 
     async fn round(
         &self,
+        io: &BlockIo,
         number: usize,
         range: Range<usize>,
         deadline: Instant,
@@ -67,16 +71,16 @@ impl StoredFile {
             return Ok(Err(Miss::OutOfReach));
         };
         let span = SpanId::new(self.id, number, span, volume.geometry);
-        let mut here = self.read_here(&volume, span, range.clone()).await;
+        let mut here = self.read_here(io, &volume, span, range.clone()).await;
         if here.is_err()
             && let Some(moved) = self.client.fresh_volume(span.volume, deadline).await?
             && moved != volume
         {
-            here = self.read_here(&moved, span, range.clone()).await;
+            here = self.read_here(io, &moved, span, range.clone()).await;
         }
         Ok(match here {
             Err(miss) if self.client.map().regions.len() > 1 && span.is_valid() => {
-                let fetched = self.fetch(span, range).await;
+                let fetched = self.fetch(io, span, range).await;
                 fetched.map_err(|abroad| if abroad == Miss::Lost { miss } else { abroad })
             }
             settled => settled,
@@ -85,11 +89,12 @@ impl StoredFile {
 
     async fn read_here(
         &self,
+        io: &BlockIo,
         volume: &Volume,
         span: SpanId,
         range: Range<usize>,
     ) -> Result<Vec<Bytes>, Miss> {
-        let (io, map) = (&self.client.shared.contents.io, self.client.map());
+        let map = self.client.map();
         let site = volume.sites.get(&self.client.region()).ok_or(Miss::Lost)?;
         io.read_span(&map, &site.disks, span, range).await.map_err(|unreadable| {
             match unreadable.errors.iter().all(|(_, error)| error.is_loss()) {
@@ -100,13 +105,17 @@ impl StoredFile {
     }
 
     /// Asks the first courier that answers. Every reader in the region finds the same one.
-    async fn fetch(&self, span: SpanId, range: Range<usize>) -> Result<Vec<Bytes>, Miss> {
+    async fn fetch(
+        &self,
+        io: &BlockIo,
+        span: SpanId,
+        range: Range<usize>,
+    ) -> Result<Vec<Bytes>, Miss> {
         for courier in couriers(&self.client.map(), self.client.region(), span) {
             let fetching =
-                pieces(span, range.clone()).map(|piece| self.fetch_piece(courier, span, piece));
+                pieces(span, range.clone()).map(|piece| self.fetch_piece(io, courier, span, piece));
             match try_join_all(fetching).await {
                 Ok(stretches) => {
-                    let io = &self.client.shared.contents.io;
                     return io.assemble(span, range, || stretches).await.ok_or(Miss::Lost);
                 }
                 Err(BlockError::Refused(Refusal::Missing)) => return Err(Miss::Lost),
@@ -120,11 +129,12 @@ impl StoredFile {
     /// The caller's deadline bounds this.
     async fn fetch_piece(
         &self,
+        io: &BlockIo,
         courier: NodeId,
         span: SpanId,
         piece: Piece,
     ) -> Result<Bytes, BlockError> {
-        let (io, map) = (&self.client.shared.contents.io, self.client.map());
+        let map = self.client.map();
         let (origin, block) = (self.layout.origin, span.block(piece.index));
         loop {
             let again = Instant::now() + MIN_POLL_INTERVAL;

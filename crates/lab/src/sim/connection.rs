@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tidewater_net::{Connection, Frame, FrameKind, FrameReceiver, FrameSender, Listener};
@@ -18,6 +19,9 @@ use super::process::Process;
 
 /// For how many milliseconds a stalled batch is held up: often longer than a caller's patience.
 const STALL_MS: std::ops::Range<u64> = 200..5_000;
+
+/// Connections take turns on a narrow link with this much each. A batch that is no longer slips through.
+const STRETCH_BYTES: usize = 8 << 10;
 
 /// Where a listening process is dialed: the dialer, and how to hand it its end.
 pub type Port = mpsc::UnboundedSender<Dial>;
@@ -86,6 +90,26 @@ struct Sending {
     sent: mpsc::UnboundedSender<Batch>,
 }
 
+impl Sending {
+    /// Waits while the troubles hold up a batch of that size. As over TCP, the other end sees it coming.
+    async fn squeeze_through(&self, bytes: usize) {
+        let (from, network) = (&self.process.machine, self.to.world().network());
+        for trouble in network.troubles(from, &self.to) {
+            match trouble {
+                Trouble::Starvation(time) => sleep(time).await,
+                Trouble::Narrow { bytes_per_s } => {
+                    let time = Duration::from_secs(STRETCH_BYTES as u64) / bytes_per_s;
+                    for _ in 0..bytes / STRETCH_BYTES {
+                        sleep_until(network.take_link(from, time)).await;
+                        drop(self.sent.send((Instant::now(), Vec::new())));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
 impl FrameSender for Sending {
     fn send(&mut self, mut frames: Vec<Frame>) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async move {
@@ -94,6 +118,10 @@ impl FrameSender for Sending {
             frames.iter().for_each(|frame| world.trace().frame(from, &self.to, frame));
             for reply in frames.iter().filter(|frame| frame.kind == FrameKind::Reply) {
                 world.network().carry(from.region(), self.to.region(), reply.payload.len());
+            }
+            let bytes = frames.iter().map(Frame::size_bytes).sum();
+            if bytes > STRETCH_BYTES {
+                self.squeeze_through(bytes).await;
             }
             let mut arrival = Instant::now() + Network::latency(from, &self.to);
             let mut result = Ok(());
@@ -116,6 +144,7 @@ impl FrameSender for Sending {
                         result = Err(io::ErrorKind::ConnectionReset.into());
                     }
                     Trouble::Cut | Trouble::Stall(_) | Trouble::Reset(_) => {}
+                    Trouble::Narrow { .. } | Trouble::Starvation(_) => {}
                 }
             }
             if !frames.is_empty() {

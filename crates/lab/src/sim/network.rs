@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_protocol::{Method, RegionId};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::machine::Machine;
 
@@ -22,6 +23,8 @@ pub struct Network {
     /// The bytes that have been sent beside replies, from one region to another.
     carried: Mutex<BTreeMap<(RegionId, RegionId), u64>>,
     troubles: Mutex<BTreeMap<TroubleId, (Route, Trouble)>>,
+    /// Until when each machine's narrow link is taken, by the machine's index.
+    taken_until: Mutex<BTreeMap<usize, Instant>>,
     changed: Notify,
 }
 
@@ -53,6 +56,13 @@ pub enum Trouble {
     Lag(Duration),
     /// With this probability a batch is held up for seconds, and its connection with it.
     Stall(f64),
+    /// Each machine sends only this much, which its connections share.
+    Narrow {
+        /// The rate.
+        bytes_per_s: u32,
+    },
+    /// Each long batch waits this long before it sets out, and its connection with it.
+    Starvation(Duration),
     /// With this probability a frame is lost.
     Loss(f64),
     /// Every call of this method is lost.
@@ -86,6 +96,14 @@ impl Network {
 
     pub(super) fn carried(&self, from: RegionId, to: RegionId) -> u64 {
         self.carried.lock().get(&(from, to)).copied().unwrap_or(0)
+    }
+
+    /// Takes the next free stretch of that length on a machine's narrow link, and says when it ends.
+    pub(super) fn take_link(&self, from: &Machine, time: Duration) -> Instant {
+        let (mut taken_until, now) = (self.taken_until.lock(), Instant::now());
+        let until = taken_until.entry(from.index()).or_insert(now);
+        *until = now.max(*until) + time;
+        *until
     }
 
     pub(super) fn troubles(&self, from: &Machine, to: &Machine) -> Vec<Trouble> {

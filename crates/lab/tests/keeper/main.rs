@@ -6,6 +6,7 @@
 mod copying;
 mod healing;
 mod lending;
+mod narrow_links;
 mod reaping;
 mod shelf;
 

@@ -219,7 +219,9 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         while body.len() < size {
             let missing = size - body.len();
             let mut space = (&mut *body).limit(missing);
-            check_open(timeout(STALL_LIMIT, self.reader.read_buf(&mut space)).await??)?;
+            let read = self.reader.read_buf(&mut space);
+            let holds_room = !self.rooms.is_empty();
+            check_open(if holds_room { timeout(STALL_LIMIT, read).await? } else { read.await }?)?;
             if Instant::now() >= until {
                 break;
             }

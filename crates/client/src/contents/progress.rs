@@ -1,0 +1,39 @@
+//! Time limits that do not run out while bytes are moving.
+//!
+//! On a full network a block can take any time. To give it up throws away what has arrived, and
+//! asking again makes the network fuller.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+/// When some piece of work last got further. Clones share that.
+#[derive(Clone, Default)]
+pub(super) struct Progress(Arc<Mutex<Option<Instant>>>);
+
+impl Progress {
+    pub fn note(&self, moved: Instant) {
+        let mut last = self.0.lock();
+        *last = Some(moved).max(*last);
+    }
+
+    /// Waits for `work` until `deadline`, and beyond that until it has stood still for `patience`.
+    pub async fn wait<T>(
+        &self,
+        mut deadline: Instant,
+        patience: Duration,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut work = pin!(work);
+        loop {
+            if let Ok(done) = timeout_at(deadline, &mut work).await {
+                return Some(done);
+            }
+            let moved = (*self.0.lock())?;
+            deadline = moved.checked_add(patience).filter(|&later| later > deadline)?;
+        }
+    }
+}
