@@ -25,9 +25,6 @@ const IDLE_CAPACITY_FRAMES: usize = 16;
 /// After giving other tasks a turn in vain, a writer sends this many batches without doing so.
 const PROMPT_BATCHES: u8 = 8;
 
-/// A connection is closed if the other end takes this long to read one batch.
-const SLOW_READER_LIMIT: Duration = Duration::from_secs(60);
-
 /// Frames that wait to be sent. Its users bound it, each in their own way.
 #[derive(Default)]
 pub struct Outbox(Mutex<Queue>);
@@ -203,10 +200,9 @@ async fn send_forever(mut sender: Box<dyn FrameSender>, outbox: &Outbox) -> io::
         if batch.is_empty() {
             continue;
         }
-        match tokio::time::timeout(SLOW_READER_LIMIT, sender.send(batch)).await {
-            Ok(Ok(())) => outbox.rest().await,
-            Ok(Err(error)) => return error,
-            Err(_) => return io::Error::new(io::ErrorKind::TimedOut, "it has stopped reading"),
+        match sender.send(batch).await {
+            Ok(()) => outbox.rest().await,
+            Err(error) => return error,
         }
     }
 }

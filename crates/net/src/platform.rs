@@ -64,7 +64,7 @@ pub struct Connection {
 
 /// The sending half of a [`Connection`].
 pub trait FrameSender: Send {
-    /// Sends the frames in order, waiting while the other end is slow to read.
+    /// Sends the frames in order, waiting while the other end is slow to read. It fails if that has stopped.
     fn send(&mut self, frames: Vec<Frame>) -> BoxFuture<'_, io::Result<()>>;
 }
 

@@ -30,6 +30,10 @@ const SHORT_BYTES: usize = 16 << 10;
 /// A sender that stops in the middle of a long frame for this long loses the room it had taken.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
 
+/// A connection is closed if the other end takes this long to read this much. A whole block may take longer.
+const SLOW_READER_LIMIT: Duration = Duration::from_secs(60);
+const SLOW_READER_BYTES: usize = 256 << 10;
+
 /// Carries frames on `stream`. Long frames wait for room in each of `rooms` before they are read.
 pub fn connection<S>(
     stream: S,
@@ -101,14 +105,24 @@ impl<W: AsyncWrite + Unpin + Send> FrameSender for Sender<W> {
                     if part.len() <= SHORT_BYTES {
                         buffer.put_slice(part);
                     } else {
-                        self.0.write_all_buf(&mut Buf::chain(&buffer[..], &part[..])).await?;
+                        self.write(Buf::chain(&buffer[..], &part[..])).await?;
                         buffer.clear();
                     }
                 }
             }
-            self.0.write_all(&buffer).await?;
-            self.0.flush().await
+            self.write(&buffer[..]).await?;
+            timeout(SLOW_READER_LIMIT, self.0.flush()).await?
         })
+    }
+}
+
+impl<W: AsyncWrite + Unpin> Sender<W> {
+    async fn write(&mut self, mut bytes: impl Buf) -> io::Result<()> {
+        while bytes.has_remaining() {
+            let mut stretch = (&mut bytes).take(SLOW_READER_BYTES);
+            timeout(SLOW_READER_LIMIT, self.0.write_all_buf(&mut stretch)).await??;
+        }
+        Ok(())
     }
 }
 
@@ -232,4 +246,24 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
 
 fn check_open(read_bytes: usize) -> io::Result<()> {
     if read_bytes == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_may_take_minutes_over_a_frame_but_may_not_stop() {
+    let (near, mut far) = tokio::io::duplex(SHORT_BYTES);
+    let frame = Frame { payload: vec![0; 4 << 20].into(), ..Frame::empty(FrameKind::Reply, 1) };
+    let (mut sender, began) = (Sender(near), Instant::now());
+    let read_slowly = async {
+        while far.read(&mut [0; SHORT_BYTES]).await.is_ok() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        sent = sender.send(vec![frame.clone()]) => sent.unwrap(),
+        () = read_slowly => panic!("the stream broke"),
+    }
+    assert!(began.elapsed() > 4 * SLOW_READER_LIMIT);
+    let began = Instant::now();
+    assert_eq!(sender.send(vec![frame]).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    assert_eq!(began.elapsed(), SLOW_READER_LIMIT);
 }
