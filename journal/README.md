@@ -34,7 +34,7 @@ the code as it was then, and most come from a busy machine.
 - [spans-and-blocks](spans-and-blocks.md): how a file is cut, coded, named and checksummed
 - [packed-blocks](packed-blocks.md): a file for each block, or many in a segment with shared syncs
 - [small-files](small-files.md): what publishing and copying one costs, and why the limit for entries stays
-- [crowds](crowds.md): hot files, busy nodes, and a budget for hedges
+- [crowds](crowds.md): hot files, busy nodes, a budget for hedges, and slow links
 - [volumes](volumes.md): placing blocks, and judging which disks are dead
 - [slow-and-dead-disks](slow-and-dead-disks.md): when a reader hedges, and when a writer leaves a volume
 - [chores](chores.md): a queue for each region of what to copy and to purge

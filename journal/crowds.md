@@ -53,3 +53,41 @@ On 8 nodes of 1,600 Mbit/s, before sparing and that last change, the verified sh
 
 Sparing did harm where nothing was busy. On loopback a read's time is mostly its place in the reader's own queue, and a profile of `bench op read` had 9% of
 the client rebuilding blocks. Slowness is now reckoned against 10 ms at least. The coder's largest entries in the profile went from 4 to 6% of the client to 2%; the rate changed by less than its noise.
+
+## Slow links
+
+With files of up to 128 MB and links of 100 Mbit/s, half of what 128 nodes could send was verified, and calls failed although no node had.
+
+**The guess was wrong.** We blamed reading 80 MB ahead, and the 15 s that a block is given. A probe on 8 nodes with 96 calls in flight counted 1,898 failed reads of
+blocks, of which 10 had waited 15 s. The client had hung up 556 times: TCP starves some connections for more than the 2 s after which a node is taken for dead, and all that
+was on its way is then asked for again. [Copying](copying.md) had met the same. Reading ahead is unchanged. A smaller window would not help a thousand readers of one span each.
+
+Every limit on time had the same fault, and took a slow network for a failure:
+
+| Limit | Now |
+|---|---|
+| silence: 300 ms for a hedge, 1 s for a write, 2 s to hang up | A quiet bulk connection has the node pinged on the connection for short calls. While that is answered the node is not silent, and the bulk one gets 15 s. |
+| a late read is hedged | Not while its bytes move, unless others have shown that the network can do better. A reader in debt waits 25 times as long. |
+| 15 s for a block, 60 s for a copy's, 3 s for a writer's last ones | They run from when the call's bytes, or those ahead of it, last moved. |
+| the client's timeout, for each span | No new attempt begins after it, but one that is moving may end. |
+| 60 s to send a block, which the new tests found | 60 s for 256 KiB. |
+
+Longer limits alone would have made every dead node dearer. And not all bytes on a connection can count as progress, or a disk that hangs would be waited for as long as its
+neighbours were busy. So they count for a read until 16 later calls have been answered, and for a write until the node has read it.
+
+`scripts/bench-keeper read --mbit 100` on 8 nodes for 10 s after 10 s, one run each, on a loaded machine, before the last row of that table:
+
+| Calls in flight | 24, before | after | 96, before | after |
+|---|---|---|---|---|
+| failed calls | 0 | 0 | 46 | 0 |
+| hang-ups | 53 | 0 | 556 | 0 |
+| MB of spans read, of MB sent, in the whole run | 71% | 81% | 17% | 83% |
+| verified in those 10 s, of all links | 53% | 56% | 19% | 47% |
+
+The last row misleads, and so in part did the first finding: a call takes up to 30 s here, and what is on its way at the end is not counted. With 24 in flight for 40 s after 40 s,
+80% was verified, and 92% of what was sent. [Larger runs](../docs/scaling.md#bytes) have up to 128 nodes. One stream on loopback is as fast as it was, within a wide noise: the medians were 4,449 and 4,835 MB/s for seven reads of
+1 GB, and 1,682 and 1,580 for three writes. `crates/lab/tests/keeper/narrow_links.rs` reads, writes and copies over links that outlast every limit, and all four tests fail without the fix.
+
+**Left open.** Hedges still ask for 3 to 7% more bytes, and 12% in the shortest runs, in which each client spends its first credit. A connection that starves for 15 s is still closed, and one that stalls for 10 s in a write.
+A reader that waits for a courier cannot see its progress, and is told to retry later at its timeout, while the span goes on crossing. And on cores that other work had overloaded (a load of 130 to 240 on 16), 128 nodes
+still had 20 failed calls. All errors of blocks in that run were nodes found unreachable, and we did not look further.

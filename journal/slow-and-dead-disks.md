@@ -41,5 +41,5 @@ Both were found by reasoning, not by a test.
 - The first writer took `Busy` for a failed node. Under overload it would have avoided every node, and fallen back to three
   copies: twice the bytes, when there was least room for them. It now offers the same block again.
 - It also sent its whole allowance of 128 MiB at once, all of which times out below about 13 MB/s. It now begins with two spans,
-  adds one for each that is prompt, and halves that when one is slow. Readers have no such window yet: by the same
-  arithmetic, reading ahead times out below about 6 MB/s.
+  adds one for each that is prompt, and halves that when one is slow. Readers have no such window. Instead,
+  [no limit runs out while bytes move](crowds.md#slow-links).
