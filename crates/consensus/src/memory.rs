@@ -15,7 +15,7 @@ use crate::{Disks, Entry, HighWater, Log, LogWrite, Mark, Recovered};
 ///
 /// A write takes no time. To lose one in a crash, delay the blocking work that would make it.
 #[derive(Clone, Default)]
-pub struct MemoryDisks(Arc<Mutex<Machine>>);
+pub struct MemoryDisks(Arc<Mutex<Hardware>>);
 
 /// The contents of a data directory at one moment. The default is an empty one.
 #[derive(Clone, Default)]
@@ -28,7 +28,7 @@ pub struct Image {
 }
 
 #[derive(Default)]
-struct Machine {
+struct Hardware {
     image: Image,
     mark: Option<Mark>,
     time: Option<Time>,
@@ -48,7 +48,7 @@ impl MemoryDisks {
 
     /// Loses the high-water mark and whatever was not synced.
     pub fn power_cut(&self) {
-        let Machine { image, mark, time, .. } = &mut *self.evict();
+        let Hardware { image, mark, time, .. } = &mut *self.evict();
         (*mark, *time) = (None, None);
         while let Some((key, value)) = image.undo.pop() {
             set(&mut image.store, key, value);
@@ -92,7 +92,7 @@ impl MemoryDisks {
         self.0.lock().image.store.scan(&[], &[0xff]).count()
     }
 
-    fn evict(&self) -> MutexGuard<'_, Machine> {
+    fn evict(&self) -> MutexGuard<'_, Hardware> {
         let mut machine = self.0.lock();
         machine.tenancy += 1;
         machine
@@ -109,16 +109,16 @@ struct Tenant {
 }
 
 impl Tenant {
-    fn lock(&self) -> MutexGuard<'_, Machine> {
+    fn lock(&self) -> MutexGuard<'_, Hardware> {
         self.machine.0.lock()
     }
 
-    fn lock_as_tenant(&self) -> Result<MutexGuard<'_, Machine>, Fault> {
+    fn lock_as_tenant(&self) -> Result<MutexGuard<'_, Hardware>, Fault> {
         let machine = Some(self.lock()).filter(|machine| machine.tenancy == self.tenancy);
         machine.ok_or_else(|| Fault("the process is gone".into()))
     }
 
-    fn lock_to_write(&self) -> Result<MutexGuard<'_, Machine>, Fault> {
+    fn lock_to_write(&self) -> Result<MutexGuard<'_, Hardware>, Fault> {
         match self.lock_as_tenant()? {
             machine if machine.full => Err(Fault("no space left on device".into())),
             machine => Ok(machine),

@@ -10,7 +10,8 @@ use foldhash::fast::FixedState;
 
 use crate::layer::Change;
 
-/// A key whose first byte has this bit is in a run, with all the keys that have the same [`Head`].
+/// A key whose first byte has this bit is in a run, with all the keys that have the same first
+/// nine bytes.
 pub const IN_RUN: u8 = 0x80;
 
 /// How the keys of one run begin: a byte, and then eight more.
