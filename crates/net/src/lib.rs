@@ -14,16 +14,15 @@
 //! 1. `platform` and `env`: frames, connections, and the door to the machine.
 //! 2. `peer`, then `link`: the caller's end of a connection.
 //! 3. `server`: the other end.
-//! 4. `exchange`: the loop that moves frames at both ends.
+//! 4. `exchange` and `outbox`: the loop that moves frames at both ends, and how they are batched.
 //! 5. `tls`: the real platform, with `cluster_file` and `revocations` for its credentials.
 
 mod cluster_file;
 mod config;
 mod env;
 mod exchange;
-mod flow;
-mod lag;
 mod link;
+mod outbox;
 mod peer;
 mod platform;
 mod revocations;

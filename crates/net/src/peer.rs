@@ -11,8 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Call, Failure, HashMap, NodeId, codec};
 use tokio::time::Instant;
 
-use crate::flow::Place;
-use crate::link::{Audience, Link, PING_INTERVAL, SILENCE, STARVED_SILENCE};
+use crate::link::{Audience, Link, PING_INTERVAL, Place, SILENCE, STARVED_SILENCE};
 use crate::{Env, Frame, FrameKind, Task};
 
 /// A pool of connections, each made when it is first used. Clones share the pool.
@@ -140,11 +139,6 @@ impl Peer {
     /// How long pings take to be answered, if they keep taking 10 ms or more. Otherwise zero.
     pub fn lag(&self) -> Duration {
         self.link.lag()
-    }
-
-    /// The address that is dialed.
-    pub fn address(&self) -> &str {
-        &self.lanes.address
     }
 
     /// Queues a call at once, and returns a future for its reply. Dropping that frees its slot.

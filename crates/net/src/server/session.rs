@@ -22,8 +22,9 @@ use super::router::Handled;
 use super::traffic::{Answered, Arrival};
 use super::turns::Turns;
 use super::waiting::{Started, Waiting};
-use crate::exchange::{End, Outbox, exchange};
-use crate::lag::MAX_GAP;
+use crate::exchange::{End, exchange};
+use crate::link::MAX_GAP;
+use crate::outbox::Outbox;
 use crate::{Connection, Env, Frame, FrameKind, Router};
 
 /// A connection is not read while this much waits to be sent on it.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::link::PING_INTERVAL;
+use super::PING_INTERVAL;
 
 /// A shorter round trip is not worth holding any call back for.
 const MIN_LAG: Duration = Duration::from_millis(10);
@@ -21,7 +21,8 @@ pub const MAX_GAP: Duration = Duration::from_secs(1);
 /// A connection that is seldom used is seldom pinged, and must not go by what was true long ago.
 const EXPIRY: Duration = Duration::from_secs(3);
 
-/// Times one ping at a time, and rises to the quicker of the last two. So one stall means nothing.
+/// Times one ping at a time. The lag rises at once to the quicker of the last two round trips, so
+/// one stall means nothing, and it falls by at most a half for each pong.
 #[derive(Default)]
 pub struct Lag {
     /// The ping that is being timed, by its id, and when it was sent.
@@ -47,7 +48,8 @@ impl Lag {
         self.last_ping = Some(now);
     }
 
-    /// Pings keep the gap too. Each goes just before that ends, so it shares the packet of the calls.
+    /// Pings are spaced like packets of calls. Each is due just before the spacing ends, so that it
+    /// shares a packet with the calls that have gathered.
     pub fn is_ping_due(&self, now: Instant) -> bool {
         self.last_ping.is_none_or(|last| now + PING_INTERVAL >= last + self.spacing(now))
     }
@@ -74,7 +76,8 @@ impl Lag {
         if has_company { self.spacing(now) } else { Duration::ZERO }
     }
 
-    /// How far apart packets should be. While a ping goes unanswered that grows, since more would only join it.
+    /// How far apart packets should be. That grows while a ping goes unanswered, since more packets
+    /// would only queue behind it.
     fn spacing(&self, now: Instant) -> Duration {
         let gathering = GAP_IN_LAGS * self.get(now).saturating_sub(MIN_LAG / 2);
         MAX_GAP.min(gathering.max(self.unanswered(now)))
@@ -84,6 +87,7 @@ impl Lag {
         self.timed.map_or(Duration::ZERO, |(_, sent)| now - sent)
     }
 
+    /// The part of a round trip that the one before it took too.
     fn lasting(&self, round_trip: Duration) -> Duration {
         self.last.map_or(Duration::ZERO, |(before, _)| before.min(round_trip))
     }

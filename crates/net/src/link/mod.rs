@@ -1,56 +1,35 @@
 //! One lazily made connection to one server, and the calls that are open on it.
 //!
-//! A link rests until it is used. Then it dials, and calls queue meanwhile. If dialing fails or the
-//! server falls silent, the link is *down*: calls fail at once, and each dial in the background waits
-//! for another call to fail. So a crowd does not all dial a server in the instant of its return.
-//! When nobody has tried it for a while it forgets, and rests again.
+//! A link rests until it is used, then gets a connection (`dialing`), and keeps it until it fails or
+//! the server falls silent (`pinging`, `witness`). It also tells callers how congested the way is
+//! (`lag`), and whether a slow call is only waiting behind bytes that are moving (`flow`).
+//!
+//! When a connection ends, a call that had not left the outbox certainly did not run. One that had
+//! left is [`Failure::Lost`]. Callers rely on that difference to know what is safe to try again.
 
-use std::mem::{replace, take};
-use std::pin::pin;
+mod dialing;
+mod flow;
+mod lag;
+mod pinging;
+mod witness;
+
+use std::mem::take;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidewater_protocol::{Failure, HashMap, NodeId, Role, codec};
+use tidewater_protocol::{Failure, HashMap, NodeId, Role};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::Instant;
 
-use crate::exchange::{End, Outbox, exchange};
-use crate::flow::{Flow, Place};
-use crate::lag::Lag;
+use crate::exchange::{End, exchange};
+use crate::outbox::Outbox;
 use crate::{Connection, Env, Frame, FrameKind};
-
-/// How often a server is pinged while it owes an answer or a notice is unconfirmed.
-pub const PING_INTERVAL: Duration = Duration::from_millis(200);
-
-/// A link hangs up after this long without a sign of life.
-pub const SILENCE: Duration = Duration::from_secs(2);
-
-/// The same for a connection that is one of many that fill a link. TCP starves some of those for seconds.
-pub const STARVED_SILENCE: Duration = Duration::from_secs(15);
-
-/// A link that has a witness pings that too, once its own silence is this long.
-const DOUBT: Duration = Duration::from_millis(50);
-
-/// Where there is lag it waits this many times that more, since a new connection would add to it.
-const LAGS_OF_SILENCE: u32 = 40;
-
-/// Calls wait this long for a first connection.
-const DIAL_PATIENCE: Duration = Duration::from_secs(2);
-
-/// A dial is abandoned after this long.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A dial that began while the network was cut may never end, so another one starts beside it.
-const DIAL_OVERLAP: Duration = Duration::from_secs(1);
-
-const MIN_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_millis(250);
-
-/// A link that is down rests once nobody has tried it for this long.
-const FORGET_AFTER: Duration = Duration::from_secs(3);
+use flow::Flow;
+pub use flow::Place;
+use lag::Lag;
+pub use lag::MAX_GAP;
+pub use pinging::{PING_INTERVAL, SILENCE, STARVED_SILENCE};
 
 /// The most calls that can be open on one connection.
 pub const MAX_OPEN_CALLS: usize = 16_384;
@@ -68,12 +47,14 @@ pub type Audience = Arc<OnceLock<Box<dyn Fn(&[u8]) + Send + Sync>>>;
 pub struct Link {
     env: Env,
     address: Arc<str>,
+    /// The node that must be at the address, if any one must.
     expected: Option<NodeId>,
     max_silence: Duration,
     audience: Audience,
     state: Mutex<State>,
     /// Pushed to only under the lock on `state`, so its frames are in order of id.
     outbox: Outbox,
+    /// Wakes the link's task when an idle link is used, or one that is down is tried.
     used: Notify,
     /// Another link to the same server. While that hears from it, this one is only starved.
     witness: OnceLock<Arc<Link>>,
@@ -92,10 +73,11 @@ struct State {
     lag: Lag,
     /// Whether it measures lag. Far away, a long round trip is only distance.
     is_near: bool,
-    /// Whether the server's news is believed.
+    /// Whether the server is a metadata node. No other's news is believed.
     is_meta: bool,
 }
 
+/// Why calls are being turned away, and when the last one was.
 struct Down {
     failure: Failure,
     last_tried: Instant,
@@ -149,14 +131,6 @@ impl Link {
     pub fn silent_since(&self) -> Option<Instant> {
         let since = self.state.lock().silent_since?;
         Some(self.witnessed().map_or(since, |witnessed| witnessed.max(since)))
-    }
-
-    pub fn set_witness(&self, witness: impl FnOnce() -> Arc<Link>) {
-        self.witness.get_or_init(witness);
-    }
-
-    fn witnessed(&self) -> Option<Instant> {
-        self.witness.get()?.state.lock().flow.heard
     }
 
     /// The place of the latest call.
@@ -221,75 +195,6 @@ impl Link {
         }
     }
 
-    /// Dials until there is a connection, or nobody wants one any more.
-    async fn connect(&self) -> Option<Connection> {
-        let mut dials = FuturesUnordered::new();
-        let mut next_dial = pin!(sleep(DIAL_OVERLAP));
-        let mut patience = pin!(sleep(DIAL_PATIENCE));
-        let (mut backoff, mut dialed) = (MIN_BACKOFF, Instant::now());
-        dials.push(self.dial());
-        loop {
-            let is_down = self.state.lock().down.is_some();
-            let is_wanted = async {
-                next_dial.as_mut().await;
-                self.is_tried_after(dialed).await
-            };
-            tokio::select! {
-                biased;
-                Some(result) = dials.next() => match result {
-                    Ok(connection) => return Some(connection),
-                    Err(failure) => {
-                        self.fail_calls(Some(failure));
-                        let jitter = backoff * (self.env.random() % 256) as u32 / 512;
-                        next_dial.as_mut().reset(Instant::now() + backoff - jitter);
-                        backoff = MAX_BACKOFF.min(backoff * 2);
-                    }
-                },
-                () = &mut patience, if !is_down => self.fail_calls(Some(Failure::Unreachable)),
-                is_wanted = is_wanted => {
-                    if !is_wanted {
-                        return None;
-                    }
-                    dials.push(self.dial());
-                    dialed = Instant::now();
-                    next_dial.as_mut().reset(dialed + DIAL_OVERLAP);
-                }
-            }
-        }
-    }
-
-    async fn dial(&self) -> Result<Connection, Failure> {
-        let dial = timeout(DIAL_TIMEOUT, self.env.platform().connect(&self.address));
-        let connection = dial.await.map_err(|_| Failure::Unreachable)??;
-        match connection.role.node() {
-            Some(id) if self.expected.is_none_or(|expected| expected == id) => Ok(connection),
-            // The address has passed to another node, and the caller's map will catch up.
-            found => {
-                tracing::debug!(address = %self.address, ?found, ?self.expected, "wrong node");
-                Err(Failure::Unreachable)
-            }
-        }
-    }
-
-    /// Waits until calls are queued or have been turned away since `dialed`. If none come, it forgets.
-    async fn is_tried_after(&self, dialed: Instant) -> bool {
-        loop {
-            let forgets_at = {
-                let mut state = self.state.lock();
-                let last_tried = state.down.as_ref().map(|down| down.last_tried);
-                let Some(last_tried) = last_tried.filter(|&last| last < dialed) else {
-                    return true;
-                };
-                if last_tried.elapsed() >= FORGET_AFTER {
-                    (state.down, state.silent_since) = (None, None);
-                    return false;
-                }
-                last_tried + FORGET_AFTER
-            };
-            _ = timeout_at(forgets_at, self.used.notified()).await;
-        }
-    }
-
     async fn converse(&self, connection: Connection) {
         {
             let mut state = self.state.lock();
@@ -313,51 +218,6 @@ impl Link {
             }
         };
         self.fail_calls(down);
-    }
-
-    /// Pings the server while anything is outstanding, and returns if it stops answering.
-    async fn until_silent(&self) {
-        // Adding up the intervals, not reading the clock, keeps a pause of this process from being
-        // blamed on the server.
-        let (mut silence, mut heard) = (Duration::ZERO, self.heard());
-        loop {
-            self.until_waiting().await;
-            sleep(PING_INTERVAL).await;
-            let max_silence = self.consult_witness();
-            let (mut state, now) = (self.state.lock(), Instant::now());
-            let is_alive = replace(&mut heard, state.heard) < state.heard;
-            silence = if is_alive { Duration::ZERO } else { silence + PING_INTERVAL };
-            if silence >= max_silence + LAGS_OF_SILENCE * state.lag.get(now) {
-                return;
-            }
-            self.outbox.set_gap(state.lag.gap(now));
-            if state.is_waiting() && state.lag.is_ping_due(now) && !self.is_backed_up() {
-                self.ping(&mut state, now);
-            }
-        }
-    }
-
-    /// Has the witness ping the server if there is doubt of it, and returns how long a silence to bear.
-    fn consult_witness(&self) -> Duration {
-        let (since, now) = (self.state.lock().silent_since, Instant::now());
-        let (Some(witness), Some(since)) = (self.witness.get(), since) else {
-            return self.max_silence;
-        };
-        let mut state = witness.state.lock();
-        if now >= since + DOUBT && state.lag.is_ping_due(now) && !witness.is_backed_up() {
-            witness.ping(&mut state, now);
-        }
-        let is_alive = state.flow.heard.is_some_and(|heard| now - heard < SILENCE);
-        if is_alive { STARVED_SILENCE } else { self.max_silence }
-    }
-
-    /// A ping tells the server the gap, so that it gathers its answers too.
-    fn ping(&self, state: &mut State, now: Instant) {
-        let message = codec::encode_shared(&state.lag.gap(now));
-        let queued = self.queue(state, Frame { message, ..Frame::empty(FrameKind::Ping, 0) });
-        if let (Ok(id), true) = (queued, state.is_near) {
-            state.lag.handle_ping(id, now);
-        }
     }
 
     /// Fails every open call. With a failure the link goes down, and without one it rests.

@@ -1,7 +1,8 @@
 //! Whether a call that takes long is only waiting its turn behind bytes that are moving.
 //!
-//! That a server answers pings does not tell, since its disk may hang. Nor may all bytes count, or a
-//! call that is stuck would be waited for as long as others kept its connection busy.
+//! Pongs cannot tell that, since a server whose disk hangs still sends them. Nor may all bytes count,
+//! or a call that is stuck would be waited for as long as others kept its connection busy. So bytes
+//! count only while they may be the call's own, or ahead of it.
 
 use tokio::time::Instant;
 
@@ -21,6 +22,7 @@ pub struct Flow {
     delivered: Option<Instant>,
     /// The server has read every frame up to this id.
     read_up_to: u64,
+    /// How many calls have been answered.
     answers: u64,
 }
 

@@ -1,0 +1,105 @@
+//! Getting a link a connection.
+//!
+//! Calls queue during the first dial. If that fails or takes long the link is *down*, and calls fail
+//! at once. It then dials again only after another call has been turned away, so that a crowd does not
+//! all dial a server in the instant of its return. When nobody has tried it for a while it forgets that
+//! it was down, and rests.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidewater_protocol::Failure;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Link;
+use crate::Connection;
+
+/// Calls wait this long for a first connection.
+const DIAL_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A dial is abandoned after this long.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A dial that began while the network was cut may never end, so another one starts beside it.
+const DIAL_OVERLAP: Duration = Duration::from_secs(1);
+
+/// The wait after a dial that has failed doubles between these.
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+
+/// A link that is down rests once nobody has tried it for this long.
+const FORGET_AFTER: Duration = Duration::from_secs(3);
+
+impl Link {
+    /// Dials until there is a connection, or nobody wants one any more.
+    pub(super) async fn connect(&self) -> Option<Connection> {
+        let mut dials = FuturesUnordered::new();
+        let mut next_dial = pin!(sleep(DIAL_OVERLAP));
+        let mut patience = pin!(sleep(DIAL_PATIENCE));
+        let (mut backoff, mut dialed) = (MIN_BACKOFF, Instant::now());
+        dials.push(self.dial());
+        loop {
+            let is_down = self.state.lock().down.is_some();
+            let is_wanted = async {
+                next_dial.as_mut().await;
+                self.is_tried_after(dialed).await
+            };
+            tokio::select! {
+                biased;
+                Some(result) = dials.next() => match result {
+                    Ok(connection) => return Some(connection),
+                    Err(failure) => {
+                        self.fail_calls(Some(failure));
+                        let jitter = backoff * (self.env.random() % 256) as u32 / 512;
+                        next_dial.as_mut().reset(Instant::now() + backoff - jitter);
+                        backoff = MAX_BACKOFF.min(backoff * 2);
+                    }
+                },
+                () = &mut patience, if !is_down => self.fail_calls(Some(Failure::Unreachable)),
+                is_wanted = is_wanted => {
+                    if !is_wanted {
+                        return None;
+                    }
+                    dials.push(self.dial());
+                    dialed = Instant::now();
+                    next_dial.as_mut().reset(dialed + DIAL_OVERLAP);
+                }
+            }
+        }
+    }
+
+    async fn dial(&self) -> Result<Connection, Failure> {
+        let dial = timeout(DIAL_TIMEOUT, self.env.platform().connect(&self.address));
+        let connection = dial.await.map_err(|_| Failure::Unreachable)??;
+        match connection.role.node() {
+            Some(id) if self.expected.is_none_or(|expected| expected == id) => Ok(connection),
+            // The address has passed to another node, and the caller's map will catch up.
+            found => {
+                tracing::debug!(address = %self.address, ?found, ?self.expected, "wrong node");
+                Err(Failure::Unreachable)
+            }
+        }
+    }
+
+    /// Whether another dial is wanted: calls are queued, or one has been turned away since `dialed`.
+    /// It waits for such a call. If none comes, the link forgets that it was down.
+    async fn is_tried_after(&self, dialed: Instant) -> bool {
+        loop {
+            let forgets_at = {
+                let mut state = self.state.lock();
+                let last_tried = state.down.as_ref().map(|down| down.last_tried);
+                let Some(last_tried) = last_tried.filter(|&last| last < dialed) else {
+                    return true;
+                };
+                if last_tried.elapsed() >= FORGET_AFTER {
+                    (state.down, state.silent_since) = (None, None);
+                    return false;
+                }
+                last_tried + FORGET_AFTER
+            };
+            _ = timeout_at(forgets_at, self.used.notified()).await;
+        }
+    }
+}
