@@ -55,7 +55,7 @@ and queues 2,000. The nodes' own messages share those queues. It is full at abou
 | 14,000 offered, and the same fault: the last four seconds | the load gave up | 14,000 to 17,000 |
 
 It is slow there, with a median of about a second at 30,000, and the kill still costs two or three seconds at half the rate or less. But it comes back by itself.
-What does that is in `net/src/lag.rs`, `link.rs` and the client's `retry.rs` and `routing.rs`:
+What does that is in `net/src/link/lag.rs`, `link/` and the client's `retry.rs` and `routing.rs`:
 
 - Packets to a metadata node are four times the lag apart, and at most a second, unless they are full. A caller that waits for each answer is not held back.
 - Pings keep that distance too, and tell it to the server, which gathers its answers for half of it.
