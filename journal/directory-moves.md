@@ -49,7 +49,8 @@ directory moves, and needs no lock.
 
 Two bugs are planted. `MissSubdirectories` visits only the shard of the directory itself, and `MissGrownSubtree` leaves out the
 second walk. The simulator's clusters have 2 to 8 shards and trees four deep, so both the walk and its giving up occur.
-The first is caught by seed 0. The second needs a race, and was caught by seed 252 when this was written.
+Seeds catch the first at once. The second needs a race, which one seed happened on and later none did, so
+`tests/simulated/subtrees.rs` forces it ([simulator](simulator.md)).
 
 ## Measured
 

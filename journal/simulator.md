@@ -71,6 +71,36 @@ replica checks for intents itself. It makes reads wait for the primary, and a sc
 A seed cost 0.43 CPU-seconds on average (80 seeds, optimised, on an overloaded machine), spread thinly over tokio,
 allocation and the servers.
 
+## A catch that rested on luck
+
+`MissGrownSubtree` was once caught by seed 252, and after a round of changes to timing by none of the 2,000. The check that it
+leaves out is still needed, and still works. Nor had the race gone. With a counter put in for one run of the other bugs' seeds, 81 of 19,372
+decisions to break paths found that the subtree had outgrown its shards (each replica counted). But a wrong answer takes more: a client must learn
+a path to the newcomer within those few milliseconds, and use it again after the move. We did not bisect, since any change deals other cards.
+
+So a scenario took that test's place. `subtrees.rs` cuts off one voting shard, has a directory made or moved below meanwhile, and has a client
+list it before and after. It does so for a move and a `chmod`, with one region and with two, where the intent is postdated. All 64 runs pass, and
+with the bug all 64 must fail. `check_and_catch` demands both, so a scenario that stops forcing its race says so.
+
+Then we ran the other bugs' seeds from 0, each until its first catch. Seeds run side by side, so a slightly lower one may catch it too.
+
+| Bug | First caught by seed | Scenario that must catch it on every seed |
+|---|---|---|
+| `AcceptLatePrepare` | 347 | `leftovers.rs` |
+| `VoteWhileUnproven` | 115 | the old disks in `disks.rs` |
+| `AnswerBeforeFsync` | 49 | |
+| `MissSubdirectories` | 9 | |
+| `ReadPastPostdatedIntent` | 8 | |
+| `TrustStalePath` | 6 | |
+| `ReadPastIntent`, `ReadWithoutConfirming` | 4 | |
+| `ForgetDecisions`, `ForgetOutcomes`, `SkipSweep` | 0 | |
+
+A bug that fewer than about one seed in 200 catches gets a scenario beside its seeds. One first catch is only a rough measure of that, so
+`VoteWhileUnproven` has one too.
+
+Our first scenario for `AcceptLatePrepare` missed it. The late prepare was taken, but the deposed leader came back, took over again, and
+swept its own intent away. So the scenario reads the name before that leader returns.
+
 ## What it does not see
 
 The real log and store, sockets, TLS and the mount. Threads. Bandwidth and full socket buffers. Monotonic clocks that

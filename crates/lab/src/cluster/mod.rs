@@ -171,6 +171,12 @@ impl Cluster {
         self.until(|survey| survey.all_have_caught_up(&now).and(survey.is_settled())).await
     }
 
+    /// Waits until something is pending.
+    pub async fn until_a_transaction_has_begun(&self) -> Result<(), Violation> {
+        self.until(|survey| survey.is_settled().err().map(drop).ok_or("all is settled".into()))
+            .await
+    }
+
     /// Waits until each region that has storage nodes can take files, and has no degraded volume.
     pub async fn until_storage_is_whole(&self) -> Result<(), Violation> {
         let map = self.map();

@@ -5,9 +5,10 @@ use std::time::Duration;
 use tidewater_lab::cluster::{Node, PATIENCE, Shape};
 use tidewater_lab::history::Outcome;
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_protocol::planted::Bug;
 use tidewater_protocol::{GroupId, User};
 
-use crate::{EAST, check};
+use crate::{EAST, check, check_and_catch};
 
 /// Long enough for many elections.
 const A_WHILE: Duration = Duration::from_secs(10);
@@ -50,7 +51,8 @@ fn a_power_cut_of_all_loses_nothing() {
 /// A bare majority saves a file. One of them forgets it, and the others go away. Those who are left
 /// are a majority too, and none of them has the file, so they must not serve.
 fn old_disk_while_the_other_holders_are_away(voters: usize, death: Death) {
-    check(0..8, Shape { voters, ..Shape::default() }, async |cluster| {
+    let caught = (Bug::VoteWhileUnproven, "get /x -> NotFound");
+    check_and_catch(caught, 0..8, Shape { voters, ..Shape::default() }, async |cluster| {
         let (caller, nodes) = (cluster.caller(EAST).await?, cluster.voters(GroupId::Coordinator));
         let (left_out, holders) = nodes.split_at(voters / 2);
         let (forgetful, away) = holders.split_first().unwrap();

@@ -7,6 +7,7 @@ mod contents;
 mod disks;
 mod failover;
 mod hostile;
+mod leftovers;
 mod many_sets;
 mod no_majority;
 mod old_regions;
@@ -20,17 +21,27 @@ mod repeats;
 mod seeds;
 mod spreading;
 mod status;
+mod subtrees;
 
 use std::ops::{ControlFlow, Range};
 
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Cluster, Shape};
+use tidewater_lab::history::Op;
 use tidewater_lab::sweep::{cores, sweep};
-use tidewater_protocol::RegionId;
+use tidewater_protocol::planted::{Bug, plant};
+use tidewater_protocol::write::Change;
+use tidewater_protocol::{RegionId, User};
 
 const EAST: RegionId = RegionId::PRIMARY;
 const WEST: RegionId = RegionId(1);
 const NORTH: RegionId = RegionId(2);
+
+const ALICE: User = User { uid: 1, gid: 1, groups: Vec::new() };
+
+fn chmod(path: &str, mode: u16) -> Op {
+    Op::Change { path: path.into(), change: Change { mode: Some(mode), ..Change::default() } }
+}
 
 /// Runs a scenario once for each seed, which varies the timing, the leaders and the shards.
 fn check(
@@ -41,6 +52,27 @@ fn check(
     let run = |seed| Cluster::run(seed, shape.clone(), &scenario);
     sweep(seeds, cores(), run, |_, report| {
         report.assert_passed();
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+/// Like [`check`], for a scenario that leaves nothing to chance. With `bug` planted it must also fail on
+/// every one of the seeds, in words that include `symptom`.
+fn check_and_catch(
+    (bug, symptom): (Bug, &str),
+    seeds: Range<u64>,
+    shape: Shape,
+    scenario: impl AsyncFn(&Cluster) -> Result<(), Violation> + Sync,
+) {
+    check(seeds.clone(), shape.clone(), &scenario);
+    let run = |seed| {
+        plant(Some(bug));
+        Cluster::run(seed, shape.clone(), &scenario)
+    };
+    sweep(seeds, cores(), run, |seed, report| {
+        let is_caught = report.result.as_ref().is_err_and(|why| why.0.contains(symptom));
+        let trace = report.trace.join("\n");
+        assert!(is_caught, "{trace}\nseed {seed} misses {bug:?}: {:?}", report.result);
         ControlFlow::<()>::Continue(())
     });
 }

@@ -12,14 +12,9 @@ use tidewater_protocol::write::{Change, SetTime};
 use tidewater_protocol::{DirId, GroupId, No, NodeKind, Resolved, ShardId, User};
 use tokio::time::sleep;
 
-use crate::{EAST, WEST, check};
+use crate::{ALICE, EAST, WEST, check, chmod};
 
 const HOUR_NS: i64 = 60 * 60 * 1_000_000_000;
-const ALICE: User = User { uid: 1, gid: 1, groups: Vec::new() };
-
-fn chmod(path: &str, mode: u16) -> Op {
-    Op::Change { path: path.into(), change: Change { mode: Some(mode), ..Change::default() } }
-}
 
 #[test]
 fn two_restores_at_once_each_take_the_last_version() {

@@ -8,7 +8,7 @@ use tidewater_lab::sim::Detail;
 use tidewater_lab::sweep::{cores, sweep};
 use tidewater_protocol::planted::{Bug, plant};
 
-/// The seeds that pass. A planted bug must fail one of these same seeds.
+/// The seeds that pass. A planted bug must fail one of these same seeds, unless only a scenario catches it.
 const SEEDS: u64 = 2_000;
 
 /// How many seeds with storage nodes pass.
@@ -66,7 +66,6 @@ tests! {
     catches_skip_sweep: is_caught(Bug::SkipSweep),
     catches_trust_stale_path: is_caught(Bug::TrustStalePath),
     catches_miss_subdirectories: is_caught(Bug::MissSubdirectories),
-    catches_miss_grown_subtree: is_caught(Bug::MissGrownSubtree),
 }
 
 #[test]

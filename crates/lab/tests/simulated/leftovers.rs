@@ -1,0 +1,48 @@
+//! What a deposed leader of the coordinator leaves behind.
+
+use std::time::Duration;
+
+use futures::future::try_join;
+use tidewater_lab::cluster::Shape;
+use tidewater_lab::sim::{Route, Side, Trouble};
+use tidewater_protocol::planted::Bug;
+use tidewater_protocol::{GroupId, ShardId};
+use tokio::time::sleep;
+
+use crate::{EAST, check_and_catch};
+
+/// It is on the second replica set, and so keeps its leader whatever befalls that of the coordinator.
+const FAR: ShardId = ShardId(1);
+
+#[test]
+fn a_prepare_that_arrives_after_the_sweep_is_not_taken() {
+    let shape = Shape { sets: 2, ..Shape::default() };
+    let caught = (Bug::AcceptLatePrepare, "get /far/x -> RetryLater");
+    check_and_catch(caught, 0..8, shape, async |cluster| {
+        let (world, caller) = (&cluster.world, cluster.caller(EAST).await?);
+        caller.mkdir_on("/far", FAR).await?;
+        caller.must("put /x 1").await?;
+        cluster.until_at_rest().await?;
+
+        let old = cluster.leader(GroupId::Coordinator).await?.machine;
+        let cut_from = |group| {
+            let voters = cluster.voters(group);
+            let others = voters.iter().map(|node| &node.machine).filter(|it| **it != old);
+            world.afflict(Route::between(Side::of([&old]), Side::of(others)), Trouble::Cut)
+        };
+        let holding = cut_from(FAR.into());
+        let depose = async {
+            cluster.until_a_transaction_has_begun().await?;
+            Ok(cut_from(GroupId::Coordinator))
+        };
+        let (_, deposing) = try_join(caller.must("mv /x /far/x"), depose).await?;
+        // This waits for the new leader's intent to end, which would keep the old one's out by itself.
+        caller.must("get /far/x").await?;
+        world.mend(holding);
+        sleep(Duration::from_secs(1)).await;
+        // The old leader takes over again once it is back, and its own sweep would hide the intent.
+        caller.must("get /far/x").await?;
+        world.mend(deposing);
+        Ok(())
+    });
+}
