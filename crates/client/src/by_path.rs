@@ -9,8 +9,11 @@ use crate::path::Path;
 use crate::walk::Walk;
 
 impl Walk<'_> {
-    /// Answers a `read` of the directory that the path leads to as far as `end`, unless that is cached
-    /// or takes more than one request. Then the walk goes on from wherever this has got to.
+    /// Tries to answer a `read` of the directory that the path leads to as far as `end`, in one
+    /// request.
+    ///
+    /// It gives `None` if that directory is cached, or if one request was not enough. The caller
+    /// then walks as usual, from the head start that this has left.
     pub async fn read_by_path<R: PathRead>(
         &mut self,
         end: usize,
@@ -52,7 +55,8 @@ impl Walk<'_> {
             let has_moved = expected(dir.id, self.path.bytes(&component)).lineage() != id.lineage();
             (reached, dir.id) = (component.end, id);
             dir.via.push(id);
-            // One that is where it was made tells nothing about the shards of those below it.
+            // A directory on the way is worth caching only if it has moved. Otherwise the shards of
+            // those below it follow from the names anyway.
             if has_moved || reached == end {
                 shared.paths.insert(&self.client.user, &self.path, reached, dir.clone());
             }

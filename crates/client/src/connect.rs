@@ -129,7 +129,8 @@ impl Client {
     }
 
     /// Nodes announce each new map. That reaches a client that asks nothing because it is idle, and
-    /// waits in the socket of one that is stopped, even if those nodes are gone by the time it wakes.
+    /// waits in the socket of one that is stopped, even if those nodes are gone by the time it
+    /// wakes.
     fn follow_announced_maps(&self) {
         let shared = Arc::downgrade(&self.shared);
         self.peers().on_news(move |news| {
@@ -146,7 +147,8 @@ impl Client {
         }
     }
 
-    /// Asks `peer` for them, while the caller goes on. Or, if it is `shunned`, only whether it answers.
+    /// Asks `peer` for the map and the time, while the caller goes on. If it is the node `shunned`,
+    /// this is only a probe, and an answer pardons it.
     pub(crate) fn greet_aside(&self, peer: Peer, shunned: Option<NodeId>) {
         let client = self.clone();
         self.env().spawn(async move {

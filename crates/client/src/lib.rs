@@ -31,17 +31,32 @@
 //!   a kernel does. If the link is replaced during the call, the write may go where it used to
 //!   lead. A read looks at them again afterwards, and so is linearizable.
 //! * A rename with a trailing slash checks in a step of its own that it moves a directory.
-//! * [`Client::make_dir_all`], [`Client::remove_all`] and the [`Client::restore`] of a directory are
-//!   several operations. An error says what became of the last, and those before it stand.
+//! * [`Client::make_dir_all`], [`Client::remove_all`] and the [`Client::restore`] of a directory
+//!   are several operations. An error says what became of the last, and those before it stand.
 //!
 //! # Failures
 //!
 //! A call retries until its timeout, and a write is applied at most once however often it is sent.
 //! [`Error`] tells a definite no from a write that was refused, a write whose outcome is unknown,
 //! and a read that cannot be served now. Dropping a write's future leaves its outcome unknown.
+//!
+//! # Reading the code
+//!
+//! Every operation passes down the same four layers.
+//!
+//! 1. The operation itself: `read`, `list` and `reader`; `writer`, `write`, `rename` and `change`.
+//! 2. `walk` turns its `path` into a directory's id, with the help of the `cache` and of `by_path`,
+//!    and starts the operation over if a server finds that id stale. For a write, `mutate` makes
+//!    the request.
+//! 3. `retry` sends the request until it is answered, and otherwise says which kind of `error` that
+//!    is.
+//! 4. `routing` picks the node for each attempt, by the map that `connect` keeps fresh.
+//!
+//! The bytes of large files go another way, to the storage nodes: see [`contents`].
 
 mod by_path;
 mod cache;
+mod change;
 mod client;
 mod clock;
 mod connect;
@@ -49,10 +64,12 @@ pub mod contents;
 mod divergence;
 mod error;
 mod list;
+mod mutate;
 mod path;
 mod read;
 mod reader;
 mod remove_all;
+mod rename;
 mod restore;
 mod retry;
 mod routing;

@@ -15,7 +15,8 @@ use crate::{Client, Error, Result};
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_millis(300);
 
 /// Where there is lag, packets get lost and TCP takes a while to send them again. Going to another
-/// node would only add to them, so a node may be silent, or take to answer, this many times its lag more.
+/// node would only add to them, so a node may be silent, or take to answer, this many times its lag
+/// more.
 const LAGS_OF_SILENCE: u32 = 10;
 
 /// How long a live node gets for the first attempt. It is longer than a node holds a long poll, and
@@ -56,8 +57,8 @@ pub(crate) enum Purpose {
     Write,
 }
 
-/// The slowest recent answer to a read and to a write, with when each came. While answers take long,
-/// a request that has waited no more than twice as long is only in the queue with the rest.
+/// The slowest recent answer to a read and to a write, with when each came. While answers take
+/// long, a request that has waited no more than twice as long is only in the queue with the rest.
 #[derive(Default)]
 pub(crate) struct Pace([Mutex<Option<(Duration, Instant)>>; 2]);
 
@@ -86,7 +87,7 @@ pub(crate) struct Retry<'a> {
     /// When the attempt under way began.
     attempt_began: Instant,
     failures: usize,
-    /// That of the node which failed the last attempt.
+    /// The lag of the node that failed the last attempt.
     lag: Duration,
     untrusted_in_a_row: usize,
     /// How many nodes in a row have said that they cannot reach the primary, dead ones aside.
@@ -159,7 +160,7 @@ impl<'a> Retry<'a> {
         }
         let resume = Instant::now() + self.pause(&failure, nodes).max(LAGS_OF_PAUSE * self.lag);
         if self.is_hopeless(&failure, nodes) || resume >= self.deadline {
-            return Err(self.verdict(failure));
+            return Err(self.final_error(failure));
         }
         if resume > Instant::now() {
             sleep_until(resume).await;
@@ -192,7 +193,7 @@ impl<'a> Retry<'a> {
         pause - pause * (self.env.random() % 256) as u32 / 512
     }
 
-    fn verdict(&self, failure: Failure) -> Error {
+    fn final_error(&self, failure: Failure) -> Error {
         match failure {
             _ if self.may_have_applied => Error::OutcomeUnknown(failure),
             Failure::Forbidden => Error::Forbidden,
@@ -204,8 +205,8 @@ impl<'a> Retry<'a> {
 }
 
 impl Client {
-    /// Sends a write to the leader of `group`, or outside the primary to a replica that forwards it.
-    /// It may be sent several times, so it must be idempotent.
+    /// Sends a write to the leader of `group`, or outside the primary to a replica that forwards
+    /// it. It may be sent several times, so it must be idempotent.
     pub async fn call_leader<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply> {
         self.call(Purpose::Write, group, call, deadline_after(self.timeout)).await
     }
@@ -233,7 +234,8 @@ impl Client {
             let failure = match retry.attempt(&route.peer, call).await {
                 Ok(reply) => {
                     routing.answered(&route);
-                    // Nodes may have been replaced, which must be learned while some known one remains.
+                    // Nodes may have been replaced, which must be learned while some known one
+                    // remains.
                     if (retry.failures() > 0 || route.is_map_old) && routing.claim_refresh() {
                         self.greet_aside(route.peer, None);
                     }
@@ -243,12 +245,13 @@ impl Client {
             };
             routing.failed(&route, &failure);
             retry.lag = route.peer.lag();
-            // A node that is slow or busy is still there, and greeting all the others would add to the load.
-            let is_lost = retry.failures() >= ROUNDS_BEFORE_REFRESH * route.replicas
+            // A node that is slow or busy is still there, and greeting all the others would add to
+            // the load.
+            let suspects_map = retry.failures() >= ROUNDS_BEFORE_REFRESH * route.replicas
                 && !matches!(failure, Failure::Lost | Failure::Busy);
             if self.hints_at_stranger(&failure) && routing.claim_refresh() {
                 self.greet_aside(route.peer, None);
-            } else if is_lost || failure == Failure::NotHere {
+            } else if suspects_map || failure == Failure::NotHere {
                 self.refresh_aside();
             }
             retry.recover(failure, route.replicas).await?;

@@ -1,8 +1,8 @@
 //! Which node a request goes to.
 //!
-//! A client keeps to one node of each replica set, chosen at random or by [`crate::spread`]. So it needs few connections,
-//! and many clients spread even one hot directory over all of its replicas. Only writes in the
-//! primary go to a particular node, the group's leader.
+//! A client keeps to one node of each replica set, chosen at random or by [`crate::spread`]. So it
+//! needs few connections, and many clients spread even one hot directory over all of its replicas.
+//! Only writes in the primary go to a particular node, the group's leader.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -20,8 +20,9 @@ use tokio::time::Instant;
 use crate::retry::{Purpose, is_silent};
 use crate::{Error, Result};
 
-/// A node that failed a request comes after the others, for every group, until it answers again.
-/// While it is being passed over it is probed this often, so that no user's call has to find out.
+/// A node that failed a request is *shunned*: it comes after the others, for every group, until it
+/// answers. While it is being passed over it is probed this often, so that no user's call has to
+/// find out.
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The least time between two refreshes of the map that failures set off.
@@ -31,8 +32,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// after a rest of this length, in which its connections may have closed unnoticed.
 const REST: Duration = Duration::from_secs(1);
 
-/// One that never rests asks this often.
-const MAP_AGES: Duration = Duration::from_secs(15);
+/// A client that never rests asks for the map once it is this old.
+const MAX_MAP_AGE: Duration = Duration::from_secs(15);
 
 pub(crate) struct Routing {
     pub cluster: ClusterId,
@@ -63,8 +64,8 @@ struct State {
 struct Shunned {
     /// When it last failed a request or was probed.
     since: Instant,
-    /// If it was only left for its silence, its [`Peer::heard`] at the time. Any more clears it, so that
-    /// on a congested network clients keep to one node, and do not fill a connection to each.
+    /// If it was only left for its silence, its [`Peer::heard`] at the time. Any more clears it, so
+    /// that on a congested network clients keep to one node, and do not fill a connection to each.
     heard: Option<u64>,
 }
 
@@ -181,7 +182,7 @@ impl Routing {
             replicas: replicas.len(),
             to_probe,
             is_map_old: now - std::mem::replace(last_used, now) >= REST
-                || now - last_refresh.unwrap_or(self.connected) >= MAP_AGES,
+                || now - last_refresh.unwrap_or(self.connected) >= MAX_MAP_AGE,
             node,
             is_shunned: shunned.contains_key(&node),
             leading,
@@ -254,7 +255,8 @@ impl Routing {
     }
 }
 
-/// The first of those with the lowest rank. It looks no further than one that is beyond reproach.
+/// The first of those with the lowest rank. It stops at one with the default rank, since none is
+/// lower.
 fn best_of<T, R: Ord + Default>(in_turn: impl Iterator<Item = T>, rank: impl Fn(&T) -> R) -> T {
     let mut ranked = Vec::new();
     for candidate in in_turn {
@@ -279,8 +281,8 @@ impl State {
     }
 }
 
-/// The order in which a client tries the nodes of a set. Those who share a first choice differ in their
-/// second, so that the clients of a node that dies do not all land on one other.
+/// The order in which a client tries the nodes of a set. Those who share a first choice differ in
+/// their second, so that the clients of a node that dies do not all land on one other.
 fn in_turn(set: &[NodeId], affinity: usize) -> impl Iterator<Item = NodeId> {
     let (first, spread, others) = (affinity % set.len(), affinity / set.len(), set.len() - 1);
     let steps = std::iter::once(0).chain((0..others).map(move |n| 1 + (spread + n) % others));

@@ -3,6 +3,10 @@
 //! What comes from the cache or from the coordinator may be out of date. It is only ever handed to
 //! a shard, which checks it in the same step as the operation. If it was stale, the whole operation
 //! starts over and trusts less.
+//!
+//! So each operation is the same loop: it makes a try with its [`Walk`], and asks [`Walk::stands`]
+//! whether the result is the answer. Positions such as `end` and `reached` are byte offsets in the
+//! [`Path`].
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -40,7 +44,8 @@ pub(crate) struct Walk<'a> {
     pub path: Cow<'a, Path>,
     links: u8,
     pub stale_tries: u32,
-    /// How far every shortcut has led already, and to which directory.
+    /// How far a read by path got, and to which directory. The walk goes on from there, without
+    /// looking in the cache or asking the coordinator again.
     pub head_start: Option<(usize, Resolved)>,
     /// Whether the coordinator is asked even for a single name.
     pub prefers_coordinator: bool,
@@ -79,7 +84,9 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// Walks as far as the last name. A path that ends in `whole_from` or more is walked to its end.
+    /// Walks as far as the last name, and gives that as an entry. But if the path's ending is
+    /// `whole_from`, or one that comes after that in [`Ending`], it walks into the last name too,
+    /// and gives a directory.
     pub async fn target(&mut self, whole_from: Ending) -> Result<Target> {
         loop {
             let (dot_dot, end) = (self.path.first_dot_dot(), self.path.end());
@@ -126,7 +133,8 @@ impl<'a> Walk<'a> {
         Ok(known)
     }
 
-    /// A view of the past takes none: what is cached was mostly resolved later than its time.
+    /// A view of the past takes no shortcut: what is cached was mostly resolved later than its
+    /// time.
     fn may_shortcut(&self) -> bool {
         self.client.past.is_none() && self.stale_tries < TRIES_WITH_SHORTCUTS
     }
@@ -236,6 +244,7 @@ impl<'a> Walk<'a> {
         self.take_in(self.send(shard.into(), call).await?)
     }
 
+    /// Notes the time of an answer as seen, and makes an error of a no.
     pub fn take_in<T>(&self, answer: Answer<T>) -> Result<Timed<T>> {
         // The time of an invalid read may be one that the caller made up.
         if !matches!(answer.value, Err(No::Invalid)) {
@@ -281,7 +290,8 @@ impl<'a> Walk<'a> {
         Ok(stands)
     }
 
-    /// What was the same before and after the answer was so at its time, too.
+    /// Looks at each detour again. What was the same before and after the answer was so at its
+    /// time, too.
     async fn detours_are_unchanged(&mut self) -> Result<bool> {
         for detour in std::mem::take(&mut self.detours) {
             let unchanged = match detour {

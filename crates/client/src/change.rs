@@ -1,0 +1,73 @@
+//! Changing the owner, the permissions and the times of a file or directory.
+
+use tidewater_protocol::write::{Change, Op};
+use tidewater_protocol::{Entry, FileId, No, Time};
+
+use crate::path::Path;
+use crate::read::{LastLink, Reached};
+use crate::walk::Walk;
+use crate::{AsPath, Client, Error, Result};
+
+impl Client {
+    /// Sets the permission bits.
+    pub async fn chmod(&self, path: impl AsPath, mode: u16) -> Result<Time> {
+        self.change(path, Change { mode: Some(mode), ..Change::default() }).await
+    }
+
+    /// Sets the owner, the group, or both.
+    pub async fn chown(
+        &self,
+        path: impl AsPath,
+        uid: Option<u32>,
+        gid: Option<u32>,
+    ) -> Result<Time> {
+        self.change(path, Change { uid, gid, ..Change::default() }).await
+    }
+
+    /// Sets several attributes of a file or directory at once.
+    pub async fn change(&self, path: impl AsPath, change: Change) -> Result<Time> {
+        self.change_with(&Path::new(path)?, LastLink::Follow, change).await
+    }
+
+    /// Like [`Client::change`], but of a symbolic link itself.
+    pub async fn lchange(&self, path: impl AsPath, change: Change) -> Result<Time> {
+        self.change_with(&Path::new(path)?, LastLink::Keep, change).await
+    }
+
+    /// Changes the file `id` if it is at `path`, and never another that has taken its name.
+    pub async fn change_file(&self, path: impl AsPath, id: FileId, change: Change) -> Result<Time> {
+        let op = |at| Op::ChangeFile { at, only: Some(id), change };
+        self.write_file_at(&Path::new(path)?, No::IsDirectory, op).await
+    }
+
+    async fn change_with(&self, path: &Path, last_link: LastLink, change: Change) -> Result<Time> {
+        let mut walk = self.walk_to_write(path)?;
+        loop {
+            let changed = walk.change(last_link, change).await;
+            if walk.stands(&changed).await? {
+                return changed;
+            }
+        }
+    }
+}
+
+impl Walk<'_> {
+    async fn change(&mut self, last_link: LastLink, change: Change) -> Result<Time> {
+        let (at, found) = match self.reach_into(last_link).await? {
+            Reached::Directory(dir) => {
+                return Ok(self.mutate(Op::ChangeDir { dir, change }).await?.time);
+            }
+            Reached::Entry(at, found) => (at, found),
+        };
+        let Entry::File(file) = found.value.entry else {
+            unreachable!("the walk steps into a directory")
+        };
+        match self.mutate(Op::ChangeFile { at, only: Some(file.id), change }).await {
+            // Whatever has the name now may be a link or a directory, so look at it first.
+            Err(Error::No(No::NotFound | No::IsDirectory, time)) => {
+                Err(Error::No(No::StalePath, time))
+            }
+            outcome => Ok(outcome?.time),
+        }
+    }
+}

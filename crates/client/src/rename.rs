@@ -1,0 +1,74 @@
+//! Renaming and moving. Two walks find the two places, and one request moves the entry.
+//!
+//! The client does not look at the entry first, and has no part in the commit. `Op::group` sends
+//! the request to the shard if both places are on one, and otherwise to the coordinator.
+
+use tidewater_protocol::write::Op;
+use tidewater_protocol::{No, RegionId, Time};
+
+use crate::error::IsNo;
+use crate::path::{Ending, Path};
+use crate::walk::Walk;
+use crate::{AsPath, Client, Error, Result};
+
+impl Client {
+    /// Renames or moves a file or a directory, atomically replacing what is at `to`.
+    pub async fn rename(&self, from: impl AsPath, to: impl AsPath) -> Result<Time> {
+        self.move_entry(&Path::new(from)?, &Path::new(to)?, true).await
+    }
+
+    /// Like [`Client::rename`], but says [`No::Exists`] if there is something at `to`.
+    pub async fn rename_no_replace(&self, from: impl AsPath, to: impl AsPath) -> Result<Time> {
+        self.move_entry(&Path::new(from)?, &Path::new(to)?, false).await
+    }
+
+    async fn move_entry(&self, from: &Path, to: &Path, replace: bool) -> Result<Time> {
+        let (mut source, mut target) = (self.walk_to_write(from)?, self.walk_to_write(to)?);
+        // A move to another directory is likely to need the coordinator anyway. And in the primary
+        // a shard takes a second round trip to confirm a lookup, where the coordinator answers at
+        // once.
+        target.prefers_coordinator = self.shared.routing.region == RegionId::PRIMARY;
+        loop {
+            let moved = source.move_to(&mut target, replace).await;
+            if source.stands(&moved).await? {
+                return moved;
+            }
+            target.start_over()?;
+        }
+    }
+}
+
+impl Walk<'_> {
+    async fn move_to(&mut self, target: &mut Walk<'_>, replace: bool) -> Result<Time> {
+        let from = self.place(No::Invalid).await?;
+        let to = match target.place(No::Invalid).await {
+            Err(no @ Error::No(..)) => {
+                // What is wrong with the source comes first, and no shard has checked its path yet.
+                let found = self.lookup(from, self.path.before(self.path.end())).await;
+                return Err(found.err().filter(|error| !error.is(No::NotFound)).unwrap_or(no));
+            }
+            to => to?,
+        };
+        let has_slash = self.path.ending.max(target.path.ending) == Ending::Slash;
+        if has_slash {
+            self.require_directory(from.clone()).await?;
+        }
+        // Only the coordinator can move a directory. If the guess is wrong, the shard says so and
+        // has done nothing.
+        let maybe_directory = has_slash || self.cached(self.path.end()).is_some();
+        let op = |maybe_directory| Op::Move {
+            from: from.clone(),
+            to: to.clone(),
+            replace,
+            maybe_directory,
+        };
+        let mut outcome = self.mutate(op(maybe_directory)).await;
+        if outcome.is_no(No::NeedsCoordinator) {
+            outcome = self.mutate(op(true)).await;
+        }
+        let time = outcome?.time;
+        self.forget();
+        target.forget();
+        Ok(time)
+    }
+}
