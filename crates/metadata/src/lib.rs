@@ -1,17 +1,32 @@
 //! The metadata server. It runs the state machines of `tree` on the host of `consensus`, and does
 //! all the waiting and talking that they cannot.
 //!
-//! In the primary region it serves `reads` and `writes`, drives `transactions` by `steps`, asks for `seals` and does
-//! the `upkeep` of the shards that it leads. In any other it reads at the `tide` mark, and sends writes
-//! on to the `primary`.
+//! There is one type, `Node`. Each module adds the handlers and the background tasks of one subject
+//! to it, and [`MetadataServer::start`] lists them all.
+//!
+//! # Reading order
+//!
+//! 1. `node` and `machine`: how a handler reads a replica, and how it logs a command.
+//! 2. `writes`. One that touches several shards goes on to `transactions`, whose batches `steps`
+//!    takes to the shards, at the pace of a `window`. `routing` finds their leaders.
+//! 3. `reads`, and `paths` for a client that lacks the directory's id. `fetcher` waits for the
+//!    disk.
+//! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
+//!    the `primary`. `present` finds a time for a snapshot.
+//! 5. In the background: `pruning`, the `upkeep` of blocks, the `registry` and its `map`, and
+//!    `founding`.
+//! 6. For operators: `status`, `vitals` and `inspect`.
 
 mod fetcher;
 mod founding;
+mod inspect;
 mod machine;
 mod map;
 mod node;
 mod paths;
+mod present;
 mod primary;
+mod pruning;
 mod reads;
 mod registry;
 mod routing;
@@ -82,6 +97,9 @@ impl MetadataServer {
             founding::routes,
             reads::routes,
             paths::routes,
+            present::routes,
+            inspect::routes,
+            primary::routes,
             writes::routes,
             steps::routes,
             upkeep::routes,
@@ -102,7 +120,7 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().seal()));
             tasks.push(env.spawn_owned(node.clone().ask_for_seals()));
             tasks.push(env.spawn_owned(node.clone().coordinate()));
-            tasks.push(env.spawn_owned(node.clone().keep_up()));
+            tasks.push(env.spawn_owned(node.clone().prune()));
             tasks.push(env.spawn_owned(node.clone().plan_volumes()));
         } else {
             tide::routes(&node, &mut router);

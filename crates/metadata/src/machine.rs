@@ -43,7 +43,7 @@ impl tidewater_consensus::Machine for Machine {
             Machine::Coordinator(it) => {
                 it.apply(state, index, now, decode(command)?).map(Output::Coordinator)
             }
-            Machine::Registry(it) => it.apply(state, *now, decode(command)?).map(Output::Registry),
+            Machine::Registry(it) => Ok(Output::Registry(it.apply(state, decode(command)?))),
         }
     }
 }
@@ -52,7 +52,8 @@ fn decode<C: DeserializeOwned>(command: &[u8]) -> Result<C, Fault> {
     codec::decode(command).map_err(|error| Fault(format!("a log entry is unreadable: {error}")))
 }
 
-/// Names a group together with the type of its machine, so that a command cannot go to the wrong kind.
+/// Names a group together with the type of its machine, so that a command cannot go to the wrong
+/// kind.
 pub trait Group: Copy {
     type Machine;
     type Command: Serialize;

@@ -9,7 +9,8 @@ use tidewater_consensus::{Disks, Host};
 use tidewater_net::{Context, Env, Peer, Peers};
 use tidewater_protocol::node::Past;
 use tidewater_protocol::{
-    ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardCount, Time, User, codec,
+    ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardCount, ShardId, Time, User,
+    codec,
 };
 use tidewater_store::{Fault, Miss, State};
 use tidewater_tree::registry::Census;
@@ -105,6 +106,11 @@ impl Node {
         self.host.clock().now()
     }
 
+    /// Whether the map gives `shard` to this node.
+    pub fn holds(&self, shard: ShardId) -> bool {
+        self.map.read().replicas(shard.into(), self.region).contains(&self.id)
+    }
+
     pub fn peer(&self, id: NodeId) -> Result<Peer, Failure> {
         let map = self.map.read();
         Ok(self.peers.node(id, &map.nodes.get(&id).ok_or(Failure::Unreachable)?.address))
@@ -128,7 +134,8 @@ impl Node {
         result.map_err(|fault| self.stop(fault))
     }
 
-    /// The same, but what it needs from a slow disk is fetched on another thread.
+    /// Like [`Node::read`], but it does not wait for the disk on this thread. If `read` needs a row
+    /// that is not in memory, that is fetched on another, and `read` is run again.
     pub async fn read_or_fetch<G: Group, R>(
         &self,
         group: G,
@@ -150,6 +157,7 @@ impl Node {
         self.fetcher.fetch(miss).await.map_err(|fault| self.stop(fault))
     }
 
+    /// Has the node shut down, and gives the failure that sends the caller to another.
     fn stop(&self, fault: Fault) -> Failure {
         self.fault.send_replace(Some(fault));
         Failure::Behind
@@ -193,7 +201,7 @@ impl Node {
 
     /// Waits until the clock has passed a time that a client named. A client's word never moves the
     /// clock, or one client could make everything expire.
-    pub async fn reach(&self, time: Time) -> Result<(), Failure> {
+    pub async fn wait_for_clock(&self, time: Time) -> Result<(), Failure> {
         match time.next().since(self.now()) {
             Duration::ZERO => {}
             ahead if ahead <= MAX_CLOCK_WAIT => sleep(ahead).await,

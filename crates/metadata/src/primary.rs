@@ -1,7 +1,8 @@
-//! Between the primary and the other regions: marks go in, and writes follow them.
+//! How another region keeps in touch with the primary, and knows when not to send it writes.
 //!
-//! What comes back says which groups have a leader. A replica set in which none has one for long has
-//! lost its majority, and counts as unreachable however many of its nodes answer.
+//! Each node reports its region's tide mark to nodes of the primary, which must not prune history
+//! above it. The reply says which groups have a leader. A replica set in which none has had one for
+//! long has lost its majority, and counts as unreachable however many of its nodes answer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
-use tidewater_net::{Context, Peer};
+use tidewater_net::{Context, Peer, Router};
 use tidewater_protocol::{Call, ClusterMap, Failure, GroupId, NodeId, RegionId, Time, call};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
@@ -30,12 +31,12 @@ const MAX_SILENCE: Duration = Duration::from_millis(1500);
 
 /// Tells a node of the primary how far a region has got.
 #[derive(Serialize, Deserialize)]
-pub struct RegionMark(RegionId, Time);
+struct RegionMark(RegionId, Time);
 call!(RegionMark => News);
 
 /// The reply to [`RegionMark`].
 #[derive(Serialize, Deserialize)]
-pub struct News {
+struct News {
     /// Every region's mark.
     marks: Vec<Time>,
     /// The groups whose leader the node knows.
@@ -67,6 +68,10 @@ impl Regions {
             *known = mark.max(*known);
         }
     }
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, Node::region_mark);
 }
 
 impl Node {
@@ -123,11 +128,7 @@ impl Node {
         led_at
     }
 
-    pub async fn region_mark(
-        self: Arc<Self>,
-        _: Context,
-        call: RegionMark,
-    ) -> Result<News, Failure> {
+    async fn region_mark(self: Arc<Self>, _: Context, call: RegionMark) -> Result<News, Failure> {
         self.regions.raise(call.0, call.1);
         let led = |seats: &Seats| -> Vec<_> {
             seats.iter().filter_map(|(&group, seat)| seat.leader.and(Some(group))).collect()

@@ -106,8 +106,8 @@ impl Node {
             return self.forward(GroupId::Registry, &call).await;
         }
         match self.propose(TheRegistry, &Command::SetMap(call.0)).await? {
-            Output::Verdict(verdict) => Ok(verdict),
-            other => unreachable!("a new map is answered with a verdict, not {other:?}"),
+            Output::MapSet(result) => Ok(result),
+            other => unreachable!("a new map is answered with its result, not {other:?}"),
         }
     }
 

@@ -1,9 +1,9 @@
 //! Seals, which move an idle shard's time on.
 //!
 //! A shard can be read at a time only once it has reached it, and a tide mark is held back by the
-//! slowest shard. And a path is dated by the shard that it was looked up on, so one that stood still
-//! would give out paths too old for the others to check. So all leaders seal the time now and then, and
-//! eagerly for a while after someone has had to wait.
+//! slowest shard. And a path is dated by the shard that it was looked up on, so one that stood
+//! still would give out paths too old for the others to check. So all leaders seal the time now and
+//! then, and eagerly for a while after someone has had to wait.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,7 +64,7 @@ impl Node {
     /// In the primary, sees to it that `group` will reach a time that a client wants to read at.
     pub async fn bring_to(&self, group: impl Group, time: Time) -> Result<(), Failure> {
         if self.is_primary() && self.read(group, |_, _, now| Ok(now < time))? {
-            self.reach(time).await?;
+            self.wait_for_clock(time).await?;
             self.seals.want(time);
         }
         Ok(())
@@ -100,7 +100,8 @@ impl Node {
         }
     }
 
-    /// All leaders seal at the same multiples of the period, since a mark waits for the last of them.
+    /// All leaders seal at the same multiples of the period, since a mark waits for the last of
+    /// them.
     fn until_next(&self, period: Duration) -> Duration {
         period - Duration::from_nanos(self.now().0 % period.as_nanos() as u64)
     }

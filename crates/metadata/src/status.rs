@@ -24,8 +24,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         })
         .on(node, Node::status)
         .on(node, Node::vouch)
-        .on(node.env.revocations(), async |known, _, ListRevoked| Ok(known.list()))
-        .on(node, Node::region_mark);
+        .on(node.env.revocations(), async |known, _, ListRevoked| Ok(known.list()));
 }
 
 impl Node {

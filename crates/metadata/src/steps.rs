@@ -1,7 +1,8 @@
 //! Taking the coordinator's batches of steps to the shards' leaders.
 //!
-//! All that is ready for the shards of one node goes in one call, a *wave*, when that node's `window` is open.
-//! A batch that fails takes a *detour*, on its own, for as long as that takes.
+//! All that is ready for the shards of one node goes in one call, a *wave*, when that node's
+//! `window` is open. A batch that fails becomes a *straggler*, which is sent on its own until it
+//! has its votes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +24,8 @@ use crate::window::Window;
 /// The pause before something that must succeed is tried again.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-/// A wave takes no more batches once it has this many steps, which keeps its votes within one message.
+/// A wave takes no more batches once it has this many steps, which keeps its votes within one
+/// message.
 const FULL_WAVE_STEPS: usize = 1024;
 
 /// How long a shard that is in trouble can hold up the rest of its wave.
@@ -48,8 +50,8 @@ pub struct Deliveries<'a> {
     node: &'a Node,
     under_way: FuturesUnordered<BoxFuture<'a, Returned>>,
     windows: HashMap<NodeId, Window>,
-    /// A shard gets no new batch while it has any of these.
-    detours: HashMap<ShardId, usize>,
+    /// How many each shard has. It gets no new batch while it has any.
+    stragglers: HashMap<ShardId, usize>,
 }
 
 fn count_steps(batches: &[Steps]) -> usize {
@@ -58,13 +60,13 @@ fn count_steps(batches: &[Steps]) -> usize {
 
 pub enum Returned {
     Wave(NodeId, Wave, Vec<Option<Vec<Vote>>>),
-    Detour(Steps, Vec<Vote>),
+    Straggler(Steps, Vec<Vote>),
 }
 
 impl<'a> Deliveries<'a> {
     pub fn new(node: &'a Node) -> Deliveries<'a> {
-        let (under_way, windows, detours) = Default::default();
-        Deliveries { node, under_way, windows, detours }
+        let (under_way, windows, stragglers) = Default::default();
+        Deliveries { node, under_way, windows, stragglers }
     }
 
     /// Sends all that `driver` has for the nodes that can take a wave.
@@ -74,7 +76,7 @@ impl<'a> Deliveries<'a> {
         for shard in driver.ready() {
             let leader = self.node.likely_leader(shard.into());
             if self.windows.get(&leader).is_some_and(|window| !window.is_open(now))
-                || self.detours.get(&shard).is_some_and(|&detours| detours > 0)
+                || self.stragglers.get(&shard).is_some_and(|&stragglers| stragglers > 0)
             {
                 continue;
             }
@@ -89,7 +91,7 @@ impl<'a> Deliveries<'a> {
         }
     }
 
-    /// Waits until a wave or a detour has returned.
+    /// Waits until a wave or a straggler has returned.
     pub async fn next(&mut self) -> Option<Returned> {
         self.under_way.next().await
     }
@@ -111,14 +113,14 @@ impl<'a> Deliveries<'a> {
                     match reply {
                         Some(votes) => driver.handle_votes(steps, votes),
                         None => {
-                            *self.detours.entry(steps.shard).or_default() += 1;
-                            self.under_way.push(self.node.detour(steps).boxed());
+                            *self.stragglers.entry(steps.shard).or_default() += 1;
+                            self.under_way.push(self.node.send_straggler(steps).boxed());
                         }
                     }
                 }
             }
-            Returned::Detour(steps, votes) => {
-                *self.detours.entry(steps.shard).or_default() -= 1;
+            Returned::Straggler(steps, votes) => {
+                *self.stragglers.entry(steps.shard).or_default() -= 1;
                 driver.handle_votes(steps, votes);
             }
         }
@@ -134,18 +136,19 @@ impl Node {
         Returned::Wave(leader, wave, replies)
     }
 
-    /// A decision can neither time out nor be abandoned, so this tries for as long as the node leads.
-    async fn detour(&self, steps: Steps) -> Returned {
+    /// A decision can neither time out nor be abandoned, so this tries for as long as the node
+    /// leads.
+    async fn send_straggler(&self, steps: Steps) -> Returned {
         let group = steps.shard.into();
         loop {
             if let Ok(votes) = self.call_leader(group, &steps).await {
-                return Returned::Detour(steps, votes);
+                return Returned::Straggler(steps, votes);
             }
             // Two nodes that have lost only each other both go on leading. A third reaches both.
             if let Some(voter) = self.any_voter_in_touch(group)
                 && let Ok(votes) = self.call_node(voter, &PassSteps(steps.clone())).await
             {
-                return Returned::Detour(steps, votes);
+                return Returned::Straggler(steps, votes);
             }
             sleep(RETRY_PAUSE).await;
         }

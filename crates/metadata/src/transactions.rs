@@ -1,4 +1,8 @@
 //! The coordinator's leader: it takes requests, runs the driver, and answers at the decision.
+//!
+//! The [`Driver`] knows what to do next, but can neither wait nor talk. One loop,
+//! [`Reigning::run`], feeds it requests, votes and verdicts. It takes the driver's batches to the
+//! shards by `steps`, its commands to the coordinator's log, and its answers to the clients.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,8 +10,8 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_consensus::{MAX_COMMAND_BYTES, Seat, Seats};
-use tidewater_protocol::write::{Mutate, RequestId};
-use tidewater_protocol::{Failure, GroupId, HashMap, codec};
+use tidewater_protocol::write::{Mutate, Op, RequestId};
+use tidewater_protocol::{DirId, Failure, GroupId, HashMap, codec};
 use tidewater_tree::coordinator::{Command, Driver, Output, Reply, Txn};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -45,6 +49,7 @@ impl Default for Requests {
 }
 
 impl Node {
+    /// Hands a request to the driver, and waits for its decision.
     pub async fn transact(&self, request: Mutate) -> Reply {
         self.require_leader(GroupId::Coordinator)?;
         if codec::size(&request) > MAX_REQUEST_BYTES {
@@ -54,6 +59,17 @@ impl Node {
         let (waiter, reply) = oneshot::channel();
         self.requests.sender.try_send((txn, waiter)).map_err(|_| Failure::Busy)?;
         within(PATIENCE, Failure::Lost, reply.map(|it| it.unwrap_or(Err(Failure::Lost)))).await
+    }
+
+    /// The id for the directory that `op` makes. It is drawn here, since a state machine has no
+    /// randomness.
+    fn new_dir_id(&self, op: &Op) -> DirId {
+        match op {
+            Op::MakeDir { at, .. } => {
+                at.dir.id.child(self.map.read().cluster, at.name.as_bytes(), self.env.random())
+            }
+            _ => DirId(self.env.random()),
+        }
     }
 
     /// Runs a new driver whenever this node has come to lead the coordinator.
@@ -72,6 +88,7 @@ impl Node {
         }
     }
 
+    /// Reigns if this node leads, and otherwise turns requests away. It ends only if a reign fails.
     async fn serve(
         &self,
         seat: Option<Seat>,
@@ -84,7 +101,8 @@ impl Node {
             };
             return Reigning::new(self, *driver).run(requests).await;
         }
-        // One that has just been elected keeps them for its driver.
+        // A node that has just been elected leaves the requests in the queue, for the driver it is
+        // about to run.
         while hint != Some(self.id)
             && let Some((_, waiter)) = requests.recv().await
         {
@@ -150,8 +168,9 @@ impl<'a> Reigning<'a> {
             // Those that have come meanwhile share the batches that go out next.
             let room = MAX_QUEUED - self.arrived.len();
             self.arrived.extend(std::iter::from_fn(|| requests.try_recv().ok()).take(room));
-            // Waiting for the state would hold up votes, answers and this thread's other tasks. The
-            // output of the command that is being applied will bring the loop back here.
+            // Starting a transaction reads the coordinator's state, which is locked while a command
+            // is being applied. Waiting for that would hold up votes, answers and this thread's
+            // other tasks. So it is put off: the command's output will bring the loop back here.
             if commands.is_empty() || !self.node.host.is_applying(GroupId::Coordinator) {
                 self.start_transactions()?;
             }

@@ -14,7 +14,7 @@ use crate::node::{Node, authorize, permit};
 const INTENT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How often it is logged in vain, because each time another intent came first.
-const MAX_BLOCKED: usize = 8;
+const MAX_TRIES: usize = 8;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::mutate);
@@ -27,29 +27,24 @@ impl Node {
         mut request: Mutate,
     ) -> Result<Outcome, Failure> {
         authorize(&context, &request.user)?;
-        if let Op::Save { file, .. } = &mut request.op {
-            // Under another's id a file would pass for that one, or keep it from being saved.
-            let key = file.key.take();
-            permit(context.role.user().is_none() || key.is_some_and(|key| key.fits(file.id)))?;
-        }
+        take_key(&context, &mut request.op)?;
         if let Err(no) = tidewater_tree::validate(&request.op, &self.map.read()) {
             return Ok(Timed { time: request.seen, value: Err(no) });
         }
         let group = request.op.group(self.shards);
         if !self.is_primary() {
-            let written = async {
-                let outcome = self.call_leader(group, &request).await?;
-                self.until_visible(outcome.time).await.map(|()| outcome)
-            };
-            return self.with_primary(written).await;
+            return self.with_primary(self.mutate_from_afar(group, &request)).await;
         }
 
-        // Its outcome would be kept for as long as the client cared to say. An honest client gets
-        // here if it heard of a leap that was never logged, and only a new date helps it then.
+        // An outcome is kept until the horizon has passed its request's date, so a date far ahead
+        // would have it kept for as long as the client cared to say. An honest client gets here
+        // only if it heard of a leap of the clock that was never logged. It then needs a new date,
+        // as after expiry.
         if request.id.first_sent > self.now() + HORIZON {
             return self.require_leader(group).and(Err(Failure::Expired));
         }
-        self.reach(request.seen).await?;
+        // The write must come after all that its client has seen.
+        self.wait_for_clock(request.seen).await?;
         let outcome = match group {
             GroupId::Shard(shard) => self.mutate_shard(shard, request).await?,
             _ => self.transact(request).await?,
@@ -61,19 +56,35 @@ impl Node {
         Ok(outcome)
     }
 
+    /// From another region. The answer is held until every client here will see the write.
+    async fn mutate_from_afar(&self, group: GroupId, request: &Mutate) -> Result<Outcome, Failure> {
+        let outcome = self.call_leader(group, request).await?;
+        self.until_visible(outcome.time).await.map(|()| outcome)
+    }
+
+    /// Waits until no intent is in the way, and logs the request. If a new one gets there first,
+    /// the shard changes nothing, and this tries again.
     async fn mutate_shard(&self, shard: ShardId, request: Mutate) -> Result<Outcome, Failure> {
         let command = Command::Mutate(Box::new(request));
         let Command::Mutate(request) = &command else { unreachable!("just made") };
-        for _ in 0..MAX_BLOCKED {
+        for _ in 0..MAX_TRIES {
             self.require_leader(shard.into())?;
-            let unblocked = self.read_until(shard, INTENT_PATIENCE, |shard, _, _| {
-                Ok((!shard.blocks(&request.op)).then_some(()))
+            let is_clear = self.read_until(shard, INTENT_PATIENCE, |shard, _, _| {
+                Ok((!shard.meets_intent(&request.op)).then_some(()))
             });
-            unblocked.await?;
+            is_clear.await?;
             if let Output::Outcome(reply) = self.propose(shard, &command).await? {
                 return reply;
             }
         }
         Err(Failure::Busy)
     }
+}
+
+/// Checks that a user's new file has an id of their own, and takes its key out so that it is never
+/// logged. Under another's id a file would pass for that one, or keep it from being saved.
+fn take_key(context: &Context, op: &mut Op) -> Result<(), Failure> {
+    let Op::Save { file, .. } = op else { return Ok(()) };
+    let key = file.key.take();
+    permit(context.role.user().is_none() || key.is_some_and(|key| key.fits(file.id)))
 }

@@ -1,14 +1,15 @@
 //! Reads by a client that does not know the directory's id, in one request all the same.
 //!
-//! A directory's shard follows from its parent and the name that it was made with, so the client can
-//! tell from a path where to send it. The node there finds the id. Only if a directory on the path has
-//! been moved does the read arrive at the wrong shard, and then the reply says which is right.
+//! A directory's shard follows from its parent and the name that it was made with, so the client
+//! can tell from a path where to send it. The node there finds the id. Only if a directory on the
+//! path has been moved does the read arrive at the wrong shard, and then the reply says which is
+//! right.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::read::{Answer, Found, List, Lookup, Page, Scope};
-use crate::{Access, Call, ClusterId, DirId, Method, Name, Resolved, Time, Timed, User};
+use crate::{Access, Call, DirId, Method, Name, Time, Timed, User};
 
 /// A read that can be sent with a path in place of its directory.
 pub trait PathRead: Call<Reply = Answer<Self::Found>> + Clone {
@@ -74,46 +75,4 @@ pub struct Link {
 pub fn follow(links: &[Link], user: &User, time: Time) -> Timed<Vec<DirId>> {
     let is_open = |link: &&Link| link.since <= time && link.gate.allows(user, Access::SEARCH);
     Timed { time, value: links.iter().take_while(is_open).map(|link| link.id).collect() }
-}
-
-impl Resolved {
-    /// The directory at the end of `dirs`, which begin below the root.
-    pub fn along(Timed { time: at, value: via }: Timed<Vec<DirId>>) -> Resolved {
-        Resolved { id: via.last().copied().unwrap_or(DirId::ROOT), via, at }
-    }
-}
-
-impl DirId {
-    /// The part of an id that decides its shard, and the lineages of the directories made in it.
-    pub fn lineage(self) -> u16 {
-        self.0 as u16
-    }
-
-    /// The id for a directory that is made in this one as `name`. All but its lineage is `random`.
-    pub fn child(self, cluster: ClusterId, name: &[u8], random: u64) -> DirId {
-        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-        let stir = |hash: u64, word: u64| (hash.rotate_left(29) ^ word).wrapping_mul(GOLDEN_RATIO);
-        let start = stir(cluster.0, self.lineage().into());
-        let hash = name.iter().map(|&byte| byte.into()).fold(start, stir);
-        DirId(random << u16::BITS | stir(hash, 0) >> (u64::BITS - u16::BITS))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::ShardCount;
-
-    #[test]
-    fn regular_names_spread_evenly_over_the_shards() {
-        let shards = ShardCount::try_from(256).unwrap();
-        let children = |parent: DirId| {
-            (0..40).map(move |n| parent.child(ClusterId(1), format!("dir-{n}").as_bytes(), n))
-        };
-        let mut counts = [0; 256];
-        for leaf in children(DirId::ROOT).flat_map(children).flat_map(children) {
-            counts[usize::from(shards.of(leaf).0)] += 1;
-        }
-        assert!(counts.iter().all(|count| (190..310).contains(count)), "{counts:?}");
-    }
 }

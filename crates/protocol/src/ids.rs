@@ -49,7 +49,8 @@ id! {
     DirId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
 }
 id! {
-    /// One leader's time at the head of the coordinator: the index of the entry with which it took over.
+    /// One leader's spell at the head of the coordinator, named by the index of the log entry with
+    /// which it took over.
     Reign(u64), "{}"
 }
 id! {

@@ -1,6 +1,20 @@
-//! Ids, names, messages and errors: the words that every part of Tidewater shares.
+//! Ids, names, messages and errors: the words that every part of Tidewater shares. Nothing here
+//! keeps any state.
 //!
-//! Nothing here keeps any state. [`Method`] lists every call there is, and who may make it.
+//! # Reading order
+//!
+//! 1. The nouns: `ids`, `time`, `name` (whose [`Resolved`] is how a request names a directory) and
+//!    `entry`.
+//! 2. `error`, which tells a definite [`No`] from a [`Failure`] to get any answer.
+//! 3. What clients ask of the tree: [`read`] and [`write`](mod@write). [`by_path`] and `lineage`
+//!    save a request when the client has never seen the directory.
+//! 4. [`txn`]: what the coordinator and the shards say to each other during a move.
+//! 5. Contents: [`volume`] says where blocks are, [`block`] reads and writes them, [`fetch`] brings
+//!    them from another region, and [`upkeep`] says when to copy and erase them.
+//! 6. The cluster: `map`, [`node`] and [`registry`]; and for those who watch it, [`vitals`] and
+//!    [`inspect`].
+//! 7. Who may do what: `access`, [`permissions`], `role` and `veil`. [`Method`] lists every call
+//!    there is, with the credential that it needs.
 
 mod access;
 pub mod block;
@@ -12,6 +26,7 @@ mod error;
 pub mod fetch;
 mod ids;
 pub mod inspect;
+mod lineage;
 mod map;
 mod name;
 pub mod node;
@@ -19,6 +34,7 @@ pub mod permissions;
 pub mod planted;
 pub mod read;
 pub mod registry;
+mod role;
 mod time;
 pub mod txn;
 pub mod upkeep;
@@ -27,7 +43,7 @@ pub mod vitals;
 pub mod volume;
 pub mod write;
 
-pub use access::{Access, Role, User};
+pub use access::{Access, User};
 pub use call::{Call, Method};
 pub use entry::{
     Contents, Directory, Entry, File, Kind, Layout, MAX_INLINE_BYTES, MAX_REPEATED_SPANS,
@@ -40,6 +56,7 @@ pub use ids::{
 };
 pub use map::{ClusterMap, Node, NodeKind, Region};
 pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};
+pub use role::Role;
 pub use time::{Time, Timed};
 pub use veil::Veil;
 

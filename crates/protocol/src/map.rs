@@ -76,7 +76,7 @@ impl ClusterMap {
     pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 
     /// The most credentials that can be revoked. Every client is sent them all.
-    pub const MAX_REVOKED: usize = 16_384;
+    const MAX_REVOKED: usize = 16_384;
 
     /// Every region's id.
     pub fn region_ids(&self) -> impl Iterator<Item = RegionId> + Clone + use<> {

@@ -6,7 +6,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use crate::{DirId, No, Time};
+use crate::{DirId, No, Time, Timed};
 
 /// The longest name.
 pub const MAX_NAME_BYTES: usize = 255;
@@ -25,7 +25,8 @@ pub struct Name(SmallVec<[u8; SHORT_NAME_BYTES]>);
 impl Name {
     /// Checks and copies `bytes`.
     pub fn new(bytes: impl AsRef<[u8]>) -> Result<Name, No> {
-        // Looking at every byte is quicker than stopping at the first bad one, as it takes many at once.
+        // Looking at every byte is quicker than stopping at the first bad one, as it takes many at
+        // once.
         let has_bad_byte =
             |name: &[u8]| name.iter().fold(false, |bad, &b| bad | (b == 0) | (b == b'/'));
         match bytes.as_ref() {
@@ -42,7 +43,7 @@ impl Name {
     }
 }
 
-/// A derived one would copy byte by byte.
+/// A derived `Clone` would copy byte by byte.
 impl Clone for Name {
     fn clone(&self) -> Name {
         Name(SmallVec::from_slice(&self.0))
@@ -92,6 +93,11 @@ impl Resolved {
     /// The directory `id` wherever it is, like an open descriptor.
     pub fn handle(id: DirId) -> Resolved {
         Resolved { id, via: Vec::new(), at: Time::ZERO }
+    }
+
+    /// The directory at the end of `dirs`, which begin below the root.
+    pub fn along(Timed { time: at, value: via }: Timed<Vec<DirId>>) -> Resolved {
+        Resolved { id: via.last().copied().unwrap_or(DirId::ROOT), via, at }
     }
 
     /// Every directory whose position or permissions were relied on.

@@ -10,8 +10,8 @@ use crate::{
 /// The answer to a read. In the primary its time is the shard's, which on an idle shard is earlier
 /// than times that the client has seen elsewhere.
 ///
-/// The path that the request relied on was still good at its time, so the
-/// client may cache it, and a directory found below it, as of then.
+/// The path that the request relied on was still good at the answer's time. So the client may cache
+/// that path, and a directory found below it, as of then.
 pub type Answer<T> = Timed<Result<T, No>>;
 
 /// Which state of the tree a read wants.

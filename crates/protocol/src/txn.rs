@@ -1,7 +1,12 @@
 //! What the coordinator and the shards say to each other.
 //!
-//! A prepare never says no. It locks, and reports what it found; the coordinator decides once it has
-//! all the facts, and they are all still true.
+//! The coordinator sends each shard of a transaction a [`Prepare`]. The shard logs an *intent*,
+//! which holds the prepare's [`Lock`]s, and sends back a [`Vote`] with the [`Fact`]s that it found
+//! under them. The coordinator decides, and sends each shard a [`Settle`] with its share of the
+//! [`Effect`]s.
+//!
+//! Unlike in textbook two-phase commit, a vote is never a no. Only the coordinator has all the
+//! facts, and the locks keep them true until it has decided.
 
 use serde::{Deserialize, Serialize};
 
@@ -19,14 +24,16 @@ pub struct Steps {
     pub number: u64,
     /// Applied first, since they free what the prepares may need.
     pub settles: Vec<Settle>,
-    /// Whether the intents that are left from earlier reigns are all undecided, and are to be dropped.
+    /// Whether the intents that are left from earlier reigns are all undecided, and are to be
+    /// dropped.
     pub sweep: bool,
     /// Applied last.
     pub prepares: Vec<Prepare>,
 }
 call!(Steps => Vec<Vote>);
 
-/// Batches for shards that one node is thought to lead. Those that get no votes may yet be applied.
+/// Batches for shards that one node is thought to lead, in one call. The reply has the votes of
+/// each batch, or `None` for one that failed or took too long. That one may yet be applied.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Wave(pub Vec<Steps>);
 call!(Wave => Vec<Option<Vec<Vote>>>);
@@ -36,8 +43,9 @@ call!(Wave => Vec<Option<Vec<Vote>>>);
 pub struct Prepare {
     /// For which transaction.
     pub txn: TxnId,
-    /// A promise that the commit time will be later than this, which may still lie ahead.
-    pub after: Time,
+    /// A promise that the commit time will be later than this. It is zero unless the prepare is
+    /// *postdated*, and may then lie in the future.
+    pub commits_after: Time,
     /// What the intent locks.
     pub locks: Vec<Lock>,
 }
@@ -49,7 +57,9 @@ pub enum Lock {
     Name(DirId, Name),
     /// A whole directory, which is about to be removed or given other permissions.
     Directory(DirId),
-    /// The same for one that is about to be made. Looking for it would only miss every cache.
+    /// A whole directory that is about to be made. It excludes what [`Lock::Directory`] does, but
+    /// the shard reports no facts about it, which saves a search of the disk for a row that cannot
+    /// be there.
     NewDirectory(DirId),
     /// A removed version, so that it is not purged.
     Removed(Removed),
@@ -72,12 +82,14 @@ pub enum Fact {
     Spent(FileId),
 }
 
-/// A shard's word that it holds an intent. A prepare that must wait, or is a stray, gets none.
+/// A shard's word that it holds an intent. A prepare gets none if its locks are taken, or if a
+/// later batch has overtaken its own. The coordinator then sends it again.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
     /// For which transaction.
     pub txn: TxnId,
-    /// The commit time must be later than this: the intent's log time, or the time that it was promised.
+    /// The commit time must be later than this: the later of the intent's log time and
+    /// [`Prepare::commits_after`].
     pub time: Time,
     /// What it found.
     pub facts: Vec<Fact>,

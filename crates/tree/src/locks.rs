@@ -24,7 +24,8 @@ pub fn needed_by(op: &Op) -> Vec<Lock> {
 pub struct Held {
     /// When it was logged.
     pub since: Time,
-    /// Its transaction will commit later than this, which is no earlier.
+    /// Its transaction will commit later than this. It equals `since` unless the intent is
+    /// postdated.
     pub commits_after: Time,
 }
 
@@ -87,18 +88,18 @@ impl Locks {
         })
     }
 
-    /// Since when `lock`, which is on neither a name nor a directory, has been held.
+    /// The intent that holds `lock`, which is on neither a name nor a directory.
     pub fn on(&self, lock: &Lock) -> Option<Held> {
         self.others.get(lock).copied()
     }
 
-    /// Since when a name has been locked, alone or with its whole directory.
+    /// The intents that lock a name, alone or with its whole directory.
     pub fn on_name(&self, dir: DirId, name: &Name) -> Option<Held> {
         let own = self.names.get(&dir).and_then(|names| names.get(name)).copied();
         own.into_iter().chain(self.dirs.get(&dir).copied()).reduce(Held::earliest)
     }
 
-    /// Since when anything in a directory has been locked.
+    /// The intents that lock anything in a directory.
     pub fn in_dir(&self, dir: DirId) -> Option<Held> {
         let names = self.names.get(&dir).into_iter().flat_map(|names| names.values().copied());
         names.chain(self.dirs.get(&dir).copied()).reduce(Held::earliest)

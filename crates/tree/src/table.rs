@@ -133,7 +133,7 @@ pub fn decode<V: DeserializeOwned>(bytes: &[u8]) -> Result<V, Fault> {
 }
 
 /// The most rows that one command prunes from one table, so that no log entry takes long.
-pub const PRUNE_BATCH: usize = 1024;
+const PRUNE_BATCH: usize = 1024;
 
 /// The first keys of `rows` that are `due`, and no more than one command should prune.
 pub fn due_keys<K, V>(

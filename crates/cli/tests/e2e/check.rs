@@ -68,8 +68,11 @@ impl Rogue<'_> {
 
     fn prepare(&mut self) -> Time {
         self.txn.number += 1;
-        self.step(vec![Prepare { txn: self.txn, after: Time::ZERO, locks: Vec::new() }], Vec::new())
-            .unwrap()
+        self.step(
+            vec![Prepare { txn: self.txn, commits_after: Time::ZERO, locks: Vec::new() }],
+            Vec::new(),
+        )
+        .unwrap()
     }
 
     fn apply(&mut self, effects: Vec<Effect>) {

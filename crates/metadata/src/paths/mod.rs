@@ -1,7 +1,9 @@
-//! Reads that come with a path in place of a directory's id.
+//! From a path to a directory's id, for a client that does not have it.
 //!
-//! The node finds the id among the paths that it has met, or else asks a replica of the coordinator.
-//! From there on it is an ordinary read, whose path the shard checks like any client's.
+//! A `Resolve` asks for the ids alone, and a replica of the coordinator answers. A `ByPath` brings
+//! its read along. The node finds the id among the paths that it has met, or else asks a replica of
+//! the coordinator. From there on it is an ordinary read, whose path the shard checks like any
+//! client's.
 
 mod known;
 
@@ -10,10 +12,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::by_path::{ByPath, Link, PathRead, Walked, follow};
-use tidewater_protocol::read::{List, Lookup};
-use tidewater_protocol::write::Op;
+use tidewater_protocol::read::{List, Lookup, Resolve, When};
 use tidewater_protocol::{
-    DirId, Failure, GroupId, MAX_DEPTH, Name, No, Resolved, ShardId, Timed, call,
+    DirId, Failure, GroupId, MAX_DEPTH, Name, No, Resolved, Time, Timed, call,
 };
 use tidewater_tree::coordinator;
 use tidewater_tree::shard::Query;
@@ -42,6 +43,7 @@ struct Traced {
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, Node::resolve);
     router.on(node, Node::by_path::<Lookup>).on(node, Node::by_path::<List>);
     router.on(node, |node, _, call: Trace| async move {
         node.trace_here(&call.names, call.with_siblings).await
@@ -49,6 +51,29 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
+    /// This replica may be behind. That is harmless, since the shard checks the path from the
+    /// reply's time on.
+    async fn resolve(
+        self: Arc<Self>,
+        context: Context,
+        call: Resolve,
+    ) -> Result<Timed<Vec<DirId>>, Failure> {
+        authorize(&context, &call.user)?;
+        let latest = self.latest_for_paths(call.when)?;
+        self.read_or_fetch(TheCoordinator, |_, state, now| {
+            coordinator::resolve(state, &call.user, &call.names, latest.min(now))
+        })
+        .await
+    }
+
+    /// No path that is resolved for a read at `when` may be dated later than this.
+    fn latest_for_paths(&self, when: When) -> Result<Time, Failure> {
+        Ok(match self.in_region(when)? {
+            When::Latest { .. } => Time::MAX,
+            When::At(time) => time,
+        })
+    }
+
     async fn by_path<R: PathRead + Query<Value = R::Found>>(
         self: Arc<Self>,
         context: Context,
@@ -91,8 +116,10 @@ impl Node {
         Ok(Walked { dirs, answer })
     }
 
-    /// A node hears that a path is stale only if it holds the shard at its end. Any other it doubts
-    /// the sooner, the less time that path had stood when the coordinator last had it.
+    /// Whether to use a known path without asking the coordinator. If this node holds the shard at
+    /// its end, the read itself shows whether it is stale. If not, this node would never find out,
+    /// so it trusts the path only for a part of the time that it had stood when the coordinator
+    /// last had it.
     fn is_worth_trying(&self, Timed { time, value: links }: &Timed<Vec<Link>>) -> bool {
         let since = links.iter().map(|link| link.since).max().unwrap_or_default();
         links.last().is_some_and(|last| self.holds(self.shards.of(last.id)))
@@ -137,20 +164,5 @@ impl Node {
             Ok(Timed { time, value: Traced { links, siblings } })
         })
         .await
-    }
-
-    /// Whether the map gives `shard` to this node.
-    pub fn holds(&self, shard: ShardId) -> bool {
-        self.map.read().replicas(shard.into(), self.region).contains(&self.id)
-    }
-
-    /// The id for the directory that `op` makes, if it makes one.
-    pub fn new_dir_id(&self, op: &Op) -> DirId {
-        match op {
-            Op::MakeDir { at, .. } => {
-                at.dir.id.child(self.map.read().cluster, at.name.as_bytes(), self.env.random())
-            }
-            _ => DirId(self.env.random()),
-        }
     }
 }

@@ -14,7 +14,8 @@ use crate::table::Table;
 /// A removed directory leaves `None`, so that its id is not used again.
 const DIRS: Table<DirId, Option<Dir>> = Table::new(b'd');
 
-/// Each with the time at which it got that place, so that a path needs no row for its last directory.
+/// The directory under each name, with the time at which it got there. Having that time here saves
+/// [`trace`] a read of the last directory's row in [`DIRS`].
 const CHILDREN: Table<(DirId, Name), Timed<DirId>> = Table::in_runs(b'e');
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -90,8 +91,9 @@ pub fn subtree(state: &dyn State, top: DirId, limit: usize) -> Result<Option<Vec
     Ok(Some(found))
 }
 
-/// Follows `names` from the root as `user`, as far as the tree has been unchanged since `time`, which
-/// must not be later than the coordinator's log time. What it returns was therefore true at `time`.
+/// Follows `names` from the root as `user`, as far as the tree has been unchanged since `time`,
+/// which must not be later than the coordinator's log time. What it returns was therefore true at
+/// `time`.
 pub fn resolve(
     state: &dyn State,
     user: &User,
@@ -128,7 +130,8 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
         DIRS.put(state, id, &Some(dir));
         Ok(())
     };
-    // Most names that end are those of files, and looking for one here would miss every cache.
+    // Most names that end are those of files, which have no row here. Looking for one would miss
+    // every cache. A directory's name ends only along with one of these two effects.
     let ends_a_link =
         effects.iter().any(|effect| matches!(effect, Effect::RemoveDir(_) | Effect::BreakPaths(_)));
     for effect in effects {
@@ -160,7 +163,8 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
     Ok(())
 }
 
-/// Fills `page` with the directories. One whose two rows disagree is left out, and so is missed.
+/// Fills `page` with the directories. One whose two rows disagree is left out, so a check reports
+/// it as missing.
 pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
     CHILDREN.inspect(state, page, |(parent, name), Timed { value: id, .. }| {
         let dir = get(state, id)?.filter(|dir| dir.parent == parent);

@@ -1,8 +1,8 @@
 //! What the coordinator's leader does to move transactions on.
 //!
-//! Nothing here is durable, or needs to be. The next driver settles what was decided, has the shards
-//! drop the rest, and leaves it to the clients to ask again. An old leader that has not noticed may go on
-//! at the same time, but nothing that it prepares is decided.
+//! Nothing here is durable, or needs to be. The next driver settles what was decided, has the
+//! shards drop the rest, and leaves it to the clients to ask again. An old leader that has not
+//! noticed may go on at the same time, but nothing that it prepares is decided.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,7 +27,10 @@ const MAX_OPEN: usize = 16_384;
 /// A log entry takes no more decisions once it is this large.
 const FULL_COMMAND_BYTES: usize = 256 << 10;
 
-/// Turns requests into batches for the shards, their votes into commands, and decisions into answers.
+/// Turns requests into batches for the shards, their votes into commands, and decisions into
+/// answers.
+///
+/// A transaction goes from `queue` to `voting`, `to_decide`, the log, `settling` and `to_finish`.
 #[derive(Debug)]
 pub struct Driver {
     shards: ShardCount,
@@ -35,12 +38,15 @@ pub struct Driver {
     /// The requests that are in the queue, or have started and are not decided.
     requests: HashSet<RequestId>,
     queue: Queue,
+    /// Those that hold their locks: from their first prepare until their decision.
     started: HashMap<TxnId, Started>,
+    /// Those of them that lack a vote.
     voting: HashMap<TxnId, Voting>,
-    /// In the order of the times that they were promised to commit after.
+    /// Those with all their votes, in the order of the times that they must commit after.
     to_decide: VecDeque<(Time, Prepared)>,
-    /// Those that are decided, with the shards that have yet to settle.
+    /// Those that are decided, each with the number of shards that have yet to settle.
     settling: HashMap<TxnId, usize>,
+    /// Those that are settled everywhere, so that their decisions can be forgotten.
     to_finish: Vec<TxnId>,
     outboxes: Outboxes,
     answers: VecDeque<(RequestId, Reply)>,
@@ -57,7 +63,8 @@ struct Voting {
     /// How many shards have yet to vote.
     missing: usize,
     began: Time,
-    promised: Time,
+    /// What its prepares promised. Zero unless they are postdated.
+    commits_after: Time,
 }
 
 #[derive(Debug)]
@@ -94,7 +101,8 @@ impl Driver {
         driver
     }
 
-    /// Tells it the time, and whether to postdate. That pays only while someone waits for a tide mark.
+    /// Tells it the time, and whether to postdate. That pays only while someone waits for a tide
+    /// mark.
     pub fn handle_clock(&mut self, clock: Time, postdates: bool) {
         (self.clock, self.postdates) = (clock, postdates);
     }
@@ -111,8 +119,9 @@ impl Driver {
         if self.requests.contains(&request) {
             return Ok(());
         }
+        let recalled = coordinator.outcomes.recall(state, &request, now)?;
         let is_full = self.requests.len() + self.settling.len() >= MAX_OPEN;
-        match coordinator.recall(state, &request, now)?.or(is_full.then_some(Err(Failure::Busy))) {
+        match recalled.or(is_full.then_some(Err(Failure::Busy))) {
             Some(reply) => self.answers.push_back((request, reply)),
             None => {
                 self.requests.insert(request);
@@ -129,8 +138,8 @@ impl Driver {
         self.outboxes.ready().iter().copied().collect()
     }
 
-    /// A batch to send to `shard`, again and again until [`Driver::handle_votes`] has the reply. Several
-    /// may be under way. `room` is lowered by about the number of its steps.
+    /// A batch to send to `shard`, again and again until [`Driver::handle_votes`] has the reply.
+    /// Several may be under way. `room` is lowered by about the number of its steps.
     pub fn take_steps(&mut self, shard: ShardId, room: &mut usize) -> Steps {
         self.outboxes.take(shard, room)
     }
@@ -151,12 +160,13 @@ impl Driver {
         }
     }
 
-    /// How long until a command would decide something. Without that it only tidies up, and can wait.
+    /// How long until a command would decide something. If `None`, it would only tidy up, which can
+    /// wait.
     pub fn next_decision_in(&self) -> Option<Duration> {
-        self.to_decide.front().map(|(promised, _)| promised.since(self.clock))
+        self.to_decide.front().map(|(commits_after, _)| commits_after.since(self.clock))
     }
 
-    /// Whether it has seen through all that it took on.
+    /// Whether every request that it took on is answered, settled and finished.
     pub fn is_idle(&self) -> bool {
         self.requests.is_empty()
             && self.settling.is_empty()
@@ -169,7 +179,7 @@ impl Driver {
         let (mut decide, mut bytes) = (Vec::new(), 0);
         while bytes < FULL_COMMAND_BYTES
             && let Some((_, prepared)) =
-                self.to_decide.pop_front_if(|(after, _)| *after <= self.clock)
+                self.to_decide.pop_front_if(|(commits_after, _)| *commits_after <= self.clock)
         {
             bytes += codec::size(&prepared);
             decide.push(prepared);
@@ -189,9 +199,11 @@ impl Driver {
                     self.queue.release(&started.locks);
                     self.settle(id, decision);
                 }
-                // With all shards it cannot fall short a second time.
+                // It keeps its id and its intents. With all shards it cannot fall short a second
+                // time.
                 Verdict::NeedsMoreShards(txn) => {
-                    self.prepare(id, (*txn, started.locks), self.shards.all().collect());
+                    let claim = Claim { txn: *txn, locks: started.locks };
+                    self.prepare(id, claim, self.shards.all().collect());
                 }
             }
         }
@@ -213,23 +225,23 @@ impl Driver {
     }
 
     fn start(&mut self, state: &dyn State, claim: Claim) -> Result<(), Fault> {
-        let reach = reach::of(state, self.shards, &claim.1)?;
+        let reach = reach::of(state, self.shards, &claim.locks)?;
         self.next_id.number += 1;
         self.prepare(self.next_id, claim, reach);
         Ok(())
     }
 
-    fn prepare(&mut self, id: TxnId, (txn, locks): Claim, reach: Reach) {
+    fn prepare(&mut self, id: TxnId, Claim { txn, locks }: Claim, reach: Reach) {
         let forecast = self.postdates.then(|| self.forecast.end_of_voting(self.clock));
-        let promised = forecast.flatten().unwrap_or_default();
+        let commits_after = forecast.flatten().unwrap_or_default();
         for &shard in &reach {
             let locks = part(&locks, shard, |lock| shard_of_lock(self.shards, lock));
-            self.outboxes.prepare(shard, Prepare { txn: id, after: promised, locks });
+            self.outboxes.prepare(shard, Prepare { txn: id, commits_after, locks });
         }
         self.started.insert(id, Started { request: txn.request.id, locks });
         let (missing, vote) = (reach.len(), Vote { txn: id, time: Time::ZERO, facts: Vec::new() });
         let prepared = Prepared { txn, reach, vote };
-        self.voting.insert(id, Voting { prepared, missing, began: self.clock, promised });
+        self.voting.insert(id, Voting { prepared, missing, began: self.clock, commits_after });
     }
 
     fn count_vote(&mut self, vote: Vote) {
@@ -239,11 +251,12 @@ impl Driver {
         all.vote.facts.extend(vote.facts);
         *missing -= 1;
         if *missing == 0
-            && let Some(Voting { prepared, began, promised, .. }) = self.voting.remove(&vote.txn)
+            && let Some(Voting { prepared, began, commits_after, .. }) =
+                self.voting.remove(&vote.txn)
         {
             self.forecast.note(began, self.clock);
-            let place = self.to_decide.partition_point(|(other, _)| *other <= promised);
-            self.to_decide.insert(place, (promised, prepared));
+            let place = self.to_decide.partition_point(|(other, _)| *other <= commits_after);
+            self.to_decide.insert(place, (commits_after, prepared));
         }
     }
 

@@ -1,4 +1,8 @@
 //! What a driver has yet to tell each shard.
+//!
+//! A sweep drops a shard's intents from earlier reigns without carrying anything out. Had one of
+//! them been decided, half of a move would be lost. So a shard's sweep is sent only after that
+//! shard has confirmed every settle that this driver *inherited*.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -14,6 +18,7 @@ const SPANS_PER_STEP: usize = 256;
 #[derive(Debug)]
 pub struct Outboxes {
     reign: Reign,
+    /// How many batches have been made, which numbers the next.
     batches: u64,
     by_shard: Vec<Outbox>,
     /// The shards that have something to send.
@@ -24,9 +29,10 @@ pub struct Outboxes {
 struct Outbox {
     settles: VecDeque<Settle>,
     prepares: VecDeque<Prepare>,
-    /// How many settles from earlier reigns the shard has yet to confirm. The sweep waits for those.
+    /// How many settles from earlier reigns the shard has yet to confirm. The sweep waits for
+    /// those.
     inherited: usize,
-    has_swept: bool,
+    is_sweep_sent: bool,
 }
 
 impl Outboxes {
@@ -65,7 +71,8 @@ impl Outboxes {
         let prepares = outbox.prepares.drain(..count).collect();
         *room = room.saturating_sub(weight + count);
 
-        let sweep = outbox.inherited == 0 && !std::mem::replace(&mut outbox.has_swept, true);
+        let sweep = outbox.inherited == 0 && !outbox.is_sweep_sent;
+        outbox.is_sweep_sent |= sweep;
         if outbox.settles.is_empty() && outbox.prepares.is_empty() {
             self.ready.remove(&shard);
         }

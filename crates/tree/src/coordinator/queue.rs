@@ -13,7 +13,11 @@ use crate::locks::{self, Held, Locks};
 use crate::rules::alters_search;
 
 /// A transaction, and its locks.
-pub type Claim = (Txn, Vec<Lock>);
+#[derive(Debug)]
+pub struct Claim {
+    pub txn: Txn,
+    pub locks: Vec<Lock>,
+}
 
 #[derive(Debug, Default)]
 pub struct Queue {
@@ -32,11 +36,11 @@ impl Queue {
     pub fn line_up(&mut self, state: &dyn State, mut txn: Txn) -> Result<Option<Claim>, Fault> {
         let locks = locks_for(state, &mut txn)?;
         if self.must_wait(&locks) {
-            self.wait((txn, locks));
+            self.wait(Claim { txn, locks });
             return Ok(None);
         }
         self.held.take(&locks, Held::default());
-        Ok(Some((txn, locks)))
+        Ok(Some(Claim { txn, locks }))
     }
 
     /// Frees the locks of a transaction whose decision has been applied.
@@ -56,11 +60,11 @@ impl Queue {
             return Ok(started);
         }
         self.wanted = Locks::default();
-        for (txn, locks) in std::mem::take(&mut self.waiting) {
-            match self.must_wait(&locks) {
-                true => self.wait((txn, locks)),
+        for claim in std::mem::take(&mut self.waiting) {
+            match self.must_wait(&claim.locks) {
+                true => self.wait(claim),
                 // Decisions may have changed which locks it needs.
-                false => started.extend(self.line_up(state, txn)?),
+                false => started.extend(self.line_up(state, claim.txn)?),
             }
         }
         Ok(started)
@@ -71,13 +75,14 @@ impl Queue {
     }
 
     fn wait(&mut self, claim: Claim) {
-        self.wanted.take(&claim.1, Held::default());
+        self.wanted.take(&claim.locks, Held::default());
         self.waiting.push(claim);
     }
 }
 
-/// All the locks that a transaction needs if it starts now. They keep that answer true until it is
-/// decided. Makes sure that its id for a new directory is unused.
+/// All the locks that a transaction needs if it starts now. That depends on the directories at its
+/// places and on their permissions, which the same locks hold still until it is decided. Also gives
+/// it an unused id for a new directory.
 fn locks_for(state: &dyn State, txn: &mut Txn) -> Result<Vec<Lock>, Fault> {
     let Mutate { op, user, .. } = &txn.request;
     let mut locks = locks::needed_by(op);

@@ -1,13 +1,15 @@
 //! Which shards take part in a transaction.
 //!
-//! Most locks and effects belong to one shard. Breaking the paths through a directory belongs to the
-//! shards of that directory and of all below it, as they are at the decision. That is enough:
+//! Most locks and effects belong to one shard. Breaking the paths through a directory belongs to
+//! the shards of that directory and of all below it, as they are at the decision. That is enough:
 //!
 //! A path is checked by the shard of the directory at its end. Until it first breaks it still leads
-//! there, so that directory is below the one that moves, and its shard is told. Of later breaks the shard
-//! may never hear, but one is all it takes. If the directory was removed first, its shard knows that.
+//! there, so that directory is below the one that moves, and its shard is told. Of later breaks the
+//! shard may never hear, but one is all it takes. If the directory was removed first, its shard
+//! knows that.
 //!
-//! The parent's shard takes part too. It dates the new path, which must not look older than the break.
+//! The parent's shard takes part too. It dates the new path, which must not look older than the
+//! break.
 
 use std::collections::BTreeSet;
 
@@ -18,8 +20,9 @@ use tidewater_store::{Fault, State};
 
 use super::dirs;
 
-/// The most directories that a walk looks at, since every replica walks while it applies an entry. As
-/// many as there are shards would be on most of them anyway.
+/// A subtree with more directories than this, or than there are shards, is taken to be on all
+/// shards. It is on most of them anyway, and every replica has to walk it while it applies the
+/// decision.
 const MAX_WALK: usize = 128;
 
 /// Some shards.
@@ -37,8 +40,9 @@ pub fn of(state: &dyn State, shards: ShardCount, locks: &[Lock]) -> Result<Reach
     Ok(reach)
 }
 
-/// Whether `reach` has every shard that `effects` are for. A lock keeps nothing from being made or moved
-/// below a directory that is about to move, so it may not.
+/// Whether `reach` has every shard that `effects` are for. It may not: while the move of a
+/// directory is being prepared, other transactions can make or move directories below it, which are
+/// on other shards.
 pub fn covers(
     state: &dyn State,
     shards: ShardCount,

@@ -1,9 +1,9 @@
 //! The registry: the cluster map, the disks and the volumes.
 //!
 //! The `catalog` of disks and volumes is replicated: it changes only by a logged [`Amendment`]. The
-//! [`Census`] is not: each replica takes its own from heartbeats. A [`Survey`] reads both, to answer
-//! questions and, on the leader, to [plan](Survey::plan) the next amendments. A plan made from a stale
-//! catalog does no harm, because each amendment is checked again when it is applied.
+//! [`Census`] is not: each replica takes its own from heartbeats. A [`Survey`] reads both, to
+//! answer questions and, on the leader, to [plan](Survey::plan) the next amendments. A plan made
+//! from a stale catalog does no harm, because each amendment is checked again when it is applied.
 
 mod catalog;
 mod census;
@@ -14,8 +14,8 @@ mod survey;
 mod tests;
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::ClusterMap;
 use tidewater_protocol::node::BadMap;
-use tidewater_protocol::{ClusterMap, Time};
 use tidewater_store::{Fault, State};
 
 use self::catalog::Catalog;
@@ -38,8 +38,8 @@ pub enum Command {
 /// What applying a [`Command`] gives back to whoever proposed it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Output {
-    /// It was done, or why it was not.
-    Verdict(Result<(), BadMap>),
+    /// The map was taken, or why it was not.
+    MapSet(Result<(), BadMap>),
     /// What became of each amendment.
     Amended(Vec<Amended>),
 }
@@ -59,18 +59,13 @@ impl Registry {
     }
 
     /// Applies the next entry of the log.
-    pub fn apply(
-        &mut self,
-        state: &mut dyn State,
-        _now: Time,
-        command: Command,
-    ) -> Result<Output, Fault> {
-        Ok(match command {
-            Command::SetMap(map) => Output::Verdict(self.set_map(state, map)),
+    pub fn apply(&mut self, state: &mut dyn State, command: Command) -> Output {
+        match command {
+            Command::SetMap(map) => Output::MapSet(self.set_map(state, map)),
             Command::Amend(amendments) => Output::Amended(
                 amendments.into_iter().map(|each| self.catalog.apply(state, each)).collect(),
             ),
-        })
+        }
     }
 
     /// The cluster map.

@@ -11,8 +11,8 @@ use tidewater_protocol::permissions::{
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Change, NewContents, NewFile, Op, Removed};
 use tidewater_protocol::{
-    Access, Contents, DirId, Entry, File, MAX_REPEATED_SPANS, No, Place, Special, Stored, Time,
-    Times, User,
+    Access, Contents, DirId, Entry, File, FileId, MAX_REPEATED_SPANS, No, Place, Special, Stored,
+    Time, Times, User,
 };
 
 pub use validate::validate;
@@ -31,16 +31,17 @@ pub struct Case<'a> {
     pub facts: &'a [Fact],
     /// The directories that it names. The coordinator adds those that its entries lead to.
     pub dirs: &'a [(DirId, Access)],
-    /// The id for a new directory.
+    /// The id for a new directory. Only the coordinator has one to give.
     pub new_dir: Option<DirId>,
     /// Whether it would move a directory below itself. Only the coordinator can tell.
     pub makes_cycle: Option<bool>,
 }
 
-type Verdict = Result<Vec<Effect>, No>;
+/// All that an operation does, or why it does nothing.
+pub type Ruling = Result<Vec<Effect>, No>;
 
 impl Case<'_> {
-    pub fn decide(&self) -> Verdict {
+    pub fn ruling(&self) -> Ruling {
         for place in self.op.places() {
             self.require(place.dir.id, Access::SEARCH)?;
         }
@@ -50,22 +51,13 @@ impl Case<'_> {
             Op::MakeDir { at, mode } => self.make_dir(at, *mode),
             Op::RemoveDir { at } => self.remove_dir(at),
             Op::Move { from, to, replace, .. } => self.move_entry(from, to, *replace),
-            Op::ChangeFile { at, only, change } => match self.entry(at) {
-                Some(Entry::File(file))
-                    if only.is_none_or(|id| id == file.id || id == file.id.veiled()) =>
-                {
-                    let file = self.changed_file(file.clone(), change)?;
-                    Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
-                }
-                Some(Entry::Directory(_)) if only.is_none() => Err(No::IsDirectory),
-                _ => Err(No::NotFound),
-            },
+            Op::ChangeFile { at, only, change } => self.change_file(at, *only, change),
             Op::ChangeDir { dir, change } => self.change_dir(dir.id, change),
             Op::Restore { from, to, replace } => self.restore(from, to, *replace),
         }
     }
 
-    fn save(&self, at: &Place, new: &NewFile, replace: bool) -> Verdict {
+    fn save(&self, at: &Place, new: &NewFile, replace: bool) -> Ruling {
         self.may_put_file(at, replace)?;
         if self.facts.contains(&Fact::Spent(new.id)) {
             return Err(No::Fenced);
@@ -91,13 +83,13 @@ impl Case<'_> {
         Ok(record.into_iter().chain([put(at, Entry::File(file))]).collect())
     }
 
-    fn remove(&self, at: &Place) -> Verdict {
+    fn remove(&self, at: &Place) -> Ruling {
         let entry = self.entry(at).ok_or(No::NotFound)?;
         self.may_remove_file(at, entry)?;
         Ok(vec![Effect::Remove(at.dir.id, at.name.clone())])
     }
 
-    fn make_dir(&self, at: &Place, mode: u16) -> Verdict {
+    fn make_dir(&self, at: &Place, mode: u16) -> Ruling {
         if self.entry(at).is_some() {
             return Err(No::Exists);
         }
@@ -107,14 +99,14 @@ impl Case<'_> {
         Ok(vec![Effect::MakeDir(dir, access), put(at, Entry::Directory(dir))])
     }
 
-    fn remove_dir(&self, at: &Place) -> Verdict {
+    fn remove_dir(&self, at: &Place) -> Ruling {
         let entry = self.entry(at).ok_or(No::NotFound)?;
         let dir = self.may_remove_dir(at, entry)?;
         self.require_empty(dir)?;
         Ok(vec![Effect::Remove(at.dir.id, at.name.clone()), Effect::RemoveDir(dir)])
     }
 
-    fn move_entry(&self, from: &Place, to: &Place, replace: bool) -> Verdict {
+    fn move_entry(&self, from: &Place, to: &Place, replace: bool) -> Ruling {
         let entry = self.entry(from).ok_or(No::NotFound)?;
         if !replace && self.entry(to).is_some() {
             return Err(No::Exists);
@@ -130,12 +122,14 @@ impl Case<'_> {
                 Vec::new()
             }
         };
+        // `MoveOut`, unlike `Remove`, leaves a version that does not own the file, so pruning it
+        // purges nothing.
         effects.extend([Effect::MoveOut(from.dir.id, from.name.clone()), put(to, entry.clone())]);
         Ok(effects)
     }
 
     /// What moving a directory takes, beyond moving its entry.
-    fn move_dir(&self, dir: DirId, from: &Place, to: &Place) -> Verdict {
+    fn move_dir(&self, dir: DirId, from: &Place, to: &Place) -> Ruling {
         if self.makes_cycle.ok_or(No::NeedsCoordinator)? {
             return Err(No::IntoItself);
         }
@@ -149,14 +143,27 @@ impl Case<'_> {
         Ok(replaced.map(Effect::RemoveDir).into_iter().chain([Effect::BreakPaths(dir)]).collect())
     }
 
-    fn change_dir(&self, dir: DirId, change: &Change) -> Verdict {
+    fn change_file(&self, at: &Place, only: Option<FileId>, change: &Change) -> Ruling {
+        match self.entry(at) {
+            Some(Entry::File(file))
+                if only.is_none_or(|id| id == file.id || id == file.id.veiled()) =>
+            {
+                let file = self.changed_file(file.clone(), change)?;
+                Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
+            }
+            Some(Entry::Directory(_)) if only.is_none() => Err(No::IsDirectory),
+            _ => Err(No::NotFound),
+        }
+    }
+
+    fn change_dir(&self, dir: DirId, change: &Change) -> Ruling {
         let old = self.access(dir)?;
         let new = changed_access(old, self.user, change, true)?;
         let break_paths = alters_search(old, new).then_some(Effect::BreakPaths(dir));
         Ok(break_paths.into_iter().chain([Effect::ChangeDir(dir, new, *change)]).collect())
     }
 
-    fn restore(&self, from: &Removed, to: &Place, replace: bool) -> Verdict {
+    fn restore(&self, from: &Removed, to: &Place, replace: bool) -> Ruling {
         self.require(to.dir.id, Access::READ)?;
         let restorable = self.facts.iter().find_map(|fact| match fact {
             Fact::Restorable(file) => Some(file),

@@ -1,8 +1,10 @@
 //! Checking a client's cached path without asking anyone.
 //!
-//! A directory move visits the shards of all the directories that it takes along, so a shard hears of
-//! the first move that breaks a path to one of its own. A path that was good at one time is good at a
-//! later one if no directory on it has moved in between.
+//! The paths through a directory *break* when it moves, or when who may search it changes.
+//!
+//! A directory move visits the shards of all the directories that it takes along, so a shard hears
+//! of the first move that breaks a path to one of its own. A path that was good at one time is good
+//! at a later one if no directory on it has moved in between.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +14,8 @@ use tidewater_store::{Fault, State};
 
 use crate::table::{Cell, Table};
 
-/// How many breaks a shard remembers. A path that has gone unused for longer must be resolved again.
+/// How many breaks a shard remembers. A path that has gone unused for longer must be resolved
+/// again.
 const MAX_BREAKS: usize = 4096;
 
 const BREAKS: Table<(Time, DirId), ()> = Table::new(b'b');

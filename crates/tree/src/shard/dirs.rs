@@ -74,8 +74,11 @@ pub fn set(
     Ok(())
 }
 
-/// A read of the past takes its own time for an mtime that has moved since. That is near enough if
-/// entries had set it, but one that a user may have chosen goes into the history.
+/// Puts the directory's attributes into the history, if its mtime is one that a user has chosen.
+///
+/// Doing so for every change to an entry would add a version each time. So a read of the past, if
+/// it finds that the mtime has moved since, gives its own time instead. That is near enough only if
+/// entries had set it.
 fn keep_mtime_until(
     state: &mut dyn State,
     time: Time,
@@ -83,7 +86,7 @@ fn keep_mtime_until(
     version: &mut Timed<Directory>,
 ) -> Result<(), Fault> {
     if time < version.time {
-        // A later change to another name has come first, and has done so.
+        // This is a settle, and a later change to another name has ended that version already.
         history::end_dir_sooner(state, dir, version.time, time)?;
     } else if version.value.times.mtime_ns != times_at(version.value.ctime).mtime_ns {
         history::add_dir(state, dir, time, version);
@@ -105,6 +108,8 @@ pub fn amend(
     swap(state, time, dir, name, Some(entry), Ending::LivesOn).map(drop)
 }
 
+/// Sets or clears a name, and returns what it led to, which goes into the history with that
+/// `ending`.
 fn swap(
     state: &mut dyn State,
     time: Time,
@@ -126,8 +131,10 @@ fn swap(
     }))
 }
 
-/// The coordinator has seen to it that no directory has ever had that id. Looking again would miss
-/// every cache, so only tests do. A scan leaves the cache alone, so a seed runs alike in every build.
+/// Makes an empty directory. The coordinator has seen to it that no directory has ever had that id.
+///
+/// Checking that again would cost a search of the disk, so only debug builds do. They use a scan,
+/// which leaves the cache alone, so that a seed of the simulator runs alike in every build.
 pub fn make(state: &mut dyn State, time: Time, dir: DirId, access: Access) {
     debug_assert!(!DIRS.scan(state, &dir, &()).any(|row| row.is_ok()), "{dir} is made twice");
     DIRS.insert(state, &dir, &empty(time, access));

@@ -1,7 +1,7 @@
 //! The records of the files whose home this shard is, and the decisions that let blocks be erased.
 //!
-//! There are two such decisions, and each is final: a file with a record is *purged*, and an id without
-//! one is *fenced*, so that its writer can never save it.
+//! There are two such decisions, and each is final: a file with a record is *purged*, and an id
+//! without one is *fenced*, so that its writer can never save it.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -36,7 +36,9 @@ const FENCED_UP_TO: Cell<Option<FileId>> = Table::new(b'F');
 
 /// Files that this shard's history has let go, and whose homes have yet to be told.
 ///
-/// They are all in one run, or each look for them would step over all that were ever relayed.
+/// Their keys all begin with [`ONE_RUN`], so that the cache holds them together. Otherwise each
+/// look for them would go to the store, and step over all that were ever relayed and are not yet
+/// compacted away.
 const UNRELAYED: Table<(u64, FileId), ()> = Table::in_runs(b'u');
 const ONE_RUN: u64 = 0;
 

@@ -1,7 +1,8 @@
 //! Intents: a shard's promises to transactions that it has prepared and not yet settled.
 //!
-//! Under an intent the truth is at the coordinator, which may have decided already. So nobody reads or
-//! writes there until the settle comes, and safe time stops at the time that the commit is sure to be after.
+//! Under an intent the truth is at the coordinator, which may have decided already. So nobody reads
+//! or writes there until the settle comes, and safe time stops at the time that the commit is sure
+//! to be after.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,8 +46,10 @@ impl Intents {
 
     /// Whether the prepares of `steps` may be taken: no later batch has come first.
     ///
-    /// A prepare can arrive any time after its settle or its sweep, from a deposed leader or a slow link.
-    /// Accepted, it would never be settled. But those were in a later batch.
+    /// A prepare can arrive any time after its settle or its sweep, from a deposed leader or a slow
+    /// link. If it were accepted, its intent would never end. But that settle or sweep was in a
+    /// later batch, so going by the batch's number is enough. Settles and sweeps are safe to take
+    /// from any batch.
     pub fn admit(&mut self, state: &mut dyn State, steps: &Steps) -> bool {
         let batch = (steps.reign, steps.number);
         if batch > self.latest {
@@ -56,37 +59,41 @@ impl Intents {
         batch == self.latest || planted::is(Bug::AcceptLatePrepare)
     }
 
-    /// Logs an intent unless it is there, and returns the time for its vote. `None` if it must wait.
+    /// Logs an intent unless it is there, and returns the time for its vote. `None` if it must
+    /// wait.
     pub fn prepare(&mut self, state: &mut dyn State, prepare: &Prepare, now: Time) -> Option<Time> {
-        let Prepare { txn, after, locks } = prepare;
+        let Prepare { txn, commits_after, locks } = prepare;
         if let Some((held, _)) = self.open.get(txn) {
             return Some(held.commits_after);
         }
         if self.locks.excludes(locks) {
             return None;
         }
-        let held = Held { since: now, commits_after: now.max(*after) };
+        let held = Held { since: now, commits_after: now.max(*commits_after) };
         let intent = (held, locks.clone());
         OPEN.insert(state, txn, &intent);
         self.hold(*txn, intent);
         Some(held.commits_after)
     }
 
-    /// Ends an intent. False if it has ended before: every shard votes before any is settled.
+    /// Ends an intent, and says whether it was there. If not, it has been settled before: a
+    /// transaction is decided only after all of its shards have voted, so a settle cannot come
+    /// ahead of its intent.
     pub fn settle(&mut self, state: &mut dyn State, txn: TxnId, commit_time: Time) -> bool {
         let Some(held) = self.end(state, txn) else { return false };
         assert!(held.commits_after < commit_time, "a transaction commits after all of its votes");
         true
     }
 
-    /// Drops the intents from before `reign`.
+    /// Drops the intents from before `reign`. The driver has settled all of them that were decided.
     pub fn sweep(&mut self, state: &mut dyn State, reign: Reign) {
         while let Some(&txn) = self.open.keys().next().filter(|txn| txn.reign < reign) {
             self.end(state, txn);
         }
     }
 
-    /// The latest time by which no open transaction can commit, so that the state at that time is final.
+    /// The latest time by which no open transaction can commit, so that the state at that time is
+    /// final.
     pub fn safe_time(&self, now: Time) -> Time {
         let first = self.by_time.first().filter(|_| !planted::is(Bug::MarkPastIntent));
         first.map_or(now, |&(time, _)| time.min(now))
@@ -96,7 +103,7 @@ impl Intents {
         self.open.values().map(|(held, _)| held.since).min()
     }
 
-    /// Since when a transaction has been about to break the path to `dir`.
+    /// The intents of the transactions that are about to break the path to `dir`.
     pub fn on_path(&self, dir: &Resolved) -> Option<Held> {
         if self.open.is_empty() {
             return None;

@@ -39,7 +39,7 @@ fn a_write_that_meets_an_intent_changes_nothing_and_can_come_again() {
     let mut world = moving();
     world.advance();
     let remove = world.request(Op::Remove { at: at(B, "f") });
-    assert_eq!(world.on_shard(1, Command::Mutate(Box::new(remove.clone()))), Output::Blocked);
+    assert_eq!(world.on_shard(1, Command::Mutate(Box::new(remove.clone()))), Output::MetIntent);
     world.finish();
     assert_eq!(world.send(&remove).unwrap().value, Ok(None));
 }

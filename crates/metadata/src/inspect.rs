@@ -1,0 +1,55 @@
+//! Showing a replica's rows, page by page, to whoever checks that they fit together.
+
+use std::sync::Arc;
+
+use tidewater_net::{Context, Router};
+use tidewater_protocol::inspect::{Inspect, Rows};
+use tidewater_protocol::{Failure, GroupId, Time};
+use tidewater_store::{Fault, State};
+use tidewater_tree::{Inspection, coordinator};
+
+use crate::machine::{Group, TheCoordinator};
+use crate::node::Node;
+use crate::reads::PATIENCE;
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, Node::inspect);
+}
+
+impl Node {
+    async fn inspect(self: Arc<Self>, _: Context, call: Inspect) -> Result<Rows, Failure> {
+        match call.group {
+            GroupId::Shard(id) => {
+                self.fill_page(id, call, |shard, state, page| {
+                    shard.inspect(state, self.region, page).map(|()| shard.oldest_intent())
+                })
+                .await
+            }
+            GroupId::Coordinator => {
+                self.fill_page(TheCoordinator, call, |_, state, page| {
+                    coordinator::inspect(state, page).map(|()| None)
+                })
+                .await
+            }
+            GroupId::Registry => {
+                Err(Failure::Malformed("the registry has calls of its own".into()))
+            }
+        }
+    }
+
+    /// Waits for the time that the call has seen. `fill` returns the time of the oldest intent.
+    async fn fill_page<G: Group>(
+        &self,
+        group: G,
+        Inspect { seen, from, .. }: Inspect,
+        fill: impl Fn(&G::Machine, &dyn State, &mut Inspection) -> Result<Option<Time>, Fault>,
+    ) -> Result<Rows, Failure> {
+        self.bring_to(group, seen).await?;
+        self.read_until(group, PATIENCE, |machine, state, now| {
+            let mut page = Inspection::new(from.clone());
+            let filled = (now >= seen).then(|| fill(machine, state, &mut page));
+            Ok(filled.transpose()?.map(|oldest_intent| page.finish(now, oldest_intent)))
+        })
+        .await
+    }
+}

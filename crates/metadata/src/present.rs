@@ -1,0 +1,80 @@
+//! Finding one time that stands for "now" on all shards: for a snapshot, or for a region to catch
+//! up with.
+//!
+//! No node's clock will do, since another's may be ahead. So each replica set of the primary is
+//! asked for the highest log time among its groups.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tidewater_net::{Context, Router};
+use tidewater_protocol::node::{CatchUp, Instant};
+use tidewater_protocol::read::When;
+use tidewater_protocol::{Failure, GroupId, RegionId, Time, call};
+
+use crate::node::{Node, within};
+use crate::reads::PATIENCE;
+
+/// Asks a voter of these groups for the highest log time among them, as of the call.
+#[derive(Serialize, Deserialize)]
+struct LogTime(Vec<GroupId>);
+call!(LogTime => Time);
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, Node::instant).on(node, Node::catch_up).on(node, Node::log_time);
+}
+
+impl Node {
+    async fn instant(
+        self: Arc<Self>,
+        _: Context,
+        Instant { seen }: Instant,
+    ) -> Result<Time, Failure> {
+        match self.in_region(When::Latest { seen })? {
+            When::At(mark) => Ok(mark),
+            When::Latest { .. } => self.newest_time().await,
+        }
+    }
+
+    async fn catch_up(self: Arc<Self>, _: Context, _: CatchUp) -> Result<Time, Failure> {
+        if self.is_primary() {
+            return self.newest_time().await;
+        }
+        self.require_primary()?;
+        let time = self.time_in_primary().await?;
+        self.until_visible(time).await.map_err(|_| Failure::Behind)?;
+        Ok(time)
+    }
+
+    /// Asks the primary for its newest time.
+    pub async fn time_in_primary(&self) -> Result<Time, Failure> {
+        self.call_any(&self.map().sets(RegionId::PRIMARY).concat(), &CatchUp).await
+    }
+
+    /// A time no earlier than that of anything that has been answered, which all shards will soon
+    /// reach.
+    async fn newest_time(&self) -> Result<Time, Failure> {
+        let map = self.map();
+        let asks = map.sets(RegionId::PRIMARY).iter().map(|set| async {
+            let held = |&group: &GroupId| map.replicas(group, RegionId::PRIMARY) == &set[..];
+            self.call_any(set, &LogTime(map.shards.groups().filter(held).collect())).await
+        });
+        let time = try_join_all(asks).await?.into_iter().max().unwrap_or_default();
+        self.seals.want(time);
+        Ok(time)
+    }
+
+    async fn log_time(
+        self: Arc<Self>,
+        _: Context,
+        LogTime(groups): LogTime,
+    ) -> Result<Time, Failure> {
+        let host = &self.host;
+        let times = try_join_all(groups.iter().map(|&group| async move {
+            host.confirm(group).await?;
+            host.read(group, |_, _, now| now)
+        }));
+        Ok(within(PATIENCE, Failure::Behind, times).await?.into_iter().max().unwrap_or_default())
+    }
+}

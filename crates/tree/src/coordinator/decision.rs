@@ -1,0 +1,112 @@
+//! The decision: the one step in which a transaction happens, or is told no.
+//!
+//! It runs on every replica of the coordinator, as part of applying a log entry. The outcome for
+//! the client and the effects for the shards are stored in the same write, so there is never one
+//! without the other.
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::txn::{Effect, Fact, Vote};
+use tidewater_protocol::write::{Mutate, Op};
+use tidewater_protocol::{Entry, Time, Timed, TxnId};
+use tidewater_store::{Fault, State};
+
+use super::reach::{self, Reach};
+use super::{Coordinator, Reply, Txn, dirs};
+use crate::rules::{Case, Ruling};
+use crate::table::Table;
+
+/// Each decision stays here until all of its shards have logged their settles.
+pub const UNSETTLED: Table<TxnId, Decision> = Table::new(b't');
+
+/// A transaction that is ready for its decision.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prepared {
+    pub(super) txn: Txn,
+    /// The shards that hold an intent for it.
+    pub(super) reach: Reach,
+    /// The votes of those shards, in one.
+    pub(super) vote: Vote,
+}
+
+/// What came of a [`Prepared`] transaction.
+#[derive(Debug)]
+pub enum Verdict {
+    /// The answer for the client, and what the shards must be told.
+    Decided(Reply, Decision),
+    /// It moves a directory, and more shards hold something below that than when it was prepared.
+    NeedsMoreShards(Box<Txn>),
+}
+
+/// What the shards of a transaction must be told.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Decision {
+    /// The commit time.
+    pub(super) time: Time,
+    /// The shards that hold an intent for it.
+    pub(super) reach: Reach,
+    /// Empty if the answer was no.
+    pub(super) effects: Vec<Effect>,
+}
+
+impl Coordinator {
+    pub(super) fn decide(
+        &mut self,
+        state: &mut dyn State,
+        now: &mut Time,
+        Prepared { txn, reach, vote }: Prepared,
+    ) -> Result<Verdict, Fault> {
+        // The commit time is after every vote, so no shard has called it safe yet. And it is after
+        // every earlier decision, so the order of commit times is the order in which these checks
+        // were made.
+        *now = vote.time.max(*now).next();
+        let (time, request) = (*now, txn.request.id);
+        let (reply, effects) = match self.outcomes.recall(state, &request, time)? {
+            // It has passed the horizon while it was being prepared, so only its intents are left
+            // to end.
+            Some(reply) => (reply, Vec::new()),
+            None => {
+                let made = matches!(txn.request.op, Op::MakeDir { .. }).then_some(txn.new_dir);
+                let (value, effects) = match judge(state, time, &txn, &vote)? {
+                    Ok(effects) => (Ok(made), effects),
+                    Err(no) => (Err(no), Vec::new()),
+                };
+                if !reach::covers(state, self.shards, &reach, &effects)? {
+                    return Ok(Verdict::NeedsMoreShards(Box::new(txn)));
+                }
+                dirs::carry_out(state, time, &effects)?;
+                let outcome = Timed { time, value };
+                self.outcomes.remember(state, &request, &outcome, time)?;
+                (Ok(outcome), effects)
+            }
+        };
+        let decision = Decision { time, reach, effects };
+        UNSETTLED.insert(state, &vote.txn, &decision);
+        self.unsettled += 1;
+        Ok(Verdict::Decided(reply, decision))
+    }
+}
+
+/// Checks the request's paths, and puts the shards' facts and the coordinator's own before the
+/// rules.
+fn judge(state: &dyn State, now: Time, txn: &Txn, vote: &Vote) -> Result<Ruling, Fault> {
+    let Mutate { op, user, .. } = &txn.request;
+    let mut known = Vec::new();
+    for dir in op.dirs() {
+        match dirs::access(state, dir.id)? {
+            Some(access) if dirs::path_holds(state, dir)? => known.push((dir.id, access)),
+            _ => return Ok(Err(dir.gone())),
+        }
+    }
+    let mut makes_cycle = false;
+    for fact in &vote.facts {
+        let Fact::Entry(parent, name, Entry::Directory(dir)) = fact else { continue };
+        known.extend(dirs::access(state, *dir)?.map(|access| (*dir, access)));
+        if let Op::Move { from, to, .. } = op
+            && (from.dir.id, &from.name) == (*parent, name)
+        {
+            makes_cycle = dirs::is_within(state, to.dir.id, *dir)?;
+        }
+    }
+    let (new_dir, makes_cycle) = (Some(txn.new_dir), Some(makes_cycle));
+    Ok(Case { op, user, now, facts: &vote.facts, dirs: &known, new_dir, makes_cycle }.ruling())
+}

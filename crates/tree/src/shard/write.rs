@@ -1,0 +1,153 @@
+//! The two ways in which a shard's entries change: by an operation that it decides alone, in one
+//! log entry, and by its part in a transaction, in two.
+//!
+//! Both gather facts under the same locks, and end in the same effects. They differ only in who
+//! applies the rules in between: this shard, or the coordinator.
+
+use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::txn::{Effect, Fact, Lock, Steps, Vote};
+use tidewater_protocol::write::{Mutate, Op};
+use tidewater_protocol::{No, Time, Timed};
+use tidewater_store::{Fault, State};
+
+use super::{Output, Shard, dirs, history};
+use crate::locks;
+use crate::rules::{Case, Ruling};
+
+impl Shard {
+    /// Runs an operation that touches no other shard, unless it has been run before.
+    pub(super) fn mutate(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        request: &Mutate,
+    ) -> Result<Output, Fault> {
+        if let Some(reply) = self.outcomes.recall(state, &request.id, now)? {
+            return Ok(Output::Outcome(reply));
+        }
+        if self.meets_intent(&request.op) {
+            return Ok(Output::MetIntent);
+        }
+        let value = match self.judge(state, now, request)? {
+            Ok(effects) => self.carry_out(state, now, effects).map(|()| Ok(None))?,
+            Err(no) => Err(no),
+        };
+        let outcome = Timed { time: now, value };
+        self.outcomes.remember(state, &request.id, &outcome, now)?;
+        Ok(Output::Outcome(Ok(outcome)))
+    }
+
+    /// Checks the request's paths, and puts what is under its names before the rules.
+    fn judge(
+        &self,
+        state: &dyn State,
+        now: Time,
+        Mutate { op, user, .. }: &Mutate,
+    ) -> Result<Ruling, Fault> {
+        if !op.dirs().all(|dir| self.breaks.holds(dir, Time::MAX)) {
+            return Ok(Err(No::StalePath));
+        }
+        let mut dirs = Vec::new();
+        for dir in op.dirs() {
+            match dirs::get(state, dir.id)? {
+                Some(live) => dirs.push((dir.id, live.version.value.access)),
+                None => return Ok(Err(dir.gone())),
+            }
+        }
+        // The client chose this version for being the last one removed under its name. If it no
+        // longer is, the client must choose again.
+        if let Op::Restore { from, to, .. } = op
+            && (from.dir, &from.name) == (to.dir.id, &to.name)
+            && !history::is_last_removed(state, from)?
+        {
+            return Ok(Err(No::StalePath));
+        }
+        let facts = &self.facts(state, &locks::needed_by(op))?;
+        Ok(Case { op, user, now, facts, dirs: &dirs, new_dir: None, makes_cycle: None }.ruling())
+    }
+
+    /// Applies a batch from the coordinator. The same batch may come any number of times, in any
+    /// order.
+    pub(super) fn take_steps(
+        &mut self,
+        state: &mut dyn State,
+        now: &mut Time,
+        steps: Steps,
+    ) -> Result<Vec<Vote>, Fault> {
+        let is_in_order = self.intents.admit(state, &steps);
+        for settle in steps.settles {
+            // A settle whose intent is gone is a repeat, and its effects were carried out the first
+            // time.
+            if self.intents.settle(state, settle.txn, settle.time) {
+                // What is logged here from now on may depend on this, so it must come later.
+                *now = settle.time.max(*now);
+                self.carry_out(state, settle.time, settle.effects)?;
+            }
+        }
+        if steps.sweep && !planted::is(Bug::SkipSweep) {
+            self.intents.sweep(state, steps.reign);
+        }
+        let mut votes = Vec::new();
+        for prepare in steps.prepares.iter().filter(|_| is_in_order) {
+            if let Some(time) = self.intents.prepare(state, prepare, *now) {
+                let facts = self.facts(state, &prepare.locks)?;
+                votes.push(Vote { txn: prepare.txn, time, facts });
+            }
+        }
+        Ok(votes)
+    }
+
+    /// What is under `locks` now.
+    fn facts(&self, state: &dyn State, locks: &[Lock]) -> Result<Vec<Fact>, Fault> {
+        let mut facts = Vec::new();
+        for lock in locks {
+            facts.extend(match lock {
+                Lock::Name(dir, name) => dirs::entry(state, *dir, name)?
+                    .map(|found| Fact::Entry(*dir, name.clone(), found.entry)),
+                Lock::Directory(dir) => {
+                    (!dirs::is_empty(state, *dir)?).then_some(Fact::NotEmpty(*dir))
+                }
+                Lock::Removed(removed) => history::owned(state, removed)?.map(Fact::Restorable),
+                Lock::Record(file) => {
+                    self.files.is_spent(state, *file)?.then_some(Fact::Spent(*file))
+                }
+                Lock::NewDirectory(_) | Lock::PathsThrough(_) => None,
+            });
+        }
+        Ok(facts)
+    }
+
+    /// Applies `effects` as of `time`. For a transaction that can be earlier than the log time,
+    /// which is safe because its intent has kept everyone from reading or changing what it touches
+    /// since.
+    fn carry_out(
+        &mut self,
+        state: &mut dyn State,
+        time: Time,
+        effects: Vec<Effect>,
+    ) -> Result<(), Fault> {
+        use history::Ending::{LivesOn, Removed};
+        effects.into_iter().try_for_each(|effect| match effect {
+            Effect::Put(dir, name, entry) => {
+                dirs::set(state, time, dir, name, Some(entry), Removed)
+            }
+            Effect::Remove(dir, name) => dirs::set(state, time, dir, name, None, Removed),
+            Effect::MoveOut(dir, name) => dirs::set(state, time, dir, name, None, LivesOn),
+            Effect::Amend(dir, name, entry) => dirs::amend(state, time, dir, name, entry),
+            Effect::Reclaim(removed) => history::disown(state, time, &removed),
+            Effect::Record(file, layout) => self.files.record(state, file, layout),
+            Effect::MakeDir(dir, access) => {
+                dirs::make(state, time, dir, access);
+                Ok(())
+            }
+            Effect::ChangeDir(dir, access, change) => {
+                dirs::change(state, time, dir, access, &change)
+            }
+            Effect::RemoveDir(dir) => dirs::remove(state, time, dir),
+            Effect::BreakPaths(dir) => {
+                self.breaks.add(state, time, dir);
+                Ok(())
+            }
+        })
+    }
+}
