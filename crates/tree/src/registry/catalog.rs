@@ -13,7 +13,7 @@ use crate::table::Table;
 const DISKS: Table<DiskId, Disk> = Table::new(b'd');
 const VOLUMES: Table<VolumeId, (u64, Volume)> = Table::new(b'v');
 
-/// A logged change to the [`Catalog`]. One that no longer fits when it is applied changes nothing.
+/// A logged change to the catalog. One that no longer fits when it is applied changes nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants describe their fields")]
 pub enum Amendment {
@@ -75,7 +75,9 @@ pub struct Catalog {
     by_version: BTreeMap<u64, VolumeId>,
     by_geometry: [Vec<VolumeId>; Geometry::ALL.len()],
     loads: BTreeMap<DiskId, Load>,
+    /// How many sites there are of each kind.
     sites: BTreeMap<(RegionId, Geometry), usize>,
+    /// The sites that have successors.
     moving: BTreeSet<(RegionId, VolumeId)>,
 }
 
@@ -258,11 +260,11 @@ impl Catalog {
             );
             for (index, at) in site.holders() {
                 let load = self.loads.entry(at.disk).or_default();
-                let heir = site.successor(index).map(|next| next.at);
-                if heir == Some(at) {
+                let successor = site.successor(index).map(|next| next.at);
+                if successor == Some(at) {
                     add(&mut load.incoming);
                 }
-                if heir.is_none_or(|heir| heir == at) {
+                if successor.is_none_or(|successor| successor == at) {
                     add(&mut load.places[volume.geometry as usize]);
                 }
                 set_member(&mut load.volumes, volume.id, sign > 0);

@@ -69,6 +69,7 @@ impl<'a> Plan<'a> {
         self.amendments.len() >= MAX_AMENDMENTS
     }
 
+    /// Takes in the disks that have newly been heard, and forgets dead ones that no volume involves.
     fn enrol(&mut self) {
         let Survey { map, catalog, census } = self.survey;
         let news = census.reports().filter_map(|(at, report)| {
@@ -104,12 +105,12 @@ impl<'a> Plan<'a> {
         });
         for (id, geometry, site) in hit {
             let mut next = site.clone();
-            next.successors.retain(|heir| {
-                let draining = catalog.disk(heir.at.disk).is_none_or(|disk| disk.draining);
-                !is_dead(heir.at) && !draining && survey.has_slack(heir.at)
+            next.successors.retain(|successor| {
+                let draining = catalog.disk(successor.at.disk).is_none_or(|disk| disk.draining);
+                !is_dead(successor.at) && !draining && survey.has_slack(successor.at)
             });
-            for heir in &mut next.successors {
-                heir.rebuilds = is_dead(site.disks[usize::from(heir.index)]);
+            for successor in &mut next.successors {
+                successor.rebuilds = is_dead(site.disks[usize::from(successor.index)]);
             }
             for (index, &at) in site.disks.iter().enumerate() {
                 if is_dead(at)
@@ -211,7 +212,7 @@ impl<'a> Plan<'a> {
                 || catalog.moving(pool.region).next().is_some();
             moves && pool.members.iter().any(pool.is_short(self.survey.code()))
         };
-        let settled = !pools.iter().any(is_growing);
+        let is_even = !pools.iter().any(is_growing);
         let mut next = catalog.next_id();
         for geometry in self.survey.geometries() {
             let able = pools.iter().filter(|pool| pool.machines >= geometry.width());
@@ -219,7 +220,8 @@ impl<'a> Plan<'a> {
             let places = if geometry == Geometry::Copies { COPIES_PLACES } else { CODED_PLACES };
             let wanted = (disks * places / geometry.width()).max(MIN_VOLUMES);
             let have = catalog.volumes_of(geometry).len();
-            let count = if settled || have < wanted / 2 { wanted.saturating_sub(have) } else { 0 };
+            let count = if is_even || have < wanted / 2 { wanted.saturating_sub(have) } else { 0 };
+            // For each volume to open, the machines that it must keep off in each region.
             let mut avoided = vec![vec![Vec::new(); pools.len()]; count.min(MAX_AMENDMENTS)];
             if count == 0 && have < 2 * wanted {
                 let weak: Vec<_> = pools.iter().map(|pool| self.weakness(pool, geometry)).collect();
@@ -252,7 +254,7 @@ impl<'a> Plan<'a> {
         let sites =
             catalog.volumes_of(geometry).iter().filter_map(|&id| catalog.site(id, pool.region));
         // A site that is being moved will be open soon enough, on its successors.
-        let open = sites.map(settled_disks).filter(|disks| disks.iter().all(takes_files));
+        let open = sites.map(final_disks).filter(|disks| disks.iter().all(takes_files));
         closers(open, Vec::new(), spare)
     }
 
@@ -303,9 +305,9 @@ fn successor(site: &Site, index: usize, at: DiskAt, rebuilds: bool) -> Successor
 }
 
 /// The disks that a site will list once its successors are complete.
-fn settled_disks(site: &Site) -> Vec<DiskAt> {
-    let heir = |(index, &at)| site.successor(index).map_or(at, |next| next.at);
-    site.disks.iter().enumerate().map(heir).collect()
+fn final_disks(site: &Site) -> Vec<DiskAt> {
+    let final_disk = |(index, &at)| site.successor(index).map_or(at, |next| next.at);
+    site.disks.iter().enumerate().map(final_disk).collect()
 }
 
 /// Adds at most `more` machines to `dead` so that every one of `sites` has a disk on one of them.

@@ -24,8 +24,11 @@ pub(super) struct Member {
     pub capacity_bytes: u64,
     /// The part of it that is used, from 0 to 1.
     pub fullness: f64,
+    /// Whether writers can add to it.
     pub has_room: bool,
+    /// Whether repair can.
     pub has_slack: bool,
+    /// This and `incoming` are as in its [`Load`](super::catalog::Load), plus what the plan adds.
     pub places: [u32; Geometry::ALL.len()],
     pub incoming: u32,
 }

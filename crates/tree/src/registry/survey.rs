@@ -206,7 +206,7 @@ impl Survey<'_> {
         report.is_some_and(|report| report.room_bytes > report.capacity_bytes / CRUMB_PARTS)
     }
 
-    /// Whether repair can, which goes on where writers have to stop.
+    /// Whether repair can add to the disk. It goes on where writers have to stop.
     pub(super) fn has_slack(&self, at: DiskAt) -> bool {
         let report = self.catalog.disk(at.disk).map(|disk| self.report(disk));
         report.is_some_and(|it| it.used_bytes < it.capacity_bytes - it.capacity_bytes / CRUMB_PARTS)
