@@ -60,6 +60,7 @@ What does that is in `net/src/link/lag.rs`, `link/` and the client's `retry.rs` 
 - Packets to a metadata node are four times the lag apart, and at most a second, unless they are full. A caller that waits for each answer is not held back.
 - Pings keep that distance too, and tell it to the server, which gathers its answers for half of it.
 - A node may be silent, or take to answer, ten times its lag longer, and a retry pauses for four times. So while there is lag, a paused node costs a call more than the usual wait.
+- A round trip far above the lag is checked by another ping at once. Without that, a node that stalled for 1.5 s and died soon after passed for a congested one, and cost a call 18.7 s in the simulator.
 - A client that left a node only for its silence goes back at the first sign of life. If all are silent it stays where it is.
 - A link that is down dials only after somebody has tried it. Before, a crowd dialled a dead node four times a second each, and all got through in the instant of its return.
 

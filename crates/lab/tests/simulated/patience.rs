@@ -46,6 +46,32 @@ fn a_node_that_is_gone_costs_one_short_wait_however_long_it_stays_away() {
     });
 }
 
+/// A long round trip and then a ping that is never answered must not pass for a congested network.
+#[test]
+fn a_node_that_stalled_just_before_it_went_costs_no_longer_a_wait() {
+    check(0..12, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        caller.script(&["mkdir /dir", "put /dir/file 1"]).await?;
+        for node in cluster.voters(GroupId::Coordinator) {
+            let resume = async {
+                sleep(LONGEST_WAIT).await;
+                node.machine.set_paused(false);
+                sleep(USUAL_WAIT).await;
+            };
+            node.machine.set_paused(true);
+            tokio::join!(caller.must("stat /dir/file"), resume).0?;
+
+            node.machine.set_paused(true);
+            let began = Instant::now();
+            caller.must("stat /dir/file").await?;
+            assert!(began.elapsed() < LONGEST_WAIT, "it took {:?}", began.elapsed());
+            node.machine.set_paused(false);
+            cluster.until_at_rest().await?;
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn a_leader_that_is_merely_slow_is_not_asked_twice() {
     check(0..4, Shape::default(), async |cluster| {

@@ -18,6 +18,9 @@ const GAP_IN_LAGS: u32 = 4;
 /// The longest that a call is held back. Even a client that calls a few times a second then shares packets.
 pub const MAX_GAP: Duration = Duration::from_secs(1);
 
+/// A round trip of this many times the lag may have been a stall.
+const STALL_IN_LAGS: u32 = 4;
+
 /// A connection that is seldom used is seldom pinged, and must not go by what was true long ago.
 const EXPIRY: Duration = Duration::from_secs(3);
 
@@ -61,6 +64,13 @@ impl Lag {
             self.lag = self.lasting(now - sent).max(self.lag.min(MAX_GAP / GAP_IN_LAGS) / 2);
             self.last = Some((now - sent, now));
         }
+    }
+
+    /// Whether the next ping should go at once. Until it is answered, a server that has stalled once
+    /// and then dies looks just like one behind a queue, and would be given many times as long.
+    pub fn may_have_been_a_stall(&self) -> bool {
+        let usual = STALL_IN_LAGS * self.lag.max(MIN_LAG);
+        self.timed.is_none() && self.last.is_some_and(|(round_trip, _)| round_trip > usual)
     }
 
     /// The round trip, if it has been long for a while, or else zero.

@@ -253,6 +253,9 @@ impl End for &Link {
         for pong in frames.iter().filter(|frame| frame.kind == FrameKind::Pong) {
             state.lag.handle_pong(pong.id, now);
             self.outbox.set_gap(state.lag.gap(now));
+            if state.lag.may_have_been_a_stall() {
+                self.ping(&mut state, now);
+            }
         }
         let answers: Vec<_> = frames
             .into_iter()
