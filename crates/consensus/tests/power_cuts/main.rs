@@ -107,6 +107,10 @@ fn a_data_directory_keeps_all_that_was_synced() {
     }
 }
 
+/// How many syncs fail in a row. All of them leave what a kill would. A single one also shows that its
+/// error is not passed over.
+const FAILURES: [u32; 2] = [u32::MAX, 1];
+
 /// A process that is killed leaves names and bytes that are not durable, and the next one builds on them.
 /// `write` makes a numbered write durable, and `last` gives the number of the last.
 fn kill_again_and_again<T>(
@@ -120,10 +124,10 @@ fn kill_again_and_again<T>(
         let synced = File::open(directory).and_then(|names| names.sync_all());
         synced.map(|()| opened).map_err(|error| Fault(error.to_string()))
     };
-    for seed in seeds {
+    for (seed, failures) in seeds.flat_map(|seed| FAILURES.map(|failures| (seed, failures))) {
         let (supply, mut rng) = (Supply::new(seed), StdRng::seed_from_u64(seed));
         let check = |Cut { remains, confirmed }| {
-            assert!(last(&open(remains.path()).unwrap()) >= confirmed, "seed {seed}");
+            assert!(last(&open(remains.path()).unwrap()) >= confirmed, "seed {seed}, {failures}");
         };
         let run_until_killed = || {
             let opened = open(supply.path())?;
@@ -132,7 +136,7 @@ fn kill_again_and_again<T>(
             })
         };
         for _ in 0..10 {
-            supply.fail_after(rng.random_range(0..max_syncs));
+            supply.fail_after(rng.random_range(0..max_syncs), failures);
             run_until_killed().unwrap_err();
         }
     }

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsString, c_int};
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -42,7 +43,9 @@ struct Disk {
     rng: StdRng,
     confirmed: u64,
     cuts: Vec<Cut>,
-    syncs_left: u32,
+    syncs: u64,
+    /// The numbers of the syncs that fail.
+    failing: Range<u64>,
 }
 
 /// A file or a directory, as it was last synced.
@@ -60,8 +63,8 @@ struct Contents(Vec<u8>, u64);
 impl Supply {
     pub fn new(seed: u64) -> Supply {
         let (directory, rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(seed));
-        let (inodes, cuts, confirmed) = Default::default();
-        let disk = Disk { inodes, rng, confirmed, cuts, syncs_left: u32::MAX };
+        let (inodes, cuts, confirmed, syncs, failing) = Default::default();
+        let disk = Disk { inodes, rng, confirmed, cuts, syncs, failing };
         DISKS.lock().insert(directory.path().to_owned(), disk);
         Supply(directory)
     }
@@ -78,9 +81,10 @@ impl Supply {
         })
     }
 
-    /// Makes every sync fail after so many more, which leaves what a process killed there would.
-    pub fn fail_after(&self, syncs: u32) {
-        self.with_disk(|disk| disk.syncs_left = syncs);
+    /// Lets so many more syncs succeed, and then so many fail.
+    pub fn fail_after(&self, successes: u32, failures: u32) {
+        let failing = u64::from(successes)..u64::from(successes) + u64::from(failures);
+        self.with_disk(|disk| (disk.syncs, disk.failing) = (0, failing));
     }
 
     fn with_disk<T>(&self, work: impl FnOnce(&mut Disk) -> T) -> T {
@@ -107,11 +111,12 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
     let path = fs::read_link(&link).unwrap();
     let Some((root, disk)) = disks.iter_mut().find(|it| path.starts_with(it.0)) else { return 0 };
     disk.cut(root);
-    let Some(left) = disk.syncs_left.checked_sub(1) else {
+    let fails = disk.failing.contains(&disk.syncs);
+    disk.syncs += 1;
+    if fails {
         Errno::ENOSPC.set();
         return -1;
-    };
-    disk.syncs_left = left;
+    }
     disk.sync(&link);
     0
 }
