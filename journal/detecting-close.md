@@ -93,6 +93,7 @@ The first rule was that the closer is the only author, and all descriptors left 
   than the writer's own*, which is read at its first write. `pass_fds` and `stdout=` make it firmer, so they still work.
 * A shell keeps its output as a close-on-exec copy while an inner redirection runs. So `{ echo 1; { { sleep 2; } > /dev/null; echo 2; } & } > f` **was saved
   with its first line only**. Now a file that its opener has had as a standard stream is never saved before its last close.
+* The only author need not be the opener. Of two workers that had both been given an empty file, the first to write and close **had its part saved alone**.
 
 The price is one more look into `/proc` for each file, and that a C program which writes a header, forks, and closes over half a second before its child's
 first write now has the header saved alone. What remains: an *empty* file that idle children hold waits for them, since that is just how a file is opened for a child.

@@ -45,7 +45,8 @@ impl Sharing {
         match self.owner {
             // Whoever opens a file and writes nothing has opened it for another.
             _ if self.is_shared || self.author.is_none() => Hold::None,
-            Some((owner, hold)) if owner == closer => hold,
+            // What a writer has inherited, its siblings may have been given for the same purpose.
+            Some((owner, hold)) if owner == closer && self.openers.contains(&owner) => hold,
             Some(_) => Hold::None,
             None => Hold::UntilExec,
         }

@@ -189,6 +189,26 @@ fn a_file_that_was_begun_and_then_handed_on_waits_for_its_child() {
 }
 
 #[test]
+fn a_file_that_was_opened_for_several_children_waits_for_the_last() {
+    Machine::new().python(
+        r#"
+        for name, is_inheritable in [("closing", False), ("inheritable", True)]:
+            fd = create(f"a/{name}")
+            os.set_inheritable(fd, is_inheritable)
+            def start(part):
+                wait, go = os.pipe()
+                return go, fork(lambda: (os.read(wait, 1), os.write(fd, part), os.close(fd)))
+            workers = [start(b"one "), start(b"two")]
+            os.close(fd)
+            for go, worker in workers:
+                assert not exists(f"b/{name}")
+                os.write(go, b"!"), join(worker)
+            assert read(f"b/{name}") == b"one two"
+        "#,
+    );
+}
+
+#[test]
 fn a_descriptor_that_keeps_moving_is_not_missed() {
     Machine::new().python(
         r#"
