@@ -83,7 +83,7 @@ Shares of the metadata nodes' CPU in `bench op create`, on 13 cores of a busy ma
 | | before, % | after, % |
 |---|---|---|
 | applying | 30.9 | 27.9 to 28.6 |
-| … of which outcomes | 7.5 | under 4 |
+| … of which outcomes | 7.5 | under 4.5 |
 | jobs: the log, the store's journal and memtable, changing cached runs | 18.8 | 16.2 to 18.3 |
 | fjall's own threads | 4.6 | 2.8 to 3.5 |
 | the driver | 19.6 | 22.4 to 23.1, since it now also posts stances for readers |
