@@ -5,6 +5,8 @@
 //! long has lost its majority, and counts as unreachable however many of its nodes answer.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -29,6 +31,9 @@ const WORRYING_SILENCE: Duration = Duration::from_millis(500);
 /// After this long, the writes that need that set are refused unsent. It outlasts an election.
 const MAX_SILENCE: Duration = Duration::from_millis(1500);
 
+/// How often a write looks whether the node's first news has come.
+const FIRST_NEWS_POLL: Duration = Duration::from_millis(20);
+
 /// Tells a node of the primary how far a region has got.
 #[derive(Serialize, Deserialize)]
 struct RegionMark(RegionId, Time);
@@ -48,14 +53,15 @@ pub struct Regions {
     marks: Mutex<Vec<Time>>,
     /// For each set of the primary, when one of its groups was last said to have a leader.
     led_at: Mutex<Vec<Instant>>,
+    has_heard_of_leader: AtomicBool,
     /// Of the last report to the primary.
     round_trip: Mutex<Duration>,
 }
 
 impl Regions {
     pub fn new(count: usize) -> Regions {
-        let (led_at, round_trip) = Default::default();
-        Regions { marks: vec![Time::ZERO; count].into(), led_at, round_trip }
+        let (led_at, has_heard_of_leader, round_trip) = Default::default();
+        Regions { marks: vec![Time::ZERO; count].into(), led_at, has_heard_of_leader, round_trip }
     }
 
     /// How long news takes from the primary to here.
@@ -100,6 +106,11 @@ impl Node {
         &self,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
+        // A node that has just started sends nothing into a cut, so that it can still refuse.
+        while !self.regions.has_heard_of_leader.load(Relaxed) {
+            self.require_primary()?;
+            sleep(FIRST_NEWS_POLL).await;
+        }
         self.require_primary()?;
         let lost = async {
             while self.require_primary().is_ok() {
@@ -180,6 +191,7 @@ impl Node {
                 .for_each(|(region, mark)| self.regions.raise(RegionId(region), mark));
             let (map, now) = (self.map(), Instant::now());
             *self.regions.round_trip.lock() = now - sent;
+            self.regions.has_heard_of_leader.fetch_or(!led.is_empty(), Relaxed);
             let mut led_at = self.led_at(&map);
             led.into_iter().for_each(|group| led_at[map.set_of(group, RegionId::PRIMARY)] = now);
         }

@@ -12,6 +12,9 @@ use super::PING_INTERVAL;
 /// A shorter round trip is not worth holding any call back for.
 const MIN_LAG: Duration = Duration::from_millis(10);
 
+/// Callers wait many times the lag, and a few stalls in a row must not make them wait for ever.
+const MAX_LAG: Duration = Duration::from_millis(255);
+
 /// Calls are held back for this many times the lag, less the part of it that any network has.
 const GAP_IN_LAGS: u32 = 4;
 
@@ -61,7 +64,7 @@ impl Lag {
     pub fn handle_pong(&mut self, id: u64, now: Instant) {
         if let Some((_, sent)) = self.timed.take_if(|(timed, _)| *timed <= id) {
             // If it fell at once, a whole crowd would fill the queue again as soon as it had drained.
-            self.lag = self.lasting(now - sent).max(self.lag.min(MAX_GAP / GAP_IN_LAGS) / 2);
+            self.lag = self.lasting(now - sent).max(self.lag.min(MAX_LAG) / 2);
             self.last = Some((now - sent, now));
         }
     }
@@ -75,7 +78,7 @@ impl Lag {
 
     /// The round trip, if it has been long for a while, or else zero.
     pub fn get(&self, now: Instant) -> Duration {
-        let lag = self.lag.max(self.lasting(self.unanswered(now)));
+        let lag = self.lag.max(self.lasting(self.unanswered(now))).min(MAX_LAG);
         if lag < MIN_LAG || self.has_expired(now) { Duration::ZERO } else { lag }
     }
 
@@ -123,6 +126,16 @@ mod tests {
             lag.handle_pong(id, now + took_ms * MS);
             assert_eq!(lag.get(now), lag_ms * MS);
         }
+    }
+
+    #[test]
+    fn stalls_in_a_row_make_only_so_much_lag() {
+        let (mut lag, now) = (Lag::default(), Instant::now());
+        for id in 1..=3 {
+            lag.handle_ping(id, now);
+            lag.handle_pong(id, now + 1900 * MS);
+        }
+        assert_eq!(lag.get(now), MAX_LAG);
     }
 
     #[test]
