@@ -31,9 +31,6 @@ const WORRYING_SILENCE: Duration = Duration::from_millis(500);
 /// After this long, the writes that need that set are refused unsent. It outlasts an election.
 const MAX_SILENCE: Duration = Duration::from_millis(1500);
 
-/// How often a write looks whether the node's first news has come.
-const FIRST_NEWS_POLL: Duration = Duration::from_millis(20);
-
 /// Tells a node of the primary how far a region has got.
 #[derive(Serialize, Deserialize)]
 struct RegionMark(RegionId, Time);
@@ -106,12 +103,11 @@ impl Node {
         &self,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
-        // A node that has just started sends nothing into a cut, so that it can still refuse.
-        while !self.regions.has_heard_of_leader.load(Relaxed) {
-            self.require_primary()?;
-            sleep(FIRST_NEWS_POLL).await;
-        }
         self.require_primary()?;
+        // A node that has just started sends nothing into a cut, so that the write can still be refused.
+        if !self.regions.has_heard_of_leader.load(Relaxed) {
+            return Err(Failure::Behind);
+        }
         let lost = async {
             while self.require_primary().is_ok() {
                 sleep(REPORT_PERIOD).await;

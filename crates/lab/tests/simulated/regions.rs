@@ -218,6 +218,22 @@ fn without_the_primary_reads_outlive_one_local_node_and_a_restart_of_all() {
 }
 
 #[test]
+fn nodes_that_start_during_a_cut_refuse_writes_from_the_first() {
+    check(0..8, three_regions(), async |cluster| {
+        let nodes = cluster.nodes(WEST, NodeKind::Meta);
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        sleep(Duration::from_secs(3)).await;
+        nodes.iter().for_each(Node::start);
+        // A client that had a connection from before could not know that its write was never read.
+        let write = cluster.caller(WEST).await?.call("mkdir /refused").await;
+        assert!(write.outcome == Outcome::Refused, "{write}");
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
 fn one_learner_that_remembers_keeps_two_with_old_disks_from_showing_an_old_tree() {
     check(0..8, three_regions(), async |cluster| {
         let (west, nodes) = (cluster.caller(WEST).await?, cluster.nodes(WEST, NodeKind::Meta));
