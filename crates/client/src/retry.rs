@@ -3,11 +3,13 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tidewater_net::{Env, Peer};
 use tidewater_protocol::{Call, Failure, GroupId};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::routing::Route;
 use crate::{Client, Error, Result};
 
 /// A node that gives no sign of life for this long is left for another. One that is merely busy
@@ -18,6 +20,9 @@ pub(crate) const SILENCE_LIMIT: Duration = Duration::from_millis(300);
 /// node would only add to them, so a node may be silent, or take to answer, this many times its lag
 /// more.
 const LAGS_OF_SILENCE: u32 = 10;
+
+/// However slow other answers have been, they excuse no longer a silence than this.
+const MAX_USUAL_SILENCE: Duration = Duration::from_secs(1);
 
 /// How long a live node gets for the first attempt. It is longer than a node holds a long poll, and
 /// doubles whenever it runs out, so a slow cluster sees few repeats.
@@ -42,15 +47,6 @@ pub(crate) fn deadline_after(timeout: Duration) -> Instant {
     Instant::now() + timeout.min(FOREVER)
 }
 
-pub(crate) fn is_silent(peer: &Peer, now: Instant) -> bool {
-    let silence = peer.silence_at(now);
-    silence >= SILENCE_LIMIT && silence >= silence_allowed(peer)
-}
-
-fn silence_allowed(peer: &Peer) -> Duration {
-    SILENCE_LIMIT + LAGS_OF_SILENCE * peer.lag()
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Read,
@@ -63,6 +59,17 @@ pub(crate) enum Purpose {
 pub(crate) struct Pace([Mutex<Option<(Duration, Instant)>>; 2]);
 
 impl Pace {
+    pub fn is_silent(&self, peer: &Peer, now: Instant) -> bool {
+        let silence = peer.silence_at(now);
+        silence >= SILENCE_LIMIT && silence >= self.silence_allowed(peer)
+    }
+
+    /// A connection that is seldom used knows no lag, so the client's slowest read counts too.
+    fn silence_allowed(&self, peer: &Peer) -> Duration {
+        let as_slow_as_any = self.slowest(Purpose::Read).min(MAX_USUAL_SILENCE);
+        as_slow_as_any.max(SILENCE_LIMIT + LAGS_OF_SILENCE * peer.lag())
+    }
+
     fn slowest(&self, purpose: Purpose) -> Duration {
         let slowest = *self.0[purpose as usize].lock();
         let recent = slowest.filter(|(_, came)| came.elapsed() < SLOW_ANSWER_COUNTS_FOR);
@@ -120,15 +127,23 @@ impl<'a> Retry<'a> {
 
     /// Sends `call` once. Giving up on the node is [`Failure::Lost`].
     pub async fn attempt<C: Call>(&self, peer: &Peer, call: &C) -> Result<C::Reply, Failure> {
+        self.wait_for(peer, pin!(peer.call(call))).await
+    }
+
+    async fn wait_for<R>(
+        &self,
+        peer: &Peer,
+        mut answer: impl Future<Output = Result<R, Failure>> + Unpin,
+    ) -> Result<R, Failure> {
         // A node that is asked although it is silent has no better one beside it.
-        let is_last_resort = is_silent(peer, self.attempt_began);
-        let mut answer = pin!(peer.call(call));
+        let is_last_resort = self.pace.is_silent(peer, self.attempt_began);
         let first_look = self.deadline.min(self.attempt_began + SILENCE_LIMIT);
         if let Ok(answer) = timeout_at(first_look, &mut answer).await {
             return answer;
         }
         loop {
-            let silence_limit = if is_last_resort { FOREVER } else { silence_allowed(peer) };
+            let silence_limit =
+                if is_last_resort { FOREVER } else { self.pace.silence_allowed(peer) };
             let slowest = self.pace.slowest(self.purpose);
             let patience = self.patience.max(2 * slowest) + LAGS_OF_SILENCE * peer.lag();
             let give_up = self.deadline.min(self.attempt_began + patience);
@@ -223,38 +238,77 @@ impl Client {
         call: &C,
         deadline: Instant,
     ) -> Result<C::Reply> {
-        let routing = &self.shared.routing;
-        let mut retry = self.retry(purpose, deadline);
-        loop {
-            let mut route = routing.choose(self.peers(), purpose, group, retry.attempt_began);
-            if let Some((node, peer)) = route.to_probe.take() {
-                self.greet_aside(peer, Some(node));
+        let retry = self.retry(purpose, deadline);
+        let (route, began) = (self.route(group, &retry), retry.began);
+        let mut first = pin!(route.peer.call(call).fuse());
+        let failure = match retry.wait_for(&route.peer, &mut first).await {
+            Ok(reply) => return Ok(self.answered(route, &retry, reply)),
+            Err(failure) => failure,
+        };
+        // If the first node was given up, it may only be late. When all are, throwing their answers
+        // away would leave a cluster that works as hard as it can and serves nobody.
+        tokio::select! {
+            biased;
+            Ok(reply) = first => {
+                self.shared.pace.note(purpose, began.elapsed());
+                Ok(reply)
             }
-            self.count_request();
-            let failure = match retry.attempt(&route.peer, call).await {
-                Ok(reply) => {
-                    routing.answered(&route);
-                    // Nodes may have been replaced, which must be learned while some known one
-                    // remains.
-                    if (retry.failures() > 0 || route.is_map_old) && routing.claim_refresh() {
-                        self.greet_aside(route.peer, None);
-                    }
-                    return Ok(reply);
-                }
+            result = Box::pin(self.call_again(group, call, retry, route, failure)) => result,
+        }
+    }
+
+    async fn call_again<C: Call>(
+        &self,
+        group: GroupId,
+        call: &C,
+        mut retry: Retry<'_>,
+        mut route: Route,
+        mut failure: Failure,
+    ) -> Result<C::Reply> {
+        loop {
+            let replicas = route.replicas;
+            retry.lag = route.peer.lag();
+            self.failed(route, &retry, &failure);
+            retry.recover(failure, replicas).await?;
+            route = self.route(group, &retry);
+            failure = match retry.attempt(&route.peer, call).await {
+                Ok(reply) => return Ok(self.answered(route, &retry, reply)),
                 Err(failure) => failure,
             };
-            routing.failed(&route, &failure);
-            retry.lag = route.peer.lag();
-            // A node that is slow or busy is still there, and greeting all the others would add to
-            // the load.
-            let suspects_map = retry.failures() >= ROUNDS_BEFORE_REFRESH * route.replicas
-                && !matches!(failure, Failure::Lost | Failure::Busy);
-            if self.hints_at_stranger(&failure) && routing.claim_refresh() {
-                self.greet_aside(route.peer, None);
-            } else if suspects_map || failure == Failure::NotHere {
-                self.refresh_aside();
-            }
-            retry.recover(failure, route.replicas).await?;
+        }
+    }
+
+    /// Where the next attempt goes.
+    fn route(&self, group: GroupId, retry: &Retry<'_>) -> Route {
+        let Retry { pace, purpose, attempt_began, .. } = *retry;
+        let mut route =
+            self.shared.routing.choose(self.peers(), pace, purpose, group, attempt_began);
+        if let Some((node, peer)) = route.to_probe.take() {
+            self.greet_aside(peer, Some(node));
+        }
+        self.count_request();
+        route
+    }
+
+    fn answered<R>(&self, route: Route, retry: &Retry<'_>, reply: R) -> R {
+        self.shared.routing.answered(&route);
+        // Nodes may have been replaced, which must be learned while some known one remains.
+        if (retry.failures() > 0 || route.is_map_old) && self.shared.routing.claim_refresh() {
+            self.greet_aside(route.peer, None);
+        }
+        reply
+    }
+
+    fn failed(&self, route: Route, retry: &Retry<'_>, failure: &Failure) {
+        let routing = &self.shared.routing;
+        routing.failed(&route, retry.pace, failure);
+        // A node that is slow or busy is still there, and greeting all the others would add to the load.
+        let suspects_map = retry.failures() >= ROUNDS_BEFORE_REFRESH * route.replicas
+            && !matches!(failure, Failure::Lost | Failure::Busy);
+        if self.hints_at_stranger(failure) && routing.claim_refresh() {
+            self.greet_aside(route.peer, None);
+        } else if suspects_map || *failure == Failure::NotHere {
+            self.refresh_aside();
         }
     }
 

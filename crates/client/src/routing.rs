@@ -17,7 +17,7 @@ use tidewater_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::retry::{Purpose, is_silent};
+use crate::retry::{Pace, Purpose};
 use crate::{Error, Result};
 
 /// A node that failed a request is *shunned*: it comes after the others, for every group, until it
@@ -148,7 +148,14 @@ impl Routing {
         }
     }
 
-    pub fn choose(&self, peers: &Peers, purpose: Purpose, group: GroupId, now: Instant) -> Route {
+    pub fn choose(
+        &self,
+        peers: &Peers,
+        pace: &Pace,
+        purpose: Purpose,
+        group: GroupId,
+        now: Instant,
+    ) -> Route {
         let mut state = self.state.lock();
         let State { map, leaders, shunned, known, last_refresh, last_used, .. } = &mut *state;
         let mut peer_of = |node: NodeId| match known.entry(node) {
@@ -157,7 +164,7 @@ impl Routing {
                 Some(entry.insert(peers.at(&map.nodes.get(&node)?.address).near()).clone())
             }
         };
-        let is_silent = |peer: &Peer| is_silent(peer, now);
+        let is_silent = |peer: &Peer| pace.is_silent(peer, now);
         shunned.retain(|&node, it| {
             it.heard.is_none_or(|heard| peer_of(node).is_some_and(|peer| peer.heard() == heard))
         });
@@ -202,7 +209,7 @@ impl Routing {
         self.state.lock().shunned.remove(&node);
     }
 
-    pub fn failed(&self, route: &Route, failure: &Failure) {
+    pub fn failed(&self, route: &Route, pace: &Pace, failure: &Failure) {
         let mut state = self.state.lock();
         match (failure, route.leading) {
             // A leader that is busy is still the only node that can help.
@@ -224,7 +231,7 @@ impl Routing {
         }
         // What is learnt of a dead node through one group holds for all that it led.
         let since = Instant::now();
-        let is_silent = is_silent(&route.peer, since);
+        let is_silent = pace.is_silent(&route.peer, since);
         if *failure == Failure::Unreachable || is_silent {
             state
                 .leaders

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_lab::cluster::Shape;
-use tidewater_lab::sim::Death;
+use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::GroupId;
 use tokio::time::{Instant, sleep};
 
@@ -68,6 +68,22 @@ fn a_node_that_stalled_just_before_it_went_costs_no_longer_a_wait() {
             node.machine.set_paused(false);
             cluster.until_at_rest().await?;
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_answer_of_a_node_that_was_given_up_is_still_taken() {
+    check(0..4, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        caller.script(&["put /file 1", "stat /file"]).await?;
+        let each_way = Duration::from_millis(220);
+        let around = Route::around(Side::Machines(vec![caller.machine.name().to_string()]));
+        let trouble = cluster.world.afflict(around, Trouble::Lag(each_way));
+        let began = Instant::now();
+        caller.must("stat /file").await?;
+        assert!(began.elapsed() < 2 * each_way + USUAL_WAIT, "it took {:?}", began.elapsed());
+        cluster.world.mend(trouble);
         Ok(())
     });
 }

@@ -25,6 +25,9 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A dial that began while the network was cut may never end, so another one starts beside it.
 const DIAL_OVERLAP: Duration = Duration::from_secs(1);
 
+/// Inside a region a slow dial more likely means a node with many handshakes to do.
+const NEAR_DIAL_OVERLAP: Duration = Duration::from_secs(4);
+
 /// The wait after a dial that has failed doubles between these.
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
@@ -36,7 +39,8 @@ impl Link {
     /// Dials until there is a connection, or nobody wants one any more.
     pub(super) async fn connect(&self) -> Option<Connection> {
         let mut dials = FuturesUnordered::new();
-        let mut next_dial = pin!(sleep(DIAL_OVERLAP));
+        let overlap = if self.state.lock().is_near { NEAR_DIAL_OVERLAP } else { DIAL_OVERLAP };
+        let mut next_dial = pin!(sleep(overlap));
         let mut patience = pin!(sleep(DIAL_PATIENCE));
         let (mut backoff, mut dialed) = (MIN_BACKOFF, Instant::now());
         dials.push(self.dial());
@@ -64,7 +68,7 @@ impl Link {
                     }
                     dials.push(self.dial());
                     dialed = Instant::now();
-                    next_dial.as_mut().reset(dialed + DIAL_OVERLAP);
+                    next_dial.as_mut().reset(dialed + overlap);
                 }
             }
         }

@@ -22,6 +22,10 @@ pub const SILENCE: Duration = Duration::from_secs(2);
 /// for seconds.
 pub const STARVED_SILENCE: Duration = Duration::from_secs(15);
 
+/// The same for a client's link to a metadata node. Its calls go elsewhere long before, and a crowd
+/// that hung up on a node for being overloaded would all come back with a handshake.
+const NEAR_SILENCE: Duration = Duration::from_secs(6);
+
 /// Where there is lag, a link waits longer by this many times the lag, since dialing again would
 /// only add to the congestion.
 const LAGS_OF_SILENCE: u32 = 40;
@@ -39,6 +43,7 @@ impl Link {
             let (mut state, now) = (self.state.lock(), Instant::now());
             let is_alive = replace(&mut heard, state.heard) < state.heard;
             silence = if is_alive { Duration::ZERO } else { silence + PING_INTERVAL };
+            let max_silence = if state.is_near { NEAR_SILENCE } else { max_silence };
             if silence >= max_silence + LAGS_OF_SILENCE * state.lag.get(now) {
                 return;
             }
