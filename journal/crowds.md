@@ -49,7 +49,7 @@ We first put the gap between sent and verified down to bytes that had been read 
 short queue on a full link TCP starves some connections for over 300 ms, and a silent node was hedged around whatever the budget said.
 
 On 8 nodes of 1,600 Mbit/s, before sparing and that last change, the verified share was 83%.
-[Later runs](../docs/scaling.md#bytes) had 128 such nodes, and six separate machines.
+[Later runs](../docs/scaling.md#bytes) had 128 such nodes, and 32 separate machines.
 
 Sparing did harm where nothing was busy. On loopback a read's time is mostly its place in the reader's own queue, and a profile of `bench op read` had 9% of
 the client rebuilding blocks. Slowness is now reckoned against 10 ms at least. The coder's largest entries in the profile went from 4 to 6% of the client to 2%; the rate changed by less than its noise.

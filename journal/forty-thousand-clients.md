@@ -11,12 +11,32 @@
   machine's network full by themselves. The rehearsal on loopback could not show it, since loopback drops nothing.
 - **We thought that a node's return was the easy half of a failure.** Its death cost three seconds. Its return began the collapse.
 
+## The second attempt
+
+We [repeated the collapse on one machine](overload.md#a-crowd-of-quiet-clients), cured it there, and went back to real ones. One set then served 13,320 clients at the rate that had collapsed,
+and kept its rate through two power cuts.
+
+- **We thought that this was the end of it.** With three sets on machines that also ran the load, the first power cut took the primary down to a fifth again. A client then makes about one call a second on
+  each connection, too few to measure lag by. Every node was late, so each call was given up after 300 ms, and its answer thrown away when it came. Clients hung up after two seconds, and a machine saw up to 4,500 dials a second.
+- **We thought that a returning node's disk was slow**, since reads waited seconds for it. It did 38,000 reads a second. The fetches waited for a core, 100 to 900 ms each, while clients grew more patient with it.
+
+What was built for those two, all at once, so we do not know which helped most:
+
+| | The price |
+|---|---|
+| A call's first attempt stays open beside the later ones, and its answer is taken | none that we know |
+| A node may be silent for as long as the client's slowest recent read, up to a second | a second failure within ten seconds costs up to 0.7 s more |
+| A client hangs up on a metadata node after 6 s and not 2, and overlaps a dial after 4 s and not 1 | a connection that is dead for good, to the only node that can help, costs that much longer |
+| A read that waits 250 ms for the disk is sent to another node | when all are that slow, each fetches the row |
+
+The same faults then cost a sixth as many failed calls, and dials fell to a third. The first power cut was worked off within half a minute. **The second, of the coordinator's leader, still overloaded the primary
+for the rest of the run**, and neither kept the bound of 1.5 s.
+
 ## What to try next
 
 Not built, and in the order of our confidence:
 
-1. Pings and dials that back off for as long as they go unanswered, with jitter, and a client that does not hang up on a node while it has no better one.
-2. Clients that go back to a returning node over many seconds, and leadership that goes back to it only once its caches are warm.
-3. Letting the mark pass an intent that the coordinator's sealed time shows to be undecided. A remote write would then wait for settles only.
-   [Postdating](tide-mark.md) has since been built instead.
-4. A coordinator's leader that leads no shards and serves no reads, where there are nodes to spare.
+1. Servers that shed early, writes last. Under overload a move, with its four round trips, starves before any read does.
+2. TLS resumption across the nodes of a set, or a spare connection opened ahead, so that a death costs no handshakes.
+3. Clients that go back to a returning node over many seconds, and leadership that goes back to it only once its caches are warm.
+4. A coordinator's leader that leads no shards and serves no reads, where there are nodes to spare. Every client of the primary is connected to it.
