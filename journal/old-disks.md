@@ -70,8 +70,11 @@ now ends only when *every* node of the map has said that it holds nothing, or on
 or a primary that was rebuilt while cut off would begin again, and then have the other regions' copies erased. No set begins until every
 voter of the primary has heard everyone, so a slow set does not mistake a quick one for a past (`crates/metadata/src/founding.rs`).
 
-The price: a first founding needs the storage nodes and the other regions up too, and a set that is restarted in the very moment of it
-may need the operator's word. A cluster of one set and one region that has never stored a block has no witness, and still begins again.
+A power cut of all between a group's founding and its first entry left that group waiting for an operator, since other groups by then had a past. Three seeds in 100,000
+found it. But its voters have stored that they lack nothing, which an emptied disk cannot say, so a majority of those now go on by themselves.
+
+The price: a first founding needs the storage nodes and the other regions up too, and a set that is restarted before it has stored even that, while another has begun,
+needs the operator's word. A cluster of one set and one region that has never stored a block has no witness, and still begins again.
 
 ## A survey among those who know that they have lost something
 

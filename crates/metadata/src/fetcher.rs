@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_net::Env;
 use tidewater_store::{Fault, Miss};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 /// How many reads wait for the disk at once.
 const MAX_RUNNERS: usize = 32;
@@ -21,6 +21,8 @@ pub struct Fetcher {
     env: Env,
     room: Arc<Semaphore>,
     queue: Mutex<Queue>,
+    /// Told by the runner itself, since a bad sector takes longer than a reader waits.
+    fault: watch::Sender<Option<Fault>>,
 }
 
 #[derive(Default)]
@@ -33,22 +35,22 @@ struct Queue {
 
 struct Fetch {
     miss: Miss,
-    done: oneshot::Sender<Result<(), Fault>>,
+    done: oneshot::Sender<()>,
     _room: OwnedSemaphorePermit,
 }
 
 impl Fetcher {
-    pub fn new(env: Env) -> Arc<Fetcher> {
+    pub fn new(env: Env, fault: watch::Sender<Option<Fault>>) -> Arc<Fetcher> {
         let room = Arc::new(Semaphore::new(MAX_QUEUED));
-        Arc::new(Fetcher { env, room, queue: Mutex::default() })
+        Arc::new(Fetcher { env, room, queue: Mutex::default(), fault })
     }
 
-    /// Brings what was missed into the cache.
-    pub async fn fetch(self: &Arc<Self>, miss: Miss) -> Result<(), Fault> {
+    /// Brings what was missed into the cache, and returns whether it could.
+    pub async fn fetch(self: &Arc<Self>, miss: Miss) -> bool {
         let room = self.room.clone().acquire_owned().await.expect("it is never closed");
         let (done, result) = oneshot::channel();
         self.change(|queue| queue.fetches.push_back(Fetch { miss, done, _room: room }));
-        result.await.expect("a runner answers whatever it takes")
+        result.await.is_ok()
     }
 
     fn run(self: Arc<Self>) {
@@ -57,8 +59,11 @@ impl Fetcher {
             queue.take()
         });
         while let Some(Fetch { miss, done, .. }) = next {
-            // The reader may have given up.
-            let _ = done.send(miss.fetch());
+            match miss.fetch() {
+                // The reader may have given up.
+                Ok(()) => _ = done.send(()),
+                Err(fault) => _ = self.fault.send_replace(Some(fault)),
+            }
             next = self.change(Queue::take);
         }
     }

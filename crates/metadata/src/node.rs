@@ -34,8 +34,8 @@ const MAX_CLOCK_WAIT: Duration = Duration::from_millis(250);
 /// Enough for a path of ordinary depth. After that a read waits for the disk where it is.
 const MAX_FETCHES_PER_READ: usize = 12;
 
-/// A read that waits longer for the disk is sent to another node, which may be warmer. Its fetch goes
-/// on, so a node that has just started warms at its own pace, and a repeat gets further each time.
+/// A read that waits longer for the disk is sent to another node, which may be warmer. A fetch that
+/// is queued goes on, so a node that has just started warms at its own pace, and a repeat gets further each time.
 const FETCH_PATIENCE: Duration = Duration::from_millis(250);
 
 pub struct Node {
@@ -73,7 +73,7 @@ impl Node {
             own.ok_or_else(|| StartError::Config(format!("the map has no metadata node {id}")))?;
 
         let (peers, tide) = (Peers::new(env.clone()), Tide::load(id, env.random(), &disks)?);
-        let founding = map.clone();
+        let (founding, fault) = (map.clone(), watch::Sender::new(None));
         let load = move |group, state: &dyn State| Machine::load(group, &founding, state);
         Ok(Node {
             env: env.clone(),
@@ -93,8 +93,8 @@ impl Node {
             news: watch::Sender::default(),
             census: RwLock::default(),
             peers,
-            fetcher: Fetcher::new(env.clone()),
-            fault: watch::Sender::new(None),
+            fetcher: Fetcher::new(env.clone(), fault.clone()),
+            fault,
         })
     }
 
@@ -163,7 +163,7 @@ impl Node {
 
     async fn fetch(&self, miss: Miss, deadline: Instant) -> Result<(), Failure> {
         let fetched = timeout_at(deadline, self.fetcher.fetch(miss)).await;
-        fetched.map_err(|_| Failure::Behind)?.map_err(|fault| self.stop(fault))
+        if fetched == Ok(true) { Ok(()) } else { Err(Failure::Behind) }
     }
 
     /// Has the node shut down, and gives the failure that sends the caller to another.

@@ -145,8 +145,8 @@ impl Peer {
     ///
     /// Besides the server's own failures there are [`Failure::Unreachable`], [`Failure::Busy`] and
     /// [`Failure::Untrusted`], after which the call certainly did not run, and [`Failure::Lost`],
-    /// after which it may have. A server that is silent for two seconds fails its calls, but one
-    /// that is alive may take any time to answer.
+    /// after which it may have. A server that is silent for two seconds, or six if it is
+    /// [near](Peer::near), fails its calls. One that is alive may take any time to answer.
     pub fn call<C: Call>(
         &self,
         call: &C,

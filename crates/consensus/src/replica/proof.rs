@@ -87,7 +87,9 @@ impl<M: Machine> Replica<M> {
         if self.is_unsure() {
             tracing::warn!(group = %self.group, "proven on the operator's word");
             self.reports.retain(|&node, _| cx.links.is_in_touch(node));
-            self.accept_reports(cx);
+            if cx.may_found || !self.finds_no_past() {
+                self.accept_reports(cx);
+            }
             if self.has_lost && self.proof.is_some() && self.leader().is_none() {
                 self.give_up_loss(cx);
             }
@@ -153,7 +155,12 @@ impl<M: Machine> Replica<M> {
     fn conclude_survey(&mut self, cx: &mut Context<M>) {
         let knows_voters = !self.newest_members().placement.voters.is_empty();
         let has_heard_all = self.witnesses().iter().all(|node| self.reports.contains_key(node));
-        if knows_voters && has_heard_all && (self.finds_no_past() || !self.most_have_lost()) {
+        if !knows_voters || !has_heard_all {
+            return;
+        }
+        // An empty disk counts as lost until its group is founded. So if most have lost nothing and yet
+        // there is no past, the power went between the founding and its first entry.
+        if !self.most_have_lost() || (cx.may_found && self.finds_no_past()) {
             self.accept_reports(cx);
         }
     }
@@ -174,9 +181,6 @@ impl<M: Machine> Replica<M> {
     /// Ends a survey. The replica may have voted in any term that was reported, so it votes in none
     /// of them. The best log that was reported becomes its floor.
     fn accept_reports(&mut self, cx: &mut Context<M>) {
-        if self.finds_no_past() && !cx.may_found {
-            return;
-        }
         if self.proof.is_none() {
             let term = self.reports.values().map(|report| report.term).max().unwrap_or(0);
             if term > self.raft.term {

@@ -69,6 +69,14 @@ impl Cluster {
 
     /// Starts every node, and waits until all are ready.
     pub async fn found(world: World, shape: Shape) -> Result<Cluster, Violation> {
+        let cluster = Cluster::start(world, shape);
+        cluster.until_caught_up().await?;
+        cluster.until_storage_is_whole().await?;
+        Ok(cluster)
+    }
+
+    /// Starts every node.
+    pub fn start(world: World, shape: Shape) -> Cluster {
         world.note(format_args!("{shape:?}"));
         // The cluster's id decides the shard of each path, which should differ from seed to seed.
         let map = ClusterMap { cluster: ClusterId(world.seed()), ..shape.map() };
@@ -77,9 +85,7 @@ impl Cluster {
         let cluster =
             Cluster { world, shape, observer, map, nodes, meta_disks, storage_disks, history };
         cluster.start_new_nodes(&cluster.map());
-        cluster.until_caught_up().await?;
-        cluster.until_storage_is_whole().await?;
-        Ok(cluster)
+        cluster
     }
 
     /// The newest map.

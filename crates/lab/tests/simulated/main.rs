@@ -6,6 +6,7 @@
 mod contents;
 mod disks;
 mod failover;
+mod founding;
 mod hostile;
 mod leftovers;
 mod many_sets;
