@@ -51,7 +51,7 @@ the code as it was then, and most come from a busy machine.
 - [overload](overload.md): twice the peak, and a network that is short of packets
 - [client-retries](client-retries.md): how long a client waits, and when it asks again
 - [many-clients](many-clients.md): what 40,000 clients cost in connections, memory and greetings
-- [forty-thousand-clients](forty-thousand-clients.md): what real machines said of our guesses, and what to try next
+- [forty-thousand-clients](forty-thousand-clients.md): what real machines said of our guesses, twice, and what to try next
 - [detecting-close](detecting-close.md): how a mount knows that a close is the last
 - [stalled-reads](stalled-reads.md): why a mount waits, rather than say `EAGAIN` in the middle of a file
 - [mount-paths](mount-paths.md): one request for each system call, and why leases lost

@@ -64,6 +64,7 @@ We believe that ext4 hides the last two, by committing all earlier names with an
 
 **Not fixed: a sync that fails, and then a cut.** The test first stood for a kill by failing one sync. If that was of the file `current`, just renamed, a second
 worker of fjall's went on, and wrote the manifest that it names anew. A cut then left the two at odds, and the store was set aside. That takes a disk's error, and costs that
-node's store. No kill does it, so the test now fails every later sync too, and gives fjall one worker.
+node's store. No kill does it, so the test now also has every later sync fail. Both ways run with one worker for fjall, so **the test no longer reaches the case that failed**,
+nor a kill during a flush and a compaction at once. One worker in production would close it, at a price in compaction that we have not measured.
 
 The test writes too little for fjall to begin a second journal.

@@ -24,10 +24,10 @@ What was built for those two, all at once, so we do not know which helped most:
 
 | | The price |
 |---|---|
-| A call's first attempt stays open beside the later ones, and its answer is taken | none that we know |
+| A call's first attempt stays open beside the later ones, and its answer is taken | an answer that was late makes the client more patient for ten seconds |
 | A node may be silent for as long as the client's slowest recent read, up to a second | a second failure within ten seconds costs up to 0.7 s more |
 | A client hangs up on a metadata node after 6 s and not 2, and overlaps a dial after 4 s and not 1 | a connection that is dead for good, to the only node that can help, costs that much longer |
-| A read that waits 250 ms for the disk is sent to another node | when all are that slow, each fetches the row |
+| A read that waits 250 ms for the disk is sent to another node | when all are that slow, each fetches the row, and the read may fail where it used to wait |
 
 The same faults then cost a sixth as many failed calls, and dials fell to a third. The first power cut was worked off within half a minute. **The second, of the coordinator's leader, still overloaded the primary
 for the rest of the run**, and neither kept the bound of 1.5 s.

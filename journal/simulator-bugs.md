@@ -97,3 +97,8 @@ then take it. Any other failure is still a violation. In that seed the second tr
 Seed 62479 at `6b2eec6`, one of 100,008. A follower was offered a snapshot and then caught up by the log after all. The leader drops a snapshot
 that its follower has passed, and begins another at the next pull. So while writes went on the follower pulled first chunks for ever, and
 for all that time refused reads and could not stand for election. It now gives up a snapshot that its log has overtaken.
+
+## A founding that never ended
+
+Seeds 546452, 572208 and 577159 at `8a001f2`, three of 101,000. [The cure](old-disks.md#a-set-that-loses-every-disk-is-not-new) is three lines. We had known of the gap and
+written it down as a price, believing it too narrow to meet. It was the tenth of a second in which a new cluster holds its first elections.
