@@ -147,3 +147,37 @@ fn a_closed_file_that_its_own_region_does_not_show() {
     ];
     check(check::closed_is_visible, &history, &[missing(9)]);
 }
+
+/// What seed 515503 recorded at 8a001f2: 621 calls, of which 26 are writes of unknown outcome.
+/// Three of those remove `/x`, and only the first began in time to explain that `/x` was missed.
+fn many_unknown_writes() -> Vec<Record> {
+    let lines = include_str!("histories/many-unknown-writes.jsonl").lines();
+    lines.map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn a_history_with_many_unknown_writes_is_decided() {
+    check::all(&many_unknown_writes()).unwrap();
+}
+
+/// A client that is not told the outcome of a write makes no history wrong.
+#[test]
+fn that_history_is_still_decided_with_every_tenth_outcome_forgotten() {
+    for first in 0..10 {
+        let mut history = many_unknown_writes();
+        let writes = history.iter_mut().filter(|it| it.op.is_write() && it.time().is_some());
+        writes.skip(first).step_by(10).for_each(|write| write.outcome = Outcome::Unknown);
+        check::all(&history).unwrap();
+    }
+}
+
+#[test]
+fn an_unknown_write_explains_nothing_that_ended_before_it_began() {
+    let rm = || Op::Remove { path: "/x".into() };
+    let history = [
+        call(0, (0, 1), put("/x"), done(10)),
+        call(2, (4, 5), rm(), Outcome::Unknown),
+        call(0, (2, 3), get("/x"), found(20)),
+    ];
+    check(check::linearizable, &history, &[missing(20)]);
+}

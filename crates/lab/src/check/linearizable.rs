@@ -7,7 +7,7 @@ use std::time::Duration;
 use porcupine_rs::{CheckResult, Model, Operation};
 use tidewater_protocol::{RegionId, User};
 
-use super::timeline::settle_unknowns;
+use super::timeline::{LowerBounds, settle_unknowns};
 use super::{Violation, mismatch, replay};
 use crate::history::{Answer, Listing, Op, Outcome, Record};
 use crate::model::Tree;
@@ -22,27 +22,50 @@ const END: i64 = i64::MAX - 1;
 ///
 /// A listing counts as one read of each name here. That it is a snapshot is for the timeline.
 pub fn linearizable(history: &[Record]) -> Result<(), Violation> {
-    // The search is exponential in races whose winner shows only much later, and in unknown writes.
-    // So rivals must keep the order of their log times, and unknown writes first get the places that
-    // the timeline gave them. Both only narrow the search: what it finds is an order all the same.
-    let ended = history.iter().map(|record| record.ended).max().unwrap_or_default();
-    let settled = settle_unknowns(history).unwrap_or_default().into_iter();
-    let known = history.iter().filter(|record| record.outcome != Outcome::Unknown).cloned();
-    let likely: Vec<_> = known.chain(settled.map(|record| Record { ended, ..record })).collect();
-    let mut search = Search::new(&likely);
-    let mut result = search.run();
-    if result != CheckResult::Ok && history.iter().any(|it| it.outcome == Outcome::Unknown) {
-        search = Search::new(history);
-        result = search.run();
+    if history.iter().any(|it| it.outcome == Outcome::Unknown) && has_likely_order(history) {
+        return Ok(());
     }
-    match result {
+    let search = Search::new(history);
+    match search.run() {
         CheckResult::Ok => Ok(()),
         CheckResult::Illegal => Err(Violation(format!("not linearizable:{}", search.explain()))),
         CheckResult::Unknown => Err(Violation(format!("no order was found in {PATIENCE:?}"))),
     }
 }
 
+/// Whether there is an order in which the unknown writes have the places that a timeline gives them.
+///
+/// The full search is exponential in unknown writes. This one only narrows it, so an order that it
+/// finds is an order all the same, and finding none proves nothing.
+///
+/// A timeline knows nothing of real time. It may explain an answer by a write that had not yet begun,
+/// where an earlier write with the same effect is the true cause. So when no order gets past an
+/// answer, the writes that began after that answer must follow it in the next timeline. Each round
+/// raises a bound, so the rounds end. This is counterexample-guided refinement.
+fn has_likely_order(history: &[Record]) -> bool {
+    let ended = history.iter().map(|record| record.ended).max().unwrap_or_default();
+    let mut bounds = LowerBounds::new();
+    while let Ok(settled) = settle_unknowns(history, &bounds) {
+        let known = history.iter().filter(|record| record.outcome != Outcome::Unknown).cloned();
+        let open_ended = settled.iter().map(|write| Record { ended, ..write.clone() });
+        let search = Search::new(&known.chain(open_ended).collect::<Vec<_>>());
+        if search.run() == CheckResult::Ok {
+            return true;
+        }
+        let Some((_, stuck)) = search.dead_end() else { return false };
+        let is_premature = |it: &&Record| it.began >= stuck.ended && it.time() < stuck.time();
+        let (earlier_bounds, time) = (bounds.clone(), stuck.time().unwrap_or_default());
+        bounds.extend(settled.iter().filter(is_premature).map(|it| ((it.client, it.began), time)));
+        if bounds == earlier_bounds {
+            return false;
+        }
+    }
+    false
+}
+
 /// Pairs of writes to one path that were under way at once, the earlier by log time first.
+///
+/// They must keep that order, since the search is exponential in races whose winner shows much later.
 fn rivals(history: &[Record]) -> Vec<(usize, usize)> {
     let mut writes: Vec<_> = history.iter().enumerate().filter(|(_, it)| it.is_applied()).collect();
     writes.sort_by_key(|(_, write)| write.began);
@@ -146,8 +169,13 @@ impl Search {
         porcupine_rs::check_operations_timeout(&self.0, PATIENCE)
     }
 
-    /// Follows the order that got furthest, and describes the first call that it left out.
     fn explain(&self) -> String {
+        let dead_end = self.dead_end();
+        dead_end.map_or(" the search ran out of time".into(), |(tree, call)| mismatch(tree, call))
+    }
+
+    /// The tree after the order that got furthest, and the first call that this order left out.
+    fn dead_end(&self) -> Option<(Tree, &Record)> {
         let (_, info) = porcupine_rs::check_operations_info_timeout(&self.0, PATIENCE);
         let orders = info.partial_linearizations.into_iter().flatten();
         let order = orders.max_by_key(Vec::len).unwrap_or_default();
@@ -156,9 +184,9 @@ impl Search {
         let left_out = self.0.iter().enumerate().filter(|(index, _)| !order.contains(index));
         match left_out.min_by_key(|(_, operation)| operation.return_time).map(|(_, it)| &it.op) {
             Some(Step::Answered { record, .. } | Step::ListingEnds(_, record)) => {
-                mismatch(state.tree, record)
+                Some((state.tree, record))
             }
-            _ => " the search ran out of time".into(),
+            _ => None,
         }
     }
 }

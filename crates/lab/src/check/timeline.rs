@@ -21,18 +21,25 @@ const MAX_STATES: usize = 1_000_000;
 /// Replaying the writes in the order of their log times explains every answer in every region, as
 /// of that answer's log time. So each listing is one cut through the tree, with each file once.
 pub fn one_timeline(history: &[Record]) -> Result<(), Violation> {
-    settle_unknowns(history).map(drop)
+    settle_unknowns(history, &LowerBounds::new()).map(drop)
 }
 
+/// For some unknown writes, each named by its client and when it began, a log time that it follows.
+pub(super) type LowerBounds = BTreeMap<(u32, Duration), Time>;
+
 /// Those of the unknown writes that a timeline needs, as if they had been answered with their times.
-pub(super) fn settle_unknowns(history: &[Record]) -> Result<Vec<Record>, Violation> {
+pub(super) fn settle_unknowns(
+    history: &[Record],
+    bounds: &LowerBounds,
+) -> Result<Vec<Record>, Violation> {
     let mut answered: Vec<_> = history.iter().filter(|record| record.time().is_some()).collect();
     // Whatever only looks sees the writes that have its own time.
     answered.sort_by_key(|record| (record.time(), !record.is_applied()));
     let unknown = history.iter().filter(|record| record.outcome == Outcome::Unknown);
     let instants: Vec<_> = answered.chunk_by(|a, b| a.time() == b.time()).collect();
-    let first_instant = |record| {
-        let seen = seen_before(history, record);
+    let first_instant = |record: &Record| {
+        let bound = bounds.get(&(record.client, record.began)).copied();
+        let seen = seen_before(history, record).max(bound);
         instants.partition_point(|records| records[0].time() <= seen)
     };
     let unknown = unknown.map(|record| (first_instant(record), record)).collect();
