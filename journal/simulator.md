@@ -48,6 +48,18 @@ Porcupine still timed out on three seeds of a sweep of a few thousand. We take t
 writes to one name, whose loser shows only when it is restored much later. It is now given the order of such pairs, and the
 places of unknown writes, from the timeline. Those only narrow its search. Both searches fail a seed if they give up.
 
+### The seed that could not be decided
+
+Seed 515503 at `8a001f2` left 26 writes of unknown outcome, and its search ended neither way in 400 s. Three of those writes were
+`rm /x`, begun at 3.6, 4.4 and 7.3 s, and at 3.7 s a client found `/x` gone. The timeline goes by log times alone, and chose the third.
+No order in real time fits that choice, so the narrow search failed at once, and the full one had 2^26 subsets before it.
+
+We considered forbidding the timeline to place a write before any answer that ended before the write began. But the log times of
+two shards need not follow real time, so that would rule out some true timelines. Instead the narrow search now says at which answer it got
+stuck, and only the writes that began after that answer are moved behind it. **The history is linearizable**, and is decided in 30 ms.
+It is kept in `crates/lab/tests/histories`. With the outcome of every tenth other write forgotten as well, it took at most 0.3 s.
+A history that is *not* linearizable and has that many unknown writes may still use up the 30 s, and fails its seed either way.
+
 ## Does it find bugs?
 
 Measured with each planted bug, on seeds from 0:
@@ -100,6 +112,13 @@ A bug that fewer than about one seed in 200 catches gets a scenario beside its s
 
 Our first scenario for `AcceptLatePrepare` missed it. The late prepare was taken, but the deposed leader came back, took over again, and
 swept its own intent away. So the scenario reads the name before that leader returns.
+
+### Random seeds catch it again
+
+The race needs two transactions on one subtree within a few milliseconds, and then a client that returns to a path which no longer exists.
+Our clients think between calls, and draw calls that are likely to succeed, so the workload avoided both. Half of the seeds now end with
+twelve *bursts*: six clients make, move or remove directories at the same instant, and each then lists the path that it named.
+With the bug planted, 24 of seeds 0 to 299 fail, where none of 2,000 had. The scenario stays.
 
 ## What it does not see
 

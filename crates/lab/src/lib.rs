@@ -7,6 +7,7 @@
 //! [`sim`] is machines and a network that one number controls. On it runs a [`cluster`] of the real
 //! servers, which [`faults`] strike. A [`seed`] draws all of that, and a [`sweep`] runs many.
 
+pub mod bursts;
 pub mod check;
 pub mod cluster;
 pub mod drive;

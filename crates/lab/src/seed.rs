@@ -11,6 +11,7 @@ use futures::future::{try_join, try_join_all};
 use tidewater_protocol::RegionId;
 use tokio::time::sleep;
 
+use crate::bursts;
 use crate::check::Violation;
 use crate::cluster::{Cluster, PATIENCE, Shape};
 use crate::faults::{Fault, Nemesis};
@@ -33,6 +34,9 @@ const FOR_EVER: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
 /// The chance that a client is replaced by a new one after a call.
 const TURNOVER: f64 = 0.02;
 
+/// The share of the seeds in which [`bursts`] follow the faults.
+const BURST_SHARE: f64 = 0.5;
+
 /// From this seed on, clusters have storage nodes and files have blocks. That makes a run cost many
 /// times as much, and would only dilute the search for mistakes in the tree.
 pub const FIRST_WITH_STORAGE: u64 = 1_000_000_000;
@@ -48,6 +52,9 @@ pub fn run(seed: u64, detail: Detail) -> Report {
         let cluster = Cluster::found(world, plan.shape).await?;
         let nemesis = Nemesis::new(&cluster);
         plan.load.during(&cluster, nemesis.rage(&plan.faults, plan.fault_count, STORM)).await?;
+        if cluster.world.chance(BURST_SHARE) {
+            bursts::run(&cluster).await?;
+        }
         cluster.verify().await
     })
 }

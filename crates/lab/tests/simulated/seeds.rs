@@ -66,6 +66,7 @@ tests! {
     catches_skip_sweep: is_caught(Bug::SkipSweep),
     catches_trust_stale_path: is_caught(Bug::TrustStalePath),
     catches_miss_subdirectories: is_caught(Bug::MissSubdirectories),
+    catches_miss_grown_subtree: is_caught(Bug::MissGrownSubtree),
 }
 
 #[test]
