@@ -30,6 +30,16 @@ pub(crate) fn parity(geometry: Geometry, data: &[Bytes]) -> Vec<Bytes> {
     })
 }
 
+/// Multiplies rows of bytes by a matrix that has `columns` of the `coefficients` in each of its rows.
+pub(crate) fn multiplier(columns: usize, coefficients: &[u8]) -> Coder {
+    // The library takes the matrix of a systematic code, which begins with the identity.
+    let mut cells = vec![0; columns * columns];
+    cells.iter_mut().step_by(columns + 1).for_each(|cell| *cell = 1);
+    cells.extend(coefficients);
+    let matrix = Matrix::from_bytes(cells.len() / columns, columns, cells);
+    matrix.and_then(rusty_erasure::coder).expect("the matrix fits the field")
+}
+
 /// Computes a stretch of each `wanted` block from the same stretch of those that are `known`, which
 /// has a place for every block of the span. Returns `None` if too few are known.
 ///

@@ -1,15 +1,18 @@
 //! Erasure coding, page checksums, and the disks that hold blocks. Nothing here knows of a network.
 //!
 //! * A [`CodedSpan`] is a span cut into [`Block`]s, and [`rebuild`] gets lost ones back.
+//! * A [cross-checksum](cross_checksum) holds a writer to one text for each span.
 //! * [`Pages`] are bytes of a block that are known to match their checksums.
 //! * A [`Disk`] keeps blocks within its cap, and enforces epochs. It packs the short ones into
 //!   [segments](segment), and touches nothing except through a [`FileSystem`].
 
 mod block_files;
 mod code;
+pub mod cross_checksum;
 mod disk;
 mod epochs;
 mod file_system;
+mod fingerprint;
 mod identity;
 pub mod name;
 mod packs;

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::block::{BlockId, SpanId};
 use tidewater_protocol::volume::Geometry;
-use tidewater_protocol::{FileId, VolumeId};
+use tidewater_protocol::{FileId, SpanDigest, VolumeId};
 
 use crate::file_system::forgive;
 use crate::identity::FORMAT;
@@ -24,7 +24,7 @@ use crate::pages::Extent;
 use crate::segment::{self, SLOT_BYTES, SLOTS, Spot, TABLE_BYTES};
 use crate::{Block, FileSystem, Wait, WrittenFile};
 
-/// The directory that holds the segments, each named by its number and its format, as in `12.v3`.
+/// The directory that holds the segments, each named by its number and its format, as in `12.v4`.
 pub(crate) const DIR: &str = "packs";
 
 /// A segment that erasures leave with no more blocks than this is emptied, if they are not too long.
@@ -79,7 +79,8 @@ pub(crate) fn of_another_format(files: &dyn FileSystem) -> io::Result<Option<Str
 /// An id that sorts before all blocks of a volume, and after those of the volumes before.
 fn start_of(volume: VolumeId) -> BlockId {
     let (file, geometry) = (FileId([0; 16]), Geometry::ALL[0]);
-    SpanId { volume, file, number: 0, geometry, len: 0, crc: 0 }.block(0)
+    SpanId { volume, file, number: 0, geometry, len: 0, crc: 0, digest: SpanDigest([0; 16]) }
+        .block(0)
 }
 
 /// Gives back the room of all but a segment's table and `blocks`. A crash leaves such bytes if it comes

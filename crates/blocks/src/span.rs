@@ -7,17 +7,19 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewater_protocol::block::{PAGE_BYTES, Refusal, SpanId};
+use tidewater_protocol::block::{CrossChecksum, PAGE_BYTES, Refusal, SpanId};
 use tidewater_protocol::volume::Geometry;
-use tidewater_protocol::{FileId, VolumeId};
+use tidewater_protocol::{FileId, SpanDigest, VolumeId};
 
-use crate::{Block, code};
+use crate::{Block, code, cross_checksum};
 
 /// Every block of one span.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CodedSpan {
     id: SpanId,
     blocks: Vec<Block>,
+    /// Only a writer needs this, so it is computed only for a new span.
+    cross_checksum: Option<CrossChecksum>,
 }
 
 impl CodedSpan {
@@ -30,15 +32,35 @@ impl CodedSpan {
         stretches: &[Bytes],
     ) -> Result<CodedSpan, Refusal> {
         let (len, crc) = measure(stretches).ok_or(Refusal::Invalid)?;
-        CodedSpan::from_data(SpanId { volume, file, number, geometry, len, crc }, stretches)
+        let digest = SpanDigest::default();
+        let mut id = SpanId { volume, file, number, geometry, len, crc, digest };
+        let blocks = encode(id, stretches)?;
+        let cross_checksum = cross_checksum::compute(geometry, &blocks);
+        id.digest = cross_checksum::digest(&cross_checksum);
+        Ok(CodedSpan::seal(id, blocks, Some(cross_checksum)))
     }
 
-    /// Codes span `id` again from its bytes, in any stretches, if they match its checksum.
+    /// Codes span `id` again from its bytes, in any stretches, if they match its CRC.
     pub fn again(id: SpanId, stretches: &[Bytes]) -> Result<CodedSpan, Refusal> {
         if !CodedSpan::matches(id, stretches) {
             return Err(Refusal::Damaged);
         }
-        CodedSpan::from_data(id, stretches)
+        Ok(CodedSpan::seal(id, encode(id, stretches)?, None))
+    }
+
+    /// Like [`CodedSpan::again`], from its data blocks. Padding that is not zeros is damage: coded
+    /// again, the span would get parity that disagrees with the parity that is stored.
+    pub fn from_data_blocks(id: SpanId, data: &[Bytes]) -> Result<CodedSpan, Refusal> {
+        let (mut left, mut stretches) = (id.len as usize, Vec::new());
+        for block in data {
+            let (text, padding) = block.split_at(left.min(block.len()));
+            if padding.iter().any(|&byte| byte != 0) {
+                return Err(Refusal::Damaged);
+            }
+            left -= text.len();
+            stretches.push(block.slice(..text.len()));
+        }
+        CodedSpan::again(id, &stretches)
     }
 
     /// Whether `stretches`, end to end, have the length and the checksum of span `id`.
@@ -46,16 +68,21 @@ impl CodedSpan {
         measure(stretches) == Some((id.len, id.crc))
     }
 
-    fn from_data(id: SpanId, stretches: &[Bytes]) -> Result<CodedSpan, Refusal> {
-        if !id.is_valid() {
-            return Err(Refusal::Invalid);
-        }
-        let mut rest = stretches.iter().cloned().collect();
-        let mut blocks: Vec<_> =
-            (0..id.geometry.data()).map(|_| take_padded(&mut rest, id.block_bytes())).collect();
-        blocks.extend(code::parity(id.geometry, &blocks));
+    fn seal(id: SpanId, blocks: Vec<Bytes>, cross_checksum: Option<CrossChecksum>) -> CodedSpan {
         let seal = |(index, data)| Block::seal(id.block(index), data);
-        Ok(CodedSpan { id, blocks: blocks.into_iter().enumerate().map(seal).collect() })
+        CodedSpan { id, blocks: blocks.into_iter().enumerate().map(seal).collect(), cross_checksum }
+    }
+
+    /// Whether its blocks are those that the digest in its id names. This costs far more than a CRC.
+    pub fn matches_digest(&self) -> bool {
+        let blocks: Vec<_> = self.blocks.iter().map(|block| block.data().clone()).collect();
+        let cross_checksum = cross_checksum::compute(self.id.geometry, &blocks);
+        cross_checksum::digest(&cross_checksum) == self.id.digest
+    }
+
+    /// What a writer must send with each block, if the span is [new](CodedSpan::new).
+    pub fn cross_checksum(&self) -> Option<&CrossChecksum> {
+        self.cross_checksum.as_ref()
     }
 
     /// Which span it is.
@@ -67,6 +94,18 @@ impl CodedSpan {
     pub fn blocks(&self) -> &[Block] {
         &self.blocks
     }
+}
+
+/// The bytes of every block of span `id`.
+fn encode(id: SpanId, stretches: &[Bytes]) -> Result<Vec<Bytes>, Refusal> {
+    if !id.is_valid() {
+        return Err(Refusal::Invalid);
+    }
+    let mut rest = stretches.iter().cloned().collect();
+    let mut blocks: Vec<_> =
+        (0..id.geometry.data()).map(|_| take_padded(&mut rest, id.block_bytes())).collect();
+    blocks.extend(code::parity(id.geometry, &blocks));
+    Ok(blocks)
 }
 
 /// The length and the CRC32C of stretches laid end to end.

@@ -39,7 +39,8 @@ mod reference {
     }
 }
 
-/// The CRC32C of each parity block and of its checksums, as a separate program computed them.
+/// The CRC32C of each parity block and of its checksums, as a separate program computed them. The
+/// checksums are bound to the span's id, so they pin its digest and the fingerprints too.
 #[test]
 fn golden_vectors() {
     let check = |geometry, expected: &[(u32, u32)]| {
@@ -50,15 +51,15 @@ fn golden_vectors() {
         assert_eq!(parity, expected, "{parity:#010x?}");
     };
     assert_eq!(crc32c(b"123456789"), 0xe306_9283);
-    check(Geometry::Copies, &[(0x597f1404, 0x0bb1f1a9), (0x597f1404, 0xf482cec5)]);
-    check(Geometry::Narrow, &[(0x380415fa, 0xd670ced6), (0xe1eda00e, 0xedc2c773)]);
+    check(Geometry::Copies, &[(0x597f1404, 0x226f881f), (0x597f1404, 0x2db666bd)]);
+    check(Geometry::Narrow, &[(0x380415fa, 0xd1faae34), (0xe1eda00e, 0xea48a791)]);
     check(
         Geometry::Wide,
         &[
-            (0xf6bb0e45, 0xee0b2d90),
-            (0xdd574718, 0x14caaf65),
-            (0xa04050b7, 0x3dd7a094),
-            (0xca8d100a, 0xed72dc70),
+            (0xf6bb0e45, 0xef785270),
+            (0xdd574718, 0x2da98977),
+            (0xa04050b7, 0xf2f0e560),
+            (0xca8d100a, 0xf50c780f),
         ],
     );
 }
@@ -101,6 +102,15 @@ fn a_good_page_from_the_wrong_place_is_damage() {
     ] {
         assert_eq!(check(other.block(0), 0..1), Err(Refusal::Damaged));
     }
+}
+
+#[test]
+fn padding_that_is_not_zeros_is_damage() {
+    let span = code(Geometry::Narrow, &pattern(7));
+    let mut data: Vec<_> = span.blocks()[..4].iter().map(|block| block.data().clone()).collect();
+    assert!(CodedSpan::from_data_blocks(span.id(), &data).unwrap().matches_digest());
+    data[3] = vec![data[3][0], 1].into();
+    assert_eq!(CodedSpan::from_data_blocks(span.id(), &data), Err(Refusal::Damaged));
 }
 
 #[test]
@@ -163,7 +173,7 @@ proptest! {
         let mut stretches: Vec<_> = bytes.chunks(cut).map(|chunk| bytes.slice_ref(chunk)).collect();
         let span = code(geometry, &bytes);
         prop_assert_eq!(stretches.iter().map(|part| code(geometry, part).id().span()).take(4).fold(0, crc32c_extend), crc32c(&bytes[..len.min(4 * cut)]));
-        prop_assert_eq!(&CodedSpan::again(span.id(), &stretches).unwrap(), &span);
+        prop_assert_eq!(CodedSpan::again(span.id(), &stretches).unwrap().blocks().to_vec(), span.blocks());
         stretches[0] = stretches[0].iter().enumerate().map(|(at, byte)| byte ^ u8::from(at == 0)).collect();
         prop_assert_eq!(CodedSpan::again(span.id(), &stretches), Err(Refusal::Damaged));
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tempfile::{tempdir, tempdir_in};
 use tidewater_blocks::segment::{SLOT_BYTES, SLOTS, TABLE_BYTES};
-use tidewater_blocks::{Block, CodedSpan, Disk, LocalDirectory, OpenError, crc32c};
+use tidewater_blocks::{Block, CodedSpan, Disk, LocalDirectory, OpenError};
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::volume::{Epoch, Geometry};
 use tidewater_protocol::{ClusterId, DiskId, FileId, VolumeId};
@@ -74,7 +74,7 @@ fn a_directory_that_is_not_ours_to_use_is_refused() {
     assert!(matches!(refusal(2), OpenError::OtherCluster(_)));
 
     let [mark, later, stray] =
-        ["tidewater-3-0000000000000001-0000000000000001", "tidewater-99-x", "thesis.tex"]
+        ["tidewater-4-0000000000000001-0000000000000001", "tidewater-99-x", "thesis.tex"]
             .map(|name| dir.path().join(name));
     fs::rename(mark, &later).unwrap();
     assert!(matches!(refusal(1), OpenError::OtherFormat(_)));
@@ -96,11 +96,11 @@ fn a_segment_of_another_format_is_refused_and_kept_even_on_a_disk_without_identi
 #[test]
 fn only_repair_overwrites_a_block() {
     for (len, cost_bytes) in KINDS {
-        // Adding the CRC's own polynomial to some bytes leaves their checksums, and so their id, alone.
+        // Adding the CRC's own polynomial to some bytes leaves their checksums alone.
         let forged = [&[0xf1, 0x76, 0xec, 0x05, 0x01][..], &vec![0; len - 5]].concat();
-        let (real, forged) =
-            (block_of(0, len), span(Geometry::Copies, 0, forged).blocks()[0].clone());
-        assert_eq!((real.id(), crc32c(real.data())), (forged.id(), crc32c(forged.data())));
+        let real = block_of(0, len);
+        let forged = Block::seal(real.id(), forged.into());
+        assert_eq!(real.sums(), forged.sums());
 
         let dir = tempdir().unwrap();
         let disk = open(dir.path());
@@ -207,7 +207,7 @@ fn a_file_of_two_megabytes_costs_little_more_than_its_parity() {
             }
             // A segment's table is shared by a thousand blocks.
             let allocated = |path: &PathBuf| {
-                let table = if path.ends_with("packs/1.v3") { TABLE_BYTES as u64 } else { 0 };
+                let table = if path.ends_with("packs/1.v4") { TABLE_BYTES as u64 } else { 0 };
                 path.metadata().unwrap().size().next_multiple_of(4096) - table
             };
             let used: u64 = block_files(dir.path()).iter().map(allocated).sum();

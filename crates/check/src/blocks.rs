@@ -136,14 +136,9 @@ impl Visitor<'_> {
     }
 }
 
-/// Whether coding the span again from its data blocks gives every block, parity included.
+/// Whether coding the span again from its data blocks gives every block, and the span's digest.
 fn fit_together(span: SpanId, blocks: &[Block]) -> bool {
-    let mut left = span.len as usize;
-    let stretches = blocks[..span.geometry.data()].iter().map(|block| {
-        let stretch = block.data().slice(..left.min(block.data().len()));
-        left -= stretch.len();
-        stretch
-    });
-    CodedSpan::again(span, &stretches.collect::<Vec<_>>())
-        .is_ok_and(|coded| coded.blocks().iter().zip(blocks).all(|(a, b)| a.data() == b.data()))
+    let data: Vec<_> = blocks[..span.geometry.data()].iter().map(|it| it.data().clone()).collect();
+    CodedSpan::from_data_blocks(span, &data)
+        .is_ok_and(|coded| coded.blocks() == blocks && coded.matches_digest())
 }

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use tidewater_blocks::crc32c;
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::{Contents, Entry, FileId, HashSet, Layout, MAX_REPEATED_SPANS, Time};
+use tidewater_protocol::{
+    Contents, Entry, FileId, HashSet, Layout, MAX_REPEATED_SPANS, Time, codec,
+};
 
 /// The notes are in this many piles, which are sorted one at a time.
 const PILES: u64 = 256;
@@ -107,9 +109,8 @@ fn add_up(notes: &[(FileId, Note)]) -> bool {
 
 fn digest(size: u64, layout: Option<&Layout>) -> Digest {
     let mut bytes = size.to_le_bytes().to_vec();
-    if let Some(Layout { origin, crc, spans }) = layout {
-        let spans = spans.iter().flat_map(|span| [span.volume.0, span.len, span.crc]);
-        bytes.extend(spans.chain([origin.0.into(), *crc]).flat_map(u32::to_le_bytes));
+    if let Some(layout) = layout {
+        codec::encode_into(layout, &mut bytes);
     }
     crc32c(&bytes).to_le_bytes()
 }

@@ -94,12 +94,6 @@ pub fn decode(id: SpanId, mut known: Vec<Option<Bytes>>) -> Result<CodedSpan, Se
         let rebuilt = rebuild(id.geometry, &known, &lost).ok_or(Setback::TooFewBlocks)?;
         lost.into_iter().zip(rebuilt).for_each(|(index, data)| known[index] = Some(data));
     }
-    let mut left = id.len as usize;
-    let unpadded = |mut data: Bytes| {
-        data.truncate(left);
-        left -= data.len();
-        data
-    };
-    let data = known.into_iter().take(id.geometry.data()).flatten();
-    Ok(CodedSpan::again(id, &data.map(unpadded).collect::<Vec<_>>())?)
+    let padded: Vec<_> = known.into_iter().take(id.geometry.data()).flatten().collect();
+    Ok(CodedSpan::from_data_blocks(id, &padded)?)
 }

@@ -89,7 +89,7 @@ impl Keeper {
         }
     }
 
-    /// Checks that a span's data has the span's checksum and that its parity matches, and replaces
+    /// Checks that a span's data has the span's CRC and digest and that its parity matches, and replaces
     /// any block that is wrong. Page checksums cannot tell: a faulty writer's agree with its mistake.
     async fn audit(&self, id: SpanId) -> Result<(), Setback> {
         let (_, site) = self.mirror.site(id.volume, self.region)?;
@@ -128,6 +128,6 @@ fn decode_despite_errors(id: SpanId, known: &[Option<Bytes>]) -> Option<CodedSpa
     pairs.into_iter().find_map(|(a, b)| {
         let mut trusted = known.to_vec();
         (trusted[a], trusted[b]) = (None, None);
-        decode(id, trusted).ok()
+        decode(id, trusted).ok().filter(CodedSpan::matches_digest)
     })
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::volume::{Epoch, Geometry};
-use crate::{DiskId, FileId, RegionId, Span, VolumeId, call};
+use crate::{DiskId, FileId, RegionId, Span, SpanDigest, VolumeId, call};
 
 /// How many bytes one checksum covers. The last page of a block may be shorter.
 pub const PAGE_BYTES: usize = 4096;
@@ -38,18 +38,20 @@ pub struct SpanId {
     pub len: u32,
     /// Their CRC32C.
     pub crc: u32,
+    /// What holds the writer to one text.
+    pub digest: SpanDigest,
 }
 
 impl SpanId {
     /// The span at place `number` in a file's layout, whose volume has that geometry.
     pub fn new(file: FileId, number: usize, span: Span, geometry: Geometry) -> SpanId {
-        let Span { volume, len, crc } = span;
-        SpanId { volume, file, number: number as u32, geometry, len, crc }
+        let Span { volume, len, crc, digest } = span;
+        SpanId { volume, file, number: number as u32, geometry, len, crc, digest }
     }
 
     /// What a layout says of it.
     pub fn span(self) -> Span {
-        Span { volume: self.volume, len: self.len, crc: self.crc }
+        Span { volume: self.volume, len: self.len, crc: self.crc, digest: self.digest }
     }
 
     /// The block on the disk at `index` in its volume.
@@ -138,6 +140,25 @@ pub(crate) fn hash(secret: &[u8]) -> u64 {
     u64::from_le_bytes(*Sha256::digest(secret).first_chunk().expect("a hash is longer than that"))
 }
 
+/// What lets a storage node tell, from one block alone, that all blocks of a span decode to one text.
+/// `tidewater_blocks::cross_checksum` says how.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CrossChecksum {
+    /// The BLAKE3 hash of each block. Copies have one hash between them.
+    pub hashes: Vec<[u8; 32]>,
+    /// The fingerprint of each data block. Copies need none.
+    pub fingerprints: Vec<Bytes>,
+}
+
+/// What a writer shows with each block.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterProof {
+    /// The key to the block's file.
+    pub key: WriteKey,
+    /// The cross-checksum whose digest is in the block's id.
+    pub cross_checksum: CrossChecksum,
+}
+
 /// Stores the payload as a block, and answers once that is durable. A repeat is harmless.
 ///
 /// Any epoch is accepted that is not below the one the disk enforces. It is only compared, never
@@ -152,8 +173,8 @@ pub struct WriteBlock {
     pub block: BlockId,
     /// The checksum of each page, in four little-endian bytes.
     pub sums: Bytes,
-    /// The key to the block's file. A node needs none.
-    pub key: WriteKey,
+    /// A node of the disk's region needs none. It passes on only what writers have proved.
+    pub proof: Option<WriterProof>,
 }
 call!(WriteBlock => Result<(), Refusal>);
 

@@ -118,7 +118,16 @@ pub struct Span {
     pub len: u32,
     /// Their CRC32C.
     pub crc: u32,
+    /// What holds the writer to one text.
+    pub digest: SpanDigest,
 }
+
+/// The BLAKE3 hash of a span's [`CrossChecksum`](crate::block::CrossChecksum), cut to 128 bits. With
+/// more, the layout of [`MAX_SPANS`] spans would not fit in a request.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct SpanDigest(pub [u8; 16]);
 
 /// A pipe, socket or device node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -47,7 +47,7 @@ pub use access::{Access, User};
 pub use call::{Call, Method};
 pub use entry::{
     Contents, Directory, Entry, File, Kind, Layout, MAX_INLINE_BYTES, MAX_REPEATED_SPANS,
-    MAX_SPANS, MAX_SYMLINK_BYTES, Span, Special, Stored, Times,
+    MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special, Stored, Times,
 };
 pub use error::{Failure, No};
 pub use ids::{

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_blocks::{Block, Disk, is_packable};
+use tidewater_blocks::{Block, Disk, cross_checksum, is_packable};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::Failure;
 use tidewater_protocol::block::{
@@ -69,14 +69,21 @@ impl Storage {
     async fn store(
         self: Arc<Self>,
         context: Context,
-        WriteBlock { disk, epoch, block, sums, key }: WriteBlock,
+        WriteBlock { disk, epoch, block, sums, proof }: WriteBlock,
         existing: Existing,
     ) -> Answer<()> {
-        if existing == Existing::IsReplaced || !key.fits(block.span.file) {
+        let proof = proof.filter(|proof| proof.key.fits(block.span.file));
+        if existing == Existing::IsReplaced || proof.is_none() {
             self.require_keeper(&context)?;
         }
         let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
-        let check = move || Block::check(block, sums, data);
+        let check = move || {
+            let checked = Block::check(block, sums, data)?;
+            if let Some(proof) = proof {
+                cross_checksum::verify(block, checked.data(), &proof.cross_checksum)?;
+            }
+            Ok::<_, Refusal>(checked)
+        };
         let stored = if existing == Existing::Stays && is_packable(block) {
             let write =
                 async { self.drive(disk, urgency)?.batches.write(urgency, check()?, epoch).await };

@@ -222,7 +222,7 @@ fn each_kind_of_damage_to_blocks_is_reported() {
         epoch: Epoch::ANY,
         block: parity,
         sums: wrong.sums().clone(),
-        key: Default::default(),
+        proof: None,
     };
     rogue.call(at, &ReplaceBlock(write), wrong.data().clone()).unwrap();
     assert_eq!(

@@ -13,7 +13,7 @@ use tidewater_blocks::{Block, Pages};
 use tidewater_net::{Env, Peer, Peers};
 use tidewater_protocol::block::{
     BlockId, BorrowBlock, FetchBlock, PAGE_BYTES, ReadBlock, Refusal, ReplaceBlock, TryReadBlock,
-    WriteBlock, WriteKey,
+    WriteBlock, WriteKey, WriterProof,
 };
 use tidewater_protocol::fetch::lenders;
 use tidewater_protocol::volume::{DiskAt, Epoch};
@@ -89,7 +89,7 @@ pub struct BlockIo {
     pub(super) patience: Patience,
     pub(super) latencies: Arc<Latencies>,
     requests: Arc<AtomicU64>,
-    key: WriteKey,
+    pub(super) key: WriteKey,
     /// Who is told when the bytes of a call move.
     watchers: Vec<Progress>,
 }
@@ -112,7 +112,7 @@ impl BlockIo {
         BlockIo { patience: Patience::UNHURRIED, ..self }
     }
 
-    /// Writes the blocks of the file that has this key. A node can write any without one.
+    /// Writes the spans of the file that has this key. A node can write any without one.
     pub fn with_key(self, key: WriteKey) -> BlockIo {
         BlockIo { key, ..self }
     }
@@ -142,7 +142,7 @@ impl BlockIo {
         Ok(Block::check(block, sums, data)?)
     }
 
-    /// Stores a new block durably.
+    /// Stores a new block durably. Only a node may do this: a writer stores whole spans.
     pub async fn write_block(
         &self,
         map: &ClusterMap,
@@ -150,7 +150,7 @@ impl BlockIo {
         epoch: Epoch,
         block: &Block,
     ) -> Result<(), BlockError> {
-        self.put(map, at, epoch, block, |call| call).await
+        self.put(map, at, epoch, block, None, |call| call).await
     }
 
     /// Stores a block durably in place of whatever is there. Only a node may do this.
@@ -161,20 +161,21 @@ impl BlockIo {
         epoch: Epoch,
         block: &Block,
     ) -> Result<(), BlockError> {
-        self.put(map, at, epoch, block, ReplaceBlock).await
+        self.put(map, at, epoch, block, None, ReplaceBlock).await
     }
 
-    async fn put<C: Call<Reply = Result<(), Refusal>>>(
+    pub(super) async fn put<C: Call<Reply = Result<(), Refusal>>>(
         &self,
         map: &ClusterMap,
         at: DiskAt,
         epoch: Epoch,
         block: &Block,
+        proof: Option<WriterProof>,
         call: fn(WriteBlock) -> C,
     ) -> Result<(), BlockError> {
         let peer = self.peer(map, at.node, block.data().len())?;
         let (disk, sums) = (at.disk, block.sums().clone());
-        let call = call(WriteBlock { disk, epoch, block: block.id(), sums, key: self.key });
+        let call = call(WriteBlock { disk, epoch, block: block.id(), sums, proof });
         tokio::select! {
             biased;
             answer = self.call(&peer, &call, block.data().clone()) => answer.map(drop),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_blocks::CodedSpan;
-use tidewater_protocol::block::Refusal;
+use tidewater_protocol::block::{Refusal, WriterProof};
 use tidewater_protocol::volume::{DiskAt, Site};
 use tidewater_protocol::{ClusterMap, Failure};
 use tokio::time::{Instant, sleep};
@@ -45,9 +45,12 @@ impl BlockIo {
     ) -> Result<(), Unwritten> {
         assert_eq!(site.disks.len(), span.blocks().len());
         let (io, progress) = &self.watched();
+        let cross_checksum = span.cross_checksum().cloned();
+        let proof =
+            &cross_checksum.map(|cross_checksum| WriterProof { key: self.key, cross_checksum });
         let write = |(&at, block)| async move {
             loop {
-                match io.write_block(map, at, site.epoch, block).await {
+                match io.put(map, at, site.epoch, block, proof.clone(), |call| call).await {
                     Err(BlockError::Failed(Failure::Busy)) => sleep(BUSY_PAUSE).await,
                     answer => return (at, answer),
                 }

@@ -39,7 +39,12 @@ fn a_read_cannot_rely_on_an_endless_path() {
 #[test]
 fn a_span_that_cannot_exist_is_not_saved() {
     attack(async |client| {
-        let spans = vec![Span { volume: VolumeId(0), len: MAX_SPAN_BYTES as u32 + 1, crc: 0 }];
+        let spans = vec![Span {
+            volume: VolumeId(0),
+            len: MAX_SPAN_BYTES as u32 + 1,
+            crc: 0,
+            digest: Default::default(),
+        }];
         let contents = NewContents::Stored(Layout { origin: EAST, crc: 0, spans });
         let id = FileId::new(ShardId(0), client.now(), 1);
         let file = NewFile { id, key: None, mode: 0o644, change: Change::default(), contents };

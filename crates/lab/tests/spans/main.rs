@@ -5,6 +5,7 @@ mod rack;
 use std::time::Duration;
 
 use rack::{Fault, Rack, VOLUME};
+use tidewater_blocks::Block;
 use tidewater_client::contents::BlockError;
 use tidewater_lab::sim::{Death, Harm};
 use tidewater_protocol::block::{
@@ -219,7 +220,7 @@ fn only_nodes_can_overwrite_erase_list_or_raise_an_epoch() {
             epoch: Epoch(1),
             block: block.id(),
             sums: block.sums().clone(),
-            key: rack::KEY,
+            proof: rack::proof(&span),
         };
         let erase = EraseBlocks { disk, blocks: vec![block.id()] };
         let enforce = EnforceEpoch { disk, volume: VOLUME, epoch: Epoch(2) };
@@ -260,9 +261,31 @@ fn to_know_a_file_is_not_enough_to_write_a_block_of_it() {
 }
 
 #[test]
+fn a_writer_cannot_store_other_bytes_under_the_id_of_her_own_span() {
+    for geometry in Geometry::ALL {
+        Rack::run(0, geometry, async |rack| {
+            let ((span, _), peer) = (rack.new_span(), rack.first_node_as(Role::Host));
+            for id in span.blocks().iter().map(|block| block.id()) {
+                let other = Block::seal(id, vec![7; id.span.block_bytes()].into());
+                let write = WriteBlock {
+                    disk: rack.site.disks[0].disk,
+                    epoch: Epoch(1),
+                    block: id,
+                    sums: other.sums().clone(),
+                    proof: rack::proof(&span),
+                };
+                let (reply, _) = peer.call_with(&write, other.data().clone()).await.unwrap();
+                assert_eq!(reply, Err(Refusal::Damaged));
+            }
+        });
+    }
+}
+
+#[test]
 fn nonsense_is_refused() {
     Rack::run(0, Geometry::Narrow, async |rack| {
-        let (id, peer) = (rack.stored_span().await.0.id(), rack.first_node_as(Role::Host));
+        let (span, _) = rack.stored_span().await;
+        let (id, peer) = (span.id(), rack.first_node_as(Role::Host));
         let disk = rack.site.disks[0].disk;
         for block in
             [id.block(6), SpanId { len: 0, ..id }.block(0), SpanId { len: u32::MAX, ..id }.block(0)]
@@ -272,7 +295,7 @@ fn nonsense_is_refused() {
                 epoch: Epoch(1),
                 block,
                 sums: Default::default(),
-                key: rack::KEY,
+                proof: rack::proof(&span),
             };
             assert_eq!(peer.call(&write).await, Ok(Err(Refusal::Invalid)));
             assert_eq!(

@@ -8,7 +8,7 @@ use tidewater_blocks::CodedSpan;
 use tidewater_client::contents::{BlockIo, Unreadable, Unwritten};
 use tidewater_lab::sim::{Death, Detail, Files, Harm, Machine, World};
 use tidewater_net::{Peer, Peers, Server, serve};
-use tidewater_protocol::block::WriteKey;
+use tidewater_protocol::block::{WriteKey, WriterProof};
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site};
 use tidewater_protocol::{
@@ -19,6 +19,11 @@ use tidewater_storage::{DiskConfig, Storage};
 pub const KEY: WriteKey = WriteKey([1, 2]);
 pub const VOLUME: VolumeId = VolumeId(1);
 const CLUSTER: ClusterId = ClusterId(1);
+
+/// What the writer of `span` shows with each block.
+pub fn proof(span: &CodedSpan) -> Option<WriterProof> {
+    Some(WriterProof { key: KEY, cross_checksum: span.cross_checksum()?.clone() })
+}
 
 /// What can come between a reader and a block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -3,6 +3,7 @@
 mod revoked;
 mod storage_node;
 mod user;
+mod writer;
 
 use tidewater_client::{Client, ClusterFile};
 use tidewater_net::{Env, Peer, Peers};

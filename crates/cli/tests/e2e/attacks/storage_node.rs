@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_blocks::Block;
 use tidewater_deploy::NodeConfig;
-use tidewater_protocol::block::{EnforceEpoch, EraseBlocks, ReplaceBlock, WriteBlock, WriteKey};
+use tidewater_protocol::block::{EnforceEpoch, EraseBlocks, ReplaceBlock, WriteBlock};
 use tidewater_protocol::node::{SetMap, Vouch};
 use tidewater_protocol::read::{Lookup, Scope, When};
 use tidewater_protocol::registry::{Release, Succeed};
@@ -50,8 +50,8 @@ fn a_storage_node_touches_neither_the_tree_nor_another_regions_blocks() {
 
     let holder = connect(&cluster, &stolen, &admin.map().nodes[&node].name);
     let forged = Block::seal(block, Bytes::from(noise(2, 5000)));
-    let (sums, key) = (forged.sums().clone(), WriteKey::default());
-    let write = WriteBlock { disk, epoch: Epoch::ANY, block, sums, key };
+    let sums = forged.sums().clone();
+    let write = WriteBlock { disk, epoch: Epoch::ANY, block, sums, proof: None };
     let refusals = cluster.block_on(async {
         [
             holder.call_with(&write, forged.data().clone()).await.err(),

@@ -1,0 +1,97 @@
+//! Makes sure that a span has only one text, even if its writer is hostile.
+//!
+//! A writer codes its own spans and computes its own CRCs. Unchecked, it could give each region, each
+//! copy, or the data and the parity of one span different bytes, and readers would see one or the other.
+//! So a span's id holds the digest of a *fingerprinted cross-checksum* (Hendricks, Ganger and Reiter,
+//! "Verifying Distributed Erasure-Coded Data", 2007), and a storage node checks each block that a writer
+//! sends against it:
+//!
+//! * The cross-checksum has a hash of every block, so a block's id allows only one text.
+//! * It has a *fingerprint* of every data block: a short, random, linear function of its bytes. The code
+//!   is linear too, so a parity block's fingerprint must be the parity of those fingerprints. The function
+//!   is drawn from the hashes, and so the writer learns it only after it has chosen every block.
+//!
+//! All blocks that nodes accept under one span id therefore decode to the same bytes, and readers need
+//! check no more than CRCs. journal/one-text-for-a-span.md has the alternatives and the cost.
+
+use bytes::Bytes;
+use tidewater_protocol::block::{BlockId, CrossChecksum, Refusal};
+use tidewater_protocol::volume::Geometry;
+use tidewater_protocol::{SpanDigest, codec};
+
+use crate::code;
+use crate::fingerprint::{FINGERPRINT_BYTES, fingerprints};
+
+/// The cross-checksum of all the blocks of a span.
+pub(crate) fn compute(geometry: Geometry, blocks: &[Bytes]) -> CrossChecksum {
+    if geometry == Geometry::Copies {
+        return CrossChecksum { hashes: vec![hash(&blocks[0])], fingerprints: Vec::new() };
+    }
+    let hashes: Vec<_> = blocks.iter().map(|block| hash(block)).collect();
+    let fingerprints = fingerprints(hashes.as_flattened(), &blocks[..geometry.data()]);
+    CrossChecksum { hashes, fingerprints }
+}
+
+/// What a span's id keeps of its cross-checksum.
+pub fn digest(cross_checksum: &CrossChecksum) -> SpanDigest {
+    SpanDigest(*hash(&codec::encode(cross_checksum)).first_chunk().expect("a hash is longer"))
+}
+
+/// Accepts `data` only if it is the one text that the id of `block` allows.
+pub fn verify(block: BlockId, data: &Bytes, claimed: &CrossChecksum) -> Result<(), Refusal> {
+    let (geometry, index) = (block.span.geometry, usize::from(block.index));
+    let hashes = &claimed.hashes;
+    let is_on_the_code = || {
+        let own = fingerprints(hashes.as_flattened(), std::slice::from_ref(data));
+        coded(geometry, &claimed.fingerprints).is_some_and(|all| all[index] == own[0])
+    };
+    let is_sound = block.is_valid()
+        && digest(claimed) == block.span.digest
+        && match geometry {
+            Geometry::Copies => *hashes == [hash(data)],
+            _ => hashes.get(index) == Some(&hash(data)) && is_on_the_code(),
+        };
+    if is_sound { Ok(()) } else { Err(Refusal::Damaged) }
+}
+
+/// The fingerprints of all blocks, from those of the data blocks, if they are well formed.
+fn coded(geometry: Geometry, of_data: &[Bytes]) -> Option<Vec<Bytes>> {
+    let is_well_formed =
+        of_data.len() == geometry.data() && of_data.iter().all(|it| it.len() == FINGERPRINT_BYTES);
+    is_well_formed.then(|| [of_data, &code::parity(geometry, of_data)].concat())
+}
+
+fn hash(bytes: &[u8]) -> [u8; 32] {
+    blake3::hash(bytes).into()
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    /// The writer changes one byte of one block, and then computes the cross-checksum of what she has.
+    #[test]
+    fn parity_that_disagrees_with_the_data_is_refused(
+        geometry in proptest::sample::select(&[Geometry::Narrow, Geometry::Wide][..]),
+        len in proptest::prop_oneof![1..100usize, 1..400_000usize],
+        (victim, at, bits) in (0..14usize, 0..usize::MAX, 1..=255u8),
+    ) {
+        use tidewater_protocol::{FileId, VolumeId, block::SpanId};
+
+        let text = [(0..len).map(|at| (at * at / 7) as u8).collect()];
+        let span = crate::CodedSpan::new(VolumeId(0), geometry, FileId([1; 16]), 0, &text).unwrap();
+        let refused = |blocks: &[Bytes]| -> Vec<usize> {
+            let claimed = compute(geometry, blocks);
+            let id = SpanId { digest: digest(&claimed), ..span.id() };
+            (0..blocks.len()).filter(|&it| verify(id.block(it), &blocks[it], &claimed).is_err()).collect()
+        };
+        let mut blocks: Vec<_> = span.blocks().iter().map(|block| block.data().clone()).collect();
+        assert_eq!(refused(&blocks), []);
+
+        let victim = victim % geometry.width();
+        let mut forged = blocks[victim].to_vec();
+        forged[at % span.id().block_bytes()] ^= bits;
+        blocks[victim] = forged.into();
+        let is_data = victim < geometry.data();
+        let disagreeing = if is_data { geometry.data()..geometry.width() } else { victim..victim + 1 };
+        assert_eq!(refused(&blocks), Vec::from_iter(disagreeing));
+    }
+}
