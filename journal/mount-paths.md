@@ -69,5 +69,9 @@ The path is only a guess at what the kernel will ask: a link outside the mount, 
 leave an answer for a later call. So each is used once, in order, only while `/proc` shows the same call with the same paths, and not after any other request.
 It is also void if this mount has changed the name meanwhile, or a draft that was saved during the walk would vanish for a moment.
 
+**Two traces at once were a mistake.** In about one of 100,000 racing calls, we were told, the target was resolved before the source, and `rename("B/d/f", "A/d/f")`
+returned 0 while another mount moved `A/d` to `B/d`. The traces still start together, but the target's is made again if its time is the earlier. The kernel's own order has
+the mirror image of that race, on a local disk too. A test forces it, by pausing a mount on the way to the target, and `sightings.rs` now catches it when both ends are one entry.
+
 A `stat` at depth 6 fell from 2.6 ms to about 0.9, where one that is relative to its directory takes 0.5. The price is a dependence on the right to trace the
 caller, without which the mount is as slow as before, and a table of system calls. Reading memory can block, so one thread is always kept from it.

@@ -40,6 +40,9 @@ pub struct Mount {
     /// Let other users in. With one user's credential, they all act as that user
     #[arg(long)]
     allow_other: bool,
+    /// Never read a caller's path from its memory. Each name in a path then costs a request
+    #[arg(long)]
+    no_prefetch: bool,
 }
 
 impl Mount {
@@ -49,10 +52,11 @@ impl Mount {
     }
 
     async fn serve(self, options: &Options) -> Result<()> {
-        let Mount { dir, spool, read_only, no_exec, allow_other } = self;
+        let Mount { dir, spool, read_only, no_exec, allow_other, no_prefetch } = self;
         let (role, client) = (options.cluster_file()?.role()?, options.reader().await?);
         let source = std::path::absolute(options.cluster_path()?)?.display().to_string();
-        let how = mount::Options { source, role, spool, allow_other, read_only, no_exec };
+        let how =
+            mount::Options { source, role, spool, allow_other, read_only, no_exec, no_prefetch };
         let stop = stop_signal()?;
         let mounted = mount::Mount::new(client, &dir, how).await;
         let mounted =

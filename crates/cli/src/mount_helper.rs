@@ -42,7 +42,7 @@ pub struct Helper {
     cluster: PathBuf,
     /// Where to mount it
     dir: PathBuf,
-    /// region=NAME, timeout=30s, spool=DIR, log=FILE, ro, noexec, allow_other
+    /// region=NAME, timeout=30s, spool=DIR, log=FILE, ro, noexec, allow_other, noprefetch
     #[arg(short, value_delimiter = ',')]
     options: Vec<String>,
     /// Ignore unknown options
@@ -89,6 +89,7 @@ impl Helper {
                 ("log", file) => command.stderr(open_log(file)?),
                 ("ro", _) => command.arg("--read-only"),
                 ("noexec", _) => command.arg("--no-exec"),
+                ("noprefetch", _) => command.arg("--no-prefetch"),
                 ("allow_other", _) => command.arg("--allow-other"),
                 (name, _) if self.sloppy || name.starts_with("x-") || IGNORED.contains(&name) => {
                     continue;

@@ -35,6 +35,11 @@ impl Caller {
         })
     }
 
+    /// Whether it has every right that the mount's other callers have.
+    pub fn is_trusted(&self) -> bool {
+        self.ids.is_none_or(|(uid, _)| uid == 0)
+    }
+
     pub fn user(&self) -> &User {
         self.client().user()
     }

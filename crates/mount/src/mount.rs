@@ -63,6 +63,8 @@ pub struct Options {
     pub read_only: bool,
     /// Refuses to run programs.
     pub no_exec: bool,
+    /// Never reads a caller's memory, and so asks the cluster for each name in a path.
+    pub no_prefetch: bool,
 }
 
 /// A mounted file system.
@@ -79,7 +81,8 @@ impl Mount {
     pub async fn new(client: Client, directory: &Path, options: Options) -> io::Result<Mount> {
         let (env, directory) = (client.env().clone(), directory.to_owned());
         let spool = usable_spool(&options.spool, &directory)?;
-        let fs = Arc::new(FileSystem::new(client, spool, Scout::new(THREADS - 1)));
+        let scout = Scout::new(if options.no_prefetch { 0 } else { THREADS - 1 });
+        let fs = Arc::new(FileSystem::new(client, spool, scout));
         let (runtime, speaks_for_anyone) = (Runtime::current(), options.speaks_for_anyone());
         let linger = Arc::new(Linger::default());
         let fuse = Fuse { fs: fs.clone(), runtime, linger: linger.clone(), speaks_for_anyone };

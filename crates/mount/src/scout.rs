@@ -49,7 +49,7 @@ pub struct Trail {
 }
 
 impl Scout {
-    /// At most `readers` threads read the memory of callers at a time.
+    /// At most `readers` threads read the memory of callers at a time. With none, the scout is off.
     pub fn new(readers: usize) -> Scout {
         Scout { trails: Mutex::default(), readers: Semaphore::new(readers) }
     }
@@ -104,8 +104,7 @@ impl Scout {
             return None;
         }
         let client = caller.client().with_timeout(PATIENCE);
-        let walks =
-            try_join_all(routes.iter().map(|names| walk(&client, from, names))).await.ok()?;
+        let walks = in_time_order(routes.len(), |n| walk(&client, from, &routes[n])).await.ok()?;
         let steps = in_order(walks.into_iter().zip(routes.iter().map(Vec::len)));
         Some(Trail { window, call, steps, stamp, begun_at: Instant::now() })
     }
@@ -127,12 +126,28 @@ fn routes<'a>(paths: &'a [Vec<u8>], first: &[u8]) -> Vec<Vec<&'a [u8]>> {
     paths.filter(|path| path.starts_with(&way)).map(route).collect()
 }
 
+/// Makes `count` walks at once. The kernel resolves a rename's source before its target, so a walk that was
+/// overtaken by the one before it is made again. Otherwise the target could be a path that had ceased to
+/// exist before the source began to.
+async fn in_time_order<T, F: Future<Output = tidewater_client::Result<Timed<T>>>>(
+    count: usize,
+    walk: impl Fn(usize) -> F,
+) -> tidewater_client::Result<Vec<T>> {
+    let mut walks = try_join_all((0..count).map(&walk)).await?;
+    for n in 1..count {
+        if walks[n].time < walks[n - 1].time {
+            walks[n] = walk(n).await?;
+        }
+    }
+    Ok(walks.into_iter().map(|walk| walk.value).collect())
+}
+
 /// The lookups along one route, as far as it leads.
 async fn walk(
     client: &Client,
     from: &Place,
     names: &[&[u8]],
-) -> tidewater_client::Result<Vec<(Place, Answer)>> {
+) -> tidewater_client::Result<Timed<Vec<(Place, Answer)>>> {
     let Trace { dirs, end, time } = client.trace((from.dir, names.join(&b'/'))).await?;
     // When a directory got its name is left for the lookup that ends there to find out.
     let passed =
@@ -140,7 +155,8 @@ async fn walk(
     let answers = passed.chain([end]).map(|found| found.map(|value| Timed { time, value }));
     let places = [&from.dir].into_iter().chain(&dirs).zip(names);
     let step = |((&dir, &name), answer)| Ok((Place { dir, name: Name::new(name)? }, answer));
-    places.zip(answers).map(step).collect()
+    let value = places.zip(answers).map(step).collect::<tidewater_client::Result<_>>()?;
+    Ok(Timed { time, value })
 }
 
 /// A rename walks to both directories before it looks up either last name. Each walk comes with the
@@ -177,6 +193,18 @@ mod tests {
         check(&["/mnt/a/f", "/mnt/a/b/g"], &["a/f", "a/b/g"]);
         check(&["/mnt/a/f", "/tmp/a/g"], &["a/f"]);
         check(&["f", "/mnt/a/g"], &["a/g"]);
+    }
+
+    /// `rename("B/d/f", "A/d/f")`, while another mount moves `A/d` to `B/d` at time 2.
+    #[tokio::test(start_paused = true)]
+    async fn a_target_is_never_resolved_before_its_source() {
+        let began = tokio::time::Instant::now();
+        let exists = |route: usize| async move {
+            tokio::time::sleep(Duration::from_secs([3, 1][route])).await;
+            let now = began.elapsed().as_secs();
+            Ok(Timed { time: Time(now), value: [now >= 2, now < 2][route] })
+        };
+        assert_eq!(in_time_order(2, exists).await, Ok(vec![true, false]));
     }
 
     #[test]

@@ -6,6 +6,9 @@
 //!
 //! This is guesswork about the caller, and only the errno rests on it. `inodes` sees to it that the
 //! rename fails.
+//!
+//! The same goes for `rename("A/d/f", "B/d/f")` if `A/d` moves to `B/d` between the two walks. Source and
+//! target are then one entry, reached through two inodes of its directory, and the kernel would return 0.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -30,7 +33,8 @@ pub struct Sightings(Mutex<HashMap<Pid, Sighting>>);
 /// The outcome of a thread's lookups of one name in a row.
 #[derive(Clone)]
 pub struct Sighting {
-    place: Place,
+    /// The directory's inode, and the place in it.
+    at: (Ino, Place),
     /// The number of the entry that the last of them gave the kernel.
     ino: Option<Ino>,
     /// What the name before this one led to. In a rename, that is the source.
@@ -45,23 +49,23 @@ impl Sightings {
         self.0.lock().remove(&thread)
     }
 
-    /// Whether a thread may be told what was `found` at `place`, after its `last` lookup. Every
+    /// Whether a thread may be told what was `found` `at` a place, after its `last` lookup. Every
     /// lookup must come here, even one that failed, or the source would be forgotten.
     pub fn admit(
         &self,
         thread: Pid,
         last: Option<&Sighting>,
-        place: Place,
+        at: (Ino, Place),
         found: Option<Ino>,
     ) -> bool {
         let (source, lookups) = match last {
-            Some(last) if last.place == place => (last.source, last.lookups.saturating_add(1)),
+            Some(last) if last.at == at => (last.source, last.lookups.saturating_add(1)),
             _ => (last.and_then(|last| last.ino), 1),
         };
         let is_source = found.is_some() && found == source;
         let is_refused = is_source && lookups <= MAX_LOOKUPS_PER_NAME && may_be_renaming(thread);
         let (ino, seen_at) = (found.filter(|_| !is_refused), Instant::now());
-        self.0.lock().insert(thread, Sighting { place, ino, source, lookups, seen_at });
+        self.0.lock().insert(thread, Sighting { at, ino, source, lookups, seen_at });
         !is_refused
     }
 

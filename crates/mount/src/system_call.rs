@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 
@@ -19,6 +20,10 @@ const LINE_BYTES: usize = 256;
 
 /// A thread sends its request just before it falls asleep, and shows its call only once it has.
 const MAX_LOOKS: usize = 8;
+
+/// How long to wait for a thread that is kept off its core, and so is slow to fall asleep. A guess.
+const SLEEP_PAUSE: Duration = Duration::from_millis(1);
+const MAX_SLEEP_PAUSES: usize = 5000;
 
 /// The system calls that can rename.
 const RENAMING_CALLS: &[libc::c_long] = &[
@@ -66,10 +71,7 @@ impl Window {
     /// Nothing if the mount may not trace the thread. This can block, if the thread's memory does.
     pub fn call(&self) -> Option<SystemCall> {
         let registers = self.registers()?;
-        let path = |&position: &usize| {
-            let argument = registers.split(' ').nth(1 + position)?.strip_prefix("0x")?;
-            self.text_at(usize::from_str_radix(argument, 16).ok()?)
-        };
+        let path = |&position: &usize| self.text_at(argument(&registers, position)?);
         let paths = path_arguments(number(&registers)?).iter().map(path).collect::<Option<_>>()?;
         Some(SystemCall { registers, paths })
     }
@@ -127,6 +129,45 @@ fn path_arguments(call: libc::c_long) -> &'static [usize] {
 
 fn number(registers: &str) -> Option<libc::c_long> {
     registers.split(' ').next()?.parse().ok()
+}
+
+fn argument(registers: &str, position: usize) -> Option<usize> {
+    usize::from_str_radix(registers.split(' ').nth(1 + position)?.strip_prefix("0x")?, 16).ok()
+}
+
+/// Whether the thread's call may watch what its path leads to, or keep hold of it unchecked. False if the
+/// mount may not trace the thread. Root's mount may trace any that it can see.
+pub async fn may_lead_to_a_watch(thread: Pid) -> bool {
+    let Some(window) = Window::on(thread) else { return false };
+    for _ in 0..MAX_SLEEP_PAUSES {
+        if let Some(registers) = window.registers() {
+            return !keeps_nothing_unchecked(&registers);
+        }
+        if window.file.read_at(&mut [0], 0).is_err() {
+            return false;
+        }
+        tokio::time::sleep(SLEEP_PAUSE).await;
+    }
+    true
+}
+
+/// A call that is left out is refused a directory that its user can neither read nor search.
+fn keeps_nothing_unchecked(registers: &str) -> bool {
+    use libc::*;
+    let is_checked = |flags| argument(registers, flags).is_some_and(|it| it & O_PATH as usize == 0);
+    #[allow(non_upper_case_globals)]
+    match number(registers) {
+        Some(SYS_openat) => is_checked(2),
+        #[cfg(target_arch = "x86_64")]
+        Some(SYS_open) => is_checked(1),
+        // Its flags are in memory, where another thread could change them.
+        Some(SYS_openat2) | None => false,
+        Some(SYS_execve | SYS_statfs | SYS_truncate) => true,
+        Some(SYS_mknodat | SYS_symlinkat | SYS_linkat) => true,
+        #[cfg(target_arch = "x86_64")]
+        Some(SYS_mknod | SYS_symlink | SYS_link | SYS_fchmodat2) => true,
+        Some(call) => !path_arguments(call).is_empty(),
+    }
 }
 
 /// False only if the thread is seen to wait in some other system call.

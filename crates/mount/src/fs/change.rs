@@ -11,8 +11,9 @@ use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inode};
+use crate::system_call::may_lead_to_a_watch;
 
-/// For how long a directory's permissions are trusted to let a draft in. Its save checks them again.
+/// For how long a directory's permissions are trusted to let a caller in. A save checks them again.
 const TRUST_DIRECTORY_FOR: Duration = Duration::from_secs(1);
 
 const ANYONE_RUNS: u16 = 0o111;
@@ -50,16 +51,36 @@ impl FileSystem {
 
     /// Checks that the caller may put a draft in a directory, and returns its permissions.
     pub(super) async fn require_writable(&self, caller: &Caller, dir: Ino) -> Result<Access> {
-        let (Inode { stat, read_at, .. }, wanted) =
-            (self.inode(dir)?, Access::WRITE | Access::SEARCH);
-        let is_recent = read_at.is_some_and(|at| at.elapsed() < TRUST_DIRECTORY_FOR);
-        if is_recent && stat.access.allows(caller.user(), wanted) {
-            return Ok(stat.access);
+        let wanted = Access::WRITE | Access::SEARCH;
+        if let Some(access) = self.recent_access(dir).filter(|it| it.allows(caller.user(), wanted))
+        {
+            return Ok(access);
         }
         let Attributes { stat, has_name: true, .. } = self.attributes(dir).await? else {
             return Err(No::NotFound.into());
         };
         caller.require(stat.access, wanted).map(|()| stat.access)
+    }
+
+    /// The kernel sets an inotify watch without asking the mount, on any directory that the caller can name
+    /// or has an `O_PATH` descriptor for. So a directory that is closed to the caller is found only by the
+    /// system calls that can do neither.
+    pub(super) async fn require_no_watch(&self, caller: &Caller, found: Attributes) -> Result<()> {
+        let is_open = |access: Access| {
+            [Access::READ, Access::SEARCH].iter().any(|&right| access.allows(caller.user(), right))
+        };
+        let is_harmless = found.stat.kind != Kind::Directory
+            || caller.is_trusted()
+            || !may_lead_to_a_watch(caller.thread).await
+            || self.recent_access(found.ino).is_some_and(is_open)
+            || is_open(self.attributes(found.ino).await?.stat.access);
+        if is_harmless { Ok(()) } else { Err(No::AccessDenied.into()) }
+    }
+
+    fn recent_access(&self, dir: Ino) -> Option<Access> {
+        let mut inodes = self.inodes.lock();
+        let Inode { stat, read_at, .. } = inodes.get(dir).ok()?;
+        (read_at.as_ref()?.elapsed() < TRUST_DIRECTORY_FOR).then_some(stat.access)
     }
 
     pub async fn truncate(

@@ -34,7 +34,7 @@ impl FileSystem {
         let place = place?;
         let found = self.find(caller, trail, parent, place.clone()).await;
         let number = found.as_ref().ok().map(|found| number_of(found.stat.id));
-        if self.sightings.admit(caller.thread, last.as_ref(), place, number) {
+        if self.sightings.admit(caller.thread, last.as_ref(), (parent, place), number) {
             return found;
         }
         self.scout.take(caller.thread);
@@ -72,7 +72,10 @@ impl FileSystem {
         };
         let (stat, contents) = unpack(found);
         let attributes = self.inodes.lock().looked_up(parent, place, stat, contents);
-        Ok(self.introduce(attributes).await)
+        let attributes = self.introduce(attributes).await;
+        let admitted = self.require_no_watch(caller, attributes).await;
+        admitted.inspect_err(|_| self.inodes.lock().forget(attributes.ino, 1))?;
+        Ok(attributes)
     }
 
     /// Reads a directory's attributes the first time that it is found, so that those who ask the

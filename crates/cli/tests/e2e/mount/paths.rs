@@ -1,6 +1,6 @@
 //! One request answers all the lookups of a system call. None of its answers may serve another call.
 
-use super::Machine;
+use super::{Machine, ONE_REGION};
 
 #[test]
 fn no_pause_brings_back_an_old_path() {
@@ -116,4 +116,30 @@ fn of_many_equal_renames_by_long_paths_one_wins() {
                 assert errors == [0] + [errno.ENOENT] * 3, (round, source, errors)
         "#,
     );
+}
+
+/// The way to the target leads through mount `c`, which is paused while the directory moves.
+#[test]
+fn a_rename_between_paths_that_never_existed_together_fails() {
+    for a in ["a", "a --no-prefetch"] {
+        let machine = Machine::up(ONE_REGION, &[a, "b", "c"]);
+        let gate = machine.mounts[2].process.id();
+        let script = r#"
+        def rename():
+            with raises(errno.ENOENT):
+                os.rename("a/A/d/f", "c/to-a/B/d/f")
+
+        os.makedirs("b/A/d"), os.mkdir("b/B"), write("b/A/d/f", b"x")
+        os.symlink(os.path.abspath("a"), "b/to-a")
+        os.kill(gate, signal.SIGSTOP)
+        try:
+            renamer = fork(rename)
+            time.sleep(1)
+            os.rename("b/A/d", "b/B/d")
+        finally:
+            os.kill(gate, signal.SIGCONT)
+        join(renamer)
+        "#;
+        machine.python(&format!("\n        gate = {gate}{script}"));
+    }
 }

@@ -37,6 +37,38 @@ fn each_caller_has_its_own_rights() {
     );
 }
 
+/// The kernel asks the mount for no permission before it sets a watch.
+#[test]
+fn nobody_watches_a_directory_that_is_closed_to_them() {
+    if !is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        def watch(path):
+            return libc.inotify_add_watch(libc.inotify_init(), path.encode(), 0xFFF) < 0 and ctypes.get_errno()
+
+        def spy():
+            os.setuid(1003)
+            assert not watch("a/open")
+            for name in "closed", "closed-later", "link":
+                assert watch(f"a/{name}") == errno.EACCES, name
+                os.stat(f"a/{name}")
+            # A descriptor would let it set the watch by way of /proc, with no lookup.
+            with raises(errno.EACCES):
+                os.open("a/closed", os.O_PATH)
+            assert read("a/search-only/f") == b"x"
+
+        libc = ctypes.CDLL(None, use_errno=True)
+        for name, mode in ("open", 0o755), ("closed", 0o700), ("closed-later", 0o755), ("search-only", 0o711):
+            os.mkdir(f"a/{name}", mode), write(f"a/{name}/f", b"x")
+        os.symlink("closed", "a/link"), os.chmod("b/closed-later", 0o700)
+        # A mount trusts a directory's permissions for a second.
+        time.sleep(1.1), join(fork(spy))
+        "#,
+    );
+}
+
 #[test]
 fn pjdfstest() {
     if !is_root() {
