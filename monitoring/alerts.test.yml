@@ -68,8 +68,8 @@ tests:
       - { series: 'tidewater_replicas_unproven{node="learner"}', values: "7x40" }
       - { series: 'tidewater_oldest_intent_age_seconds{node="stuck"}', values: "0+30x40" }
       - { series: 'tidewater_oldest_intent_age_seconds{node="busy"}', values: "0.8x40" }
-      - { series: 'tidewater_tide_mark_timestamp_seconds{node="still"}', values: "0+30x30 900x9" }
-      - { series: 'tidewater_tide_mark_timestamp_seconds{node="moving"}', values: "0+30x40" }
+      - { series: 'tidewater_tide_mark_seconds{node="still"}', values: "0+30x30 900x9" }
+      - { series: 'tidewater_tide_mark_seconds{node="moving"}', values: "0+30x40" }
       - { series: 'tidewater_region_lag_seconds{node="a", of_region="west"}', values: "9x40" }
       - { series: 'tidewater_region_lag_seconds{node="a", of_region="north"}', values: "0.3x40" }
       - { series: 'tidewater_region_lag_seconds{node="cut-off", of_region="north"}', values: "9x40" }

@@ -74,7 +74,7 @@ groups:
   - name: tidewater-regions
     rules:
       - alert: TidewaterMarkStuck
-        expr: changes(tidewater_tide_mark_timestamp_seconds[1m]) == 0
+        expr: changes(tidewater_tide_mark_seconds[1m]) == 0
         for: 1m
         labels: { severity: critical }
         annotations:

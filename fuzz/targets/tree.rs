@@ -16,7 +16,7 @@ use tidewater_protocol::txn::Steps;
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::volume::{GetVolumes, OpenVolumes};
 use tidewater_protocol::write::Mutate;
-use tidewater_protocol::{ClusterMap, DirId, GroupId, RegionId, ShardId, Time};
+use tidewater_protocol::{ClusterMap, DirId, GroupId, RegionId, ShardId, Time, DateOffset};
 use tidewater_store::{Fault, MemoryState, State, Write};
 use tidewater_tree::coordinator::{self, Driver, Txn};
 use tidewater_tree::registry::{self, Census};
@@ -240,13 +240,13 @@ impl Groups {
         let mut shard = self.shard(id)?;
         let Replica { state, now } = &mut self.shards[id];
         *now = now.next();
-        shard.apply(state, now, command)
+        shard.apply(state, now, DateOffset::default(), command)
     }
 
     fn on_coordinator(&mut self, command: coordinator::Command) -> Result<(), Fault> {
         let (coordinator, Replica { state, now }) = &mut self.coordinator;
         (self.entries, *now) = (self.entries + 1, now.next());
-        match coordinator.apply(state, self.entries, now, command)? {
+        match coordinator.apply(state, self.entries, now, DateOffset::default(), command)? {
             coordinator::Output::Advanced(verdicts) => {
                 self.driver.handle_verdicts(verdicts);
                 self.driver.move_up(state)
@@ -263,7 +263,7 @@ fn take_over(
 ) -> Result<(Coordinator, Driver), Fault> {
     let mut coordinator = Coordinator::load(map.shards, state)?;
     (*entries, *now) = (*entries + 1, now.next());
-    match coordinator.apply(state, *entries, now, coordinator::Command::TakeOver)? {
+    match coordinator.apply(state, *entries, now, DateOffset::default(), coordinator::Command::TakeOver)? {
         coordinator::Output::TookOver(driver) => Ok((coordinator, *driver)),
         output => panic!("{output:?}"),
     }

@@ -73,7 +73,8 @@ impl Options {
     /// Connects for a command that reads the tree as it was at some time, or else as it is.
     pub async fn reader_at(&self, at: Option<When>) -> Result<Client> {
         let client = self.reader().await?;
-        Ok(at.map(|when| client.at(when.time(&client))).unwrap_or(client))
+        let Some(when) = at else { return Ok(client) };
+        Ok(client.at_date(when.date(&client)).await?)
     }
 
     /// Connects for a command that writes, which is refused if there is no connection.

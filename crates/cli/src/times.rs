@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
-use tidewater_client::{Client, Time};
+use tidewater_client::{Client, Date};
 pub use tidewater_deploy::parse_duration as duration;
 
 /// Whole seconds, as in `1h 30m 5s`.
@@ -34,13 +34,13 @@ impl When {
     pub fn since_1970_ns(self, client: &Client) -> i128 {
         match self {
             When::At(at) => at.as_nanosecond(),
-            When::Ago(ago) => (client.now() - ago).0.into(),
+            When::Ago(ago) => (client.date() - ago).0.into(),
         }
     }
 
-    /// The same as a log time, or the nearest that there is.
-    pub fn time(self, client: &Client) -> Time {
-        Time(self.since_1970_ns(client).clamp(0, u64::MAX.into()) as u64)
+    /// The same as a date, or the nearest that there is.
+    pub fn date(self, client: &Client) -> Date {
+        Date(self.since_1970_ns(client).clamp(i64::MIN.into(), i64::MAX.into()) as i64)
     }
 }
 

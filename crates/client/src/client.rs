@@ -110,7 +110,8 @@ impl Client {
         self.shared.clock.seen()
     }
 
-    /// The cluster's time, as the client reckons it.
+    /// The cluster's time, as the client reckons it. After an outage that is ahead for a while, so
+    /// judge by [`Client::seen`] whether something has expired.
     pub fn now(&self) -> Time {
         self.shared.clock.now()
     }

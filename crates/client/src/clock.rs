@@ -1,10 +1,11 @@
-//! What a client knows of cluster time. Its own wall clock plays no part.
+//! What a client knows of cluster time and the date. Its own wall clock plays no part.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_protocol::Time;
+use tidewater_protocol::node::ClockReading;
+use tidewater_protocol::{DateOffset, Time};
 use tokio::time::Instant;
 
 pub(crate) struct Clock {
@@ -15,7 +16,7 @@ pub(crate) struct Clock {
 /// A node's clock, read at some moment between `asked` and `heard`.
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
-    pub time: Time,
+    pub node: ClockReading,
     pub asked: Instant,
     pub heard: Instant,
 }
@@ -44,15 +45,20 @@ impl Clock {
     /// Cluster time by dead reckoning from the last reading.
     pub fn now(&self) -> Time {
         let mut reading = self.reading.lock();
-        let reckoned = reading.time + reading.heard.elapsed();
-        // An answer from the future shows that the cluster's clocks have jumped ahead.
+        let reckoned = reading.node.time + reading.node.stopped_for + reading.heard.elapsed();
+        // An answer from the future shows that the node which was asked was behind.
         let behind = self.seen().since(reckoned);
-        reading.time = reading.time + behind;
+        reading.node.time = reading.node.time + behind;
         reckoned + behind
     }
 
-    /// For how long the reckoning may have drifted.
+    pub fn offset(&self) -> DateOffset {
+        self.reading.lock().node.offset
+    }
+
+    /// For how long the reckoning may have drifted, here or on the node.
     pub fn age(&self) -> Duration {
-        self.reading.lock().asked.elapsed()
+        let reading = self.reading.lock();
+        reading.asked.elapsed().saturating_add(reading.node.stopped_for)
     }
 }

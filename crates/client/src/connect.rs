@@ -177,7 +177,7 @@ impl Client {
     }
 
     fn learn(&self, welcome: Welcome, asked: Instant) {
-        self.shared.clock.set(Reading { time: welcome.clock, asked, heard: Instant::now() });
+        self.shared.clock.set(Reading { node: welcome.clock, asked, heard: Instant::now() });
         self.shared.routing.learn(welcome);
     }
 
@@ -232,7 +232,7 @@ async fn first_welcome(
         let asked = Instant::now();
         match retry.attempt(seed, &Hello { map_version: 0 }).await {
             Ok(welcome) => {
-                let reading = Reading { time: welcome.clock, asked, heard: Instant::now() };
+                let reading = Reading { node: welcome.clock, asked, heard: Instant::now() };
                 return Ok((welcome, reading));
             }
             Err(failure) => retry.recover(failure, seeds.len()).await?,

@@ -23,9 +23,11 @@
 //!
 //! # Time
 //!
-//! Every result carries the log time at which it was true, a definite no too. A client never goes
-//! back in time, and sees its own writes. In the primary region each call is linearizable, with
-//! these exceptions:
+//! Every result carries the log time at which it was true, a definite no too. That [`Time`] counts
+//! how long the cluster has been up; [`Client::at_date`] reads the past by a [`Date`].
+//!
+//! A client never goes back in time, and sees its own writes. In the primary region each call is
+//! linearizable, with these exceptions:
 //!
 //! * A write whose path goes through a symbolic link or `..` reads those first and then writes, as
 //!   a kernel does. If the link is replaced during the call, the write may go where it used to
@@ -61,6 +63,7 @@ mod client;
 mod clock;
 mod connect;
 pub mod contents;
+mod dates;
 mod divergence;
 mod error;
 mod list;
@@ -90,8 +93,11 @@ pub use reader::Reader;
 pub use status::ClusterStatus;
 pub use tidewater_net::{ClusterFile, Env};
 pub use tidewater_protocol::block::WriteKey;
+pub use tidewater_protocol::calendar::Calendar;
 pub use tidewater_protocol::read::{FileStat, Found, Listed};
 pub use tidewater_protocol::write::{Change, SetTime};
-pub use tidewater_protocol::{DirId, FileId, Kind, Name, No, RegionId, Special, Time, Timed, User};
+pub use tidewater_protocol::{
+    Date, DirId, FileId, Kind, Name, No, RegionId, Special, Time, Timed, User,
+};
 pub use trace::Trace;
 pub use writer::Writer;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_protocol::read::{FileStat, Found, Listed, Lookup};
 use tidewater_protocol::{
-    Access, Contents, DirId, Directory, Entry, File, FileId, Kind, No, Place, Resolved, Time,
+    Access, Contents, Date, DirId, Directory, Entry, File, FileId, Kind, No, Place, Resolved, Time,
     Timed, Times,
 };
 
@@ -35,7 +35,7 @@ pub struct Stat {
     /// Its times of modification and access.
     pub times: Times,
     /// When it was saved, moved or last changed.
-    pub ctime: Time,
+    pub ctime: Date,
     /// How many of a directory's entries are directories, if that is known.
     pub subdirectories: Option<u32>,
     /// The time at which all this was true.
@@ -50,7 +50,7 @@ impl Stat {
     }
 
     fn of_directory(id: DirId, Timed { time: as_of, value }: Timed<Directory>) -> Stat {
-        let Directory { access, times, ctime, subdirectories } = value;
+        let Directory { access, times, ctime, subdirectories, .. } = value;
         let (id, kind) = (Id::Directory(id), Kind::Directory);
         Stat { id, kind, size: 0, access, times, ctime, subdirectories, as_of }
     }
@@ -170,7 +170,7 @@ impl Walk<'_> {
             Reached::Directory(dir) => {
                 let entry = Entry::Directory(dir.id);
                 let Timed { time, value } = self.stat_dir(dir).await?;
-                Ok(Timed { time, value: Found { since: value.ctime, entry } })
+                Ok(Timed { time, value: Found { since: value.changed, ctime: value.ctime, entry } })
             }
         }
     }

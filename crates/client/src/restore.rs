@@ -96,7 +96,10 @@ impl Walk<'_> {
         let Listed::File(file) = last.value else { return Ok(last) };
         let from = Removed { dir: to.dir.id, name: to.name.clone(), until: last.time };
         let time = self.mutate(Op::Restore { from, to, replace: true }).await?.time;
-        Ok(Timed { time, value: Listed::File(FileStat { ctime: time, ..file }) })
+        Ok(Timed {
+            time,
+            value: Listed::File(FileStat { ctime: self.client.date_of(time), ..file }),
+        })
     }
 
     /// What can be restored from `dir`, under `only` that name or under any.

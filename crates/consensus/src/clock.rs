@@ -1,60 +1,99 @@
-//! The node's hybrid clock.
+//! The node's clock, which counts cluster time.
+//!
+//! It is a hybrid logical clock whose physical part is monotonic time, not the wall clock. So the
+//! difference between two times is an age that has really passed, whatever wall clocks have done.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_protocol::Time;
+use tidewater_protocol::{DateOffset, Time};
 use tokio::time::Instant;
 
-/// Runs on the monotonic clock, never goes back, and rises to any later time that it is shown.
+/// How long the clock runs on after most voters were last heard, and so the most that an outage, a
+/// pause or a leap of the monotonic clock adds to any age. A guess, above the stalls of a busy node.
+const RUNS_FOR: Duration = Duration::from_secs(1);
+
+/// Never goes back, and rises to any later time that it is shown.
 ///
-/// It never reads this machine's wall clock. It is only shown the wall time that most voters have
-/// reached, so a minority of wrong clocks cannot drag it.
+/// It runs only while this node hears most voters of some group. Otherwise a node that stayed up
+/// through an outage would carry the whole outage into the cluster's time when the others return.
 pub struct Clock {
     started: Instant,
-    /// What the clock would have read at `started`.
+    /// How much of this process's life the clock has stood still for, not counting a present stop.
+    skipped_ns: AtomicU64,
+    /// How much it may have run in all before it stops.
+    limit_ns: AtomicU64,
+    /// The time, less how long the clock has run.
     origin_ns: AtomicU64,
-    /// The same for the agreed wall time.
-    wall_origin: Mutex<Option<Time>>,
+    /// Until when in this process's life cluster time is known to have moved.
+    moved_until_ns: AtomicU64,
+    wall_offsets: Mutex<Option<RangeInclusive<DateOffset>>>,
 }
 
 impl Clock {
     pub(crate) fn new() -> Clock {
-        Clock { started: Instant::now(), origin_ns: 0.into(), wall_origin: None.into() }
+        let (skipped_ns, limit_ns, origin_ns, moved_until_ns, wall_offsets) = Default::default();
+        let started = Instant::now();
+        Clock { started, skipped_ns, limit_ns, origin_ns, moved_until_ns, wall_offsets }
     }
 
     /// The time now.
     pub fn now(&self) -> Time {
-        Time(self.origin_ns.load(SeqCst)) + self.started.elapsed()
+        Time(self.origin_ns.load(SeqCst).saturating_add(self.run_ns()))
     }
 
     /// Makes every later reading at least `time`.
     pub fn observe(&self, time: Time) {
-        let origin_ns = self.origin_of(time).0;
+        let origin_ns = time.0.saturating_sub(self.run_ns());
         // Looking first keeps the cache line shared, since few times are news.
         if origin_ns > self.origin_ns.load(SeqCst) {
             self.origin_ns.fetch_max(origin_ns, SeqCst);
+            self.moved_until_ns.fetch_max(nanos(self.uptime()), SeqCst);
         }
     }
 
-    /// The latest time that the wall clocks of most voters have reached. Unlike [`Clock::now`] it
-    /// can fall, and it is unknown while most voters are out of reach.
-    pub fn agreed_wall_time(&self) -> Option<Time> {
-        self.wall_origin.lock().map(|origin| origin + self.started.elapsed())
+    /// For how long the clock has stood still. If this node is only cut off, the cluster's time is
+    /// that much ahead.
+    pub fn stopped_for(&self) -> Duration {
+        self.uptime().saturating_sub(Duration::from_nanos(self.moved_until_ns.load(SeqCst)))
     }
 
-    /// What a clock that reads `time` now would have read when this one started.
-    pub(crate) fn origin_of(&self, time: Time) -> Time {
-        time - self.started.elapsed()
+    /// The bounds on the median of the voters' wall clocks, which meet if all voters can be heard.
+    /// A minority of wrong clocks cannot move both. They are unknown while most are out of reach.
+    pub fn wall_offsets(&self) -> Option<RangeInclusive<DateOffset>> {
+        self.wall_offsets.lock().clone()
     }
 
-    /// Rises to the wall time that a majority of so many `voters` have reached. `origins` are those
-    /// of the wall clocks that can be heard, as [`Clock::origin_of`] gives them.
-    pub(crate) fn follow(&self, mut origins: Vec<Time>, voters: usize) {
-        origins.sort_unstable_by(|a, b| b.cmp(a));
-        let agreed = origins.get(voters / 2).copied();
-        *self.wall_origin.lock() = agreed;
-        self.origin_ns.fetch_max(agreed.unwrap_or_default().0, SeqCst);
+    /// Monotonic time since this process started, for timers that must run in an outage too.
+    pub(crate) fn uptime(&self) -> Duration {
+        self.started.elapsed()
     }
+
+    /// Takes the wall clocks that can be `heard` of a group's `voters`, and runs on if they are most.
+    pub(crate) fn handle_pulse(&self, mut heard: Vec<DateOffset>, voters: usize) {
+        heard.sort_unstable();
+        let spare = heard.len().checked_sub(voters / 2 + 1);
+        *self.wall_offsets.lock() = spare.map(|spare| heard[spare]..=heard[voters / 2]);
+        if spare.is_some() {
+            let uptime_ns = nanos(self.uptime());
+            let stopped_ns = uptime_ns.saturating_sub(self.limit_ns.load(SeqCst));
+            let skipped_ns = self.skipped_ns.fetch_max(stopped_ns, SeqCst).max(stopped_ns);
+            self.limit_ns.store(uptime_ns - skipped_ns + nanos(RUNS_FOR), SeqCst);
+            self.moved_until_ns.fetch_max(uptime_ns + nanos(RUNS_FOR), SeqCst);
+        }
+    }
+
+    /// How long the clock has run. The reads are in the opposite order to the writes of a pulse, so
+    /// a new limit is never used with an old count of what was skipped.
+    fn run_ns(&self) -> u64 {
+        let (limit_ns, skipped_ns) = (self.limit_ns.load(SeqCst), self.skipped_ns.load(SeqCst));
+        nanos(self.uptime()).saturating_sub(skipped_ns).min(limit_ns)
+    }
+}
+
+fn nanos(duration: Duration) -> u64 {
+    (Time::ZERO + duration).0
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_protocol::{GroupId, NodeId, Time};
+use tidewater_protocol::{Date, DateOffset, GroupId, NodeId};
 
 use crate::Clock;
 use crate::message::{Envelope, Message};
@@ -43,8 +43,9 @@ struct Link {
     steady_pulses: u64,
     hears_me: bool,
     willing: bool,
-    /// What its wall clock would have read when this node's clock started.
-    wall_origin: Time,
+    /// Its wall clock, less its cluster time. Both are read as an envelope leaves, so a delay on the
+    /// way does not matter.
+    wall_offset: DateOffset,
     /// Running counts of bytes: given to `send`, put in envelopes, seen by the peer, and seen here.
     queued_bytes: u64,
     sent_bytes: u64,
@@ -55,8 +56,8 @@ struct Link {
     owes_envelope: bool,
     /// Whether messages wait for [`GATHER`], as they do for a peer that is no voter.
     gathers: bool,
-    /// When the outbox is next sent.
-    due: Time,
+    /// When the outbox is next sent, by [`Clock::uptime`].
+    due: Duration,
 }
 
 impl Link {
@@ -130,7 +131,7 @@ impl Links {
         link.heard_for = SILENCE_PULSES;
         link.hears_me = is_for_me && envelope.hears_you;
         link.willing = envelope.willing;
-        link.wall_origin = clock.origin_of(envelope.wall);
+        link.wall_offset = DateOffset::between(envelope.clock, envelope.wall);
         if is_for_me {
             link.received_bytes = envelope.sent_bytes;
             link.delivered_bytes = envelope.received_bytes.min(link.sent_bytes);
@@ -159,22 +160,22 @@ impl Links {
     }
 
     /// When the first of the envelopes that are being gathered is due.
-    pub fn next_due(&self) -> Option<Time> {
+    pub fn next_due(&self) -> Option<Duration> {
         self.links.values().filter(|link| !link.outbox.is_empty()).map(|link| link.due).min()
     }
 
-    /// The origin of a peer's wall clock, while it can be heard.
-    pub fn wall_origin(&self, node: NodeId) -> Option<Time> {
-        self.links.get(&node).filter(|link| link.heard_for > 0).map(|link| link.wall_origin)
+    /// The offset of a peer's wall clock, while it can be heard.
+    pub fn wall_offset(&self, node: NodeId) -> Option<DateOffset> {
+        self.links.get(&node).filter(|link| link.heard_for > 0).map(|link| link.wall_offset)
     }
 
     pub fn poll_envelope(
         &mut self,
         clock: &Clock,
-        wall: Time,
+        wall: Date,
         willing: bool,
     ) -> Option<(NodeId, Envelope)> {
-        let now = clock.now();
+        let now = clock.uptime();
         let is_due =
             |link: &Link| link.owes_envelope || (!link.outbox.is_empty() && link.due <= now);
         let (&to, link) = self.links.iter_mut().find(|(_, link)| is_due(link))?;
@@ -192,7 +193,7 @@ impl Links {
         let envelope = Envelope {
             from_boot: self.boot,
             to_boot: link.boot,
-            clock: now,
+            clock: clock.now(),
             wall,
             sent_bytes: link.sent_bytes,
             received_bytes: link.received_bytes,

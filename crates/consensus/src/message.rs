@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{GroupId, NodeId, Time, call};
+use tidewater_protocol::{Date, GroupId, NodeId, Time, call};
 
 use crate::layout::{Applied, Seal};
 use crate::members::Members;
@@ -23,7 +23,7 @@ pub struct Envelope {
     /// The sender's hybrid clock.
     pub clock: Time,
     /// The sender's own wall clock.
-    pub wall: Time,
+    pub wall: Date,
     /// The bytes of messages that have been sent to the receiver so far.
     pub sent_bytes: u64,
     /// The last `sent_bytes` that came the other way, which tells the receiver what has arrived.

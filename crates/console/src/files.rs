@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::Serialize;
-use tidewater_client::{Client, DirId, Kind, Listed, Name, Result, Time};
+use tidewater_client::{Calendar, Client, Date, DirId, Kind, Listed, Name, Result};
 
 use crate::names::Label;
 
@@ -34,23 +34,25 @@ struct Entry {
     time: Option<Moment>,
 }
 
-/// Nanoseconds, as text: a script's numbers have too few digits.
+/// A date in nanoseconds, as text: a script's numbers have too few digits.
 #[derive(Serialize)]
 pub struct Moment(String);
 
-impl From<Time> for Moment {
-    fn from(time: Time) -> Moment {
-        Moment(time.0.to_string())
+impl From<Date> for Moment {
+    fn from(date: Date) -> Moment {
+        Moment(date.0.to_string())
     }
 }
 
 pub async fn directory(client: &Client, path: &[u8], after: Option<Name>) -> Result<Directory> {
     let listing = client.list_page(path, after).await?;
-    let (removed, more_removed) = removals(&client.at(listing.time), listing.dir).await?;
+    let calendar = client.calendar().await?;
+    let (removed, more_removed) =
+        removals(&client.at(listing.time), &calendar, listing.dir).await?;
     Ok(Directory {
         path: Label::along(path),
         shard: client.map().shards.of(listing.dir).0,
-        time: listing.time.into(),
+        time: calendar.date_of(listing.time).into(),
         entries: listing.entries.iter().map(|(name, listed)| Entry::new(name, listed)).collect(),
         more: listing.more,
         removed,
@@ -58,12 +60,17 @@ pub async fn directory(client: &Client, path: &[u8], after: Option<Name>) -> Res
     })
 }
 
-async fn removals(client: &Client, dir: DirId) -> Result<(VecDeque<Entry>, bool)> {
+async fn removals(
+    client: &Client,
+    calendar: &Calendar,
+    dir: DirId,
+) -> Result<(VecDeque<Entry>, bool)> {
     let (mut latest, mut from) = (VecDeque::new(), None);
     for _ in 0..MAX_HISTORY_PAGES {
         let page = client.list_removed(dir, from).await?;
         for (time, name, listed) in page.entries {
-            latest.push_front(Entry { time: Some(time.into()), ..Entry::new(&name, &listed) });
+            let time = Some(calendar.date_of(time).into());
+            latest.push_front(Entry { time, ..Entry::new(&name, &listed) });
         }
         latest.truncate(MAX_REMOVALS);
         from = page.next;

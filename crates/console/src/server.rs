@@ -5,7 +5,7 @@ use std::sync::Arc;
 use percent_encoding::percent_decode_str;
 use serde::Serialize;
 use subtle::ConstantTimeEq;
-use tidewater_client::{Client, Error, Name, No, Time};
+use tidewater_client::{Client, Date, Error, Name, No, Time};
 use tidewater_watch::http::{self, HeaderValue, Request, Response, StatusCode, respond, say};
 use tokio::net::TcpListener;
 
@@ -67,7 +67,12 @@ impl Console {
     async fn query(&self, request: &Request) -> Result<Response, Error> {
         let query = Query(request.uri.query().unwrap_or_default());
         let path = query.bytes("path").unwrap_or_else(|| b"/".into());
-        let at = query.number("at")?.map(|time| self.client.at(Time(time)));
+        let at = match query.number("at")? {
+            Some(date) => {
+                Some(self.client.at_date(Date(date.try_into().unwrap_or(i64::MAX))).await?)
+            }
+            None => None,
+        };
         let client = at.as_ref().unwrap_or(&self.client);
         Ok(match request.uri.path() {
             "/api/overview" => json(&Overview::new(&self.sampler.window().await?)),

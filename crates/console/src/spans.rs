@@ -73,7 +73,7 @@ pub async fn file(client: &Client, path: &[u8], from: usize) -> Result<File> {
         size: file.contents.size(),
         mode: format!("{:04o}", file.access.mode),
         owner: format!("{}:{}", file.access.uid, file.access.gid),
-        changed: found.value.since.into(),
+        changed: found.value.ctime.into(),
         target: if let Contents::Symlink(to) = &file.contents { Some(visible(to)) } else { None },
         spans: match layout {
             Some(layout) => Some(spans(client, file.id, &layout, from).await?),

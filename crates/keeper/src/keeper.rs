@@ -18,6 +18,7 @@ use tidewater_protocol::{DiskId, Failure, GroupId, NodeId, RegionId, VolumeId};
 use tidewater_storage::{Storage, Urgency};
 use tokio::time::sleep;
 
+use crate::ages::Postdated;
 use crate::courier::Courier;
 use crate::lending::Lending;
 use crate::mirror::Mirror;
@@ -70,6 +71,7 @@ pub struct Keeper {
     pub courier: Courier,
     pub lending: Lending,
     pub pace: Pace,
+    pub postdated: Postdated,
     /// The disks that worked at the last heartbeat.
     working: Mutex<Vec<DiskId>>,
     /// The disks that have been compared with their peers since the boot.
@@ -90,6 +92,7 @@ impl Keeper {
             courier: Courier::new(),
             lending: Lending::new(),
             pace: Pace::new(&storage.disks()),
+            postdated: Postdated::default(),
             working: Mutex::default(),
             checked: Mutex::default(),
             mending: Mutex::default(),

@@ -12,6 +12,7 @@
 //! So a keeper stores nothing of its own, and two that disagree about who is alive only repeat work.
 //! Every erasure is in `reap`, and each rests on a logged decision.
 
+mod ages;
 mod calls;
 mod chores;
 mod courier;

@@ -91,7 +91,7 @@ async fn vitals(
         expiries: env.platform().expiries(),
         duties: Duties::Storage { disks, damaged_blocks: storage.damaged_blocks(), mending },
         wall_clock: env.wall_time(),
-        clock: keeper.map(|keeper| keeper.client.now()),
+        clock: keeper.map(|keeper| keeper.client.date()),
     }
 }
 

@@ -127,7 +127,7 @@ impl Keeper {
         let period = self.client.map().care.abandon_after / SWEEPS_PER_ABANDONMENT;
         if swept.at.is_none_or(|at| at.elapsed() >= period) {
             swept.at = Some(Instant::now());
-            let (abandoned_before, mut outcome) = (self.abandoned_before(), Ok(()));
+            let (abandoned_before, mut outcome) = (self.abandoned_before().await?, Ok(()));
             for volume in volumes {
                 outcome = outcome.and(self.tidy(disk, volume, swept.born_before).await);
             }
@@ -135,13 +135,6 @@ impl Keeper {
             swept.born_before = abandoned_before;
         }
         Ok(())
-    }
-
-    /// Files born before this have been open for too long. It is the cluster's time, which no one
-    /// machine's clock can move. Even if it were wrong, a writer would be refused, and no file lost.
-    fn abandoned_before(&self) -> Time {
-        // A file's id gives its birth rounded down to the second.
-        self.client.now() - self.client.map().care.abandon_after - Duration::from_secs(1)
     }
 
     /// Erases what may go of one volume on one disk. Files born before `from` are not asked about.
@@ -181,10 +174,8 @@ impl Keeper {
     }
 
     /// Those of `spans` that are old enough to ask about, and that no file has or ever will have.
-    pub async fn dead_spans(&self, mut spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, Setback> {
-        let abandoned_before = self.abandoned_before();
-        spans.retain(|span| span.file.born() < abandoned_before);
-        self.dead_among(spans).await
+    pub async fn dead_spans(&self, spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, Setback> {
+        self.dead_among(self.old_enough(spans).await?).await
     }
 
     /// Erases what may go of `blocks`. Their files are closed, so asking can hurt no writer.

@@ -54,8 +54,8 @@ async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
             file.set_mode(*mode).set_replace(*replace).write(data.bytes()).await?;
             let abandoned = file.id().born() + client.map().care.abandon_after;
             match file.close().await {
-                // When most clocks jump, a file seems to have been open for too long. Sooner than
-                // that, the model accepts no such answer.
+                // A file may be refused once it has been open for too long. Sooner than that,
+                // the model accepts no such answer.
                 Err(Error::No(No::Fenced, time)) if time > abandoned => {
                     return Err(Error::Refused(protocol::Failure::Expired));
                 }

@@ -28,9 +28,6 @@ const LONGEST_CALL: Duration = Duration::from_secs(60);
 /// Each unknown outcome can double the checkers' work, so after this many the clients turn patient.
 const MAX_IMPATIENT_UNKNOWNS: usize = 6;
 
-/// Longer than clocks that are all a year wrong can make anything seem.
-const FOR_EVER: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
-
 /// The chance that a client is replaced by a new one after a call.
 const TURNOVER: f64 = 0.02;
 
@@ -82,8 +79,6 @@ impl Plan {
         // The model forgets nothing, so history may be pruned only where nobody restores.
         if load.mix.weights.contains(&(Verb::Restore, 0)) {
             shape.retention = world.draw_ms(0..2_000);
-        } else if faults.contains(&Fault::AllClocksWrong) {
-            shape.retention = FOR_EVER;
         }
         Plan { shape, faults, fault_count: world.pick(&[3, 6, 12, 20]), load }
     }

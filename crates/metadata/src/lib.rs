@@ -13,10 +13,11 @@
 //!    disk.
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
-//! 5. In the background: `pruning`, the `upkeep` of blocks, the `registry` and its `map`, and
-//!    `founding`.
+//! 5. In the background: `pruning`, the `upkeep` of blocks, the `registry` and its `map`, `dates`
+//!    and `founding`.
 //! 6. For operators: `status`, `vitals` and `inspect`.
 
+mod dates;
 mod fetcher;
 mod founding;
 mod inspect;
@@ -95,6 +96,7 @@ impl MetadataServer {
         node.host.routes(&mut router);
         for routes in [
             founding::routes,
+            dates::routes,
             reads::routes,
             paths::routes,
             present::routes,
@@ -111,6 +113,7 @@ impl MetadataServer {
         }
         let mut tasks = vec![
             env.spawn_owned(node.clone().follow_registry()),
+            env.spawn_owned(node.clone().keep_calendar()),
             env.spawn_owned(node.clone().take_census()),
             env.spawn_owned(node.clone().summon_the_silent()),
         ];

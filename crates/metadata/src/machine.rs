@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_protocol::{ClusterMap, GroupId, Time, codec};
+use tidewater_protocol::{ClusterMap, DateOffset, GroupId, Time, codec};
 use tidewater_store::{Fault, State};
 use tidewater_tree::{Coordinator, Registry, Shard, coordinator, registry, shard};
 
@@ -39,16 +39,21 @@ impl tidewater_consensus::Machine for Machine {
         command: &[u8],
     ) -> Result<Output, Fault> {
         match self {
-            Machine::Shard(it) => it.apply(state, now, decode(command)?).map(Output::Shard),
-            Machine::Coordinator(it) => {
-                it.apply(state, index, now, decode(command)?).map(Output::Coordinator)
+            Machine::Shard(it) => {
+                let (offset, command) = decode(command)?;
+                it.apply(state, now, offset, command).map(Output::Shard)
             }
-            Machine::Registry(it) => Ok(Output::Registry(it.apply(state, decode(command)?))),
+            Machine::Coordinator(it) => {
+                let (offset, command) = decode(command)?;
+                it.apply(state, index, now, offset, command).map(Output::Coordinator)
+            }
+            Machine::Registry(it) => Ok(Output::Registry(it.apply(state, decode(command)?.1))),
         }
     }
 }
 
-fn decode<C: DeserializeOwned>(command: &[u8]) -> Result<C, Fault> {
+/// A command is logged with the offset that dates it.
+fn decode<C: DeserializeOwned>(command: &[u8]) -> Result<(DateOffset, C), Fault> {
     codec::decode(command).map_err(|error| Fault(format!("a log entry is unreadable: {error}")))
 }
 

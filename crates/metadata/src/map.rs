@@ -43,11 +43,15 @@ impl Node {
         let others: Vec<_> = metadata_nodes(&map).map(|(id, _)| id).collect();
         let replicas = map.replicas(GroupId::Registry, self.region);
         let asks = [replicas, &others].map(|nodes| async {
-            let peer = self.peer(nodes[self.env.random() as usize % nodes.len()]).ok()?;
+            let asked = nodes[self.env.random() as usize % nodes.len()];
+            let peer = self.peer(asked).ok()?;
             let hello = peer.call(&Hello { map_version: map.version });
             let welcome = timeout(POLL_PERIOD, hello).await.ok()?.ok()?;
             // Replica sets share no group, so nothing else keeps their clocks together.
-            self.host.clock().observe(welcome.clock);
+            self.host.clock().observe(welcome.clock.time);
+            if replicas.contains(&asked) && !self.holds_calendar() {
+                self.dates.hear(welcome.clock.offset);
+            }
             welcome.map
         });
         join_all(asks).await.into_iter().flatten().filter(is_newer).max_by_key(|map| map.version)

@@ -17,6 +17,7 @@ use tidewater_tree::registry::Census;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::dates::Dates;
 use crate::fetcher::Fetcher;
 use crate::machine::{Group, Machine};
 use crate::paths::KnownPaths;
@@ -47,6 +48,7 @@ pub struct Node {
     pub leaders: Leaders,
     pub paths: KnownPaths,
     pub regions: Regions,
+    pub dates: Dates,
     pub seals: Seals,
     pub tide: watch::Sender<Tide>,
     pub requests: Requests,
@@ -84,6 +86,7 @@ impl Node {
             leaders: Leaders::default(),
             paths: KnownPaths::new(config.limits.cache_bytes / 3),
             regions: Regions::new(map.regions.len()),
+            dates: Dates::default(),
             seals: Seals::default(),
             tide: watch::Sender::new(tide),
             requests: Requests::default(),
@@ -108,6 +111,12 @@ impl Node {
 
     pub fn now(&self) -> Time {
         self.host.clock().now()
+    }
+
+    /// What the time is if the cluster has gone on while this node's clock has stood still. Unlike
+    /// [`Node::now`] it can fall, so nothing may expire by it.
+    pub fn estimated_now(&self) -> Time {
+        self.now() + self.host.clock().stopped_for()
     }
 
     /// Whether the map gives `shard` to this node.
@@ -196,7 +205,8 @@ impl Node {
         group: G,
         command: &G::Command,
     ) -> Result<G::Output, Failure> {
-        let (output, _) = self.host.propose(group.id(), codec::encode(command).into()).await?;
+        let dated = codec::encode(&(self.date_offset(), command));
+        let (output, _) = self.host.propose(group.id(), dated.into()).await?;
         Ok(G::output(output))
     }
 
@@ -212,11 +222,12 @@ impl Node {
     /// clock, or one client could make everything expire.
     pub async fn wait_for_clock(&self, time: Time) -> Result<(), Failure> {
         match time.next().since(self.now()) {
-            Duration::ZERO => {}
+            Duration::ZERO => return Ok(()),
             ahead if ahead <= MAX_CLOCK_WAIT => sleep(ahead).await,
-            _ => return Err(Failure::Behind),
+            _ => {}
         }
-        Ok(())
+        // The clock may have stood still meanwhile.
+        if self.now() > time { Ok(()) } else { Err(Failure::Behind) }
     }
 
     pub async fn failed(&self) -> Fault {

@@ -46,11 +46,9 @@ impl Node {
         }
     }
 
-    /// History may go once retention has passed, both by log time and by most wall clocks, and no
-    /// region still reads at a time before.
+    /// History may go once retention has passed, and no region still reads at a time before.
     fn prunable(&self) -> Time {
-        let wall_time = self.host.clock().agreed_wall_time().unwrap_or_default();
-        let expired = wall_time.min(self.now()) - self.map().retention;
+        let expired = self.now() - self.map().retention;
         self.marks().into_iter().fold(expired, Time::min)
     }
 

@@ -103,6 +103,6 @@ impl Node {
     /// All leaders seal at the same multiples of the period, since a mark waits for the last of
     /// them.
     fn until_next(&self, period: Duration) -> Duration {
-        period - Duration::from_nanos(self.now().0 % period.as_nanos() as u64)
+        period - Duration::from_nanos(self.estimated_now().0 % period.as_nanos() as u64)
     }
 }

@@ -2,19 +2,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
-use std::time::Duration;
 
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{
     Hello, ListRevoked, NodeStatus, ReplicaStatus, Status, TakeNumber, Vouch, Welcome,
 };
-use tidewater_protocol::{Failure, Time};
+use tidewater_protocol::{Failure, RegionId};
 
 use crate::machine::Machine;
 use crate::node::Node;
-
-/// In a new cluster a clock counts from zero, until its node has heard most of the voters.
-const LONGEST_UNSET: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router
@@ -29,17 +25,12 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 
 impl Node {
     async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, Failure> {
-        // A client would date its requests by this, and then find them all past the horizon.
-        if self.now() < Time::ZERO + LONGEST_UNSET && self.host.clock().agreed_wall_time().is_none()
-        {
-            return Err(Failure::Behind);
-        }
         let (map, seats) = (self.map(), self.host.seats());
         let leaders =
             seats.borrow().iter().filter_map(|(&group, it)| Some((group, it.leader?))).collect();
         Ok(Welcome {
             map: (map.version > hello.map_version).then(|| (*map).clone()),
-            clock: self.now(),
+            clock: self.read_clock()?,
             mark: self.tide.borrow().mark(),
             leaders,
         })
@@ -81,11 +72,13 @@ impl Node {
             })
         });
         let replicas = replicas.collect();
+        let (clock, mut marks) = (self.estimated_now(), self.marks());
+        marks[usize::from(RegionId::PRIMARY.0)] = clock;
         Ok(NodeStatus {
-            clock: self.now(),
+            clock,
             delay: self.regions.delay(),
             map_version: self.map().version,
-            marks: self.marks(),
+            marks,
             replicas,
         })
     }

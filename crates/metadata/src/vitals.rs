@@ -19,7 +19,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
             expiries: node.env.platform().expiries(),
             duties: Duties::Meta { reads: node.reads.sums() },
             wall_clock: node.env.wall_time(),
-            clock: Some(node.now()),
+            clock: Some(node.date_offset().date_of(node.estimated_now())),
         })
     });
 }

@@ -38,7 +38,7 @@ impl Attributes {
 impl From<Attributes> for FileAttr {
     fn from(Attributes { ino, stat, has_name }: Attributes) -> FileAttr {
         let Stat { kind, size, access, times, .. } = stat;
-        let ctime = system_time(stat.ctime.0.cast_signed());
+        let ctime = system_time(stat.ctime.0);
         FileAttr {
             ino: INodeNo(ino),
             size,

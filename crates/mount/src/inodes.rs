@@ -16,7 +16,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_client::{AsPath, DirId, Id, Kind, Listed, Name, No, Stat, Time};
+use tidewater_client::{AsPath, Date, DirId, Id, Kind, Listed, Name, No, Stat, Time};
 use tidewater_protocol::{Access, Contents, Times};
 
 use crate::attributes::Attributes;
@@ -252,19 +252,25 @@ impl Inodes {
         }
     }
 
-    pub fn removed(&mut self, place: &Place, time: Time) {
-        self.take(place, time);
+    pub fn removed(&mut self, place: &Place, time: Time, date: Date) {
+        self.take(place, time, date);
     }
 
     /// The kernel keeps two renames of one name apart by locking the directory's inode. That does not
     /// cover an inode that it reaches through several, which therefore stays behind.
-    pub fn moved(&mut self, (source, from): (Ino, &Place), (target, to): (Ino, Place), time: Time) {
-        self.take(&to, time);
+    pub fn moved(
+        &mut self,
+        (source, from): (Ino, &Place),
+        (target, to): (Ino, Place),
+        time: Time,
+        date: Date,
+    ) {
+        self.take(&to, time, date);
         let moving = self.by_place.get(from).and_then(|&it| self.reached_through(source, from, it));
-        if let Some(ino) = self.take(from, time).and(moving)
+        if let Some(ino) = self.take(from, time, date).and(moving)
             && let Ok(inode) = self.get(ino)
         {
-            (inode.has_name, inode.stat.ctime, inode.stat.as_of) = (true, time, time);
+            (inode.has_name, inode.stat.ctime, inode.stat.as_of) = (true, date, time);
             if std::mem::replace(&mut inode.route, Route::Through(target)) != Route::Several {
                 self.put(ino, to);
             }
@@ -272,7 +278,7 @@ impl Inodes {
     }
 
     /// Takes its name from what was at `place` before `time`.
-    fn take(&mut self, place: &Place, time: Time) -> Option<Ino> {
+    fn take(&mut self, place: &Place, time: Time, date: Date) -> Option<Ino> {
         self.changes.note(place);
         let ino = *self.by_place.get(place)?;
         let stat = self.by_number.get(&ino).map(|it| it.stat).filter(|it| it.as_of < time)?;
@@ -282,7 +288,7 @@ impl Inodes {
         };
         for ino in inodes {
             if let Some(inode) = self.get(ino).ok().filter(|it| it.place.as_ref() == Some(place)) {
-                (inode.has_name, inode.stat.ctime, inode.stat.as_of) = (false, time, time);
+                (inode.has_name, inode.stat.ctime, inode.stat.as_of) = (false, date, time);
             }
         }
         self.by_place.remove(place)
@@ -363,7 +369,7 @@ pub fn stat_of(listed: Listed, as_of: Time) -> Stat {
             size: 0,
             access: Access { mode: 0o700, uid: 0, gid: 0 },
             times: Times { mtime_ns: 0, atime_ns: None },
-            ctime: Time::ZERO,
+            ctime: Date(0),
             subdirectories: None,
             as_of,
         },
@@ -388,7 +394,7 @@ mod tests {
             size: bytes.len() as u64,
             access: Access { mode: 0o644, uid: 0, gid: 0 },
             times: Times { mtime_ns: 0, atime_ns: None },
-            ctime: Time(1),
+            ctime: Date(1),
         };
         let contents = Contents::Inline { bytes: bytes.into(), crc: 0 };
         inodes.looked_up(parent, place(name), Stat::of_file(file, Time(1)), Some(contents)).ino
@@ -406,10 +412,10 @@ mod tests {
         let (old, new) = (find(inodes, ROOT, "a", "x"), find(inodes, ROOT, "b", "x"));
         assert_ne!(old, new, "moved by another mount");
         inodes.forget(old, 1);
-        inodes.moved((ROOT, &place("b")), (ROOT, place("c")), Time(2));
+        inodes.moved((ROOT, &place("b")), (ROOT, place("c")), Time(2), Date(2));
         assert_eq!(find(inodes, ROOT, "c", "x"), new, "moved by this one");
         assert_eq!(find(inodes, ROOT + 1, "c", "x"), new, "its directory was moved");
-        inodes.moved((ROOT, &place("c")), (ROOT, place("d")), Time(3));
+        inodes.moved((ROOT, &place("c")), (ROOT, place("d")), Time(3), Date(3));
         assert_ne!(find(inodes, ROOT, "d", "x"), new, "another rename may be under way");
     }
 

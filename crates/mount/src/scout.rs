@@ -150,8 +150,9 @@ async fn walk(
 ) -> tidewater_client::Result<Timed<Vec<(Place, Answer)>>> {
     let Trace { dirs, end, time } = client.trace((from.dir, names.join(&b'/'))).await?;
     // When a directory got its name is left for the lookup that ends there to find out.
-    let passed =
-        dirs.iter().map(|&dir| Ok(Found { since: Time::ZERO, entry: Entry::Directory(dir) }));
+    let passed = dirs.iter().map(|&dir| {
+        Ok(Found { since: Time::ZERO, ctime: Default::default(), entry: Entry::Directory(dir) })
+    });
     let answers = passed.chain([end]).map(|found| found.map(|value| Timed { time, value }));
     let places = [&from.dir].into_iter().chain(&dirs).zip(names);
     let step = |((&dir, &name), answer)| Ok((Place { dir, name: Name::new(name)? }, answer));

@@ -4,7 +4,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use tidewater_protocol::Time;
+use tidewater_protocol::Date;
 use tokio::sync::oneshot;
 
 use crate::tls::RealPlatform;
@@ -66,7 +66,7 @@ impl Env {
     }
 
     /// This machine's wall clock, which may jump either way.
-    pub fn wall_time(&self) -> Time {
+    pub fn wall_time(&self) -> Date {
         self.platform.wall_time()
     }
 

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tidewater_protocol::{Failure, Role, Time};
+use tidewater_protocol::{Date, Failure, Role};
 
 /// The largest encoded call or reply.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -23,7 +23,7 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
 
     /// This machine's wall clock, which may jump either way.
-    fn wall_time(&self) -> Time;
+    fn wall_time(&self) -> Date;
 
     /// A uniformly random number.
     fn random(&self) -> u64;
@@ -38,7 +38,7 @@ pub trait Platform: Send + Sync + 'static {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Connection, Failure>>;
 
     /// When the credentials that callers have shown expire, the soonest first, and for which roles.
-    fn expiries(&self) -> Vec<(Time, String)> {
+    fn expiries(&self) -> Vec<(Date, String)> {
         Vec::new()
     }
 }

@@ -105,6 +105,9 @@ methods! {
     25 PassSteps: Meta,
     29 Wave: Meta,
 
+    // The time, from any metadata node.
+    28 ReadClock: Reader | Storage,
+
     // Consensus: 30 to 39.
     30 Envelope: Meta,
     31 Ask: Meta,
@@ -128,6 +131,7 @@ methods! {
     68 Succeed: Meta | Storage,
     69 Release: Meta | Storage,
     70 ListRevoked: Admin | Storage,
+    78 GetCalendar: Reader,
     79 Summons: Meta,
 
     // Storage nodes: 80 and up.
@@ -150,7 +154,8 @@ impl Method {
     pub fn is_costly(self) -> bool {
         use Method::*;
         let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout);
-        is_listing || matches!(self, Hello | Status | GetVolumes | OpenVolumes | Health)
+        is_listing
+            || matches!(self, Hello | Status | GetVolumes | OpenVolumes | Health | GetCalendar)
     }
 
     /// Whether a holder of `role` may make this call.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, DirId, FileId, RegionId, Time, VolumeId};
+use crate::{Access, Date, DirId, FileId, RegionId, Time, VolumeId};
 
 /// The largest file that lives in its entry. Listings read past these bytes, so it is small.
 pub const MAX_INLINE_BYTES: usize = 1024;
@@ -37,7 +37,9 @@ pub struct Directory {
     /// Its times.
     pub times: Times,
     /// When it or its entries last changed.
-    pub ctime: Time,
+    pub changed: Time,
+    /// The date of that change.
+    pub ctime: Date,
     /// How many of its entries are directories.
     pub subdirectories: Option<u32>,
 }

@@ -3,8 +3,8 @@
 //!
 //! # Reading order
 //!
-//! 1. The nouns: `ids`, `time`, `name` (whose [`Resolved`] is how a request names a directory) and
-//!    `entry`.
+//! 1. The nouns: `ids`, `time`, `date` (and the [`calendar`] between the two), `name` (whose
+//!    [`Resolved`] is how a request names a directory) and `entry`.
 //! 2. `error`, which tells a definite [`No`] from a [`Failure`] to get any answer.
 //! 3. What clients ask of the tree: [`read`] and [`write`](mod@write). [`by_path`] and `lineage`
 //!    save a request when the client has never seen the directory.
@@ -19,8 +19,10 @@
 mod access;
 pub mod block;
 pub mod by_path;
+pub mod calendar;
 mod call;
 pub mod codec;
+mod date;
 mod entry;
 mod error;
 pub mod fetch;
@@ -45,6 +47,7 @@ pub mod write;
 
 pub use access::{Access, User};
 pub use call::{Call, Method};
+pub use date::{Date, DateOffset};
 pub use entry::{
     Contents, Directory, Entry, File, Kind, Layout, MAX_INLINE_BYTES, MAX_REPEATED_SPANS,
     MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special, Stored, Times,

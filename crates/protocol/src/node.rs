@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, GroupId, NodeId, RegionId, Serial, Time, call};
+use crate::{ClusterMap, DateOffset, GroupId, NodeId, RegionId, Serial, Time, call};
 
 /// Asks for what a client needs to begin, or to find its way again.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,14 +21,31 @@ call!(Hello => Welcome);
 pub struct Welcome {
     /// The map, if the node has a newer one.
     pub map: Option<ClusterMap>,
-    /// The node's clock, from which a client reckons cluster time. It is not a time seen.
-    pub clock: Time,
+    /// The node's clock.
+    pub clock: ClockReading,
     /// Outside the primary, the tide mark as the node knows it. A new client starts as if it had
     /// seen the highest of these among a majority of one replica set: that covers every write that
     /// was answered in its region before.
     pub mark: Time,
     /// The leaders that the node knows of.
     pub leaders: Vec<(GroupId, NodeId)>,
+}
+
+/// Asks a node for the time and the date.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadClock;
+call!(ReadClock => ClockReading);
+
+/// A node's clock, from which a client reckons cluster time and the date.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// The time. It may never have been logged, so it is not a time seen.
+    pub time: Time,
+    /// For how long the clock has stood still, because the node cannot hear most voters. Cluster
+    /// time has gone on by that much if the node is cut off, and not at all if they are down.
+    pub stopped_for: Duration,
+    /// What dates the present time.
+    pub offset: DateOffset,
 }
 
 /// Asks a node for the next number of its own count, by which busy clients pick different nodes.
@@ -58,7 +75,7 @@ call!(Status => NodeStatus);
 /// The reply to [`Status`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
-    /// The node's clock.
+    /// The node's clock, as if it had not stopped while most voters were out of its reach.
     pub clock: Time,
     /// How far that is behind the primary's, which reaches another region late.
     pub delay: Duration,

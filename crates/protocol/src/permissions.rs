@@ -3,7 +3,7 @@
 //! Servers apply them to what is saved, and a mount to its drafts, so the two must agree.
 
 use crate::write::{Change, SetTime};
-use crate::{Access, No, Time, Times, User};
+use crate::{Access, Date, No, Times, User};
 
 const ALL_BITS: u16 = 0o7777;
 const SET_UID: u16 = 0o4000;
@@ -64,9 +64,9 @@ pub fn changed_access(
 }
 
 /// Applies the times of a `change` that is made at `now`.
-pub fn changed_times(old: Times, change: &Change, now: Time) -> Times {
+pub fn changed_times(old: Times, change: &Change, now: Date) -> Times {
     let ns = |time| match time {
-        SetTime::Now => now.0.cast_signed(),
+        SetTime::Now => now.0,
         SetTime::To(ns) => ns,
     };
     Times {

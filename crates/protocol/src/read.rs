@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, DirId, Directory, Entry, FileId, Kind, Layout, Name, No, Resolved, Time, Timed, Times,
-    User, call,
+    Access, Date, DirId, Directory, Entry, FileId, Kind, Layout, Name, No, Resolved, Time, Timed,
+    Times, User, call,
 };
 
 /// The answer to a read. In the primary its time is the shard's, which on an idle shard is earlier
@@ -65,8 +65,10 @@ call!(Lookup => Answer<Found>);
 /// An entry, as it is from some time on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Found {
-    /// When it was saved, moved here or last changed: a file's ctime.
+    /// When it was saved, moved here or last changed.
     pub since: Time,
+    /// The date of that: a file's ctime.
+    pub ctime: Date,
     /// The entry.
     pub entry: Entry,
 }
@@ -129,7 +131,7 @@ pub struct FileStat {
     /// Its times.
     pub times: Times,
     /// When it was saved, moved or last changed.
-    pub ctime: Time,
+    pub ctime: Date,
 }
 
 impl From<&Found> for Listed {
@@ -142,7 +144,7 @@ impl From<&Found> for Listed {
                 size: file.contents.size(),
                 access: file.access,
                 times: file.times,
-                ctime: found.since,
+                ctime: found.ctime,
             }),
         }
     }

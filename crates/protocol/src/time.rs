@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Nanoseconds since 1970 by the cluster's hybrid clocks. It orders events; it is only near the
-/// wall time. Arithmetic on it saturates, since clients send times too.
+/// For how many nanoseconds the cluster has been up, by its hybrid clocks. It orders events and
+/// measures ages. It stands still in an outage and no wall clock moves it, so it is not a
+/// [`Date`](crate::Date). Arithmetic on it saturates, since clients send times too.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Time(#[serde(with = "postcard::fixint::le")] pub u64);
 

@@ -11,7 +11,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::write::{Change, Removed};
-use crate::{Access, DirId, Entry, File, FileId, Layout, Name, Reign, ShardId, Time, TxnId, call};
+use crate::{
+    Access, DateOffset, DirId, Entry, File, FileId, Layout, Name, Reign, ShardId, Time, TxnId, call,
+};
 
 /// Everything that the coordinator has for one shard at the moment. It becomes one log entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +104,8 @@ pub struct Settle {
     pub txn: TxnId,
     /// The commit time.
     pub time: Time,
+    /// What dates it.
+    pub offset: DateOffset,
     /// This shard's part. Empty if the answer was no.
     pub effects: Vec<Effect>,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::registry::DiskReport;
-use crate::{Time, call};
+use crate::{Date, call};
 
 /// Asks a node of either kind for its counts, which all start at zero with its process.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,11 +21,11 @@ pub struct NodeVitals {
     /// The calls that it has answered, by the number of their method.
     pub calls: BTreeMap<u8, Tally>,
     /// Its machine's wall clock.
-    pub wall_clock: Time,
-    /// Cluster time at the same moment, unless it has yet to reach the cluster.
-    pub clock: Option<Time>,
+    pub wall_clock: Date,
+    /// The cluster's date at the same moment, unless it has yet to reach the cluster.
+    pub clock: Option<Date>,
     /// The credentials that it has been shown and that expire soonest: when, and for which role.
-    pub expiries: Vec<(Time, String)>,
+    pub expiries: Vec<(Date, String)>,
     /// What only its kind of node has.
     pub duties: Duties,
 }

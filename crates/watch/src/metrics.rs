@@ -6,7 +6,7 @@ use tidewater_protocol::node::ReplicaStatus;
 use tidewater_protocol::registry::DiskReport;
 use tidewater_protocol::vitals::{Duties, Mending, NodeVitals, Tally};
 use tidewater_protocol::volume::RegionHealth;
-use tidewater_protocol::{GroupId, Method, NodeId, RegionId, Time};
+use tidewater_protocol::{Date, GroupId, Method, NodeId, RegionId, Time};
 
 use crate::Watched;
 use crate::exposition::Page;
@@ -44,15 +44,18 @@ pub fn page(node: &Watched, reading: &Reading) -> String {
     page.finish()
 }
 
-fn seconds(time: Time) -> f64 {
-    time.since(Time::ZERO).as_secs_f64()
+fn seconds(date: Date) -> f64 {
+    date.0 as f64 / 1e9
 }
 
 fn process(page: &mut Page, vitals: &NodeVitals) {
     page.gauge("uptime_seconds", "How long the node has been serving.").is(vitals.uptime.as_secs());
     if let Some(clock) = vitals.clock {
-        page.gauge("clock_offset_seconds", "How far the wall clock is ahead of cluster time.")
-            .is(seconds(vitals.wall_clock) - seconds(clock));
+        page.gauge(
+            "clock_offset_seconds",
+            "How far the wall clock is ahead of the cluster's date.",
+        )
+        .is(seconds(vitals.wall_clock) - seconds(clock));
     }
     let mut soonest = BTreeMap::new();
     for (expiry, role) in &vitals.expiries {
@@ -182,8 +185,12 @@ fn regions(page: &mut Page, id: NodeId, meta: &MetaReading) {
     page.gauge("region_lag_seconds", "How old a region's tide mark is, as last heard here.")
         .by("of_region", names().zip(lags).skip(1));
     if let Some(own) = meta.region_of(id).filter(|&own| own != RegionId::PRIMARY) {
-        page.gauge("tide_mark_timestamp_seconds", "The time at which this node serves reads.")
-            .is(status.marks.get(usize::from(own.0)).map_or(0.0, |&mark| seconds(mark)));
+        page.gauge("tide_mark_seconds", "The cluster time at which this node serves reads.").is(
+            status
+                .marks
+                .get(usize::from(own.0))
+                .map_or(0.0, |mark| mark.since(Time::ZERO).as_secs_f64()),
+        );
     }
     let backlog = |region: usize| -> u64 {
         led(id, meta).filter_map(|replica| replica.backlog_bytes.get(region)).sum()

@@ -77,7 +77,10 @@ impl Rogue<'_> {
 
     fn apply(&mut self, effects: Vec<Effect>) {
         let time = self.prepare().next();
-        self.step(Vec::new(), vec![Settle { txn: self.txn, time, effects }]);
+        self.step(
+            Vec::new(),
+            vec![Settle { txn: self.txn, time, offset: Default::default(), effects }],
+        );
     }
 
     /// The first span of a file, and its disks.

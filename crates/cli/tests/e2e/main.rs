@@ -4,6 +4,7 @@ mod admin;
 mod attacks;
 mod bench;
 mod check;
+mod clocks;
 mod comforts;
 mod commands;
 mod console;

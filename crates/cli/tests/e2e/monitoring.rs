@@ -108,7 +108,7 @@ fn the_rules_name_only_real_metrics_and_fire_on_real_faults() {
         assert!(real.contains(named), "no node has {named}");
     }
     assert_alerts(&cluster, &["CredentialExpiring"]);
-    let mark = || sum(&cluster, "tide_mark_timestamp_seconds", "west-meta-1");
+    let mark = || sum(&cluster, "tide_mark_seconds", "west-meta-1");
     let first = mark();
     eventually("the mark moves", || mark() > first);
 

@@ -9,7 +9,7 @@ mod schedule;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_protocol::{Failure, GroupId, HashMap, NodeId, Time};
+use tidewater_protocol::{Date, DateOffset, Failure, GroupId, HashMap, NodeId, Time};
 use tokio::sync::oneshot;
 
 use crate::links::BEAT_PULSES;
@@ -37,7 +37,7 @@ pub struct Node<M: Machine> {
     /// The groups that this turn will advance.
     active: Vec<GroupId>,
     schedule: Schedule,
-    /// The voters of the groups held here. Their wall clocks are the ones that count.
+    /// The voters of the groups held here.
     voters: BTreeSet<NodeId>,
     /// The nodes that get beats: those voters, and the learners of the groups that this node votes in.
     partners: BTreeSet<NodeId>,
@@ -96,7 +96,7 @@ impl<M: Machine> Node<M> {
     }
 
     /// Runs the timers. `wall` is this machine's own wall clock.
-    pub fn handle_pulse(&mut self, wall: Time) {
+    pub fn handle_pulse(&mut self, wall: Date) {
         self.cx.pulse += 1;
         self.cx.links.handle_pulse();
         self.schedule.handle_pulse();
@@ -105,7 +105,7 @@ impl<M: Machine> Node<M> {
         if std::mem::take(&mut self.cx.members_changed) {
             self.find_partners();
         }
-        self.follow_wall_clocks(wall);
+        self.drive_clock(wall);
         if self.cx.pulse % BEAT_PULSES == 1 {
             self.cx.links.beat(&self.partners, &self.voters);
             self.wake_all(Replica::announce);
@@ -136,13 +136,13 @@ impl<M: Machine> Node<M> {
         }
     }
 
-    pub fn poll_envelope(&mut self, wall: Time) -> Option<(NodeId, Envelope)> {
+    pub fn poll_envelope(&mut self, wall: Date) -> Option<(NodeId, Envelope)> {
         self.cx.links.poll_envelope(&self.cx.shared.clock, wall, self.cx.willing)
     }
 
     /// How long until an envelope that is being gathered will be due.
     pub fn next_envelope_in(&self) -> Option<Duration> {
-        Some(self.cx.links.next_due()?.since(self.cx.shared.clock.now()))
+        Some(self.cx.links.next_due()?.saturating_sub(self.cx.shared.clock.uptime()))
     }
 
     /// Makes a blank replica if there is none, since a node learns from the other members that it
@@ -186,13 +186,17 @@ impl<M: Machine> Node<M> {
         }
     }
 
-    fn follow_wall_clocks(&self, wall: Time) {
+    /// Shows the clock the voters of some group that has most of them in earshot.
+    fn drive_clock(&self, wall: Date) {
         let Context { me, links, shared, .. } = &self.cx;
-        let origin = |&voter| match voter == *me {
-            true => Some(shared.clock.origin_of(wall)),
-            false => links.wall_origin(voter),
+        let offset = |voter| match voter == *me {
+            true => Some(DateOffset::between(shared.clock.now(), wall)),
+            false => links.wall_offset(voter),
         };
-        shared.clock.follow(self.voters.iter().filter_map(origin).collect(), self.voters.len());
+        let mut groups = self.replicas.values().filter_map(|replica| replica.held_members());
+        let live = groups.find(|members| members.has_majority(|voter| offset(voter).is_some()));
+        let voters = live.iter().flat_map(|members| members.voters.iter().copied());
+        shared.clock.handle_pulse(voters.clone().filter_map(offset).collect(), voters.count());
     }
 
     /// The group's replica, which this turn will then advance.

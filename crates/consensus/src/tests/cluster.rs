@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidewater_protocol::{Failure, GroupId, NodeId, ShardId, Time, codec};
+use tidewater_protocol::{Date, Failure, GroupId, NodeId, ShardId, codec};
 use tidewater_store::Fault;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
@@ -26,7 +26,7 @@ use crate::reads::{Ask, RETRY_PERIOD, Reads, Ticket, Update};
 use crate::{Config, Disks, Limits, Placement};
 
 /// The true wall time when a test starts.
-pub const EPOCH: Time = Time(1_800_000_000_000_000_000);
+pub const EPOCH: Date = Date(1_800_000_000_000_000_000);
 
 pub const TINY: Limits = Limits {
     min_log_entries: 2,
@@ -251,8 +251,7 @@ impl Server {
         let Some(process) = &mut self.process else { return Ok(()) };
         process.confirm(id, now_ms, sent);
         let Process { node, disks, inbox, jobs, batches, applied, next_pulse_ms, .. } = process;
-        let wall = EPOCH + Duration::from_millis(now_ms);
-        let wall = Time(wall.0.saturating_add_signed(self.wall_error_s * 1_000_000_000));
+        let wall = Date(EPOCH.0 + (now_ms as i64 + self.wall_error_s * 1000) * 1_000_000);
         let is_stuck = |job: &Job| self.is_log_stuck && matches!(job, Job::WriteLog(..));
         for (_, job) in jobs.extract_if(.., |(due_ms, job)| *due_ms <= now_ms && !is_stuck(job)) {
             node.handle_done(job.run(disks)?)?;

@@ -227,5 +227,5 @@ impl Run {
 }
 
 fn cluster_time(now_ms: u64) -> Time {
-    super::cluster::EPOCH + std::time::Duration::from_millis(now_ms)
+    Time::ZERO + std::time::Duration::from_millis(now_ms)
 }

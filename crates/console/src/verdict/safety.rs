@@ -109,7 +109,7 @@ fn clock(node: &str, vitals: &NodeVitals) -> Option<Finding> {
     let (wall, clock) = (vitals.wall_clock, vitals.clock?);
     let offset = wall.since(clock).max(clock.since(wall));
     (offset > MAX_CLOCK_OFFSET)
-        .then(|| Warn.says(format!("The clock of {node} is {offset:.0?} off cluster time.")))
+        .then(|| Warn.says(format!("The clock of {node} is {offset:.0?} off the cluster's.")))
 }
 
 fn credentials(sample: &Sample) -> impl Iterator<Item = Finding> {

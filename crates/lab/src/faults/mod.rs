@@ -66,8 +66,6 @@ pub struct Nemesis<'a> {
     claimed: RefCell<BTreeSet<NodeId>>,
     /// For each region, how many more of its metadata nodes may lose data before some have caught up.
     losses: Vec<Semaphore>,
-    /// How many more of the primary's wall clocks may be wrong, with most still right.
-    wrong_clocks: Semaphore,
     /// Shared by faults that leave a voter unproven, and held alone while a voter is gone for good.
     /// Both at once would rightly stop the group until an operator vouches for a disk.
     unproven: RwLock<()>,
@@ -99,7 +97,6 @@ impl<'a> Nemesis<'a> {
             world: &cluster.world,
             claimed: RefCell::default(),
             losses: map.region_ids().map(minority).collect(),
-            wrong_clocks: minority(RegionId::PRIMARY),
             unproven: RwLock::default(),
             changing_map: Mutex::default(),
         }

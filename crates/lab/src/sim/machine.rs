@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_net::{Env, Frame};
-use tidewater_protocol::{RegionId, Role, Time};
+use tidewater_protocol::{Date, RegionId, Role};
 use tokio::time::Instant;
 
 use super::process::Process;
 use super::world::World;
 
 /// What the wall clocks show when a run begins: some time in 2030.
-const EPOCH: Time = Time(1_900_000_000_000_000_000);
+const EPOCH: Date = Date(1_900_000_000_000_000_000);
 
 /// A server's or a client's machine. Cheap to clone.
 #[derive(Clone)]
@@ -179,12 +179,8 @@ impl Machine {
         self.0.state.lock().process.clone()
     }
 
-    pub(super) fn wall_time(&self) -> Time {
-        Time(
-            (EPOCH + self.world().now())
-                .0
-                .saturating_add_signed(self.0.state.lock().clock_error_ns),
-        )
+    pub(super) fn wall_time(&self) -> Date {
+        Date(EPOCH.0 + self.world().now().as_nanos() as i64 + self.0.state.lock().clock_error_ns)
     }
 
     pub(super) fn disk_latency_ms(&self) -> RangeInclusive<u64> {

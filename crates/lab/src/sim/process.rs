@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 use futures::future::{BoxFuture, poll_fn};
 use parking_lot::Mutex;
 use tidewater_net::{Connection, Listener, Platform};
-use tidewater_protocol::{Failure, Role, Time};
+use tidewater_protocol::{Date, Failure, Role};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
@@ -123,7 +123,7 @@ impl Platform for Simulated {
         }));
     }
 
-    fn wall_time(&self) -> Time {
+    fn wall_time(&self) -> Date {
         self.0.machine.wall_time()
     }
 

@@ -14,9 +14,9 @@ use tidewater_protocol::block::SpanId;
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::volume::GetVolumes;
 use tidewater_protocol::{
-    Contents, Entry, File, GroupId, Method, NodeId, NodeKind, RegionId, Role,
+    Contents, Entry, File, GroupId, Method, NodeId, NodeKind, RegionId, Role, Time,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::shelf::violation;
 use crate::{EAST, Outcome, Shelf, WEST, check, pass_s, shape};
@@ -117,8 +117,7 @@ fn a_slow_writer_is_saved_whole_or_is_told_that_it_was_too_slow() {
 #[test]
 fn the_blocks_of_a_writer_that_died_go_but_not_before_their_time() {
     check(0..2, hasty(shape(1, 6)), async |shelf| {
-        let dying =
-            tokio::time::timeout(Duration::from_secs(1), close_slowly(shelf, Duration::MAX));
+        let dying = timeout(Duration::from_secs(1), close_slowly(shelf, Duration::MAX));
         assert!(dying.await.is_err());
         sleep(ABANDON_AFTER - Duration::from_secs(2)).await;
         assert_eq!(shelf.blocks(EAST).len(), 3);
@@ -142,6 +141,64 @@ fn one_clock_a_year_ahead_takes_neither_an_open_file_nor_a_removed_one() {
             shelf.client(EAST).restore("/2/2").await.map(drop).map_err(violation)
         });
     }
+}
+
+#[test]
+fn nor_do_all_clocks_and_space_comes_back_when_they_have_been_wrong_either_way() {
+    let minute = Duration::from_secs(60);
+    let care = Care { abandon_after: minute, ..Care::DEV };
+    for (during_ns, after_ns) in [(YEAR_NS, 0), (-YEAR_NS, -YEAR_NS)] {
+        check(0..1, Shape { care, retention: minute, ..shape(1, 6) }, async |shelf| {
+            let set_clocks = |error_ns| {
+                shelf.world.machines().iter().for_each(|it| it.set_clock_error(error_ns))
+            };
+            shelf.add(EAST, 3).await?;
+            shelf.client(EAST).remove("/2/2").await.map_err(violation)?;
+            let jump = async {
+                pass_s(1).await;
+                set_clocks(during_ns);
+            };
+            join(close_slowly(shelf, Duration::from_secs(25)), jump).await.0.map_err(violation)?;
+            shelf.client(EAST).restore("/2/2").await.map_err(violation)?;
+            // This writer dies, and leaves blocks from the time of the wrong clocks.
+            assert!(timeout(minute / 60, close_slowly(shelf, Duration::MAX)).await.is_err());
+            set_clocks(after_ns);
+            clear(shelf).await
+        });
+    }
+}
+
+#[test]
+fn an_outage_of_the_metadata_does_not_abandon_an_open_file() {
+    let care = Care { abandon_after: Duration::from_secs(30), ..Care::DEV };
+    check(0..2, Shape { care, ..hasty(shape(1, 6)) }, async |shelf| {
+        let outage = async {
+            pass_s(1).await;
+            let voters = shelf.cluster.nodes(EAST, NodeKind::Meta);
+            voters.iter().for_each(|node| node.machine.stop(Death::Kill));
+            pass_s(60).await;
+            voters.iter().for_each(|node| node.start());
+        };
+        join(close_slowly(shelf, Duration::from_secs(80)), outage).await.0.map_err(violation)?;
+        clear(shelf).await
+    });
+}
+
+#[test]
+fn blocks_that_are_dated_in_the_future_go_but_not_before_their_time() {
+    check(0..2, hasty(shape(1, 6)), async |shelf| {
+        let writer = shelf.cluster.caller(EAST).await?;
+        let route = Route::around(Side::of([&writer.machine]));
+        shelf.world.afflict(route, Trouble::Censorship(Method::Mutate));
+        let (client, future) = (&writer.client, Time(YEAR_NS as u64));
+        let mut file =
+            client.create_with("/0/f", client.new_key(), future).await.map_err(violation)?;
+        file.write(vec![7; 5000]).await.map_err(violation)?;
+        assert!(timeout(Duration::from_secs(1), file.close()).await.is_err());
+        sleep(ABANDON_AFTER - Duration::from_secs(2)).await;
+        assert_eq!(shelf.blocks(EAST).len(), 3);
+        shelf.until("they are gone", || shelf.blocks(EAST).is_empty()).await
+    });
 }
 
 #[test]
@@ -202,9 +259,7 @@ async fn juggle(shelf: &Shelf<'_>, client: &Client) -> tidewater_client::Result<
 
 #[test]
 fn reaping_races_moves_restores_repair_and_every_fault_and_leaves_exactly_what_lives() {
-    // With all clocks a year ahead, retention and patience with writers really have run out.
     let mut faults = Fault::value_variants().to_vec();
-    faults.retain(|&fault| fault != Fault::AllClocksWrong);
     faults.extend([Fault::Kill, Fault::PowerCut, Fault::Isolate, Fault::SwapBlockDisk]);
     for (seeds, regions) in [(0..12, 1), (12..20, 2)] {
         check(seeds, hasty(Shape { learners: 3, ..shape(regions, 8) }), async |shelf| {

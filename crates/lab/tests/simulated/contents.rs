@@ -184,12 +184,13 @@ fn a_file_that_is_open_when_all_clocks_jump_a_year_is_saved_whole() {
     check(0..2, with_storage(3), async |cluster| {
         let (caller, nodes) = (cluster.caller(EAST).await?, cluster.nodes(EAST, NodeKind::Storage));
         nodes[0].machine.set_disk_latency(2500..=2500);
-        let (before, jump) = (caller.client.now(), all_clocks_jump_a_year_soon(cluster));
+        let (before, jump) = (caller.client.date(), all_clocks_jump_a_year_soon(cluster));
         let (record, ()) = tokio::join!(caller.call(put(0, SIZES[0])), jump);
-        assert!(record.is_applied() && record.time() > Some(before + YEAR), "{record}");
+        assert!(record.is_applied(), "{record}");
+        assert!(caller.client.stat("/0").await.unwrap().ctime.since(before) > YEAR);
         nodes[0].machine.set_disk_latency(1..=1);
         let stored = blocks(cluster, EAST);
-        // Long enough for a sweep, to which the file's blocks now seem abandoned.
+        // Long enough for a sweep, which must leave the file's blocks alone.
         tokio::time::sleep(cluster.map().care.abandon_after / 3).await;
         // One copy would do for a read, and so hide the loss of the others.
         assert_eq!((stored.len(), blocks(cluster, EAST)), (3, stored));
@@ -199,8 +200,8 @@ fn a_file_that_is_open_when_all_clocks_jump_a_year_is_saved_whole() {
 }
 
 #[test]
-fn a_file_whose_blocks_were_swept_after_all_clocks_jumped_is_not_saved() {
-    let care = Care { abandon_after: Duration::from_secs(60), ..Care::DEV };
+fn a_file_whose_blocks_were_swept_while_its_writer_slept_is_not_saved() {
+    let care = Care { abandon_after: Duration::from_secs(8), ..Care::DEV };
     check(0..2, Shape { care, ..with_storage(3) }, async |cluster| {
         let (caller, nodes) = (cluster.caller(EAST).await?, cluster.nodes(EAST, NodeKind::Storage));
         nodes.iter().for_each(|node| node.machine.set_disk_latency(200..=200));

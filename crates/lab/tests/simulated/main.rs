@@ -3,6 +3,7 @@
 //!
 //! `TIDEWATER_DETAIL=logs` or `=frames` makes the trace of a failed scenario tell more.
 
+mod clocks;
 mod contents;
 mod disks;
 mod failover;

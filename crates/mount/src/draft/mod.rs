@@ -279,9 +279,10 @@ impl Draft {
         self.ending.notify_waiters();
         let _saving = self.desk.saving.read().await;
         let time = work.upload.save(self, &work.spool, &place).await?;
-        let stat = Stat { ctime: time, as_of: time, ..self.attributes().stat };
+        let ctime = self.outline.lock().client.date_of(time);
+        let stat = Stat { ctime, as_of: time, ..self.attributes().stat };
         let mut inodes = self.desk.inodes.lock();
-        inodes.removed(&place, time);
+        inodes.removed(&place, time, ctime);
         inodes.saved(self.ino, place.clone(), stat);
         drop(inodes);
         self.desk.drafts.lock().remove(&place, self);

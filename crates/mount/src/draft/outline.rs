@@ -23,7 +23,7 @@ pub struct Outline {
 
 impl Outline {
     pub fn new(caller: &Caller, place: Place, access: Access, replace: bool) -> Outline {
-        let (client, now) = (caller.client().clone(), caller.client().now());
+        let (client, now) = (caller.client().clone(), caller.client().date());
         let key = client.new_key();
         let file = FileStat {
             // Only the random part, which gives the inode number, will be in the id that it is saved by.
@@ -31,20 +31,20 @@ impl Outline {
             kind: Kind::File,
             size: 0,
             access,
-            times: Times { mtime_ns: now.0.cast_signed(), atime_ns: None },
+            times: Times { mtime_ns: now.0, atime_ns: None },
             ctime: now,
         };
         Outline { stat: Stat::of_file(file, Time::ZERO), place: Some(place), replace, client, key }
     }
 
     pub fn modified(&mut self, size: u64) {
-        let now = self.client.now();
+        let now = self.client.date();
         (self.stat.size, self.stat.ctime) = (size, now);
-        self.stat.times.mtime_ns = now.0.cast_signed();
+        self.stat.times.mtime_ns = now.0;
     }
 
     pub fn changed_by(&mut self, caller: &Caller) {
-        self.stat.ctime = self.client.now();
+        self.stat.ctime = self.client.date();
         if caller.user().is_root() {
             self.client = caller.client().clone();
         }

@@ -111,7 +111,8 @@ impl FileSystem {
             let is_dir = stat.kind == Kind::Directory;
             let access = changed_access(stat.access, caller.user(), &change, is_dir);
             stat.access = access.unwrap_or(stat.access);
-            (stat.times, stat.ctime) = (changed_times(stat.times, &change, time), time);
+            stat.ctime = self.client.date_of(time);
+            stat.times = changed_times(stat.times, &change, stat.ctime);
             if !is_dir {
                 stat.as_of = time;
             }

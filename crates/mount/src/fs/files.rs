@@ -46,6 +46,7 @@ impl FileSystem {
         let access = of_new_file(self.require_writable(caller, parent).await?, caller.user(), mode);
         // Only `O_TRUNC` asks to be rid of a file that someone else saves in the meantime.
         let replace = flags & (libc::O_TRUNC | libc::O_EXCL) == libc::O_TRUNC;
+        self.client.refresh_date().await;
         let draft = Draft::new(&self.desk, Outline::new(caller, place, access, replace));
         draft.open(caller.thread).await?;
         Ok((self.inodes.lock().found_draft(&draft), OpenFile::Writing(draft.clone())))
@@ -118,7 +119,7 @@ impl FileSystem {
             return Err(No::IsDirectory.into());
         };
         let file = File { id, access, times, contents: self.contents(caller, ino).await? };
-        let value = Found { since: stat.ctime, entry: Entry::File(file) };
+        let value = Found { since: stat.as_of, ctime: stat.ctime, entry: Entry::File(file) };
         let reader = caller.client().open_found(Timed { time: stat.as_of, value }).await?;
         Ok(OpenFile::Saved(Box::new(Reading::new(reader, self.is_begun(ino)).await?)))
     }
@@ -149,6 +150,7 @@ impl FileSystem {
         if user.is_root() || user.is_in(old.gid) {
             access.gid = old.gid;
         }
+        self.client.refresh_date().await;
         Ok(Draft::new(&self.desk, Outline::new(caller, place, access, true)))
     }
 

@@ -166,14 +166,14 @@ impl FileSystem {
 
     async fn remove_saved(&self, caller: &Caller, place: &Place) -> Result<()> {
         let time = caller.client().remove(place).await?;
-        self.inodes.lock().removed(place, time);
+        self.inodes.lock().removed(place, time, self.client.date_of(time));
         Ok(())
     }
 
     pub async fn remove_dir(&self, caller: &Caller, place: &Place) -> Result<()> {
         self.require_no_drafts_within(place)?;
         let time = caller.client().remove_dir(place).await?;
-        self.inodes.lock().removed(place, time);
+        self.inodes.lock().removed(place, time, self.client.date_of(time));
         Ok(())
     }
 
@@ -198,7 +198,12 @@ impl FileSystem {
                 true => caller.client().rename(&from, &to).await?,
                 false => caller.client().rename_no_replace(&from, &to).await?,
             };
-            self.inodes.lock().moved((source, &from), (target, to), time);
+            self.inodes.lock().moved(
+                (source, &from),
+                (target, to),
+                time,
+                self.client.date_of(time),
+            );
         } else if moving.saved {
             // To its writer, the draft took that file's place when it was opened.
             self.remove_saved(caller, &from).await?;
@@ -259,5 +264,5 @@ fn unpack(found: Timed<Found>) -> (Stat, Option<Contents>) {
         Entry::File(file) => Some(file.contents),
         Entry::Directory(_) => None,
     };
-    (Stat { ctime: found.value.since, ..listed }, contents)
+    (Stat { ctime: found.value.ctime, ..listed }, contents)
 }

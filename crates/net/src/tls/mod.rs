@@ -13,7 +13,7 @@ use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 use tidewater_buffers::Spares;
-use tidewater_protocol::{Failure, Time};
+use tidewater_protocol::{Date, Failure};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 
@@ -59,7 +59,7 @@ impl Platform for RealPlatform {
         self.runtime.spawn_blocking(work);
     }
 
-    fn wall_time(&self) -> Time {
+    fn wall_time(&self) -> Date {
         wall_time()
     }
 
@@ -88,11 +88,12 @@ impl Platform for RealPlatform {
         })
     }
 
-    fn expiries(&self) -> Vec<(Time, String)> {
+    fn expiries(&self) -> Vec<(Date, String)> {
         self.identity.expiries.after(wall_time())
     }
 }
 
-fn wall_time() -> Time {
-    Time::ZERO + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+fn wall_time() -> Date {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Date(since_1970.as_nanos().try_into().unwrap_or(i64::MAX))
 }

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::txn::{Effect, Fact, Vote};
 use tidewater_protocol::write::{Mutate, Op};
-use tidewater_protocol::{Entry, Time, Timed, TxnId};
+use tidewater_protocol::{Date, DateOffset, Entry, Time, Timed, TxnId};
 use tidewater_store::{Fault, State};
 
 use super::reach::{self, Reach};
@@ -42,6 +42,8 @@ pub enum Verdict {
 pub struct Decision {
     /// The commit time.
     pub(super) time: Time,
+    /// What dates it.
+    pub(super) offset: DateOffset,
     /// The shards that hold an intent for it.
     pub(super) reach: Reach,
     /// Empty if the answer was no.
@@ -53,6 +55,7 @@ impl Coordinator {
         &mut self,
         state: &mut dyn State,
         now: &mut Time,
+        offset: DateOffset,
         Prepared { txn, reach, vote }: Prepared,
     ) -> Result<Verdict, Fault> {
         // The commit time is after every vote, so no shard has called it safe yet. And it is after
@@ -66,7 +69,7 @@ impl Coordinator {
             Some(reply) => (reply, Vec::new()),
             None => {
                 let made = matches!(txn.request.op, Op::MakeDir { .. }).then_some(txn.new_dir);
-                let (value, effects) = match judge(state, time, &txn, &vote)? {
+                let (value, effects) = match judge(state, offset.date_of(time), &txn, &vote)? {
                     Ok(effects) => (Ok(made), effects),
                     Err(no) => (Err(no), Vec::new()),
                 };
@@ -79,7 +82,7 @@ impl Coordinator {
                 (Ok(outcome), effects)
             }
         };
-        let decision = Decision { time, reach, effects };
+        let decision = Decision { time, offset, reach, effects };
         UNSETTLED.insert(state, &vote.txn, &decision);
         self.unsettled += 1;
         Ok(Verdict::Decided(reply, decision))
@@ -88,7 +91,7 @@ impl Coordinator {
 
 /// Checks the request's paths, and puts the shards' facts and the coordinator's own before the
 /// rules.
-fn judge(state: &dyn State, now: Time, txn: &Txn, vote: &Vote) -> Result<Ruling, Fault> {
+fn judge(state: &dyn State, date: Date, txn: &Txn, vote: &Vote) -> Result<Ruling, Fault> {
     let Mutate { op, user, .. } = &txn.request;
     let mut known = Vec::new();
     for dir in op.dirs() {
@@ -108,5 +111,5 @@ fn judge(state: &dyn State, now: Time, txn: &Txn, vote: &Vote) -> Result<Ruling,
         }
     }
     let (new_dir, makes_cycle) = (Some(txn.new_dir), Some(makes_cycle));
-    Ok(Case { op, user, now, facts: &vote.facts, dirs: &known, new_dir, makes_cycle }.ruling())
+    Ok(Case { op, user, date, facts: &vote.facts, dirs: &known, new_dir, makes_cycle }.ruling())
 }

@@ -260,14 +260,14 @@ impl Driver {
         }
     }
 
-    fn settle(&mut self, id: TxnId, Decision { time, reach, effects }: Decision) {
+    fn settle(&mut self, id: TxnId, Decision { time, offset, reach, effects }: Decision) {
         let shard_of = |effect: &_| shard_of_effect(self.shards, effect);
         let is_prepared = |effect| shard_of(effect).is_none_or(|shard| reach.contains(&shard));
         assert!(effects.iter().all(is_prepared), "only a shard that holds an intent is changed");
         self.settling.insert(id, reach.len());
         for shard in reach {
             let effects = part(&effects, shard, shard_of);
-            self.outboxes.settle(shard, Settle { txn: id, time, effects });
+            self.outboxes.settle(shard, Settle { txn: id, time, offset, effects });
         }
     }
 

@@ -27,7 +27,7 @@ mod reach;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::write::{Mutate, Outcome};
-use tidewater_protocol::{DirId, Failure, Reign, ShardCount, Time, TxnId};
+use tidewater_protocol::{DateOffset, DirId, Failure, Reign, ShardCount, Time, TxnId};
 use tidewater_store::{Fault, State};
 
 use crate::outcomes::Outcomes;
@@ -103,12 +103,14 @@ impl Coordinator {
         })
     }
 
-    /// Applies entry `index` of the log at log time `now`, which a decision raises.
+    /// Applies entry `index` of the log at log time `now`, which a decision raises. `offset` gives
+    /// its date.
     pub fn apply(
         &mut self,
         state: &mut dyn State,
         index: u64,
         now: &mut Time,
+        offset: DateOffset,
         command: Command,
     ) -> Result<Output, Fault> {
         Ok(match command {
@@ -122,7 +124,8 @@ impl Coordinator {
             Command::Advance { decide, finish, .. } => {
                 finish.iter().for_each(|id| UNSETTLED.delete(state, id));
                 self.unsettled = self.unsettled.saturating_sub(finish.len());
-                let decide_one = |it: Prepared| Ok((it.vote.txn, self.decide(state, now, it)?));
+                let decide_one =
+                    |it: Prepared| Ok((it.vote.txn, self.decide(state, now, offset, it)?));
                 Output::Advanced(decide.into_iter().map(decide_one).collect::<Result<_, _>>()?)
             }
             Command::Prune => {

@@ -1,4 +1,4 @@
-//! The registry: the cluster map, the disks and the volumes.
+//! The registry: the cluster map, the calendar, the disks and the volumes.
 //!
 //! The `catalog` of disks and volumes is replicated: it changes only by a logged [`Amendment`]. The
 //! [`Census`] is not: each replica takes its own from heartbeats. A [`Survey`] reads both, to
@@ -15,6 +15,7 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::ClusterMap;
+use tidewater_protocol::calendar::{Calendar, Era};
 use tidewater_protocol::node::BadMap;
 use tidewater_store::{Fault, State};
 
@@ -25,6 +26,7 @@ pub use self::survey::Survey;
 use crate::table::{Cell, Table};
 
 const MAP: Cell<ClusterMap> = Table::new(b'm');
+const CALENDAR: Cell<Calendar> = Table::new(b'C');
 
 /// An entry in the registry's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +35,8 @@ pub enum Command {
     SetMap(ClusterMap),
     /// Changes disks and volumes.
     Amend(Vec<Amendment>),
+    /// Corrects the calendar.
+    BeginEra(Era),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -42,12 +46,15 @@ pub enum Output {
     MapSet(Result<(), BadMap>),
     /// What became of each amendment.
     Amended(Vec<Amended>),
+    /// There is nothing to say.
+    Done,
 }
 
 /// The part of the registry that is also kept in memory. All of it can be loaded from its keys.
 #[derive(Debug)]
 pub struct Registry {
     map: ClusterMap,
+    calendar: Calendar,
     catalog: Catalog,
 }
 
@@ -55,7 +62,7 @@ impl Registry {
     /// Loads the registry of the cluster that was founded with the map `founding`.
     pub fn load(founding: &ClusterMap, state: &dyn State) -> Result<Registry, Fault> {
         let map = MAP.get(state, &())?.unwrap_or_else(|| founding.clone());
-        Ok(Registry { map, catalog: Catalog::load(state)? })
+        Ok(Registry { map, calendar: CALENDAR.load(state)?, catalog: Catalog::load(state)? })
     }
 
     /// Applies the next entry of the log.
@@ -65,12 +72,22 @@ impl Registry {
             Command::Amend(amendments) => Output::Amended(
                 amendments.into_iter().map(|each| self.catalog.apply(state, each)).collect(),
             ),
+            Command::BeginEra(era) => {
+                self.calendar.begin(era);
+                CALENDAR.put(state, &(), &self.calendar);
+                Output::Done
+            }
         }
     }
 
     /// The cluster map.
     pub fn map(&self) -> &ClusterMap {
         &self.map
+    }
+
+    /// The dates of cluster time.
+    pub fn calendar(&self) -> &Calendar {
+        &self.calendar
     }
 
     /// The disks and volumes, in the light of what this replica has heard.

@@ -11,8 +11,8 @@ use tidewater_protocol::permissions::{
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Change, NewContents, NewFile, Op, Removed};
 use tidewater_protocol::{
-    Access, Contents, DirId, Entry, File, FileId, MAX_REPEATED_SPANS, No, Place, Special, Stored,
-    Time, Times, User,
+    Access, Contents, Date, DirId, Entry, File, FileId, MAX_REPEATED_SPANS, No, Place, Special,
+    Stored, Times, User,
 };
 
 pub use validate::validate;
@@ -22,11 +22,12 @@ pub const ROOT_ACCESS: Access = Access { mode: 0o1777, uid: 0, gid: 0 };
 
 const ALL_SEARCH: u16 = 0o111;
 
-/// One operation, and everything that bears on it. All of it is true at `now`.
+/// One operation, and everything that bears on it. All of it is true when it is decided.
 pub struct Case<'a> {
     pub op: &'a Op,
     pub user: &'a User,
-    pub now: Time,
+    /// The date of the decision.
+    pub date: Date,
     /// What is under the operation's locks.
     pub facts: &'a [Fact],
     /// The directories that it names. The coordinator adds those that its entries lead to.
@@ -77,7 +78,7 @@ impl Case<'_> {
             NewContents::Special(special) => Contents::Special(special),
         };
         let access = of_new_file(self.access(at.dir.id)?, self.user, new.mode);
-        let file = File { id: new.id, access, times: times_at(self.now), contents };
+        let file = File { id: new.id, access, times: times_at(self.date), contents };
         let file = self.changed_file(file, &new.change)?;
         let record = new.layout().map(|layout| Effect::Record(new.id, layout.clone()));
         Ok(record.into_iter().chain([put(at, Entry::File(file))]).collect())
@@ -181,7 +182,7 @@ impl Case<'_> {
 
     fn changed_file(&self, file: File, change: &Change) -> Result<File, No> {
         let access = changed_access(file.access, self.user, change, false)?;
-        Ok(File { access, times: changed_times(file.times, change, self.now), ..file })
+        Ok(File { access, times: changed_times(file.times, change, self.date), ..file })
     }
 
     fn may_put_file(&self, at: &Place, replace: bool) -> Result<(), No> {
@@ -236,9 +237,9 @@ fn put(at: &Place, entry: Entry) -> Effect {
     Effect::Put(at.dir.id, at.name.clone(), entry)
 }
 
-/// The times of something that is made at `now`.
-pub fn times_at(now: Time) -> Times {
-    Times { mtime_ns: now.0.cast_signed(), atime_ns: None }
+/// The times of something that is made on `date`.
+pub fn times_at(date: Date) -> Times {
+    Times { mtime_ns: date.0, atime_ns: None }
 }
 
 /// Whether a change alters who may search a directory. The shards below must log it: those who lose

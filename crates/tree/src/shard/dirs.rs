@@ -5,7 +5,7 @@ use tidewater_protocol::inspect::Row;
 use tidewater_protocol::permissions::changed_times;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Change;
-use tidewater_protocol::{Access, DirId, Directory, Entry, Name, Time, Timed};
+use tidewater_protocol::{Access, Date, DateOffset, DirId, Directory, Entry, Name, Time, Timed};
 use tidewater_store::{Fault, State};
 
 use super::history::{self, Ending};
@@ -26,7 +26,7 @@ pub struct Live {
 }
 
 pub fn get(state: &dyn State, dir: DirId) -> Result<Option<Live>, Fault> {
-    let root = || (dir == DirId::ROOT).then(|| empty(Time::ZERO, ROOT_ACCESS));
+    let root = || (dir == DirId::ROOT).then(|| empty(Time::ZERO, Date::default(), ROOT_ACCESS));
     Ok(DIRS.get(state, &dir)?.or_else(root))
 }
 
@@ -52,6 +52,7 @@ pub fn is_empty(state: &dyn State, dir: DirId) -> Result<bool, Fault> {
 pub fn set(
     state: &mut dyn State,
     time: Time,
+    offset: DateOffset,
     dir: DirId,
     name: Name,
     entry: Option<Entry>,
@@ -61,13 +62,14 @@ pub fn set(
         (u64::from(entry.is_some()), u32::from(matches!(entry, Some(Entry::Directory(_)))))
     };
     let (added, gained) = counts(entry.as_ref());
-    let (removed, lost) = counts(swap(state, time, dir, name, entry, ending)?.as_ref());
+    let (removed, lost) = counts(swap(state, time, offset, dir, name, entry, ending)?.as_ref());
 
     let Live { mut version, entries } = existing(state, dir)?;
     keep_mtime_until(state, time, dir, &mut version)?;
     let directory = &mut version.value;
     // A transaction can settle after a later change to another name. The mtime must move even so.
-    directory.ctime = time.max(directory.ctime.next());
+    directory.changed = time.max(directory.changed.next());
+    directory.ctime = offset.date_of(directory.changed);
     directory.times.mtime_ns = times_at(directory.ctime).mtime_ns;
     directory.subdirectories = directory.subdirectories.map(|count| count + gained - lost);
     DIRS.put(state, &dir, &Live { version, entries: entries + added - removed });
@@ -101,11 +103,12 @@ fn keep_mtime_until(
 pub fn amend(
     state: &mut dyn State,
     time: Time,
+    offset: DateOffset,
     dir: DirId,
     name: Name,
     entry: Entry,
 ) -> Result<(), Fault> {
-    swap(state, time, dir, name, Some(entry), Ending::LivesOn).map(drop)
+    swap(state, time, offset, dir, name, Some(entry), Ending::LivesOn).map(drop)
 }
 
 /// Sets or clears a name, and returns what it led to, which goes into the history with that
@@ -113,6 +116,7 @@ pub fn amend(
 fn swap(
     state: &mut dyn State,
     time: Time,
+    offset: DateOffset,
     dir: DirId,
     name: Name,
     entry: Option<Entry>,
@@ -120,9 +124,10 @@ fn swap(
 ) -> Result<Option<Entry>, Fault> {
     let key = (dir, name);
     let old = ENTRIES.get(state, &key)?;
-    match entry {
-        Some(entry) if old.is_none() => ENTRIES.insert(state, &key, &Found { since: time, entry }),
-        Some(entry) => ENTRIES.put(state, &key, &Found { since: time, entry }),
+    let ctime = offset.date_of(time);
+    match entry.map(|entry| Found { since: time, ctime, entry }) {
+        Some(new) if old.is_none() => ENTRIES.insert(state, &key, &new),
+        Some(new) => ENTRIES.put(state, &key, &new),
         None => ENTRIES.delete(state, &key),
     }
     Ok(old.map(|old| {
@@ -135,22 +140,24 @@ fn swap(
 ///
 /// Checking that again would cost a search of the disk, so only debug builds do. They use a scan,
 /// which leaves the cache alone, so that a seed of the simulator runs alike in every build.
-pub fn make(state: &mut dyn State, time: Time, dir: DirId, access: Access) {
+pub fn make(state: &mut dyn State, time: Time, offset: DateOffset, dir: DirId, access: Access) {
     debug_assert!(!DIRS.scan(state, &dir, &()).any(|row| row.is_ok()), "{dir} is made twice");
-    DIRS.insert(state, &dir, &empty(time, access));
+    DIRS.insert(state, &dir, &empty(time, offset.date_of(time), access));
 }
 
 pub fn change(
     state: &mut dyn State,
     time: Time,
+    offset: DateOffset,
     dir: DirId,
     access: Access,
     change: &Change,
 ) -> Result<(), Fault> {
     let Live { version: old, entries } = existing(state, dir)?;
     history::add_dir(state, dir, time, &old);
-    let times = changed_times(old.value.times, change, time);
-    let value = Directory { access, times, ctime: time.max(old.value.ctime), ..old.value };
+    let times = changed_times(old.value.times, change, offset.date_of(time));
+    let changed = time.max(old.value.changed);
+    let value = Directory { access, times, changed, ctime: offset.date_of(changed), ..old.value };
     DIRS.put(state, &dir, &Live { version: Timed { time, value }, entries });
     Ok(())
 }
@@ -167,8 +174,9 @@ fn existing(state: &dyn State, dir: DirId) -> Result<Live, Fault> {
     get(state, dir)?.ok_or_else(|| Fault(format!("directory {dir} is changed, but does not exist")))
 }
 
-fn empty(time: Time, access: Access) -> Live {
-    let value = Directory { access, times: times_at(time), ctime: time, subdirectories: Some(0) };
+fn empty(time: Time, ctime: Date, access: Access) -> Live {
+    let value =
+        Directory { access, times: times_at(ctime), changed: time, ctime, subdirectories: Some(0) };
     Live { version: Timed { time, value }, entries: 0 }
 }
 

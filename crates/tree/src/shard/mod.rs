@@ -20,7 +20,7 @@ use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::write::{Mutate, Op, Outcome};
 use tidewater_protocol::{
-    ClusterMap, Entry, Failure, FileId, MAX_DEPTH, RegionId, Resolved, ShardId, Time,
+    ClusterMap, DateOffset, Entry, Failure, FileId, MAX_DEPTH, RegionId, Resolved, ShardId, Time,
 };
 use tidewater_store::{Fault, State};
 
@@ -85,15 +85,17 @@ impl Shard {
         })
     }
 
-    /// Applies the next entry of the log at log time `now`, which a settle may raise.
+    /// Applies the next entry of the log at log time `now`, which a settle may raise. `offset`
+    /// gives its date.
     pub fn apply(
         &mut self,
         state: &mut dyn State,
         now: &mut Time,
+        offset: DateOffset,
         command: Command,
     ) -> Result<Output, Fault> {
         Ok(match command {
-            Command::Mutate(request) => self.mutate(state, *now, &request)?,
+            Command::Mutate(request) => self.mutate(state, *now, offset, &request)?,
             Command::Steps(steps) => Output::Votes(self.take_steps(state, now, steps)?),
             Command::Upkeep(task) => {
                 Output::Fenced(self.files.upkeep(state, task, self.intents.locks())?)

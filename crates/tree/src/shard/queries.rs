@@ -86,7 +86,7 @@ impl<'a> View<'a> {
     ) -> Result<Option<View<'a>>, Fault> {
         let directory = match dirs::get(state, id)? {
             Some(Live { version, entries }) if version.time <= time => {
-                let (directory, is_past) = (version.value, version.value.ctime > time);
+                let (directory, is_past) = (version.value, version.value.changed > time);
                 let entries = entries as usize;
                 return Ok(Some(View { state, id, directory, entries, time, is_past }));
             }
@@ -142,9 +142,10 @@ impl Query for StatDir {
 
     fn read(&self, view: &View) -> Result<Result<Directory, No>, Fault> {
         let mut directory = view.directory;
-        if directory.ctime > view.time {
-            directory.ctime = view.time;
-            directory.times.mtime_ns = times_at(view.time).mtime_ns;
+        if directory.changed > view.time {
+            directory.ctime = directory.ctime - directory.changed.since(view.time);
+            directory.changed = view.time;
+            directory.times.mtime_ns = times_at(directory.ctime).mtime_ns;
             directory.subdirectories = None;
         }
         Ok(Ok(directory))

@@ -7,7 +7,7 @@
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Steps, Vote};
 use tidewater_protocol::write::{Mutate, Op};
-use tidewater_protocol::{No, Time, Timed};
+use tidewater_protocol::{Date, DateOffset, No, Time, Timed};
 use tidewater_store::{Fault, State};
 
 use super::{Output, Shard, dirs, history};
@@ -20,6 +20,7 @@ impl Shard {
         &mut self,
         state: &mut dyn State,
         now: Time,
+        offset: DateOffset,
         request: &Mutate,
     ) -> Result<Output, Fault> {
         if let Some(reply) = self.outcomes.recall(state, &request.id, now)? {
@@ -28,8 +29,8 @@ impl Shard {
         if self.meets_intent(&request.op) {
             return Ok(Output::MetIntent);
         }
-        let value = match self.judge(state, now, request)? {
-            Ok(effects) => self.carry_out(state, now, effects).map(|()| Ok(None))?,
+        let value = match self.judge(state, offset.date_of(now), request)? {
+            Ok(effects) => self.carry_out(state, now, offset, effects).map(|()| Ok(None))?,
             Err(no) => Err(no),
         };
         let outcome = Timed { time: now, value };
@@ -41,7 +42,7 @@ impl Shard {
     fn judge(
         &self,
         state: &dyn State,
-        now: Time,
+        date: Date,
         Mutate { op, user, .. }: &Mutate,
     ) -> Result<Ruling, Fault> {
         if !op.dirs().all(|dir| self.breaks.holds(dir, Time::MAX)) {
@@ -63,7 +64,7 @@ impl Shard {
             return Ok(Err(No::StalePath));
         }
         let facts = &self.facts(state, &locks::needed_by(op))?;
-        Ok(Case { op, user, now, facts, dirs: &dirs, new_dir: None, makes_cycle: None }.ruling())
+        Ok(Case { op, user, date, facts, dirs: &dirs, new_dir: None, makes_cycle: None }.ruling())
     }
 
     /// Applies a batch from the coordinator. The same batch may come any number of times, in any
@@ -81,7 +82,7 @@ impl Shard {
             if self.intents.settle(state, settle.txn, settle.time) {
                 // What is logged here from now on may depend on this, so it must come later.
                 *now = settle.time.max(*now);
-                self.carry_out(state, settle.time, settle.effects)?;
+                self.carry_out(state, settle.time, settle.offset, settle.effects)?;
             }
         }
         if steps.sweep && !planted::is(Bug::SkipSweep) {
@@ -124,24 +125,25 @@ impl Shard {
         &mut self,
         state: &mut dyn State,
         time: Time,
+        offset: DateOffset,
         effects: Vec<Effect>,
     ) -> Result<(), Fault> {
         use history::Ending::{LivesOn, Removed};
         effects.into_iter().try_for_each(|effect| match effect {
             Effect::Put(dir, name, entry) => {
-                dirs::set(state, time, dir, name, Some(entry), Removed)
+                dirs::set(state, time, offset, dir, name, Some(entry), Removed)
             }
-            Effect::Remove(dir, name) => dirs::set(state, time, dir, name, None, Removed),
-            Effect::MoveOut(dir, name) => dirs::set(state, time, dir, name, None, LivesOn),
-            Effect::Amend(dir, name, entry) => dirs::amend(state, time, dir, name, entry),
+            Effect::Remove(dir, name) => dirs::set(state, time, offset, dir, name, None, Removed),
+            Effect::MoveOut(dir, name) => dirs::set(state, time, offset, dir, name, None, LivesOn),
+            Effect::Amend(dir, name, entry) => dirs::amend(state, time, offset, dir, name, entry),
             Effect::Reclaim(removed) => history::disown(state, time, &removed),
             Effect::Record(file, layout) => self.files.record(state, file, layout),
             Effect::MakeDir(dir, access) => {
-                dirs::make(state, time, dir, access);
+                dirs::make(state, time, offset, dir, access);
                 Ok(())
             }
             Effect::ChangeDir(dir, access, change) => {
-                dirs::change(state, time, dir, access, &change)
+                dirs::change(state, time, offset, dir, access, &change)
             }
             Effect::RemoveDir(dir) => dirs::remove(state, time, dir),
             Effect::BreakPaths(dir) => {

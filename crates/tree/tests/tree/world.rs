@@ -9,8 +9,8 @@ use tidewater_protocol::registry::Care;
 use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::write::{Change, Mutate, NewContents, NewFile, Op, Outcome, RequestId};
 use tidewater_protocol::{
-    ClientId, ClusterId, ClusterMap, DirId, Failure, FileId, Layout, Name, No, Place, Region,
-    RegionId, Resolved, ShardId, Span, Time, User, VolumeId,
+    ClientId, ClusterId, ClusterMap, DateOffset, DirId, Failure, FileId, Layout, Name, No, Place,
+    Region, RegionId, Resolved, ShardId, Span, Time, User, VolumeId,
 };
 use tidewater_store::MemoryState;
 use tidewater_tree::coordinator::{self, Driver, Reply, Txn};
@@ -83,7 +83,7 @@ impl World {
         let mut shard = self.shard(id);
         let Replica { state, now } = &mut self.shards[id];
         *now = now.next();
-        shard.apply(state, now, command).unwrap()
+        shard.apply(state, now, DateOffset::default(), command).unwrap()
     }
 
     pub fn on_coordinator(&mut self, command: coordinator::Command) -> coordinator::Output {
@@ -91,7 +91,7 @@ impl World {
         self.entries += 1;
         let Replica { state, now } = &mut self.coordinator;
         *now = now.next();
-        coordinator.apply(state, self.entries, now, command).unwrap()
+        coordinator.apply(state, self.entries, now, DateOffset::default(), command).unwrap()
     }
 
     pub fn request(&mut self, op: Op) -> Mutate {

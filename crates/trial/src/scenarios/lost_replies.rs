@@ -18,7 +18,7 @@ use tidewater_client::{Client, ClusterFile, Env, Settings};
 use tidewater_dev::Shape;
 use tidewater_net::{Connection, Frame, FrameKind, FrameReceiver, FrameSender, Listener, Platform};
 use tidewater_protocol::write::{Mutate, RequestId};
-use tidewater_protocol::{Failure, Method, Time, codec};
+use tidewater_protocol::{Date, Failure, Method, codec};
 use tokio::time::Instant;
 
 use super::tokens::{Life, Tokens};
@@ -177,7 +177,7 @@ impl Platform for Lossy {
         self.real.platform().spawn_blocking(work);
     }
 
-    fn wall_time(&self) -> Time {
+    fn wall_time(&self) -> Date {
         self.real.wall_time()
     }
 

@@ -1,0 +1,50 @@
+//! Dates, by the wall clocks of most of the cluster's voters.
+
+use std::time::Duration;
+
+use tidewater_protocol::calendar::{Calendar, GetCalendar};
+use tidewater_protocol::node::ReadClock;
+use tidewater_protocol::{Date, GroupId, Time};
+use tokio::time::Instant;
+
+use crate::clock::Reading;
+use crate::{Client, Result};
+
+/// For how long after wall clocks are put right a client may go on with the wrong date. A guess.
+const DATE_EXPIRES: Duration = Duration::from_secs(1);
+
+/// How long it waits for the right one. A guess, far above a round trip in a region.
+const DATE_TIMEOUT: Duration = Duration::from_millis(250);
+
+impl Client {
+    /// Today's date, as of the last time that the client asked a node.
+    pub fn date(&self) -> Date {
+        self.date_of(self.now())
+    }
+
+    /// The date of a recent time, such as that of an answer. For older ones see [`Client::calendar`].
+    pub fn date_of(&self, time: Time) -> Date {
+        self.shared.clock.offset().date_of(time)
+    }
+
+    /// Asks a node for the date, unless the client has just done so. Call it before giving a file
+    /// the [`Client::date`]. If no node answers soon, the client goes on reckoning.
+    pub async fn refresh_date(&self) {
+        if self.shared.clock.age() >= DATE_EXPIRES {
+            let (asked, hasty) = (Instant::now(), self.with_timeout(DATE_TIMEOUT));
+            if let Ok(node) = hasty.call_replica(GroupId::Coordinator, &ReadClock).await {
+                self.shared.clock.set(Reading { node, asked, heard: Instant::now() });
+            }
+        }
+    }
+
+    /// The dates of the cluster's past.
+    pub async fn calendar(&self) -> Result<Calendar> {
+        self.call_replica(GroupId::Registry, &GetCalendar).await
+    }
+
+    /// A view of the tree as it was on `date`. It cannot write.
+    pub async fn at_date(&self, date: Date) -> Result<Client> {
+        Ok(self.at(self.calendar().await?.time_of(date, self.now())))
+    }
+}

@@ -1,0 +1,145 @@
+//! Ages are counted, so wall clocks and outages make nothing expire. Dates follow most wall clocks.
+
+use std::fmt::Debug;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidewater_client::{Client, Date, No};
+use tidewater_lab::check::Violation;
+use tidewater_lab::cluster::{Cluster, Node, Shape};
+use tidewater_lab::sim::{Death, Detail, World};
+use tidewater_protocol::write::HORIZON;
+use tidewater_protocol::{GroupId, NodeKind, ShardId};
+use tokio::time::sleep;
+
+use crate::{EAST, WEST, check};
+
+const YEAR_NS: i64 = 365 * 24 * 3600 * 1_000_000_000;
+const SECOND: Duration = Duration::from_secs(1);
+
+fn violation(error: impl Debug) -> Violation {
+    Violation(format!("{error:?}"))
+}
+
+fn set_clocks(nodes: &[Node], error_ns: i64) {
+    nodes.iter().for_each(|node| node.machine.set_clock_error(error_ns));
+}
+
+/// Saves a file and moves another, and checks that all their dates are `error_ns` off the truth.
+async fn check_dates(client: &Client, dir: &str, error_ns: i64) -> Result<Date, Violation> {
+    let (new, moved) = (format!("{dir}/new"), format!("{dir}/moved"));
+    let before = client.env().wall_time();
+    client.put("/moving", "").await.map_err(violation)?;
+    client.rename("/moving", &*moved).await.map_err(violation)?;
+    client.replace(&*new, before.0.to_string()).await.map_err(violation)?;
+    let stats = try_join_all([dir, &moved, &new].map(|path| client.stat(path)));
+    let stats = stats.await.map_err(violation)?;
+    client.refresh_date().await;
+    let after = client.env().wall_time();
+    let dates = stats.iter().flat_map(|stat| [stat.ctime, Date(stat.times.mtime_ns)]);
+    for date in dates.chain([client.date()]).map(|date| Date(date.0 - error_ns)) {
+        let error = before.since(date).max(date.since(after));
+        assert!(error < SECOND, "a date in {dir} is {error:?} off");
+    }
+    Ok(stats[2].ctime)
+}
+
+#[test]
+fn new_files_have_the_right_date_once_the_clocks_are_right_and_the_past_is_read_by_date() {
+    let shape = Shape { regions: 2, sets: 2, retention: 600 * SECOND, ..Shape::default() };
+    check(0..2, shape, async |cluster| {
+        let callers = [cluster.caller(EAST).await?, cluster.caller(WEST).await?];
+        callers[0].mkdir_on("/d", ShardId(1)).await?;
+        let (client, mut versions) = (&callers[0].client, Vec::new());
+        for error_ns in [0, YEAR_NS, 0, -YEAR_NS, 0] {
+            set_clocks(&cluster.nodes(EAST, NodeKind::Meta), error_ns);
+            sleep(2 * SECOND).await;
+            for caller in &callers {
+                let date = check_dates(&caller.client, "/d", error_ns).await?;
+                versions.push((date, client.get("/d/new").await.map_err(violation)?));
+            }
+        }
+        for (date, contents) in versions {
+            for caller in &callers {
+                let at = async |date| caller.client.at_date(date).await?.get("/d/new").await;
+                assert_eq!(at(date).await.map_err(violation)?, contents);
+                assert_ne!(at(Date(date.0 - 1)).await.ok(), Some(contents.clone()));
+            }
+        }
+        clear(client).await
+    });
+}
+
+/// Removes what the model has not been told of.
+async fn clear(client: &Client) -> Result<(), Violation> {
+    client.remove("/d/new").await.and(client.remove("/d/moved").await).map(drop).map_err(violation)
+}
+
+#[test]
+fn a_cluster_that_is_bootstrapped_or_restarted_with_wrong_clocks_recovers_the_date() {
+    for error_ns in [YEAR_NS, -YEAR_NS] {
+        let shape = Shape { retention: 60 * SECOND, ..Shape::default() };
+        let report = World::run(0, Detail::from_environment(), async |world| {
+            let cluster = Cluster::start(world, shape);
+            set_clocks(&cluster.voters(GroupId::Registry), error_ns);
+            cluster.until_caught_up().await?;
+            let (caller, voters) = (cluster.caller(EAST).await?, cluster.voters(GroupId::Registry));
+            caller.script(&["mkdir /d", "put /kept 1", "rm /kept"]).await?;
+            check_dates(&caller.client, "/d", error_ns).await?;
+            for error_ns in [0, -error_ns, 0] {
+                voters.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+                set_clocks(&voters, error_ns);
+                sleep(SECOND).await;
+                voters.iter().for_each(Node::start);
+                check_dates(&caller.client, "/d", error_ns).await?;
+                sleep(5 * SECOND).await;
+            }
+            caller.must("restore /kept").await?;
+            clear(&caller.client).await?;
+            cluster.verify().await
+        });
+        report.assert_passed();
+    }
+}
+
+/// Neither the voter that stays up, nor the other region, nor the client may bring the outage in.
+#[test]
+fn an_outage_of_the_primary_does_not_count_toward_retention_or_the_horizon() {
+    let shape = Shape { regions: 2, retention: 60 * SECOND, shards: 2, ..Shape::default() };
+    check(0..1, shape, async |cluster| {
+        let callers = [cluster.caller(EAST).await?, cluster.caller(WEST).await?];
+        callers[0]
+            .script(&["mkdir /d", "put /kept 1", "put /gone 2", "rm /kept", "rm /gone"])
+            .await?;
+        let voters = &cluster.voters(GroupId::Registry)[1..];
+        voters.iter().for_each(|node| node.machine.stop(Death::Kill));
+        sleep(HORIZON + 60 * SECOND).await;
+        let (late, during) = (cluster.caller(WEST).await?, callers[0].client.env().wall_time());
+        voters.iter().for_each(Node::start);
+        cluster.until_caught_up().await?;
+        for caller in callers.iter().chain([&late]) {
+            check_dates(&caller.client, "/d", 0).await?;
+        }
+        sleep(10 * SECOND).await;
+        let then = late.client.at_date(during - 30 * SECOND).await.map_err(violation)?;
+        assert!(then.list("/d").await.map_err(violation)?.entries.is_empty());
+        late.must("restore /kept").await?;
+        sleep(60 * SECOND).await;
+        assert!(late.client.restore("/gone").await.is_err_and(|error| error.is(No::NotFound)));
+        clear(&late.client).await
+    });
+}
+
+#[test]
+fn a_replica_set_that_was_down_beyond_the_horizon_takes_up_the_time_of_the_other() {
+    check(0..1, Shape { sets: 2, shards: 2, ..Shape::default() }, async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        caller.mkdir_on("/d", ShardId(1)).await?;
+        let voters = cluster.voters(ShardId(1).into());
+        voters.iter().for_each(|node| node.machine.stop(Death::Kill));
+        sleep(HORIZON + 60 * SECOND).await;
+        voters.iter().for_each(Node::start);
+        check_dates(&caller.client, "/d", 0).await?;
+        clear(&caller.client).await
+    });
+}

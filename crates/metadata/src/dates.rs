@@ -1,0 +1,101 @@
+//! Giving dates to cluster time.
+//!
+//! Every command is logged with the offset that dates it. All nodes use the offset in the registry's
+//! calendar, so dates are in the order of times across shards, and a file's date leads back to the
+//! very time of its save. The registry's leader keeps that offset near most voters' wall clocks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_net::Router;
+use tidewater_protocol::calendar::{Era, GetCalendar};
+use tidewater_protocol::node::{ClockReading, ReadClock};
+use tidewater_protocol::{DateOffset, Failure, GroupId};
+use tidewater_tree::registry::Command;
+use tokio::time::sleep;
+
+use crate::machine::TheRegistry;
+use crate::node::Node;
+
+/// How often the calendar is compared with the wall clocks, which are heard as often.
+const PERIOD: Duration = Duration::from_millis(100);
+
+/// The calendar begins a new era when it is this far off. A guess, well above NTP's corrections.
+const MAX_DRIFT: Duration = Duration::from_millis(100);
+
+/// A node does not use a calendar that is this far off: it may be from before an outage. A guess.
+const MAX_ERROR: Duration = Duration::from_millis(500);
+
+/// The calendar's offset, as far as this node has heard.
+#[derive(Default)]
+pub struct Dates(Mutex<Option<DateOffset>>);
+
+impl Dates {
+    pub fn hear(&self, offset: DateOffset) {
+        *self.0.lock() = Some(offset);
+    }
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, async |node, _, ReadClock| node.read_clock());
+    router.on(node, async |node, _, GetCalendar| {
+        let calendar = node.read(TheRegistry, |it, _, _| Ok(it.calendar().clone()))?;
+        calendar.offset().and(Some(calendar)).ok_or(Failure::Behind)
+    });
+}
+
+impl Node {
+    /// What dates the present time.
+    pub fn date_offset(&self) -> DateOffset {
+        let known = *self.dates.0.lock();
+        let offset = self.correction(known, MAX_ERROR).or(known);
+        offset.unwrap_or_else(|| DateOffset::between(self.estimated_now(), self.env.wall_time()))
+    }
+
+    /// Fails on a node with an empty disk that has heard from no other. A client would date its
+    /// requests by that, and then find them all past the horizon.
+    pub fn read_clock(&self) -> Result<ClockReading, Failure> {
+        let (time, stopped_for) = (self.now(), self.host.clock().stopped_for());
+        let reading = ClockReading { time, stopped_for, offset: self.date_offset() };
+        (time.0 > 0).then_some(reading).ok_or(Failure::Behind)
+    }
+
+    /// Whether this node learns the offset from a replica of its own.
+    pub fn holds_calendar(&self) -> bool {
+        self.map.read().replicas(GroupId::Registry, self.region).contains(&self.id)
+    }
+
+    /// Follows the calendar, and on the registry's leader corrects it.
+    pub async fn keep_calendar(self: Arc<Self>) {
+        let (mut right_until, mut was_wrong) = (self.now(), false);
+        loop {
+            sleep(PERIOD).await;
+            let read = || self.read(TheRegistry, |it, _, _| Ok(it.calendar().offset()));
+            let Some(Ok(logged)) = self.holds_calendar().then(read) else { continue };
+            logged.inspect(|&offset| self.dates.hear(offset));
+            let correction = self.correction(logged, MAX_DRIFT);
+            match correction {
+                None => right_until = self.now(),
+                // One look can catch voters whose clocks have yet to hear each other.
+                Some(offset) if was_wrong && self.require_leader(GroupId::Registry).is_ok() => {
+                    let era = Era { from: right_until, noticed: self.now(), offset };
+                    if self.propose(TheRegistry, &Command::BeginEra(era)).await.is_ok() {
+                        let date = offset.date_of(self.now());
+                        tracing::info!(?date, "the calendar follows most voters' wall clocks");
+                        self.dates.hear(offset);
+                    }
+                }
+                Some(_) => {}
+            }
+            was_wrong = correction.is_some();
+        }
+    }
+
+    /// What most voters' wall clocks give instead, if `known` is off by more than `tolerance`.
+    fn correction(&self, known: Option<DateOffset>, tolerance: Duration) -> Option<DateOffset> {
+        let (lowest, highest) = self.host.clock().wall_offsets()?.into_inner();
+        let Some(known) = known else { return Some(lowest) };
+        Some(known.clamp(lowest, highest)).filter(|nearest| nearest.distance(known) > tolerance)
+    }
+}
