@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use futures::future::try_join;
+use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::Shape;
 use tidewater_lab::sim::{Route, Side, Trouble};
 use tidewater_protocol::planted::Bug;
-use tidewater_protocol::{GroupId, ShardId};
+use tidewater_protocol::{GroupId, ShardId, User};
 use tokio::time::sleep;
 
 use crate::{EAST, check_and_catch};
@@ -39,6 +40,13 @@ fn a_prepare_that_arrives_after_the_sweep_is_not_taken() {
         // This waits for the new leader's intent to end, which would keep the old one's out by itself.
         caller.must("get /far/x").await?;
         world.mend(holding);
+        // So would the sweep of a third leader, to which the new one may hand over within a second.
+        sleep(Duration::from_millis(100)).await;
+        let soon =
+            caller.call_as(User::ROOT, "get /far/x".into(), Duration::from_millis(300)).await;
+        if !matches!(soon.result(), Some(Ok(_))) {
+            return Err(Violation(format!("the late prepare is in the way of {soon}")));
+        }
         sleep(Duration::from_secs(1)).await;
         // The old leader takes over again once it is back, and its own sweep would hide the intent.
         caller.must("get /far/x").await?;
