@@ -3,19 +3,20 @@
 //! Each node reports its region's tide mark to nodes of the primary, which must not prune history
 //! above it. The reply says which groups have a leader. A replica set in which none has had one for
 //! long has lost its majority, and counts as unreachable however many of its nodes answer.
+//!
+//! Only the time for which this node was running counts as silence. After a pause it knows nothing
+//! of the primary, as after a start, and neither sends a write nor refuses one until it does.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
 use tidewater_net::{Context, Peer, Router};
-use tidewater_protocol::{Call, ClusterMap, Failure, GroupId, NodeId, RegionId, Time, call};
+use tidewater_protocol::{Call, Failure, GroupId, NodeId, RegionId, Time, call};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::node::Node;
@@ -48,17 +49,46 @@ struct News {
 /// What a node has heard from other regions.
 pub struct Regions {
     marks: Mutex<Vec<Time>>,
-    /// For each set of the primary, when one of its groups was last said to have a leader.
-    led_at: Mutex<Vec<Instant>>,
-    has_heard_of_leader: AtomicBool,
+    silence: Mutex<Silence>,
     /// Of the last report to the primary.
     round_trip: Mutex<Duration>,
 }
 
+/// For how long each set of the primary has not been said to have a leader.
+struct Silence {
+    /// When each was, moved on by however long this node has since been paused.
+    led_at: Vec<Instant>,
+    /// When any was.
+    any_led_at: Option<Instant>,
+    /// When the next round of reports is due. If that has passed, this node has not been running.
+    next_round: Instant,
+}
+
+impl Silence {
+    /// A set that is new to this node has the benefit of the doubt.
+    fn of(&self, set: usize) -> Duration {
+        let listened_until = self.next_round.min(Instant::now());
+        self.led_at.get(set).map_or(Duration::ZERO, |&led_at| listened_until - led_at)
+    }
+
+    fn handle_round(&mut self, sets: usize) {
+        let now = Instant::now();
+        self.led_at = (0..sets).map(|set| now - self.of(set)).collect();
+        self.next_round = now + REPORT_PERIOD;
+    }
+
+    fn handle_leader(&mut self, set: usize) {
+        let now = Instant::now();
+        self.led_at.get_mut(set).into_iter().for_each(|led_at| *led_at = now);
+        self.any_led_at = Some(now);
+    }
+}
+
 impl Regions {
     pub fn new(count: usize) -> Regions {
-        let (led_at, has_heard_of_leader, round_trip) = Default::default();
-        Regions { marks: vec![Time::ZERO; count].into(), led_at, has_heard_of_leader, round_trip }
+        let silence = Silence { led_at: Vec::new(), any_led_at: None, next_round: Instant::now() };
+        let marks = vec![Time::ZERO; count].into();
+        Regions { marks, silence: silence.into(), round_trip: Mutex::default() }
     }
 
     /// How long news takes from the primary to here.
@@ -104,8 +134,9 @@ impl Node {
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
         self.require_primary()?;
-        // A node that has just started sends nothing into a cut, so that the write can still be refused.
-        if !self.regions.has_heard_of_leader.load(Relaxed) {
+        // A node that has just started or woken sends nothing into a cut, so that the write can still
+        // be refused.
+        if self.regions.silence.lock().any_led_at.is_none_or(|at| at.elapsed() >= MAX_SILENCE) {
             return Err(Failure::Behind);
         }
         let lost = async {
@@ -122,17 +153,9 @@ impl Node {
 
     /// Fails unless the sets that hold `groups` have lately had leaders.
     fn require_leaders(&self, groups: impl IntoIterator<Item = GroupId>) -> Result<(), Failure> {
-        let (map, now) = (self.map(), Instant::now());
-        let led_at = self.led_at(&map);
-        let is_led = |group| now - led_at[map.set_of(group, RegionId::PRIMARY)] < MAX_SILENCE;
+        let (map, silence) = (self.map(), self.regions.silence.lock());
+        let is_led = |group| silence.of(map.set_of(group, RegionId::PRIMARY)) < MAX_SILENCE;
         groups.into_iter().all(is_led).then_some(()).ok_or(Failure::PrimaryUnreachable)
-    }
-
-    /// A set that is new to this node has the benefit of the doubt.
-    fn led_at(&self, map: &ClusterMap) -> MutexGuard<'_, Vec<Instant>> {
-        let mut led_at = self.regions.led_at.lock();
-        led_at.resize_with(map.sets(RegionId::PRIMARY).len(), Instant::now);
-        led_at
     }
 
     async fn region_mark(self: Arc<Self>, _: Context, call: RegionMark) -> Result<News, Failure> {
@@ -158,6 +181,8 @@ impl Node {
                 biased;
                 Some(()) = reports.next() => {}
                 _ = rounds.tick() => {
+                    let sets = self.map().sets(RegionId::PRIMARY).len();
+                    self.regions.silence.lock().handle_round(sets);
                     let peers = self.peers_in(RegionId::PRIMARY);
                     let (count, overdue) = (peers.len(), self.nodes_of_silent_sets());
                     for (index, (node, peer)) in peers.into_iter().enumerate() {
@@ -172,11 +197,10 @@ impl Node {
     }
 
     fn nodes_of_silent_sets(&self) -> Vec<NodeId> {
-        let map = self.map();
-        let led_at = self.led_at(&map);
-        let sets = map.sets(RegionId::PRIMARY).iter().zip(led_at.iter());
-        let silent = sets.filter(|(_, led_at)| led_at.elapsed() >= WORRYING_SILENCE);
-        silent.flat_map(|(set, _)| set).copied().collect()
+        let (map, silence) = (self.map(), self.regions.silence.lock());
+        let sets = map.sets(RegionId::PRIMARY).iter().enumerate();
+        let silent = sets.filter(|&(index, _)| silence.of(index) >= WORRYING_SILENCE);
+        silent.flat_map(|(_, set)| set).copied().collect()
     }
 
     async fn report_to(&self, peer: Peer) {
@@ -185,11 +209,9 @@ impl Node {
             (0..=u8::MAX)
                 .zip(marks)
                 .for_each(|(region, mark)| self.regions.raise(RegionId(region), mark));
-            let (map, now) = (self.map(), Instant::now());
-            *self.regions.round_trip.lock() = now - sent;
-            self.regions.has_heard_of_leader.fetch_or(!led.is_empty(), Relaxed);
-            let mut led_at = self.led_at(&map);
-            led.into_iter().for_each(|group| led_at[map.set_of(group, RegionId::PRIMARY)] = now);
+            *self.regions.round_trip.lock() = sent.elapsed();
+            let (map, mut silence) = (self.map(), self.regions.silence.lock());
+            led.iter().for_each(|&it| silence.handle_leader(map.set_of(it, RegionId::PRIMARY)));
         }
     }
 }

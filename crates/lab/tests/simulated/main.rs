@@ -16,6 +16,7 @@ mod old_regions;
 mod one_client;
 mod paths;
 mod patience;
+mod pauses;
 mod races;
 mod regions;
 mod regressions;
