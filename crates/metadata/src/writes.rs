@@ -58,6 +58,10 @@ impl Node {
 
     /// From another region. The answer is held until every client here will see the write.
     async fn mutate_from_afar(&self, group: GroupId, request: &Mutate) -> Result<Outcome, Failure> {
+        // A node that has been replaced may never hear of a tide mark, and would hold it for good.
+        if !self.map.read().replicas(group, self.region).contains(&self.id) {
+            return Err(Failure::NotHere);
+        }
         let outcome = self.call_leader(group, request).await?;
         self.until_visible(outcome.time).await.map(|()| outcome)
     }

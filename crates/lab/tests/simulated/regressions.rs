@@ -110,6 +110,22 @@ fn a_learner_that_is_replaced_but_runs_on_holds_up_no_write() {
 }
 
 #[test]
+fn a_client_that_knows_only_a_learner_that_was_replaced_while_down_is_sent_on() {
+    check(0..2, Shape { regions: 2, learners: 1, ..Shape::default() }, async |cluster| {
+        let (caller, mut map) = (cluster.caller(WEST).await?, cluster.map());
+        let new = add_node(&mut map, WEST, NodeKind::Meta);
+        let old = cluster.node(std::mem::replace(&mut map.regions[1].sets[0][0], new));
+        map.nodes.remove(&old.id);
+        old.machine.stop(Death::PowerCut);
+        cluster.set_map(map).await?;
+        cluster.until_caught_up().await?;
+        old.start();
+        sleep(Duration::from_secs(5)).await;
+        caller.must("mkdir /x").await.map(drop)
+    });
+}
+
+#[test]
 fn when_one_replica_set_leaps_ahead_the_other_follows() {
     check(0..1, Shape { sets: 2, ..Shape::default() }, async |cluster| {
         cluster.caller(EAST).await?.mkdir_on("/on-the-other-set", ShardId(1)).await?;
