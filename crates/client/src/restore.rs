@@ -40,16 +40,16 @@ impl Client {
         Ok(Timed { time, value: Listed::Directory(new) })
     }
 
-    /// One page of what was removed from or replaced in `dir` and is still kept, the oldest first.
-    /// `from` is the `next` of the page before.
+    /// One page of what was removed from or replaced in `dir` and is still kept, by name and then
+    /// oldest first. `after` is the `next` of the page before.
     pub async fn list_removed(
         &self,
         dir: DirId,
-        from: Option<(Time, Name)>,
+        after: Option<(Name, Time)>,
     ) -> Result<RemovedPage> {
         let path = Path::new(dir)?;
         let walk = Walk::new(self, &path, Purpose::Read);
-        let call = ListRemoved { scope: walk.scope(Resolved::handle(dir)), from };
+        let call = ListRemoved { scope: walk.scope(Resolved::handle(dir)), only: None, after };
         Ok(walk.ask(&call.scope, &call).await?.value)
     }
 
@@ -81,7 +81,7 @@ impl Client {
     }
 
     async fn restore_into(&self, dir: DirId, from: Removed) -> Result<()> {
-        let restore = |to| Op::Restore { from: from.clone(), to, replace: false };
+        let restore = |to| Op::Restore { from: from.clone(), to, replace: false, last_as_of: None };
         self.write_file_at(&Path::new((dir, &from.name))?, No::Invalid, restore).await.map(drop)
     }
 }
@@ -95,7 +95,8 @@ impl Walk<'_> {
         let last = last.ok_or(Error::No(No::NotFound, versions.time))?;
         let Listed::File(file) = last.value else { return Ok(last) };
         let from = Removed { dir: to.dir.id, name: to.name.clone(), until: last.time };
-        let time = self.mutate(Op::Restore { from, to, replace: true }).await?.time;
+        let last_as_of = Some(versions.time);
+        let time = self.mutate(Op::Restore { from, to, replace: true, last_as_of }).await?.time;
         Ok(Timed {
             time,
             value: Listed::File(FileStat { ctime: self.client.date_of(time), ..file }),
@@ -104,19 +105,17 @@ impl Walk<'_> {
 
     /// What can be restored from `dir`, under `only` that name or under any.
     async fn versions(&self, dir: Resolved, only: Option<&Name>) -> Result<Timed<Versions>> {
-        let mut call = ListRemoved { scope: self.scope(dir), from: None };
+        let mut call = ListRemoved { scope: self.scope(dir), only: only.cloned(), after: None };
         let mut versions = Versions::new();
         loop {
             let Timed { time, value: page } = self.ask(&call.scope, &call).await?;
+            call.after = page.next();
             for (until, name, value) in page.entries {
-                if only.is_none_or(|only| *only == name) {
-                    versions.insert(name, Timed { time: until, value });
-                }
+                versions.insert(name, Timed { time: until, value });
             }
-            if page.next.is_none() {
+            if call.after.is_none() {
                 return Ok(Timed { time, value: versions });
             }
-            call.from = page.next;
         }
     }
 }

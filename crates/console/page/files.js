@@ -103,7 +103,7 @@ function history(path, entries, removed, isCutShort) {
     "section.card",
     { id: "history" },
     heading("History", "A time leads to the directory as it was then."),
-    isCutShort && el("p.warn", "There are too many removals to read. The latest are missing here."),
+    isCutShort && el("p.warn", "There are too many removals to read. Some are missing here."),
     events.length
       ? el("ol", events.slice(0, EVENTS_SHOWN).map(item))
       : el("p.dim", "No file has been saved here, and nothing that was removed is still kept."),

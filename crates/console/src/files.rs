@@ -1,9 +1,9 @@
 //! A directory, and what has been removed from it.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 
 use serde::Serialize;
-use tidewater_client::{Calendar, Client, Date, DirId, Kind, Listed, Name, Result};
+use tidewater_client::{Calendar, Client, Date, DirId, Kind, Listed, Name, Result, Time};
 
 use crate::names::Label;
 
@@ -20,8 +20,8 @@ pub struct Directory {
     /// Whether entries follow these.
     more: bool,
     /// The latest first.
-    removed: VecDeque<Entry>,
-    /// Whether later removals than these were left unread.
+    removed: Vec<Entry>,
+    /// Whether some removals were left unread, which may be later than these.
     more_removed: bool,
 }
 
@@ -60,25 +60,23 @@ pub async fn directory(client: &Client, path: &[u8], after: Option<Name>) -> Res
     })
 }
 
-async fn removals(
-    client: &Client,
-    calendar: &Calendar,
-    dir: DirId,
-) -> Result<(VecDeque<Entry>, bool)> {
-    let (mut latest, mut from) = (VecDeque::new(), None);
+async fn removals(client: &Client, calendar: &Calendar, dir: DirId) -> Result<(Vec<Entry>, bool)> {
+    let (mut latest, mut after) = (Vec::new(), None);
     for _ in 0..MAX_HISTORY_PAGES {
-        let page = client.list_removed(dir, from).await?;
-        for (time, name, listed) in page.entries {
-            let time = Some(calendar.date_of(time).into());
-            latest.push_front(Entry { time, ..Entry::new(&name, &listed) });
-        }
+        let page = client.list_removed(dir, after).await?;
+        after = page.next();
+        latest.extend(page.entries);
+        latest.sort_by_key(|(until, ..)| Reverse(*until));
         latest.truncate(MAX_REMOVALS);
-        from = page.next;
-        if from.is_none() {
+        if after.is_none() {
             break;
         }
     }
-    Ok((latest, from.is_some()))
+    let entry = |(time, name, listed): &(Time, Name, Listed)| Entry {
+        time: Some(calendar.date_of(*time).into()),
+        ..Entry::new(name, listed)
+    };
+    Ok((latest.iter().map(entry).collect(), after.is_some()))
 }
 
 impl Entry {

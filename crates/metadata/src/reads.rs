@@ -10,8 +10,10 @@ use std::time::Duration;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::read::{Answer, GetLayout, List, ListRemoved, Lookup, StatDir, When};
 use tidewater_protocol::{Failure, Layout, No, Resolved, ShardId, Time, Timed, Veil};
-use tidewater_store::State;
-use tidewater_tree::shard::{Query, Reading};
+use tidewater_store::{Fault, State};
+use tidewater_tree::Shard;
+use tidewater_tree::shard::{Polled, Query, Reading};
+use tokio::time::Instant;
 
 use crate::node::{Node, authorize};
 
@@ -20,6 +22,10 @@ pub const PATIENCE: Duration = Duration::from_secs(1);
 
 /// How long a learner that is behind the mark keeps a read. Most of its set are not behind.
 const LEARNER_PATIENCE: Duration = Duration::from_millis(50);
+
+/// A listing that takes many steps is given up after this long, since its caller may have gone.
+/// It is a guess, and enough to pass over some 50 million rows.
+const LONGEST_READ: Duration = Duration::from_secs(60);
 
 /// A path that is in steady use is dated anew sooner than this, and is not worth a second look.
 const SUSPECT_PATH_AGE: Duration = Duration::from_secs(2);
@@ -57,9 +63,9 @@ impl Node {
         let mut reading = Reading::new(when);
         let mut poll = |it: &_, state: &dyn State, now| reading.poll(&query, it, state, now);
         let mut answer = match self.read_or_fetch(shard, &mut poll).await? {
-            Some(answer) => answer,
+            Polled::Ready(answer) => answer,
             // Few reads wait here, and the others should not have to carry a timer around.
-            None => Box::pin(self.read_until(shard, self.patience(shard), poll)).await?,
+            Polled::Blocked | Polled::Paused => Box::pin(self.finish_read(shard, poll)).await?,
         };
         if let (Some(user), Ok(value)) = (context.role.user(), &mut answer.value) {
             value.veil(user);
@@ -71,6 +77,25 @@ impl Node {
             }
             answer => Ok(answer),
         }
+    }
+
+    /// Polls a read until it is ready. The shard's lock and the thread are free between its steps.
+    async fn finish_read<T>(
+        &self,
+        shard: ShardId,
+        mut poll: impl FnMut(&Shard, &dyn State, Time) -> Result<Polled<T>, Fault>,
+    ) -> Result<T, Failure> {
+        let deadline = Instant::now() + LONGEST_READ;
+        while Instant::now() < deadline {
+            let step = self.read_until(shard, self.patience(shard), |it, state, now| {
+                Ok(Some(poll(it, state, now)?).filter(|it| !matches!(it, Polled::Blocked)))
+            });
+            match step.await? {
+                Polled::Ready(answer) => return Ok(answer),
+                _ => tokio::task::yield_now().await,
+            }
+        }
+        Err(Failure::Behind)
     }
 
     /// A client whose path is stale has to start over anyway, so it need not wait for a

@@ -151,23 +151,32 @@ impl From<&Found> for Listed {
 }
 
 /// Reads one page of what was removed from or replaced in a directory and can still be restored,
-/// oldest first. A directory that is itself removed is named by its handle.
+/// by name and then oldest first. A directory that is itself removed is named by its handle.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListRemoved {
     /// The directory.
     pub scope: Scope,
-    /// The `next` of the previous page.
-    pub from: Option<(Time, Name)>,
+    /// The one name whose versions are wanted, unless all are.
+    pub only: Option<Name>,
+    /// The [`RemovedPage::next`] of the previous page.
+    pub after: Option<(Name, Time)>,
 }
 call!(ListRemoved => Answer<RemovedPage>);
 
-/// The reply to [`ListRemoved`]. It may be empty though more follow.
+/// The reply to [`ListRemoved`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemovedPage {
     /// When each was removed, its name, and what it was.
     pub entries: Vec<(Time, Name, Listed)>,
-    /// Where the next page begins, if there is one.
-    pub next: Option<(Time, Name)>,
+    /// Whether others may follow. If so, this page is not empty.
+    pub more: bool,
+}
+
+impl RemovedPage {
+    /// What the next page comes after, if there is one.
+    pub fn next(&self) -> Option<(Name, Time)> {
+        self.entries.last().filter(|_| self.more).map(|(until, name, _)| (name.clone(), *until))
+    }
 }
 
 /// Reads a long file's layout from its record, at its home shard. To know the id is to be allowed.

@@ -125,8 +125,10 @@ pub enum Effect {
     Reclaim(Removed),
     /// Writes a file's record at its home.
     Record(FileId, Layout),
-    /// Makes an empty directory.
-    MakeDir(DirId, Access),
+    /// Makes an empty directory, whose parent is the second.
+    MakeDir(DirId, DirId, Access),
+    /// Tells a directory that has been moved that its parent is now the second.
+    SetParent(DirId, DirId),
     /// Sets a directory's permissions, and the times in the change.
     ChangeDir(DirId, Access, Change),
     /// Removes an empty directory.

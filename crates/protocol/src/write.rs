@@ -66,7 +66,10 @@ pub enum Op {
     /// Changes a directory's attributes.
     ChangeDir { dir: Resolved, change: Change },
     /// Brings back a removed or replaced file. What is at `to` is replaced only if `replace` is set.
-    Restore { from: Removed, to: Place, replace: bool },
+    ///
+    /// With `last_as_of`, the client chose the version for being the last one removed under its name
+    /// at that time. If it no longer is, the answer is [`No::StalePath`]. `to` is then that name.
+    Restore { from: Removed, to: Place, replace: bool, last_as_of: Option<Time> },
 }
 
 impl Op {

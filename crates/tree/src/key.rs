@@ -40,6 +40,7 @@ macro_rules! number_keys {
 }
 
 number_keys! {
+    u8: u8, std::convert::identity;
     u64: u64, std::convert::identity;
     ClientId: u64, ClientId, 0;
     DirId: u64, DirId, 0;
@@ -73,6 +74,21 @@ impl Key for Name {
     }
     fn read(bytes: &mut Bytes) -> Option<Self> {
         Name::new(std::mem::take(bytes)).ok()
+    }
+}
+
+/// A name that other parts follow. It ends in a NUL, which no name has and which sorts first.
+pub struct InnerName(pub Name);
+
+impl Key for InnerName {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        self.0.write(bytes);
+        bytes.push(0);
+    }
+    fn read(bytes: &mut Bytes) -> Option<Self> {
+        let name = Name::new(&bytes[..bytes.iter().position(|&byte| byte == 0)?]).ok()?;
+        bytes.advance(name.as_bytes().len() + 1);
+        Some(InnerName(name))
     }
 }
 

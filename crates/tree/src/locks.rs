@@ -37,7 +37,8 @@ impl Held {
 }
 
 /// Held locks, each with the times of its intent. A lock excludes itself, and a whole directory
-/// excludes the names in it. Nothing else conflicts: moves into one directory run side by side.
+/// excludes the names in it and the paths through it, so that its making, moves and removal settle
+/// in order. Nothing else conflicts: moves into one directory run side by side.
 #[derive(Debug, Default)]
 pub struct Locks {
     names: HashMap<DirId, HashMap<Name, Held>>,
@@ -82,8 +83,11 @@ impl Locks {
         locks.iter().any(|lock| match lock {
             Lock::Name(dir, name) => self.on_name(*dir, name).is_some(),
             Lock::Directory(dir) | Lock::NewDirectory(dir) => {
-                self.names.contains_key(dir) || self.dirs.contains_key(dir)
+                self.names.contains_key(dir)
+                    || self.dirs.contains_key(dir)
+                    || self.on(&Lock::PathsThrough(*dir)).is_some()
             }
+            Lock::PathsThrough(dir) => self.dirs.contains_key(dir) || self.on(lock).is_some(),
             _ => self.on(lock).is_some(),
         })
     }

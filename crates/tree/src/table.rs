@@ -89,6 +89,18 @@ impl<K: Key, V: Value> Table<K, V> {
         state.scan(&start, &end).map(|row| row.and_then(Self::decode_row))
     }
 
+    /// The rows whose keys begin with `prefix`, from the first whose whole key reaches `from`.
+    pub fn scan_from<'a, P: Key, F: Key>(
+        &self,
+        state: &'a dyn State,
+        prefix: &P,
+        from: &F,
+    ) -> impl Iterator<Item = Result<(K, V), Fault>> + use<'a, K, V, P, F> {
+        let first = self.encode(prefix);
+        let end = successor(&first);
+        state.scan(&first.max(self.encode(from)), &end).map(|row| row.and_then(Self::decode_row))
+    }
+
     /// Adds this table's part to `page`, describing each row as `describe` does.
     pub fn inspect(
         &self,

@@ -100,16 +100,17 @@ fn judge(state: &dyn State, date: Date, txn: &Txn, vote: &Vote) -> Result<Ruling
             _ => return Ok(Err(dir.gone())),
         }
     }
-    let mut makes_cycle = false;
+    let mut fits_in_tree = Ok(());
     for fact in &vote.facts {
         let Fact::Entry(parent, name, Entry::Directory(dir)) = fact else { continue };
         known.extend(dirs::access(state, *dir)?.map(|access| (*dir, access)));
         if let Op::Move { from, to, .. } = op
             && (from.dir.id, &from.name) == (*parent, name)
+            && from.dir.id != to.dir.id
         {
-            makes_cycle = dirs::is_within(state, to.dir.id, *dir)?;
+            fits_in_tree = dirs::may_move_into(state, *dir, to.dir.id)?;
         }
     }
-    let (new_dir, makes_cycle) = (Some(txn.new_dir), Some(makes_cycle));
-    Ok(Case { op, user, date, facts: &vote.facts, dirs: &known, new_dir, makes_cycle }.ruling())
+    let (new_dir, fits_in_tree) = (Some(txn.new_dir), Some(fits_in_tree));
+    Ok(Case { op, user, date, facts: &vote.facts, dirs: &known, new_dir, fits_in_tree }.ruling())
 }

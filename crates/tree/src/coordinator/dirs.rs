@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::by_path::{Link, follow};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::txn::Effect;
-use tidewater_protocol::{Access, DirId, Entry, MAX_DEPTH, Name, Resolved, Time, Timed, User};
+use tidewater_protocol::{Access, DirId, Entry, MAX_DEPTH, Name, No, Resolved, Time, Timed, User};
 use tidewater_store::{Fault, State};
 
 use crate::Inspection;
@@ -68,12 +68,21 @@ pub fn path_holds(state: &dyn State, dir: &Resolved) -> Result<bool, Fault> {
     Ok(true)
 }
 
-/// Whether `dir` is `ancestor`, or somewhere below it.
-pub fn is_within(state: &dyn State, mut dir: DirId, ancestor: DirId) -> Result<bool, Fault> {
-    while dir != ancestor && dir != DirId::ROOT {
-        dir = existing(state, dir)?.parent;
+/// Checks that `dir` is not `target` or above it. A tree can be made any number of levels deep, so a
+/// target is refused if that takes more than [`MAX_DEPTH`] steps to tell.
+pub fn may_move_into(
+    state: &dyn State,
+    dir: DirId,
+    mut target: DirId,
+) -> Result<Result<(), No>, Fault> {
+    for _ in 0..=MAX_DEPTH {
+        match target {
+            _ if target == dir => return Ok(Err(No::IntoItself)),
+            DirId::ROOT => return Ok(Ok(())),
+            _ => target = parent(state, target)?,
+        }
     }
-    Ok(dir == ancestor)
+    Ok(Err(No::NameTooLong))
 }
 
 /// `top` and all the directories below it, unless they are more than `limit`.
@@ -136,7 +145,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
         effects.iter().any(|effect| matches!(effect, Effect::RemoveDir(_) | Effect::BreakPaths(_)));
     for effect in effects {
         match effect {
-            Effect::MakeDir(id, access) => {
+            Effect::MakeDir(id, _, access) => {
                 let dir = Dir { parent: DirId::ROOT, access: *access, broke: time, changed: time };
                 DIRS.put(state, id, &Some(dir));
             }
@@ -156,6 +165,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::Remove(..)
             | Effect::MoveOut(..)
             | Effect::Amend(..)
+            | Effect::SetParent(..)
             | Effect::Reclaim(_)
             | Effect::Record(..) => {}
         }

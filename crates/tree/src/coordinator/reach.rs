@@ -90,7 +90,8 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::Amend(dir, ..)
         | Effect::Remove(dir, _)
         | Effect::MoveOut(dir, _)
-        | Effect::MakeDir(dir, _)
+        | Effect::MakeDir(dir, ..)
+        | Effect::SetParent(dir, _)
         | Effect::ChangeDir(dir, ..)
         | Effect::RemoveDir(dir) => Some(shards.of(*dir)),
         Effect::Reclaim(removed) => Some(shards.of(removed.dir)),

@@ -34,8 +34,9 @@ pub struct Case<'a> {
     pub dirs: &'a [(DirId, Access)],
     /// The id for a new directory. Only the coordinator has one to give.
     pub new_dir: Option<DirId>,
-    /// Whether it would move a directory below itself. Only the coordinator can tell.
-    pub makes_cycle: Option<bool>,
+    /// Whether a directory may go where it is moved to, as far as the tree's shape goes. Only the
+    /// coordinator can tell.
+    pub fits_in_tree: Option<Result<(), No>>,
 }
 
 /// All that an operation does, or why it does nothing.
@@ -54,7 +55,7 @@ impl Case<'_> {
             Op::Move { from, to, replace, .. } => self.move_entry(from, to, *replace),
             Op::ChangeFile { at, only, change } => self.change_file(at, *only, change),
             Op::ChangeDir { dir, change } => self.change_dir(dir.id, change),
-            Op::Restore { from, to, replace } => self.restore(from, to, *replace),
+            Op::Restore { from, to, replace, .. } => self.restore(from, to, *replace),
         }
     }
 
@@ -97,7 +98,7 @@ impl Case<'_> {
         self.require(at.dir.id, Access::WRITE)?;
         let dir = self.new_dir.ok_or(No::NeedsCoordinator)?;
         let access = of_new_dir(self.access(at.dir.id)?, self.user, mode);
-        Ok(vec![Effect::MakeDir(dir, access), put(at, Entry::Directory(dir))])
+        Ok(vec![Effect::MakeDir(dir, at.dir.id, access), put(at, Entry::Directory(dir))])
     }
 
     fn remove_dir(&self, at: &Place) -> Ruling {
@@ -131,9 +132,7 @@ impl Case<'_> {
 
     /// What moving a directory takes, beyond moving its entry.
     fn move_dir(&self, dir: DirId, from: &Place, to: &Place) -> Ruling {
-        if self.makes_cycle.ok_or(No::NeedsCoordinator)? {
-            return Err(No::IntoItself);
-        }
+        self.fits_in_tree.ok_or(No::NeedsCoordinator)??;
         self.may_remove(from, self.access(dir)?)?;
         self.require(to.dir.id, Access::WRITE)?;
         let replaced = self.entry(to).map(|entry| self.may_remove_dir(to, entry)).transpose()?;
@@ -141,7 +140,9 @@ impl Case<'_> {
             self.require(dir, Access::WRITE)?;
         }
         replaced.map_or(Ok(()), |replaced| self.require_empty(replaced))?;
-        Ok(replaced.map(Effect::RemoveDir).into_iter().chain([Effect::BreakPaths(dir)]).collect())
+        let set_parent = (from.dir.id != to.dir.id).then_some(Effect::SetParent(dir, to.dir.id));
+        let effects = [replaced.map(Effect::RemoveDir), set_parent, Some(Effect::BreakPaths(dir))];
+        Ok(effects.into_iter().flatten().collect())
     }
 
     fn change_file(&self, at: &Place, only: Option<FileId>, change: &Change) -> Ruling {

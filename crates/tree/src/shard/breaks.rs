@@ -25,6 +25,7 @@ const FORGOTTEN: Cell<Time> = Table::new(b'B');
 #[derive(Debug, Default)]
 pub struct Breaks {
     by_time: BTreeSet<(Time, DirId)>,
+    /// Each directory's times are in order.
     by_dir: HashMap<DirId, Vec<Time>>,
     /// The time of the latest break that is no longer here.
     forgotten: Time,
@@ -47,7 +48,8 @@ impl Breaks {
         }
         let broke = |step| {
             let times = self.by_dir.get(&step).map_or(&[][..], Vec::as_slice);
-            times.iter().any(|&time| dir.at < time && time <= until)
+            let first_after = times.get(times.partition_point(|&time| time <= dir.at));
+            first_after.is_some_and(|&time| time <= until)
         };
         (self.forgotten..until).contains(&dir.at) && !dir.relied_on().any(broke)
     }
@@ -65,7 +67,8 @@ impl Breaks {
 
     fn insert(&mut self, time: Time, dir: DirId) {
         self.by_time.insert((time, dir));
-        self.by_dir.entry(dir).or_default().push(time);
+        let times = self.by_dir.entry(dir).or_default();
+        times.insert(times.partition_point(|&other| other < time), time);
     }
 
     fn forget_oldest(&mut self, state: &mut dyn State) {

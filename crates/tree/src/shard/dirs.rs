@@ -23,10 +23,13 @@ pub struct Live {
     pub version: Timed<Directory>,
     /// How many entries it has. A scan for the first would step over all that were ever removed.
     pub entries: u64,
+    /// The directory that it is in, and since when. The root is its own.
+    pub parent: Timed<DirId>,
 }
 
 pub fn get(state: &dyn State, dir: DirId) -> Result<Option<Live>, Fault> {
-    let root = || (dir == DirId::ROOT).then(|| empty(Time::ZERO, Date::default(), ROOT_ACCESS));
+    let root =
+        || (dir == DirId::ROOT).then(|| empty(Time::ZERO, Date::default(), dir, ROOT_ACCESS));
     Ok(DIRS.get(state, &dir)?.or_else(root))
 }
 
@@ -64,7 +67,7 @@ pub fn set(
     let (added, gained) = counts(entry.as_ref());
     let (removed, lost) = counts(swap(state, time, offset, dir, name, entry, ending)?.as_ref());
 
-    let Live { mut version, entries } = existing(state, dir)?;
+    let Live { mut version, entries, parent } = existing(state, dir)?;
     keep_mtime_until(state, time, dir, &mut version)?;
     let directory = &mut version.value;
     // A transaction can settle after a later change to another name. The mtime must move even so.
@@ -72,7 +75,7 @@ pub fn set(
     directory.ctime = offset.date_of(directory.changed);
     directory.times.mtime_ns = times_at(directory.ctime).mtime_ns;
     directory.subdirectories = directory.subdirectories.map(|count| count + gained - lost);
-    DIRS.put(state, &dir, &Live { version, entries: entries + added - removed });
+    DIRS.put(state, &dir, &Live { version, entries: entries + added - removed, parent });
     Ok(())
 }
 
@@ -140,9 +143,30 @@ fn swap(
 ///
 /// Checking that again would cost a search of the disk, so only debug builds do. They use a scan,
 /// which leaves the cache alone, so that a seed of the simulator runs alike in every build.
-pub fn make(state: &mut dyn State, time: Time, offset: DateOffset, dir: DirId, access: Access) {
+pub fn make(
+    state: &mut dyn State,
+    time: Time,
+    offset: DateOffset,
+    dir: DirId,
+    parent: DirId,
+    access: Access,
+) {
     debug_assert!(!DIRS.scan(state, &dir, &()).any(|row| row.is_ok()), "{dir} is made twice");
-    DIRS.insert(state, &dir, &empty(time, offset.date_of(time), access));
+    DIRS.insert(state, &dir, &empty(time, offset.date_of(time), parent, access));
+}
+
+/// Notes that `dir` has been moved into `parent`.
+pub fn set_parent(
+    state: &mut dyn State,
+    time: Time,
+    dir: DirId,
+    parent: DirId,
+) -> Result<(), Fault> {
+    let old = existing(state, dir)?;
+    assert!(old.parent.time < time, "the moves of one directory settle in order");
+    history::add_parent(state, dir, time, &old.parent);
+    DIRS.put(state, &dir, &Live { parent: Timed { time, value: parent }, ..old });
+    Ok(())
 }
 
 pub fn change(
@@ -153,19 +177,19 @@ pub fn change(
     access: Access,
     change: &Change,
 ) -> Result<(), Fault> {
-    let Live { version: old, entries } = existing(state, dir)?;
+    let Live { version: old, entries, parent } = existing(state, dir)?;
     history::add_dir(state, dir, time, &old);
     let times = changed_times(old.value.times, change, offset.date_of(time));
     let changed = time.max(old.value.changed);
     let value = Directory { access, times, changed, ctime: offset.date_of(changed), ..old.value };
-    DIRS.put(state, &dir, &Live { version: Timed { time, value }, entries });
+    DIRS.put(state, &dir, &Live { version: Timed { time, value }, entries, parent });
     Ok(())
 }
 
 pub fn remove(state: &mut dyn State, time: Time, dir: DirId) -> Result<(), Fault> {
     let old = existing(state, dir)?;
     assert!(old.entries == 0, "an intent keeps a directory empty until it is removed");
-    history::add_dir(state, dir, time, &old.version);
+    history::add_removed_dir(state, dir, time, old);
     DIRS.delete(state, &dir);
     Ok(())
 }
@@ -174,10 +198,10 @@ fn existing(state: &dyn State, dir: DirId) -> Result<Live, Fault> {
     get(state, dir)?.ok_or_else(|| Fault(format!("directory {dir} is changed, but does not exist")))
 }
 
-fn empty(time: Time, ctime: Date, access: Access) -> Live {
+fn empty(time: Time, ctime: Date, parent: DirId, access: Access) -> Live {
     let value =
         Directory { access, times: times_at(ctime), changed: time, ctime, subdirectories: Some(0) };
-    Live { version: Timed { time, value }, entries: 0 }
+    Live { version: Timed { time, value }, entries: 0, parent: Timed { time, value: parent } }
 }
 
 pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {

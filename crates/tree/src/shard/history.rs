@@ -1,22 +1,41 @@
 //! Versions of entries and directories that have ended.
 //!
-//! They are kept apart from the live ones, ordered by when they ended. A read at time T looks only at
-//! what ended after T, so a day of churn does not slow a read at the tide mark.
+//! They are kept apart from the live ones, so a day of churn does not slow a read of the present.
+//! An entry's versions are stored by name, which makes a lookup at any time one seek. An index by
+//! time serves listings: `listing` says how.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::read::Found;
+use tidewater_protocol::read::{Found, Listed};
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{DirId, Directory, Entry, File, Name, Time, Timed};
 use tidewater_store::{Fault, State};
 
+use super::dirs::Live;
 use crate::Inspection;
+use crate::key::InnerName;
 use crate::table::{Cell, Table, due_keys};
 
-const PAST_ENTRIES: Table<(DirId, Time, Name), Past> = Table::new(b'h');
-const PAST_DIRS: Table<(DirId, Time), Timed<Directory>> = Table::new(b'D');
+const PAST_ENTRIES: Table<(DirId, InnerName, Time), Past> = Table::new(b'h');
 
-/// The keys of both, by time across the whole shard. A directory's own version has no name.
+/// The same versions by their class in [`LIFETIMES`] and by when they ended, each with when it began.
+const BY_TIME: Table<((DirId, u8), Time, Name), Timed<Listed>> = Table::new(b'H');
+
+/// How long a version of each class may have lived. One that was there at time T ended no more than
+/// that much later, so a listing at T reads none of the short-lived ones that came long after.
+/// The values are guesses: temporary files, files that wait for a job, and all others.
+const LIFETIMES: [Duration; 3] = [Duration::from_mins(1), Duration::from_hours(1), Duration::MAX];
+
+/// A directory's earlier attributes and earlier parents, by when each ended.
+const PAST_DIRS: Table<(DirId, Time), Timed<Directory>> = Table::new(b'D');
+const PAST_PARENTS: Table<(DirId, Time), Timed<DirId>> = Table::new(b'P');
+
+/// Directories as they last were, with when they were removed.
+const REMOVED_DIRS: Table<DirId, Timed<Live>> = Table::new(b'G');
+
+/// The keys of all those, by time across the whole shard. A directory's own version has no name.
 const ENDED: Table<Ended, ()> = Table::new(b'x');
 type Ended = (Time, DirId, Option<Name>);
 
@@ -57,12 +76,28 @@ pub fn add_entry(
     ending: Ending,
 ) {
     assert!(found.since < until, "the versions of one name are in the order of their times");
-    PAST_ENTRIES.put(state, &(dir, until, name.clone()), &Past { found, ending });
+    let listed = Timed { time: found.since, value: Listed::from(&found) };
+    BY_TIME.put(state, &((dir, class_of(&found, until)), until, name.clone()), &listed);
+    PAST_ENTRIES.put(state, &(dir, InnerName(name.clone()), until), &Past { found, ending });
     ENDED.put(state, &(until, dir, Some(name)), &());
+}
+
+fn class_of(found: &Found, until: Time) -> u8 {
+    LIFETIMES.partition_point(|&longest| longest < until.since(found.since)) as u8
 }
 
 pub fn add_dir(state: &mut dyn State, dir: DirId, until: Time, version: &Timed<Directory>) {
     PAST_DIRS.put(state, &(dir, until), version);
+    ENDED.put(state, &(until, dir, None), &());
+}
+
+pub fn add_parent(state: &mut dyn State, dir: DirId, until: Time, parent: &Timed<DirId>) {
+    PAST_PARENTS.put(state, &(dir, until), parent);
+    ENDED.put(state, &(until, dir, None), &());
+}
+
+pub fn add_removed_dir(state: &mut dyn State, dir: DirId, until: Time, last: Live) {
+    REMOVED_DIRS.put(state, &dir, &Timed { time: until, value: last });
     ENDED.put(state, &(until, dir, None), &());
 }
 
@@ -76,40 +111,91 @@ pub fn end_dir_sooner(
     let version = PAST_DIRS.get(state, &(dir, until))?;
     let version = version.ok_or_else(|| Fault("a version was pruned under an intent".into()))?;
     PAST_DIRS.delete(state, &(dir, until));
-    ENDED.delete(state, &(until, dir, None));
+    if PAST_PARENTS.get(state, &(dir, until))?.is_none() {
+        ENDED.delete(state, &(until, dir, None));
+    }
     add_dir(state, dir, sooner, &version);
     Ok(())
 }
 
-/// The entries that `dir` had at `time` and has no longer, in no useful order.
+/// What `name` led to at `time`, if that has ended since.
+pub fn entry_at(
+    state: &dyn State,
+    dir: DirId,
+    name: &Name,
+    time: Time,
+) -> Result<Option<Found>, Fault> {
+    let first = versions(state, dir, Some(name), Some((name.clone(), time))).next().transpose()?;
+    Ok(first.map(|(.., past)| past.found).filter(|found| found.since <= time))
+}
+
+/// The versions in `dir`, of `only` one name or of all, by name and then by when they ended.
+pub fn versions<'a>(
+    state: &'a dyn State,
+    dir: DirId,
+    only: Option<&Name>,
+    after: Option<(Name, Time)>,
+) -> impl Iterator<Item = Result<(Name, Time, Past), Fault>> + use<'a> {
+    let from = after.map(|(name, until)| (InnerName(name), Time(until.0.saturating_add(1))));
+    let rows = PAST_ENTRIES.scan_from(state, &(dir, only.cloned().map(InnerName)), &(dir, from));
+    rows.map(|row| row.map(|((_, InnerName(name), until), past)| (name, until, past)))
+}
+
+/// Where [`entries_at`] goes on from.
+#[derive(Debug, Default)]
+pub struct TimeCursor {
+    class: u8,
+    from: Option<(Time, Option<Name>)>,
+}
+
+impl TimeCursor {
+    pub fn is_at_end(&self) -> bool {
+        usize::from(self.class) == LIFETIMES.len()
+    }
+}
+
+/// Reads up to `rows` more of the versions that ended after `time`, and returns those that `dir` had
+/// at that time, in no useful order.
 pub fn entries_at(
     state: &dyn State,
     dir: DirId,
     time: Time,
-) -> impl Iterator<Item = Result<(Name, Found), Fault>> {
-    let later = PAST_ENTRIES.scan(state, &dir, &time.next());
-    let later = later.map(|row| row.map(|((_, _, name), past)| (name, past.found)));
-    later.filter(move |row| !matches!(row, Ok((_, found)) if found.since > time))
+    cursor: &mut TimeCursor,
+    mut rows: usize,
+) -> Result<Vec<(Name, Listed)>, Fault> {
+    let mut entries = Vec::new();
+    while let Some(&longest) = LIFETIMES.get(usize::from(cursor.class)) {
+        let from = cursor.from.take().unwrap_or((time.next(), None));
+        for row in BY_TIME.scan(state, &(dir, cursor.class), &from) {
+            let ((_, until, name), listed) = row?;
+            if until.since(time) > longest {
+                break;
+            }
+            if rows == 0 {
+                cursor.from = Some((until, Some(name)));
+                return Ok(entries);
+            }
+            rows -= 1;
+            entries.extend((listed.time <= time).then_some((name, listed.value)));
+        }
+        cursor.class += 1;
+    }
+    Ok(entries)
 }
 
-/// The versions in `dir`, from `from` on in the order that they ended.
-pub fn entries_from<'a>(
-    state: &'a dyn State,
+/// The attributes that `dir` had at `time`, if it existed then and they were changed later.
+pub fn dir_at(
+    state: &dyn State,
     dir: DirId,
-    from: &Option<(Time, Name)>,
-) -> impl Iterator<Item = Result<((DirId, Time, Name), Past), Fault>> + use<'a> {
-    PAST_ENTRIES.scan(state, &dir, from)
-}
-
-/// The attributes that `dir` had at `time`, if it existed then and they have ended since.
-pub fn dir_at(state: &dyn State, dir: DirId, time: Time) -> Result<Option<Directory>, Fault> {
+    time: Time,
+) -> Result<Option<Timed<Directory>>, Fault> {
     let first = PAST_DIRS.scan(state, &dir, &time.next()).next().transpose()?;
-    Ok(first.filter(|(_, version)| version.time <= time).map(|(_, version)| version.value))
+    Ok(first.map(|(_, version)| version).filter(|version| version.time <= time))
 }
 
-/// The last attributes of a directory that has been removed.
-pub fn last_of_dir(state: &dyn State, dir: DirId) -> Result<Option<Directory>, Fault> {
-    Ok(PAST_DIRS.scan(state, &dir, &()).last().transpose()?.map(|(_, version)| version.value))
+/// A directory that has been removed, as it last was, and when it was removed.
+pub fn removed_dir(state: &dyn State, dir: DirId) -> Result<Option<Timed<Live>>, Fault> {
+    REMOVED_DIRS.get(state, &dir)
 }
 
 /// The file that a removed version owns, unless it was restored or purged.
@@ -122,19 +208,19 @@ pub fn owned(state: &dyn State, removed: &Removed) -> Result<Option<File>, Fault
     })
 }
 
-/// Whether a version can be restored, and no later one of its name can.
-pub fn is_last_removed(state: &dyn State, removed: &Removed) -> Result<bool, Fault> {
-    // This comes first, so that a time that is made up does not cost a scan of the whole history.
-    if PAST_ENTRIES.get(state, &key(removed))?.is_none_or(|past| past.ending != Ending::Removed) {
-        return Ok(false);
-    }
-    for row in PAST_ENTRIES.scan(state, &removed.dir, &removed.until.next()) {
-        let ((_, _, name), past) = row?;
-        if name == removed.name && past.ending == Ending::Removed {
+/// Whether a version can be restored, and no later one of its name can, given that none could
+/// `as_of` some time. If the name has had many versions since then, the answer is no.
+pub fn is_last_removed(state: &dyn State, removed: &Removed, as_of: Time) -> Result<bool, Fault> {
+    /// More than one name can get while a request is on its way.
+    const MAX_NEWER: usize = 1024;
+    let Removed { dir, name, until } = removed;
+    let newer = versions(state, *dir, Some(name), Some((name.clone(), as_of.max(*until))));
+    for (count, row) in newer.enumerate() {
+        if count == MAX_NEWER || row?.2.ending == Ending::Removed {
             return Ok(false);
         }
     }
-    Ok(true)
+    Ok(owned(state, removed)?.is_some())
 }
 
 /// Hands a removed version's file to a new entry. The version stays, for reads at its time.
@@ -145,8 +231,8 @@ pub fn disown(state: &mut dyn State, time: Time, removed: &Removed) -> Result<()
     Ok(())
 }
 
-fn key(removed: &Removed) -> (DirId, Time, Name) {
-    (removed.dir, removed.until, removed.name.clone())
+fn key(removed: &Removed) -> (DirId, InnerName, Time) {
+    (removed.dir, InnerName(removed.name.clone()), removed.until)
 }
 
 /// The earliest time that can still be read.
@@ -166,18 +252,40 @@ pub fn prune(state: &mut dyn State, time: Time) -> Result<Vec<Entry>, Fault> {
         ENDED.delete(state, &ended);
         PRUNED.put(state, &(), &ended.0);
         match ended {
-            (until, dir, None) => PAST_DIRS.delete(state, &(dir, until)),
+            (until, dir, None) => drop_dir(state, dir, until)?,
             (until, dir, Some(name)) => {
-                let key = (dir, until, name);
-                let past = PAST_ENTRIES.get(state, &key)?;
+                let past = drop_entry(state, dir, until, name)?;
                 owned.extend(
                     past.filter(|it| it.ending == Ending::Removed).map(|it| it.found.entry),
                 );
-                PAST_ENTRIES.delete(state, &key);
             }
         }
     }
     Ok(owned)
+}
+
+/// Deletes a version of an entry, and returns it.
+fn drop_entry(
+    state: &mut dyn State,
+    dir: DirId,
+    until: Time,
+    name: Name,
+) -> Result<Option<Past>, Fault> {
+    let key = (dir, InnerName(name.clone()), until);
+    let Some(past) = PAST_ENTRIES.get(state, &key)? else { return Ok(None) };
+    PAST_ENTRIES.delete(state, &key);
+    BY_TIME.delete(state, &((dir, class_of(&past.found, until)), until, name));
+    Ok(Some(past))
+}
+
+/// Deletes whatever of a directory's own ended at `until`.
+fn drop_dir(state: &mut dyn State, dir: DirId, until: Time) -> Result<(), Fault> {
+    PAST_DIRS.delete(state, &(dir, until));
+    PAST_PARENTS.delete(state, &(dir, until));
+    if removed_dir(state, dir)?.is_some_and(|removed| removed.time == until) {
+        REMOVED_DIRS.delete(state, &dir);
+    }
+    Ok(())
 }
 
 fn ended_by(
@@ -191,7 +299,14 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
     PAST_DIRS.inspect(state, page, |(id, until), version| {
         Ok(Some(Row::Dir { id, access: version.value.access, since: version.time, until }))
     })?;
-    PAST_ENTRIES.inspect(state, page, |(dir, until, name), past| {
+    REMOVED_DIRS.inspect(
+        state,
+        page,
+        |id, Timed { time: until, value: Live { version, .. } }| {
+            Ok(Some(Row::Dir { id, access: version.value.access, since: version.time, until }))
+        },
+    )?;
+    PAST_ENTRIES.inspect(state, page, |(dir, InnerName(name), until), past| {
         Ok(Some(Row::Entry { dir, name, found: past.found, until }))
     })
 }

@@ -1,8 +1,8 @@
 //! A shard: some directories with their entries and history, and the records of the files born
 //! there.
 //!
-//! `write` changes it, `read` says when it can be read, and `queries` what a read finds. What it
-//! holds is in `dirs` (the present), `history` (the past), `files` (records and chores), `intents`
+//! `write` changes it, `read` says when it can be read, and `queries` and `listing` what a read
+//! finds. What it holds is in `dirs` (the present), `history` (the past), `files` (records and chores), `intents`
 //! (transactions under way) and `breaks` (which cached paths are stale).
 
 mod breaks;
@@ -10,6 +10,7 @@ mod dirs;
 mod files;
 mod history;
 mod intents;
+mod listing;
 mod queries;
 mod read;
 mod write;
@@ -30,7 +31,7 @@ use breaks::Breaks;
 pub use files::Files;
 use intents::Intents;
 pub use queries::Query;
-pub use read::Reading;
+pub use read::{Polled, Reading};
 
 /// An entry in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,9 +20,22 @@ use super::Shard;
 use super::queries::{Query, answer};
 use crate::locks::Held;
 
-/// One read's progress. Poll it again whenever the shard has applied more.
+/// One read's progress.
+pub struct Reading<Q: Query> {
+    stage: Stage,
+    progress: Q::Progress,
+}
+
+/// What came of polling a [`Reading`].
 #[derive(Debug)]
-pub struct Reading(Stage);
+pub enum Polled<T> {
+    /// The answer.
+    Ready(T),
+    /// Poll it again once the shard has applied more.
+    Blocked,
+    /// It has done as much as a read may do at once. Let others at the shard, and poll it again.
+    Paused,
+}
 
 #[derive(Debug, Clone, Copy)]
 enum Stage {
@@ -37,27 +50,28 @@ enum Stage {
     Snapshot(Time),
 }
 
-impl Reading {
+impl<Q: Query> Reading<Q> {
     /// Starts a read. For [`When::Latest`] the replica must have applied all that was committed
     /// before.
-    pub fn new(when: When) -> Reading {
-        Reading(match when {
+    pub fn new(when: When) -> Self {
+        let stage = match when {
             When::Latest { .. } => Stage::Latest,
             When::At(time) => Stage::At(time),
-        })
+        };
+        Reading { stage, progress: Q::Progress::default() }
     }
 
-    /// The answer, or `None` while it must wait. `now` is the shard's log time.
-    pub fn poll<Q: Query>(
+    /// Takes the read as far as it can go for now. `now` is the shard's log time.
+    pub fn poll(
         &mut self,
         query: &Q,
         shard: &Shard,
         state: &dyn State,
         now: Time,
-    ) -> Result<Option<Answer<Q::Value>>, Fault> {
+    ) -> Result<Polled<Answer<Q::Value>>, Fault> {
         let dir = &query.scope().dir;
         if dir.via.len() > MAX_DEPTH {
-            return Ok(Some(Timed { time: Time::ZERO, value: Err(No::NameTooLong) }));
+            return Ok(Polled::Ready(Timed { time: Time::ZERO, value: Err(No::NameTooLong) }));
         }
         let on_path = shard.intents.on_path(dir);
         let on_target = match query.name() {
@@ -71,34 +85,39 @@ impl Reading {
             true => it.commits_after.min(now.next()),
             false => it.since,
         };
-        let stale = |time| Ok(Some(Timed { time, value: Err(No::StalePath) }));
+        let stale = |time| Ok(Polled::Ready(Timed { time, value: Err(No::StalePath) }));
+        let mut answer = |at, time| answer(query, &mut self.progress, shard, state, at, time);
         loop {
-            self.0 = match self.0 {
+            self.stage = match self.stage {
                 Stage::Latest | Stage::LatestSince(_) if on_path.is_some() => {
-                    self.0 = Stage::Latest;
-                    return Ok(None);
+                    self.stage = Stage::Latest;
+                    return Ok(Polled::Blocked);
                 }
                 Stage::Latest => Stage::LatestSince(now),
                 Stage::LatestSince(_) if !shard.breaks.holds(dir, Time::MAX) => return stale(now),
                 Stage::LatestSince(arrived) => match on_target.map(logged) {
                     // Postdating is no excuse: the coordinator's time may be past the promised one,
                     // and the move decided, while this shard's time is not.
-                    Some(since) if since <= arrived => return Ok(None),
+                    Some(since) if since <= arrived => return Ok(Polled::Blocked),
                     // Later intents are not waited for, or a busy name would never be read. Under
                     // one, a name is as it was when the intent was logged, which was during this
                     // call.
                     Some(since) if query.name().is_some() => {
-                        return answer(query, shard, state, Time::MAX, since).map(Some);
+                        return answer(Time::MAX, since);
                     }
                     // The other names of a directory go on changing, so read all of them as of now.
                     Some(_) => Stage::Snapshot(now),
-                    None => return answer(query, shard, state, Time::MAX, now).map(Some),
+                    None => return answer(Time::MAX, now),
                 },
-                Stage::At(time) if now < time || may_commit_by(on_path, time) => return Ok(None),
+                Stage::At(time) if now < time || may_commit_by(on_path, time) => {
+                    return Ok(Polled::Blocked);
+                }
                 Stage::At(time) if !shard.breaks.holds(dir, time) => return stale(time),
                 Stage::At(time) => Stage::Snapshot(time),
-                Stage::Snapshot(time) if may_commit_by(on_target, time) => return Ok(None),
-                Stage::Snapshot(time) => return answer(query, shard, state, time, time).map(Some),
+                Stage::Snapshot(time) if may_commit_by(on_target, time) => {
+                    return Ok(Polled::Blocked);
+                }
+                Stage::Snapshot(time) => return answer(time, time),
             };
         }
     }

@@ -55,16 +55,13 @@ impl Shard {
                 None => return Ok(Err(dir.gone())),
             }
         }
-        // The client chose this version for being the last one removed under its name. If it no
-        // longer is, the client must choose again.
-        if let Op::Restore { from, to, .. } = op
-            && (from.dir, &from.name) == (to.dir.id, &to.name)
-            && !history::is_last_removed(state, from)?
+        if let Op::Restore { from, last_as_of: Some(time), .. } = op
+            && !history::is_last_removed(state, from, *time)?
         {
             return Ok(Err(No::StalePath));
         }
         let facts = &self.facts(state, &locks::needed_by(op))?;
-        Ok(Case { op, user, date, facts, dirs: &dirs, new_dir: None, makes_cycle: None }.ruling())
+        Ok(Case { op, user, date, facts, dirs: &dirs, new_dir: None, fits_in_tree: None }.ruling())
     }
 
     /// Applies a batch from the coordinator. The same batch may come any number of times, in any
@@ -138,10 +135,11 @@ impl Shard {
             Effect::Amend(dir, name, entry) => dirs::amend(state, time, offset, dir, name, entry),
             Effect::Reclaim(removed) => history::disown(state, time, &removed),
             Effect::Record(file, layout) => self.files.record(state, file, layout),
-            Effect::MakeDir(dir, access) => {
-                dirs::make(state, time, offset, dir, access);
+            Effect::MakeDir(dir, parent, access) => {
+                dirs::make(state, time, offset, dir, parent, access);
                 Ok(())
             }
+            Effect::SetParent(dir, parent) => dirs::set_parent(state, time, dir, parent),
             Effect::ChangeDir(dir, access, change) => {
                 dirs::change(state, time, offset, dir, access, &change)
             }

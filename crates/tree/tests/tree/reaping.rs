@@ -28,7 +28,12 @@ fn fence(world: &mut World, shard: usize, file: FileId) -> bool {
 fn remove_one(world: &mut World, dir: DirId) -> Op {
     world.run(save(at(dir, "f"), file(1))).unwrap();
     let until = world.run(Op::Remove { at: at(dir, "f") }).unwrap();
-    Op::Restore { from: Removed { dir, name: name("f"), until }, to: at(A, "back"), replace: false }
+    Op::Restore {
+        from: Removed { dir, name: name("f"), until },
+        to: at(A, "back"),
+        replace: false,
+        last_as_of: None,
+    }
 }
 
 #[test]

@@ -77,7 +77,7 @@ fn a_shard_notices_a_new_directory_whose_id_is_in_use() {
     world.advance();
     for mut steps in world.steps() {
         for effect in steps.settles.iter_mut().flat_map(|settle| &mut settle.effects) {
-            if let tidewater_protocol::txn::Effect::MakeDir(dir, _) = effect {
+            if let tidewater_protocol::txn::Effect::MakeDir(dir, ..) = effect {
                 *dir = [A, B][usize::from(steps.shard.0)];
             }
         }

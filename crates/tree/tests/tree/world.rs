@@ -1,9 +1,11 @@
 //! Two shards and a coordinator. Each machine is loaded afresh from its keys for every command and read,
 //! so whatever passes here also passes across a restart or a snapshot at any point.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_protocol::read::{Answer, List, Lookup, Scope, When};
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::txn::{Steps, Vote};
@@ -12,9 +14,9 @@ use tidewater_protocol::{
     ClientId, ClusterId, ClusterMap, DateOffset, DirId, Failure, FileId, Layout, Name, No, Place,
     Region, RegionId, Resolved, ShardId, Span, Time, User, VolumeId,
 };
-use tidewater_store::MemoryState;
+use tidewater_store::{Fault, MemoryState, Scan, State, Write};
 use tidewater_tree::coordinator::{self, Driver, Reply, Txn};
-use tidewater_tree::shard::{self, Query, Reading};
+use tidewater_tree::shard::{self, Polled, Query, Reading};
 use tidewater_tree::{Coordinator, Shard};
 
 pub const LATEST: When = When::Latest { seen: Time::ZERO };
@@ -25,8 +27,38 @@ pub const B: DirId = DirId(11);
 
 #[derive(Default)]
 pub struct Replica {
-    pub state: MemoryState,
+    pub state: CountingState,
     pub now: Time,
+}
+
+/// Counts the rows that are read from it. The start of a scan counts as one too.
+#[derive(Default)]
+pub struct CountingState {
+    rows: MemoryState,
+    read: Cell<usize>,
+}
+
+impl State for CountingState {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.read.update(|read| read + 1);
+        self.rows.get(key)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        self.read.update(|read| read + 1);
+        Box::new(self.rows.scan(from, to).inspect(|_| self.read.update(|read| read + 1)))
+    }
+
+    fn write(&mut self, key: &[u8], write: Write) {
+        self.rows.write(key, write);
+    }
+}
+
+/// How many rows the shards have read: in all, and at most for one command or one step of a read.
+#[derive(Clone, Copy, Default)]
+pub struct RowsRead {
+    pub total: usize,
+    pub most: usize,
 }
 
 pub struct World {
@@ -35,6 +67,7 @@ pub struct World {
     pub coordinator: Replica,
     pub leader: Leader,
     entries: u64,
+    rows_read: Cell<RowsRead>,
 }
 
 /// A driver, and the batches of which it has yet to hear the votes.
@@ -63,8 +96,8 @@ impl World {
             nodes: BTreeMap::new(),
             revoked: Default::default(),
         };
-        let (shards, coordinator, leader, entries) = Default::default();
-        let mut world = World { map, shards, coordinator, leader, entries };
+        let (shards, coordinator, leader, entries, rows_read) = Default::default();
+        let mut world = World { map, shards, coordinator, leader, entries, rows_read };
         world.take_over();
         world.make_dir(DirId::ROOT, "a", A);
         world.make_dir(DirId::ROOT, "b", B);
@@ -83,7 +116,21 @@ impl World {
         let mut shard = self.shard(id);
         let Replica { state, now } = &mut self.shards[id];
         *now = now.next();
-        shard.apply(state, now, DateOffset::default(), command).unwrap()
+        state.read.take();
+        let output = shard.apply(state, now, DateOffset::default(), command).unwrap();
+        self.count_rows(id);
+        output
+    }
+
+    fn count_rows(&self, id: usize) {
+        let (read, RowsRead { total, most }) =
+            (self.shards[id].state.read.take(), self.rows_read());
+        self.rows_read.set(RowsRead { total: total + read, most: most.max(read) });
+    }
+
+    /// What has been read since the last call.
+    pub fn rows_read(&self) -> RowsRead {
+        self.rows_read.take()
     }
 
     pub fn on_coordinator(&mut self, command: coordinator::Command) -> coordinator::Output {
@@ -188,9 +235,40 @@ impl World {
         self.finish();
     }
 
-    pub fn poll<Q: Query>(&self, reading: &mut Reading, query: &Q) -> Option<Answer<Q::Value>> {
+    /// Takes a read through all of its steps, unless it has to wait.
+    pub fn poll<Q: Query>(&self, reading: &mut Reading<Q>, query: &Q) -> Option<Answer<Q::Value>> {
+        loop {
+            match self.step(reading, query) {
+                Polled::Ready(answer) => return Some(answer),
+                Polled::Blocked => return None,
+                Polled::Paused => {}
+            }
+        }
+    }
+
+    /// Reads, and runs `meanwhile` at each pause.
+    pub fn read_with_pauses<Q: Query>(
+        &mut self,
+        query: &Q,
+        mut meanwhile: impl FnMut(&mut World),
+    ) -> Q::Value {
+        let mut reading = Reading::new(query.scope().when);
+        loop {
+            match self.step(&mut reading, query) {
+                Polled::Ready(answer) => return answer.value.unwrap(),
+                Polled::Blocked => panic!("an intent is in the way"),
+                Polled::Paused => meanwhile(self),
+            }
+        }
+    }
+
+    fn step<Q: Query>(&self, reading: &mut Reading<Q>, query: &Q) -> Polled<Answer<Q::Value>> {
         let id = usize::from(self.map.shards.of(query.scope().dir.id).0);
-        reading.poll(query, &self.shard(id), &self.shards[id].state, self.shards[id].now).unwrap()
+        let (shard, Replica { state, now }) = (self.shard(id), &self.shards[id]);
+        state.read.take();
+        let polled = reading.poll(query, &shard, state, *now).unwrap();
+        self.count_rows(id);
+        polled
     }
 
     /// The answer to a read that starts now, or `None` if it has to wait.
