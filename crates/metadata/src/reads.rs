@@ -20,8 +20,12 @@ use crate::node::{Node, authorize};
 /// How long a read in the primary waits for a leader or an intent. It outlasts an election.
 pub const PATIENCE: Duration = Duration::from_secs(1);
 
-/// How long a learner that is behind the mark keeps a read. Most of its set are not behind.
+/// How long a learner keeps a read of a time beyond the mark, which its peers may lack too.
 const LEARNER_PATIENCE: Duration = Duration::from_millis(50);
+
+/// How long it keeps a read of a time that the mark covers. Most of its set can answer that at once,
+/// and what it lacks may have been lost in a cut. This is half of what a `stat` may take.
+const STRAGGLER_PATIENCE: Duration = Duration::from_millis(5);
 
 /// A listing that takes many steps is given up after this long, since its caller may have gone.
 /// It is a guess, and enough to pass over some 50 million rows.
@@ -65,7 +69,9 @@ impl Node {
         let mut answer = match self.read_or_fetch(shard, &mut poll).await? {
             Polled::Ready(answer) => answer,
             // Few reads wait here, and the others should not have to carry a timer around.
-            Polled::Blocked | Polled::Paused => Box::pin(self.finish_read(shard, poll)).await?,
+            Polled::Blocked | Polled::Paused => {
+                Box::pin(self.finish_read(shard, when, poll)).await?
+            }
         };
         if let (Some(user), Ok(value)) = (context.role.user(), &mut answer.value) {
             value.veil(user);
@@ -83,11 +89,12 @@ impl Node {
     async fn finish_read<T>(
         &self,
         shard: ShardId,
+        when: When,
         mut poll: impl FnMut(&Shard, &dyn State, Time) -> Result<Polled<T>, Fault>,
     ) -> Result<T, Failure> {
         let deadline = Instant::now() + LONGEST_READ;
         while Instant::now() < deadline {
-            let step = self.read_until(shard, self.patience(shard), |it, state, now| {
+            let step = self.read_until(shard, self.patience(shard, when), |it, state, now| {
                 Ok(Some(poll(it, state, now)?).filter(|it| !matches!(it, Polled::Blocked)))
             });
             match step.await? {
@@ -122,10 +129,18 @@ impl Node {
             return Ok(Ok(layout));
         }
         self.bring_to(file.home(), seen).await?;
-        self.read_until(file.home(), self.patience(file.home()), |shard, state, now| {
-            let is_final = shard.safe_time(now) >= seen;
-            Ok(shard.files().layout(state, file)?.map(Ok).or(is_final.then_some(Err(No::NotFound))))
-        })
+        self.read_until(
+            file.home(),
+            self.patience(file.home(), When::At(seen)),
+            |shard, state, now| {
+                let is_final = shard.safe_time(now) >= seen;
+                Ok(shard
+                    .files()
+                    .layout(state, file)?
+                    .map(Ok)
+                    .or(is_final.then_some(Err(No::NotFound))))
+            },
+        )
         .await
     }
 
@@ -140,9 +155,11 @@ impl Node {
         }
     }
 
-    fn patience(&self, shard: ShardId) -> Duration {
+    fn patience(&self, shard: ShardId, when: When) -> Duration {
+        let is_covered = |time| Some(time) <= self.tide.borrow().mark_for_reads();
         match self.host.leader(shard.into()) {
             _ if self.is_primary() => PATIENCE,
+            Some(_) if matches!(when, When::At(time) if is_covered(time)) => STRAGGLER_PATIENCE,
             Some(_) => LEARNER_PATIENCE,
             // Nothing is on its way, so the client had better ask another learner at once.
             None => Duration::ZERO,
