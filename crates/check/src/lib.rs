@@ -11,6 +11,7 @@ mod pass;
 mod problem;
 mod rows;
 mod sieve;
+mod tails;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};

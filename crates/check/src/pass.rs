@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tidewater_client::{Client, Result};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
-use tidewater_protocol::{Entry, FileId, GroupId, Time, node};
+use tidewater_protocol::{Entry, Extent, FileId, GroupId, Time, node};
 
 use crate::blocks::Visitor;
 use crate::rows::{Page, Pages};
@@ -93,6 +93,7 @@ fn file_of(row: &Row) -> Option<FileId> {
     match row {
         Row::Entry { found: Found { entry: Entry::File(file), .. }, .. } => Some(file.id),
         Row::Record { file, .. } | Row::Unrelayed(file) => Some(*file),
+        Row::Extent { extent: Extent::Stored(id, _), .. } => Some(*id),
         _ => None,
     }
 }

@@ -22,6 +22,10 @@ pub enum Problem {
     BadRecord { path: String },
     #[error("file {file} has a record, but no entry now or in the history")]
     Unlisted { file: FileId },
+    #[error("some of what was appended to {path} is missing, or does not match its checksum")]
+    BrokenTail { path: String },
+    #[error("the appended bytes {tail} belong to no entry now or in the history")]
+    UnlistedTail { tail: FileId },
     #[error("the bytes of {path} do not match their checksum")]
     Garbled { path: String },
     #[error("{node} has applied writes that the primary has lost, so their trees differ")]
@@ -74,6 +78,8 @@ impl Problem {
             Problem::Disagreement { .. } => "coordinator-disagrees",
             Problem::BadRecord { .. } => "bad-record",
             Problem::Unlisted { .. } => "unlisted-file",
+            Problem::BrokenTail { .. } => "broken-tail",
+            Problem::UnlistedTail { .. } => "unlisted-tail",
             Problem::Diverged { .. } => "diverged-node",
             Problem::TooMany => "too-many",
             Problem::Garbled { .. } => "garbled-file",

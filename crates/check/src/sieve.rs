@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tidewater_blocks::crc32c;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::{
-    Contents, Entry, FileId, HashSet, Layout, MAX_REPEATED_SPANS, Time, codec,
+    Contents, Entry, Extent, FileId, HashSet, Layout, MAX_REPEATED_SPANS, Time, codec,
 };
 
 /// The notes are in this many piles, which are sorted one at a time.
@@ -62,7 +62,10 @@ impl Sieve {
                 self.note(*file, Note::Record(digest(layout.size(), repeated)));
             }
             Row::Unrelayed(file) => self.note(*file, Note::Owner),
-            Row::Dir { .. } | Row::Link { .. } => {}
+            Row::Extent { extent: Extent::Stored(id, stored), .. } if id.born() <= self.time => {
+                self.note(*id, Note::Stored(digest(stored.size, stored.layout.as_ref())));
+            }
+            Row::Extent { .. } | Row::Dir { .. } | Row::Link { .. } => {}
         }
     }
 

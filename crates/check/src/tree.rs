@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 use tidewater_blocks::crc32c;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::{
-    Access, Contents, DirId, Entry, File, FileId, HashMap, HashSet, Layout, MAX_DEPTH, Name,
-    ShardId, Time,
+    Access, Contents, DirId, Entry, Extent, File, FileId, HashMap, HashSet, Layout, MAX_DEPTH,
+    Name, ShardId, Stored, Time,
 };
 
+use crate::tails::Tails;
 use crate::{Findings, Problem};
 
-type Place = (DirId, Name);
+pub type Place = (DirId, Name);
 
 #[derive(Default)]
 pub struct Tree {
@@ -31,6 +32,7 @@ pub struct Tree {
     records: HashMap<FileId, Layout>,
     /// The suspects that anything mentions, at any time.
     owned: HashSet<FileId>,
+    tails: Tails,
 }
 
 impl Tree {
@@ -57,15 +59,27 @@ impl Tree {
             Row::Link { id, parent, name, access, since } => {
                 self.links.insert(id, (since <= self.time).then_some(((parent, name), access)));
             }
-            Row::Record { .. } | Row::Unrelayed(_) if !is_suspect => {}
+            Row::Record { .. } if !is_suspect => {}
             Row::Record { file, layout, .. } => drop(self.records.insert(file, layout)),
-            Row::Unrelayed(file) => drop(self.owned.insert(file)),
+            Row::Unrelayed(file) => {
+                self.owned.extend(is_suspect.then_some(file));
+                self.tails.add_purge(file);
+            }
+            Row::Extent { tail, end, extent } => {
+                if is_suspect && let Extent::Stored(id, _) = extent {
+                    self.owned.insert(id);
+                }
+                self.tails.add_extent(tail, end, extent, is_suspect);
+            }
         }
     }
 
     fn add_file(&mut self, place: Place, file: File, is_listed: bool, is_suspect: bool) {
         if is_suspect && matches!(file.contents, Contents::Stored(_)) {
             self.owned.insert(file.id);
+        }
+        if let Some(tail) = file.tail {
+            self.tails.add_entry(tail, is_listed.then_some(&place));
         }
         if is_listed {
             self.files += 1;
@@ -90,6 +104,9 @@ impl Tree {
             problems.extend(subdirectories.filter_map(|(at, &it)| self.check_name(paths, at, it)));
             problems
                 .extend(self.suspects.iter().filter_map(|(at, it)| self.check_file(paths, at, it)));
+            problems.extend(self.tails.problems(self.time, |at| paths.to(at)));
+            let extents = self.tails.suspects().filter(|(_, id, it)| !self.is_recorded(*id, it));
+            problems.extend(extents.map(|(at, ..)| Problem::BadRecord { path: paths.to(at) }));
             problems.extend(self.check_dirs(paths));
             let orphans = self.first_files.iter().filter(|(dir, _)| !self.exists(**dir));
             let orphans = orphans.map(|(&dir, name)| paths.to(&(dir, name.clone())));
@@ -98,7 +115,9 @@ impl Tree {
             problems.extend(unlisted.map(|&file| Problem::Unlisted { file }));
         }
         let (directories, files) = (paths.0.len() as u64, self.files);
-        let paths = self.suspects.iter().map(|(at, file)| (file.id, paths.to(at))).collect();
+        let suspects = self.suspects.iter().map(|(at, file)| (at, file.id));
+        let suspects = suspects.chain(self.tails.suspects().map(|(at, id, _)| (at, id)));
+        let paths = suspects.map(|(at, id)| (id, paths.to(at))).collect();
         Findings { directories, files, blocks: 0, problems, paths }
     }
 
@@ -129,13 +148,16 @@ impl Tree {
                 (crc32c(bytes) != *crc).then(|| Problem::Garbled { path: path() })
             }
             Contents::Stored(stored) => {
-                let agrees = self.records.get(&file.id).is_some_and(|layout| {
-                    layout.size() == stored.size && stored.layout.iter().all(|it| it == layout)
-                });
-                (!agrees).then(|| Problem::BadRecord { path: path() })
+                (!self.is_recorded(file.id, stored)).then(|| Problem::BadRecord { path: path() })
             }
             Contents::Symlink(_) | Contents::Special(_) => None,
         }
+    }
+
+    fn is_recorded(&self, id: FileId, stored: &Stored) -> bool {
+        self.records.get(&id).is_some_and(|layout| {
+            layout.size() == stored.size && stored.layout.iter().all(|it| it == layout)
+        })
     }
 
     fn check_dirs<'a>(&'a self, paths: &'a Paths) -> impl Iterator<Item = Problem> {

@@ -1,7 +1,7 @@
 //! Changing the owner, the permissions and the times of a file or directory.
 
 use tidewater_protocol::write::{Change, Op};
-use tidewater_protocol::{Entry, FileId, No, Time};
+use tidewater_protocol::{Entry, InodeNumber, No, Place, Resolved, Time};
 
 use crate::path::Path;
 use crate::read::{LastLink, Reached};
@@ -34,16 +34,34 @@ impl Client {
         self.change_with(&Path::new(path)?, LastLink::Keep, change).await
     }
 
-    /// Changes the file `id` if it is at `path`, and never another that has taken its name.
-    pub async fn change_file(&self, path: impl AsPath, id: FileId, change: Change) -> Result<Time> {
-        let op = |at| Op::ChangeFile { at, only: Some(id), change };
+    /// Changes the file `inode` if it is at `path`, and never another that has taken its name.
+    pub async fn change_file(
+        &self,
+        path: impl AsPath,
+        inode: InodeNumber,
+        change: Change,
+    ) -> Result<Time> {
+        let op = |at| Op::ChangeFile { at, only: Some(inode), change };
         self.write_file_at(&Path::new(path)?, No::IsDirectory, op).await
     }
 
     async fn change_with(&self, path: &Path, last_link: LastLink, change: Change) -> Result<Time> {
+        let of_dir = |dir| Op::ChangeDir { dir, change };
+        let of_file = |at, only| Op::ChangeFile { at, only, change };
+        self.change_either(path, last_link, of_dir, of_file).await
+    }
+
+    /// Applies one operation or the other, by what `path` leads to.
+    pub(crate) async fn change_either(
+        &self,
+        path: &Path,
+        last_link: LastLink,
+        of_dir: impl Fn(Resolved) -> Op + Sync,
+        of_file: impl Fn(Place, Option<InodeNumber>) -> Op + Sync,
+    ) -> Result<Time> {
         let mut walk = self.walk_to_write(path)?;
         loop {
-            let changed = walk.change(last_link, change).await;
+            let changed = walk.change(last_link, &of_dir, &of_file).await;
             if walk.stands(&changed).await? {
                 return changed;
             }
@@ -52,17 +70,20 @@ impl Client {
 }
 
 impl Walk<'_> {
-    async fn change(&mut self, last_link: LastLink, change: Change) -> Result<Time> {
+    async fn change(
+        &mut self,
+        last_link: LastLink,
+        of_dir: impl Fn(Resolved) -> Op,
+        of_file: impl Fn(Place, Option<InodeNumber>) -> Op,
+    ) -> Result<Time> {
         let (at, found) = match self.reach_into(last_link).await? {
-            Reached::Directory(dir) => {
-                return Ok(self.mutate(Op::ChangeDir { dir, change }).await?.time);
-            }
+            Reached::Directory(dir) => return Ok(self.mutate(of_dir(dir)).await?.time),
             Reached::Entry(at, found) => (at, found),
         };
         let Entry::File(file) = found.value.entry else {
             unreachable!("the walk steps into a directory")
         };
-        match self.mutate(Op::ChangeFile { at, only: Some(file.id), change }).await {
+        match self.mutate(of_file(at, Some(file.inode().number()))).await {
             // Whatever has the name now may be a link or a directory, so look at it first.
             Err(Error::No(No::NotFound | No::IsDirectory, time)) => {
                 Err(Error::No(No::StalePath, time))

@@ -37,6 +37,11 @@ impl Error {
         matches!(self, Error::No(no, _) if *no == wanted)
     }
 
+    /// Whether the write that ended so may have been applied, or may yet be.
+    pub fn may_have_applied(&self) -> bool {
+        matches!(self, Error::OutcomeUnknown(_))
+    }
+
     /// What this error means to a write that it kept from being sent.
     pub fn before_write(self) -> Error {
         match self {
@@ -83,7 +88,9 @@ fn errno_of(no: No) -> i32 {
         No::SymlinkLoop => libc::ELOOP,
         No::TooLarge => libc::EFBIG,
         No::NoSpace => libc::ENOSPC,
-        No::Pruned | No::Fenced | No::StalePath => libc::ESTALE,
+        No::Pruned | No::Fenced | No::Outdated | No::LeaseLost | No::StalePath => libc::ESTALE,
+        No::Locked | No::Claimed => libc::EWOULDBLOCK,
+        No::NoXattr => libc::ENODATA,
         No::NeedsCoordinator => libc::EIO,
     }
 }

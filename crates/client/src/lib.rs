@@ -46,7 +46,8 @@
 //!
 //! Every operation passes down the same four layers.
 //!
-//! 1. The operation itself: `read`, `list` and `reader`; `writer`, `write`, `rename` and `change`.
+//! 1. The operation itself: `read`, `list` and `reader`; `writer`, `write`, `rename`, `change`,
+//!    `xattrs` and `lease`.
 //! 2. `walk` turns its `path` into a directory's id, with the help of the `cache` and of `by_path`,
 //!    and starts the operation over if a server finds that id stale. For a write, `mutate` makes
 //!    the request.
@@ -66,6 +67,7 @@ pub mod contents;
 mod dates;
 mod divergence;
 mod error;
+mod lease;
 mod list;
 mod mutate;
 mod path;
@@ -82,10 +84,12 @@ mod trace;
 mod walk;
 mod write;
 mod writer;
+mod xattrs;
 
 pub use client::Client;
 pub use connect::Settings;
 pub use error::{Error, Result};
+pub use lease::{Claim, FileLock};
 pub use list::{Listing, TreeEntry};
 pub use path::AsPath;
 pub use read::{Id, Stat};
@@ -95,9 +99,10 @@ pub use tidewater_net::{ClusterFile, Env};
 pub use tidewater_protocol::block::WriteKey;
 pub use tidewater_protocol::calendar::Calendar;
 pub use tidewater_protocol::read::{FileStat, Found, Listed};
-pub use tidewater_protocol::write::{Change, SetTime};
+pub use tidewater_protocol::write::{Change, Onto, SetTime};
 pub use tidewater_protocol::{
-    Date, DirId, FileId, Kind, Name, No, RegionId, Special, Time, Timed, User,
+    Date, DirId, FileId, Inode, InodeNumber, Kind, Name, No, RegionId, Special, Time, Timed, User,
+    Version, XattrChange, Xattrs,
 };
 pub use trace::Trace;
 pub use writer::Writer;

@@ -4,42 +4,118 @@
 //! operation gets a new request only once the last one is known to have done nothing, for good.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use tidewater_protocol::write::{Mutate, Op, RequestId};
-use tidewater_protocol::{DirId, Failure, Timed};
+use tidewater_net::Env;
+use tidewater_protocol::write::{Made, Mutate, Op, RequestId};
+use tidewater_protocol::{Failure, No, Place, Timed};
+use tokio::time::{Instant, sleep};
 
-use crate::error::answered;
+use crate::error::{IsNo, answered};
 use crate::retry::Purpose;
 use crate::walk::Walk;
-use crate::{Error, Result};
+use crate::{Client, Error, Result};
+
+/// The least and the most that a client pauses before it asks again for a name or a lock that another
+/// holds. Guesses: the first is a quick publish, and at the second a long wait costs four writes a second.
+const MIN_PAUSE: Duration = Duration::from_millis(2);
+const MAX_PAUSE: Duration = Duration::from_millis(250);
+
+/// How long to pause in a wait that `began` then: a part of the wait so far, with jitter.
+pub(crate) fn pause_since(env: &Env, began: Instant) -> Duration {
+    let pause = (began.elapsed() / 4).clamp(MIN_PAUSE, MAX_PAUSE);
+    pause - pause * (env.random() % 256) as u32 / 512
+}
 
 impl Walk<'_> {
-    /// Applies `op` exactly once.
-    pub(crate) async fn mutate(&self, op: Op) -> Result<Timed<Option<DirId>>> {
-        let (client, shared) = (self.client, &self.client.shared);
-        let group = op.group(shared.routing.shards);
-        let id = self.new_request_id().await?;
-        let mut call = Mutate { id, seen: client.seen(), user: client.user().clone(), op };
-        let mut retry = client.retry(Purpose::Write, self.deadline);
-        let outcome = loop {
-            match client.call(Purpose::Write, group, &call, self.deadline).await {
-                // The cluster's time has leapt away from the client's reckoning. No attempt was
-                // lost, so the request never ran and none is on its way: it can be dated anew.
-                Err(Error::Refused(Failure::Expired)) => client.refresh_aside(),
-                outcome => break outcome?,
+    /// Applies `op` exactly once. If it needs a name that is claimed, it waits for the claim to end.
+    pub(crate) async fn mutate(&mut self, op: Op) -> Result<Timed<Option<Made>>> {
+        let mut request = self.client.request(op, self.deadline).await?;
+        loop {
+            let outcome = self.client.send_request(&mut request, self.deadline).await;
+            if outcome.as_ref().is_err_and(Error::may_have_applied) {
+                self.in_doubt = Some(Box::new(request));
+                return outcome;
             }
-            retry.recover(Failure::Behind, 1).await?;
-            call.id = self.new_request_id().await?;
-        };
-        shared.clock.saw(outcome.time);
+            match request.op.places().last() {
+                Some(at) if outcome.is_no(No::Claimed) => Box::pin(self.outwait_claim(at)).await?,
+                _ => return outcome,
+            }
+            request = self.client.request(request.op, self.deadline).await?;
+        }
+    }
+
+    /// Returns once the claim on a name has ended, if need be by listing its file.
+    async fn outwait_claim(&self, at: &Place) -> Result<()> {
+        let began = Instant::now();
+        while Instant::now() < self.deadline {
+            sleep(pause_since(self.client.env(), began)).await;
+            match self.client.mutate(Op::ListClaim { at: at.clone() }, self.deadline).await {
+                Err(Error::No(No::Claimed, _)) => {}
+                // Whatever became of this request, the caller's own has done nothing.
+                Err(Error::OutcomeUnknown(failure)) => return Err(Error::Refused(failure)),
+                ended => return ended.map(drop),
+            }
+        }
+        Err(Error::Refused(Failure::Busy))
+    }
+}
+
+impl Client {
+    /// Applies `op` exactly once.
+    pub(crate) async fn mutate(&self, op: Op, deadline: Instant) -> Result<Timed<Option<Made>>> {
+        self.send_request(&mut self.request(op, deadline).await?, deadline).await
+    }
+
+    /// Sends a request again whose outcome was unknown. Nothing but its outcome ends that doubt.
+    pub(crate) async fn resend(
+        &self,
+        request: &Mutate,
+        deadline: Instant,
+    ) -> Result<Timed<Option<Made>>> {
+        let group = request.op.group(self.shared.routing.shards);
+        let outcome = self.call(Purpose::Write, group, request, deadline).await;
+        let outcome = outcome.map_err(|error| match error {
+            Error::Refused(failure) | Error::OutcomeUnknown(failure) => {
+                Error::OutcomeUnknown(failure)
+            }
+            _ => Error::OutcomeUnknown(Failure::Forbidden),
+        })?;
+        self.shared.clock.saw(outcome.time);
         answered(outcome)
     }
 
-    async fn new_request_id(&self) -> Result<RequestId> {
+    async fn send_request(
+        &self,
+        request: &mut Mutate,
+        deadline: Instant,
+    ) -> Result<Timed<Option<Made>>> {
+        let group = request.op.group(self.shared.routing.shards);
+        let mut retry = self.retry(Purpose::Write, deadline);
+        let outcome = loop {
+            match self.call(Purpose::Write, group, request, deadline).await {
+                // The cluster's time has leapt away from the client's reckoning. No attempt was
+                // lost, so the request never ran and none is on its way: it can be dated anew.
+                Err(Error::Refused(Failure::Expired)) => self.refresh_aside(),
+                outcome => break outcome?,
+            }
+            retry.recover(Failure::Behind, 1).await?;
+            request.id = self.new_request_id(deadline).await?;
+        };
+        self.shared.clock.saw(outcome.time);
+        answered(outcome)
+    }
+
+    async fn request(&self, op: Op, deadline: Instant) -> Result<Mutate> {
+        let id = self.new_request_id(deadline).await?;
+        Ok(Mutate { id, seen: self.seen(), user: self.user().clone(), op })
+    }
+
+    async fn new_request_id(&self, deadline: Instant) -> Result<RequestId> {
         Ok(RequestId {
-            first_sent: self.client.checked_now(self.deadline).await?,
-            client: self.client.shared.id,
-            sequence: self.client.shared.sequence.fetch_add(1, Ordering::Relaxed),
+            first_sent: self.checked_now(deadline).await?,
+            client: self.shared.id,
+            sequence: self.shared.sequence.fetch_add(1, Ordering::Relaxed),
         })
     }
 }

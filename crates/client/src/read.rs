@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use tidewater_protocol::read::{FileStat, Found, Listed, Lookup};
 use tidewater_protocol::{
-    Access, Contents, Date, DirId, Directory, Entry, File, FileId, Kind, No, Place, Resolved, Time,
-    Timed, Times,
+    Access, Contents, Date, DirId, Directory, Entry, File, FileId, InodeNumber, Kind, No, Place,
+    Resolved, Time, Timed, Times,
 };
 
 use crate::path::{Ending, Path};
@@ -26,6 +26,8 @@ pub enum Id {
 pub struct Stat {
     /// Its id.
     pub id: Id,
+    /// A file's inode number, unless that follows from its id. See [`Stat::inode`].
+    pub inherited: Option<InodeNumber>,
     /// Its type.
     pub kind: Kind,
     /// Its length. Zero for a directory.
@@ -45,14 +47,30 @@ pub struct Stat {
 impl Stat {
     /// The attributes of a file that was listed or found at time `as_of`.
     pub fn of_file(file: FileStat, as_of: Time) -> Stat {
-        let FileStat { id, kind, size, access, times, ctime } = file;
-        Stat { id: Id::File(id), kind, size, access, times, ctime, subdirectories: None, as_of }
+        let FileStat { id, inherited, kind, size, access, times, ctime } = file;
+        Stat {
+            id: Id::File(id),
+            inherited,
+            kind,
+            size,
+            access,
+            times,
+            ctime,
+            subdirectories: None,
+            as_of,
+        }
+    }
+
+    /// The number that a file has in all of its versions. A directory has none.
+    pub fn inode(&self) -> Option<InodeNumber> {
+        let Id::File(id) = self.id else { return None };
+        Some(self.inherited.unwrap_or_else(|| InodeNumber::of(id)))
     }
 
     fn of_directory(id: DirId, Timed { time: as_of, value }: Timed<Directory>) -> Stat {
         let Directory { access, times, ctime, subdirectories, .. } = value;
         let (id, kind) = (Id::Directory(id), Kind::Directory);
-        Stat { id, kind, size: 0, access, times, ctime, subdirectories, as_of }
+        Stat { id, inherited: None, kind, size: 0, access, times, ctime, subdirectories, as_of }
     }
 }
 
@@ -64,6 +82,7 @@ pub(crate) enum LastLink {
 }
 
 /// What is at the end of a path.
+#[allow(clippy::large_enum_variant, reason = "it is only ever returned, and most are entries")]
 pub(crate) enum Reached {
     /// A directory. No shard may have checked its path yet.
     Directory(Resolved),

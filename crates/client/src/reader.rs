@@ -1,25 +1,30 @@
 //! Reading files. An open file keeps its bytes whatever happens to its name.
 
-use bytes::Bytes;
-use tidewater_protocol::read::{FileStat, Found, GetLayout, Listed};
-use tidewater_protocol::{Access, Contents, Entry, FileId, Layout, No, Stored, Time, Timed};
+use std::sync::OnceLock;
 
-use crate::contents::{Download, append, mismatch};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_protocol::read::{FileStat, Found, GetLayout, Listed};
+use tidewater_protocol::{Access, Contents, Entry, FileId, Layout, No, Time, Timed};
+
+use crate::contents::{Body, TailReader, append};
 use crate::path::Path;
 use crate::read::LastLink;
 use crate::{AsPath, Client, Error, Result, Stat};
 
+/// How much of a tail [`Reader::read`] returns at a time: one block of a full span.
+const TAIL_CHUNK_BYTES: usize = 4 << 20;
+
 /// An open file.
 pub struct Reader {
-    file: FileStat,
-    opened: Time,
+    client: Client,
+    /// The version that is read, and when it was found.
+    file: Mutex<Timed<FileStat>>,
+    /// What the file held when it was last written whole, and how long that is.
     body: Body,
+    body_len: u64,
+    tail: OnceLock<TailReader>,
     position: u64,
-}
-
-enum Body {
-    Inline(Bytes),
-    Stored(Download),
 }
 
 impl Client {
@@ -42,23 +47,23 @@ impl Client {
         else {
             return Err(Error::No(No::IsDirectory, opened));
         };
+        let body_len = entry.contents.size();
         let body = match entry.contents {
-            Contents::Inline { bytes, crc } if crc_fast::crc32_iscsi(&bytes) == crc => {
-                Body::Inline(bytes)
-            }
-            Contents::Inline { .. } => return Err(mismatch(file.id)),
-            Contents::Stored(Stored { size, layout }) => {
-                let layout = match layout {
-                    Some(layout) => layout,
-                    None => self.layout(file.id, opened).await?,
-                };
-                Body::Stored(Download::new(self.clone(), file.id, layout, size)?)
-            }
+            Contents::Inline { bytes, crc } => Body::inline(file.id, bytes, crc)?,
+            Contents::Stored(stored) => Body::stored(self, file.id, stored, opened).await?,
             Contents::Symlink(_) | Contents::Special(_) => {
                 return Err(Error::No(No::Invalid, opened));
             }
         };
-        Ok(Reader { file, opened, body, position: 0 })
+        let tail = entry.tail.map(|tail| TailReader::new(self.clone(), tail.id));
+        Ok(Reader {
+            client: self.clone(),
+            file: Mutex::new(Timed { time: opened, value: file }),
+            body,
+            body_len,
+            tail: tail.map_or_else(OnceLock::new, OnceLock::from),
+            position: 0,
+        })
     }
 
     /// The layout of a file that was found at the time `seen`, from its record.
@@ -74,14 +79,38 @@ impl Client {
 }
 
 impl Reader {
-    /// The file's attributes when it was opened.
+    /// The file's attributes when it was opened, or last grew.
     pub fn stat(&self) -> Stat {
-        Stat::of_file(self.file, self.opened)
+        let Timed { time, value } = *self.file.lock();
+        Stat::of_file(value, time)
+    }
+
+    /// Reads on into what has been appended, if `found` is the same file with the same bytes so far.
+    /// Otherwise it returns false, and goes on reading the version that it had.
+    pub fn grow(&self, found: &Timed<Found>) -> bool {
+        let mut file = self.file.lock();
+        let (Listed::File(value), Entry::File(entry)) =
+            (Listed::from(&found.value), &found.value.entry)
+        else {
+            return false;
+        };
+        let is_same = value.id == file.value.id;
+        if is_same && found.time > file.time && value.size >= file.value.size {
+            if let Some(tail) = entry.tail {
+                self.tail.get_or_init(|| TailReader::new(self.client.clone(), tail.id));
+            }
+            *file = Timed { time: found.time, value };
+        }
+        is_same
+    }
+
+    fn size(&self) -> u64 {
+        self.file.lock().value.size
     }
 
     /// Reads `len` bytes from `offset` on. It returns fewer only at the end of the file.
     pub async fn read_at(&self, offset: u64, len: usize) -> Result<Bytes> {
-        let (mut all, len) = (Bytes::new(), self.file.size.saturating_sub(offset).min(len as u64));
+        let (mut all, len) = (Bytes::new(), self.size().saturating_sub(offset).min(len as u64));
         self.read_with(offset, len as usize, |stretch| append(&mut all, stretch, len as usize))
             .await?;
         Ok(all)
@@ -94,22 +123,24 @@ impl Reader {
         len: usize,
         mut take: impl FnMut(Bytes),
     ) -> Result<()> {
-        let start = offset.min(self.file.size);
-        let end = start.saturating_add(len as u64).min(self.file.size);
-        match &self.body {
-            Body::Inline(bytes) => take(bytes.slice(start as usize..end as usize)),
-            Body::Stored(download) => download.read_at(start..end, take).await?,
+        let Timed { time: seen, value: FileStat { size, .. } } = *self.file.lock();
+        let (start, split) = (offset.min(size), self.body_len);
+        let end = start.saturating_add(len as u64).min(size);
+        self.body.read_at(start.min(split)..end.min(split), &mut take).await?;
+        if let Some(tail) = self.tail.get() {
+            let range = start.saturating_sub(split)..end.saturating_sub(split);
+            Box::pin(tail.read_at(range, seen, take)).await?;
         }
         Ok(())
     }
 
     /// Reads the next stretch of the file, or nothing at its end. This is the fastest way through a
-    /// whole file, and checks it against the checksum that its writer took.
+    /// whole file, and checks it against the checksums that its writers took.
     pub async fn read(&mut self) -> Result<Option<Bytes>> {
-        let bytes = match &mut self.body {
-            _ if self.position == self.file.size => return Ok(None),
-            Body::Inline(bytes) => bytes.clone(),
-            Body::Stored(download) => download.read_on(self.position).await?,
+        let bytes = match self.position {
+            position if position == self.size() => return Ok(None),
+            position if position < self.body_len => self.body.read_on(position).await?,
+            position => self.read_at(position, TAIL_CHUNK_BYTES).await?,
         };
         self.position += bytes.len() as u64;
         Ok(Some(bytes))
@@ -117,7 +148,7 @@ impl Reader {
 
     /// Reads all that [`Reader::read`] has not returned yet.
     pub async fn read_to_end(&mut self) -> Result<Bytes> {
-        let (mut whole, len) = (Bytes::new(), (self.file.size - self.position) as usize);
+        let (mut whole, len) = (Bytes::new(), (self.size() - self.position) as usize);
         while let Some(bytes) = self.read().await? {
             append(&mut whole, bytes, len);
         }

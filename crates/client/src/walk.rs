@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_protocol::read::{Answer, Found, Lookup, Resolve, Scope, StatDir};
+use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{
     Access, Call, Contents, DirId, Directory, Entry, Failure, File, GroupId, No, Place, Resolved,
     Time, Timed,
@@ -49,6 +50,8 @@ pub(crate) struct Walk<'a> {
     pub head_start: Option<(usize, Resolved)>,
     /// Whether the coordinator is asked even for a single name.
     pub prefers_coordinator: bool,
+    /// The request that was sent last, if its outcome is unknown.
+    pub in_doubt: Option<Box<Mutate>>,
     detours: Vec<Detour>,
 }
 
@@ -80,6 +83,7 @@ impl<'a> Walk<'a> {
             stale_tries: 0,
             head_start: None,
             prefers_coordinator: false,
+            in_doubt: None,
             detours: Vec::new(),
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! Each write returns the log time at which it took effect.
 
-use tidewater_protocol::write::Op;
+use tidewater_protocol::write::{Made, Op};
 use tidewater_protocol::{DirId, Entry, Failure, No, Place, Time, Timed};
 
 use crate::error::IsNo;
@@ -125,8 +125,10 @@ impl Walk<'_> {
         let at = self.place(No::Exists).await?;
         let parent = at.dir.clone();
         let Timed { time, value } = self.mutate(Op::MakeDir { at, mode }).await?;
-        let unreadable = || Failure::Malformed("a new directory came without its id".into());
-        let id = value.ok_or_else(|| Error::OutcomeUnknown(unreadable()))?;
+        let Some(Made::Directory(id)) = value else {
+            let unreadable = Failure::Malformed("a new directory came without its id".into());
+            return Err(Error::OutcomeUnknown(unreadable));
+        };
         self.descend(parent, id, self.path.end(), time);
         Ok(Timed { time, value: id })
     }

@@ -1,13 +1,17 @@
-//! Making files. A file is written once, and nobody sees it until it is closed.
+//! Writing a file, or the next version of one. Nobody sees any of the bytes until all are saved.
 
 use bytes::Bytes;
 use tidewater_protocol::block::WriteKey;
-use tidewater_protocol::write::{Change, NewContents, NewFile, Op};
-use tidewater_protocol::{FileId, MAX_SYMLINK_BYTES, No, Special, Time, Timed, User};
+use tidewater_protocol::lease::Lease;
+use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op};
+use tidewater_protocol::{
+    Failure, FileId, MAX_SYMLINK_BYTES, No, Special, Time, Timed, User, Version, Xattrs,
+};
 
 use crate::contents::Upload;
+use crate::error::IsNo;
 use crate::path::Path;
-use crate::{AsPath, Client, Result};
+use crate::{AsPath, Client, Error, FileLock, Result};
 
 const DEFAULT_MODE: u16 = 0o644;
 const SYMLINK_MODE: u16 = 0o777;
@@ -20,16 +24,27 @@ pub struct Writer {
     key: WriteKey,
     path: Path,
     mode: u16,
-    replace: bool,
+    onto: Onto,
     change: Change,
+    xattrs: Option<Xattrs>,
+    lock: Option<Box<Lease>>,
     upload: Upload,
+    /// What the upload came to, once it is finished.
+    contents: Option<NewContents>,
+    /// The request of a save whose outcome is unknown.
+    in_doubt: Option<Box<Mutate>>,
 }
 
 impl Client {
     /// Begins a file. Whether its name is free is decided only when it is closed. A symbolic link
     /// of that name is an entry like any other, and is not followed.
     pub async fn create(&self, path: impl AsPath) -> Result<Writer> {
-        self.create_with(path, self.new_key(), Time::ZERO).await
+        self.writer(path, Onto::Nothing).await
+    }
+
+    /// Like [`Client::create`], for bytes that may also be the next version of a file.
+    pub async fn writer(&self, path: impl AsPath, onto: Onto) -> Result<Writer> {
+        self.writer_with(path, onto, self.new_key(), Time::ZERO).await
     }
 
     /// Draws the secret of a new file.
@@ -37,12 +52,13 @@ impl Client {
         WriteKey([self.env().random(), self.env().random()])
     }
 
-    /// Like [`Client::create`], for a file that may be begun several times before it is saved. With the
+    /// Like [`Client::writer`], for a file that may be begun several times before it is saved. With the
     /// same key its id has the same random part, so it keeps its inode number. It must be born later
     /// each time, for the ids to differ.
-    pub async fn create_with(
+    pub async fn writer_with(
         &self,
         path: impl AsPath,
+        onto: Onto,
         key: WriteKey,
         not_before: Time,
     ) -> Result<Writer> {
@@ -54,7 +70,9 @@ impl Client {
                 break place?;
             }
         };
-        let home = self.shared.routing.shards.of(place.dir.id);
+        // An extent is kept with the others of its file.
+        let tail_home = onto.version().filter(|_| onto.appends()).and_then(|it| it.tail_home);
+        let home = tail_home.unwrap_or(self.shared.routing.shards.of(place.dir.id));
         let id = FileId::new(
             home,
             self.checked_now(walk.deadline).await?.max(not_before),
@@ -66,9 +84,13 @@ impl Client {
             key,
             path,
             mode: DEFAULT_MODE,
-            replace: false,
+            onto,
             change: Change::default(),
+            xattrs: None,
+            lock: None,
             upload: Upload::new(self.clone(), id, key),
+            contents: None,
+            in_doubt: None,
         })
     }
 
@@ -106,7 +128,7 @@ impl Client {
             target if target.contains(&0) => Err(No::BadName),
             target => Ok(Bytes::copy_from_slice(target)),
         }?;
-        self.create(path).await?.set_mode(SYMLINK_MODE).save(NewContents::Symlink(target)).await
+        self.make_node(path, NewContents::Symlink(target), SYMLINK_MODE).await
     }
 
     /// Makes a pipe, socket or device node.
@@ -116,7 +138,16 @@ impl Client {
         special: Special,
         mode: u16,
     ) -> Result<Timed<FileId>> {
-        self.create(path).await?.set_mode(mode).save(NewContents::Special(special)).await
+        self.make_node(path, NewContents::Special(special), mode).await
+    }
+
+    async fn make_node(
+        &self,
+        path: impl AsPath,
+        contents: NewContents,
+        mode: u16,
+    ) -> Result<Timed<FileId>> {
+        Writer { contents: Some(contents), mode, ..self.create(path).await? }.close().await
     }
 }
 
@@ -146,7 +177,24 @@ impl Writer {
 
     /// Says whether to replace a file of the same name. Otherwise that is [`No::Exists`].
     pub fn set_replace(&mut self, replace: bool) -> &mut Writer {
-        self.replace = replace;
+        self.set_onto(if replace { Onto::Replace } else { Onto::Nothing })
+    }
+
+    /// Says what the save expects of the name.
+    pub fn set_onto(&mut self, onto: Onto) -> &mut Writer {
+        self.onto = onto;
+        self
+    }
+
+    /// Sets all the extended attributes, in the same step as the save.
+    pub fn set_xattrs(&mut self, xattrs: Xattrs) -> &mut Writer {
+        self.xattrs = Some(xattrs);
+        self
+    }
+
+    /// Has the save refused, with [`No::LeaseLost`], unless `lock` is still held.
+    pub fn set_lock(&mut self, lock: &FileLock) -> &mut Writer {
+        self.lock = Some(Box::new(lock.lease()));
         self
     }
 
@@ -164,15 +212,64 @@ impl Writer {
 
     /// Saves the file. Once this succeeds the file is durable, and visible in the whole region.
     pub async fn close(mut self) -> Result<Timed<FileId>> {
-        let contents = self.upload.finish().await?;
-        self.save(contents).await.inspect(|_| self.upload.report_leftovers())
+        let time = self.commit().await?.time;
+        Ok(Timed { time, value: self.id })
     }
 
-    async fn save(&self, contents: NewContents) -> Result<Timed<FileId>> {
-        let Writer { id, key, mode, change, .. } = *self;
-        let file = NewFile { id, key: Some(key), mode, change, contents };
-        let save = |at| Op::Save { at, file: file.clone(), replace: self.replace };
-        let time = self.client.write_file_at(&self.path, No::IsDirectory, save).await?;
-        Ok(Timed { time, value: self.id })
+    /// Like [`Writer::close`], and returns the version that it made.
+    ///
+    /// After an error it may be called again, and the bytes are saved at most once. If the outcome
+    /// was unknown, that asks what became of the same request. The cluster can tell for
+    /// [`HORIZON`](tidewater_protocol::write::HORIZON), and after that never applies it.
+    pub async fn save(&mut self) -> Result<Timed<Version>> {
+        let Timed { time, value } = self.commit().await?;
+        let value = match value {
+            Some(Made::Version(version)) => version,
+            None if self.onto.is_new_file() => Version::first(self.id, self.upload.len()),
+            _ => {
+                let unreadable = Failure::Malformed("a save came without its version".into());
+                return Err(Error::OutcomeUnknown(unreadable));
+            }
+        };
+        Ok(Timed { time, value })
+    }
+
+    /// If this future is dropped the contents go with it, so they cannot be saved a second time.
+    async fn commit(&mut self) -> Result<Timed<Option<Made>>> {
+        let contents = match self.contents.take() {
+            Some(contents) => contents,
+            None => self.upload.finish().await?,
+        };
+        let outcome = self.send(&contents).await;
+        match outcome {
+            Ok(_) => self.upload.report_leftovers(),
+            Err(_) => self.contents = Some(contents),
+        }
+        outcome
+    }
+
+    async fn send(&mut self, contents: &NewContents) -> Result<Timed<Option<Made>>> {
+        let mut walk = self.client.walk_to_write(&self.path)?;
+        if let Some(request) = &self.in_doubt {
+            let outcome = self.client.resend(request, walk.deadline).await;
+            // These two did nothing, and the loop below knows what to do about them.
+            if !outcome.is_no(No::StalePath) && !outcome.is_no(No::Claimed) {
+                self.in_doubt.take_if(|_| matches!(outcome, Err(Error::No(..))));
+                return outcome;
+            }
+        }
+        let Writer { id, key, mode, change, onto, .. } = *self;
+        loop {
+            let (xattrs, contents) = (self.xattrs.clone(), contents.clone());
+            let file = NewFile { id, key: Some(key), mode, change, xattrs, contents };
+            let outcome = match walk.file_place(No::IsDirectory).await {
+                Ok(at) => walk.mutate(Op::Save { at, file, onto, lock: self.lock.clone() }).await,
+                Err(error) => Err(error),
+            };
+            self.in_doubt = walk.in_doubt.take();
+            if walk.stands(&outcome).await? {
+                return outcome;
+            }
+        }
     }
 }

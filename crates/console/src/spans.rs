@@ -70,7 +70,7 @@ pub async fn file(client: &Client, path: &[u8], from: usize) -> Result<File> {
     Ok(File {
         path: Label::along(path),
         kind: kind_name(file.contents.kind()),
-        size: file.contents.size(),
+        size: file.size(),
         mode: format!("{:04o}", file.access.mode),
         owner: format!("{}:{}", file.access.uid, file.access.gid),
         changed: found.value.ctime.into(),

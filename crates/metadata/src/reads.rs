@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::read::{Answer, GetLayout, List, ListRemoved, Lookup, StatDir, When};
-use tidewater_protocol::{Failure, Layout, No, Resolved, ShardId, Time, Timed, Veil};
+use tidewater_protocol::read::{
+    Answer, GetExtents, GetLayout, List, ListRemoved, Lookup, StatDir, When,
+};
+use tidewater_protocol::{Extent, Failure, Layout, No, Resolved, ShardId, Time, Timed, Veil};
 use tidewater_store::{Fault, State};
 use tidewater_tree::Shard;
-use tidewater_tree::shard::{Polled, Query, Reading};
+use tidewater_tree::shard::{Files, Polled, Query, Reading};
 use tokio::time::Instant;
 
 use crate::node::{Node, authorize};
@@ -40,7 +42,8 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         .on(node, Node::query::<StatDir>)
         .on(node, Node::query::<List>)
         .on(node, Node::query::<ListRemoved>)
-        .on(node, Node::get_layout);
+        .on(node, Node::get_layout)
+        .on(node, Node::get_extents);
 }
 
 impl Node {
@@ -113,34 +116,44 @@ impl Node {
             && self.read(shard, |it, _, _| Ok(it.has_broken(dir))) == Ok(true)
     }
 
-    /// A record never changes, so only its absence needs the replica to be up to date.
     async fn get_layout(
         self: Arc<Self>,
         _: Context,
         call: GetLayout,
     ) -> Result<Result<Layout, No>, Failure> {
         let GetLayout { file, seen } = call;
-        if !self.shards.contains(file.home()) {
+        self.read_immutable(file.home(), seen, |files, state| files.layout(state, file)).await
+    }
+
+    async fn get_extents(
+        self: Arc<Self>,
+        _: Context,
+        call: GetExtents,
+    ) -> Result<Result<Vec<(u64, Extent)>, No>, Failure> {
+        let GetExtents { tail, offset, seen } = call;
+        self.read_immutable(tail.home(), seen, |files, state| files.extents(state, tail, offset))
+            .await
+    }
+
+    /// Reads a row that was written by the time `seen`. It never changes, so only its absence needs
+    /// the replica to be up to date.
+    async fn read_immutable<T: Send>(
+        &self,
+        home: ShardId,
+        seen: Time,
+        read: impl Fn(&Files, &dyn State) -> Result<Option<T>, Fault> + Send + Sync,
+    ) -> Result<Result<T, No>, Failure> {
+        if !self.shards.contains(home) {
             return Ok(Err(No::NotFound));
         }
-        if let Some(layout) =
-            self.read(file.home(), |it, state, _| it.files().layout(state, file))?
-        {
-            return Ok(Ok(layout));
+        if let Some(row) = self.read(home, |shard, state, _| read(shard.files(), state))? {
+            return Ok(Ok(row));
         }
-        self.bring_to(file.home(), seen).await?;
-        self.read_until(
-            file.home(),
-            self.patience(file.home(), When::At(seen)),
-            |shard, state, now| {
-                let is_final = shard.safe_time(now) >= seen;
-                Ok(shard
-                    .files()
-                    .layout(state, file)?
-                    .map(Ok)
-                    .or(is_final.then_some(Err(No::NotFound))))
-            },
-        )
+        self.bring_to(home, seen).await?;
+        self.read_until(home, self.patience(home, When::At(seen)), |shard, state, now| {
+            let is_final = shard.safe_time(now) >= seen;
+            Ok(read(shard.files(), state)?.map(Ok).or(is_final.then_some(Err(No::NotFound))))
+        })
         .await
     }
 

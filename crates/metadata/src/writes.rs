@@ -88,7 +88,7 @@ impl Node {
 /// Checks that a user's new file has an id of their own, and takes its key out so that it is never
 /// logged. Under another's id a file would pass for that one, or keep it from being saved.
 fn take_key(context: &Context, op: &mut Op) -> Result<(), Failure> {
-    let Op::Save { file, .. } = op else { return Ok(()) };
+    let (Op::Save { file, .. } | Op::Claim { file, .. }) = op else { return Ok(()) };
     let key = file.key.take();
     permit(context.role.user().is_none() || key.is_some_and(|key| key.fits(file.id)))
 }

@@ -364,6 +364,7 @@ pub fn stat_of(listed: Listed, as_of: Time) -> Stat {
     match listed {
         Listed::File(file) => Stat::of_file(file, as_of),
         Listed::Directory(dir) => Stat {
+            inherited: None,
             id: Id::Directory(dir),
             kind: Kind::Directory,
             size: 0,
@@ -390,6 +391,7 @@ mod tests {
     fn find(inodes: &mut Inodes, parent: Ino, name: &str, bytes: &'static str) -> Ino {
         let file = FileStat {
             id: FileId([7; 16]),
+            inherited: None,
             kind: Kind::File,
             size: bytes.len() as u64,
             access: Access { mode: 0o644, uid: 0, gid: 0 },

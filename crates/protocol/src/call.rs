@@ -95,6 +95,7 @@ methods! {
     17 LookupByPath: Reader,
     18 ListByPath: Reader,
     19 Trace: Meta,
+    26 GetExtents: Reader,
 
     // Between metadata nodes.
     20 Steps: Meta,
@@ -153,7 +154,7 @@ impl Method {
     /// Whether a user may make this call, and its reply can be a thousand times as long.
     pub fn is_costly(self) -> bool {
         use Method::*;
-        let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout);
+        let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
         is_listing
             || matches!(self, Hello | Status | GetVolumes | OpenVolumes | Health | GetCalendar)
     }

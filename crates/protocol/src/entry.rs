@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Date, DirId, FileId, RegionId, Time, VolumeId};
+use crate::{Access, Date, DirId, FileId, Inode, RegionId, Tail, Time, VolumeId, Xattrs};
 
 /// The largest file that lives in its entry. Listings read past these bytes, so it is small.
 pub const MAX_INLINE_BYTES: usize = 1024;
@@ -30,7 +30,7 @@ pub enum Entry {
 ///
 /// Its owner and permissions have a history; what its entries do to it has none. Read at a time after
 /// which its entries changed again, it gives that time as its mtime and ctime, and no count.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     /// Its owner and permissions.
     pub access: Access,
@@ -42,6 +42,8 @@ pub struct Directory {
     pub ctime: Date,
     /// How many of its entries are directories.
     pub subdirectories: Option<u32>,
+    /// Its extended attributes.
+    pub xattrs: Xattrs,
 }
 
 /// The times that a user may set, in nanoseconds since 1970.
@@ -53,17 +55,24 @@ pub struct Times {
     pub atime_ns: Option<i64>,
 }
 
-/// A saved file, symbolic link or special file. It has exactly one entry, which holds this.
+/// One version of a saved file, or a symbolic link or special file. It has exactly one entry, which
+/// holds this.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct File {
-    /// Its id, which it keeps wherever it moves.
+    /// The id of its contents, which it keeps wherever it moves.
     pub id: FileId,
+    /// Its inode, unless it is a first version, whose inode follows from its id.
+    pub inherited: Option<Inode>,
     /// Its owner and permissions.
     pub access: Access,
     /// Its times.
     pub times: Times,
-    /// What it holds, which never changes.
+    /// What it held when it was last written whole.
     pub contents: Contents,
+    /// What has been appended since.
+    pub tail: Option<Tail>,
+    /// Its extended attributes.
+    pub xattrs: Xattrs,
 }
 
 /// What a file holds.
@@ -167,7 +176,7 @@ impl Contents {
         }
     }
 
-    /// The size that `stat` reports.
+    /// How many bytes it has.
     pub fn size(&self) -> u64 {
         match self {
             Contents::Inline { bytes, .. } | Contents::Symlink(bytes) => bytes.len() as u64,

@@ -40,6 +40,17 @@ pub enum No {
     Pruned,
     #[error("the file was left open for too long, and its contents were given up")]
     Fenced,
+    #[error("the file has been written again, moved or removed since it was read")]
+    Outdated,
+    #[error("the file is locked")]
+    Locked,
+    #[error("the lock or claim has been lost")]
+    LeaseLost,
+    #[error("no such extended attribute")]
+    NoXattr,
+    /// Only for clients, which wait until the claim has ended.
+    #[error("the name is claimed by a file that is being written")]
+    Claimed,
     /// Only for clients, which resolve the path again.
     #[error("a directory on the path has moved")]
     StalePath,

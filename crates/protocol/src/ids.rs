@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
+use crate::block::hash;
+use crate::{Time, codec};
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($(#[$field:meta])* $raw:ty), $format:literal) => {
@@ -56,6 +57,10 @@ id! {
 id! {
     /// One life of one client. Drawn at random.
     ClientId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
+}
+id! {
+    /// One hold on one lock or claim. Drawn at random by its holder, and told to nobody else.
+    LeaseId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
 }
 id! {
     /// An ordered list of disks in each region.
@@ -207,6 +212,12 @@ impl FileId {
     pub fn new(home: ShardId, now: Time, random: u64) -> FileId {
         let born_s = u128::from(now.since(Time::ZERO).as_secs());
         FileId((born_s << 80 | u128::from(home.0) << 64 | u128::from(random)).to_be_bytes())
+    }
+
+    /// Mints an id for the state machines, which have no randomness. Nobody can guess it who does not
+    /// know all of `unique`, and no writer has its key.
+    pub fn derived(home: ShardId, now: Time, unique: &impl Serialize) -> FileId {
+        FileId::new(home, now, hash(&codec::encode(&(now, unique))))
     }
 
     /// The shard that keeps the file's record, and alone decides that its blocks may be erased.

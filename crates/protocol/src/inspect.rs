@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::read::Found;
-use crate::{Access, DirId, FileId, GroupId, Layout, Name, Time, call};
+use crate::{Access, DirId, Extent, FileId, GroupId, Layout, Name, Time, call};
 
 /// Reads one page of the rows of a shard or of the coordinator.
 ///
@@ -40,11 +40,13 @@ pub struct Rows {
 pub enum Row {
     /// A file's record, and whether its blocks should be in the replica's region by now.
     Record { file: FileId, layout: Layout, is_here: bool },
+    /// The extent of a tail that ends at that offset.
+    Extent { tail: FileId, end: u64, extent: Extent },
     /// A version of a directory.
     Dir { id: DirId, access: Access, since: Time, until: Time },
     /// A version of an entry.
     Entry { dir: DirId, name: Name, found: Found, until: Time },
-    /// A file whose purge is on its way to its home.
+    /// A file or tail whose purge is under way.
     Unrelayed(FileId),
     /// A directory as the coordinator has it, unchanged since that time.
     Link { id: DirId, parent: DirId, name: Name, access: Access, since: Time },

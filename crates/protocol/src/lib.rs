@@ -4,7 +4,8 @@
 //! # Reading order
 //!
 //! 1. The nouns: `ids`, `time`, `date` (and the [`calendar`] between the two), `name` (whose
-//!    [`Resolved`] is how a request names a directory) and `entry`.
+//!    [`Resolved`] is how a request names a directory) and `entry`. `version` says how a file is
+//!    written again, and [`lease`] how it is locked.
 //! 2. `error`, which tells a definite [`No`] from a [`Failure`] to get any answer.
 //! 3. What clients ask of the tree: [`read`] and [`write`](mod@write). [`by_path`] and `lineage`
 //!    save a request when the client has never seen the directory.
@@ -28,6 +29,7 @@ mod error;
 pub mod fetch;
 mod ids;
 pub mod inspect;
+pub mod lease;
 mod lineage;
 mod map;
 mod name;
@@ -41,9 +43,11 @@ mod time;
 pub mod txn;
 pub mod upkeep;
 mod veil;
+mod version;
 pub mod vitals;
 pub mod volume;
 pub mod write;
+mod xattrs;
 
 pub use access::{Access, User};
 pub use call::{Call, Method};
@@ -54,7 +58,7 @@ pub use entry::{
 };
 pub use error::{Failure, No};
 pub use ids::{
-    ClientId, ClusterId, DirId, DiskId, FileId, GroupId, NodeId, RegionId, Reign, Serial,
+    ClientId, ClusterId, DirId, DiskId, FileId, GroupId, LeaseId, NodeId, RegionId, Reign, Serial,
     ShardCount, ShardId, TxnId, VolumeId,
 };
 pub use map::{ClusterMap, Node, NodeKind, Region};
@@ -62,6 +66,8 @@ pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};
 pub use role::Role;
 pub use time::{Time, Timed};
 pub use veil::Veil;
+pub use version::{Extent, Inode, InodeNumber, Tail, Version};
+pub use xattrs::{MAX_XATTR_BYTES, XattrChange, Xattrs};
 
 /// A hash map that iterates in the same order on every run, as the simulator needs.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

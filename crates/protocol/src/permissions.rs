@@ -56,11 +56,25 @@ pub fn changed_access(
     let changes_hands = !is_dir && (change.uid.is_some() || change.gid.is_some());
     let mode = match change.mode {
         Some(mode) => settable_mode(mode, gid, user),
-        None if changes_hands && old.mode & GROUP_RUNS != 0 => old.mode & !(SET_UID | SET_GID),
-        None if changes_hands => old.mode & !SET_UID,
+        None if changes_hands => without_privileges(old.mode),
         None => old.mode,
     };
     Ok(Access { mode, uid, gid })
+}
+
+/// The permissions of a file after `user` has written to it: it no longer runs with its owner's rights.
+pub fn after_write(old: Access, user: &User) -> Access {
+    if user.is_root() { old } else { Access { mode: without_privileges(old.mode), ..old } }
+}
+
+fn without_privileges(mode: u16) -> u16 {
+    mode & !(if mode & GROUP_RUNS == 0 { SET_UID } else { SET_UID | SET_GID })
+}
+
+/// Checks that `user` may change the extended attributes of a file or directory.
+pub fn check_xattr_change(access: Access, user: &User, is_dir: bool) -> Result<(), No> {
+    permit(!is_dir || access.mode & STICKY == 0 || access.is_owned_by(user))?;
+    if access.allows(user, Access::WRITE) { Ok(()) } else { Err(No::AccessDenied) }
 }
 
 /// Applies the times of a `change` that is made at `now`.

@@ -32,6 +32,8 @@ pub enum Bug {
     MissGrownSubtree,
     /// Safe time runs past a pending intent.
     MarkPastIntent,
+    /// A save is accepted from a holder whose lock has been given to another.
+    SaveWithLostLock,
 }
 
 #[cfg(feature = "planted")]

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Date, DirId, Directory, Entry, FileId, Kind, Layout, Name, No, Resolved, Time, Timed,
-    Times, User, call,
+    Access, Date, DirId, Directory, Entry, Extent, FileId, InodeNumber, Kind, Layout, Name, No,
+    Resolved, Time, Timed, Times, User, call,
 };
 
 /// The answer to a read. In the primary its time is the shard's, which on an idle shard is earlier
@@ -120,8 +120,10 @@ pub enum Listed {
 /// A file's attributes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileStat {
-    /// Its id.
+    /// The id of its contents.
     pub id: FileId,
+    /// Its inode number, unless that follows from its id.
+    pub inherited: Option<InodeNumber>,
     /// Its type.
     pub kind: Kind,
     /// Its length.
@@ -134,14 +136,22 @@ pub struct FileStat {
     pub ctime: Date,
 }
 
+impl FileStat {
+    /// The number that it has in all of its versions.
+    pub fn inode(&self) -> InodeNumber {
+        self.inherited.unwrap_or_else(|| InodeNumber::of(self.id))
+    }
+}
+
 impl From<&Found> for Listed {
     fn from(found: &Found) -> Listed {
         match &found.entry {
             Entry::Directory(dir) => Listed::Directory(*dir),
             Entry::File(file) => Listed::File(FileStat {
                 id: file.id,
+                inherited: file.inherited.map(|inode| inode.number()),
                 kind: file.contents.kind(),
-                size: file.contents.size(),
+                size: file.size(),
                 access: file.access,
                 times: file.times,
                 ctime: found.ctime,
@@ -188,3 +198,17 @@ pub struct GetLayout {
     pub seen: Time,
 }
 call!(GetLayout => Result<Layout, No>);
+
+/// Reads one page of the extents of a [`Tail`](crate::Tail), at its home shard. To know the id is to
+/// be allowed. The reply begins with the extent that holds the byte at `offset`, and gives the offset
+/// at which each ends. It may go on beyond the reader's version.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetExtents {
+    /// The tail.
+    pub tail: FileId,
+    /// An offset within it.
+    pub offset: u64,
+    /// The time of the answer in which the client found a version that long, or a later one.
+    pub seen: Time,
+}
+call!(GetExtents => Result<Vec<(u64, Extent)>, No>);

@@ -10,9 +10,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::lease::{Grant, Leased};
 use crate::write::{Change, Removed};
 use crate::{
-    Access, DateOffset, DirId, Entry, File, FileId, Layout, Name, Reign, ShardId, Time, TxnId, call,
+    Access, DateOffset, DirId, Entry, Extent, File, FileId, Inode, Layout, Name, Reign, ShardId,
+    Tail, Time, TxnId, Xattrs, call,
 };
 
 /// Everything that the coordinator has for one shard at the moment. It becomes one log entry.
@@ -55,7 +57,7 @@ pub struct Prepare {
 /// Something that an operation needs to stay as it is.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lock {
-    /// One name in a directory.
+    /// One name in a directory, and the claim on it.
     Name(DirId, Name),
     /// A whole directory, which is about to be removed or given other permissions.
     Directory(DirId),
@@ -65,8 +67,10 @@ pub enum Lock {
     NewDirectory(DirId),
     /// A removed version, so that it is not purged.
     Removed(Removed),
-    /// A new file's id, so that it is not fenced.
+    /// The id of a new file or extent, so that it is not fenced.
     Record(FileId),
+    /// The lease on a file.
+    Lease(Inode),
     /// Every path through a directory. Taken on the shards where such a path can end.
     PathsThrough(DirId),
 }
@@ -82,6 +86,10 @@ pub enum Fact {
     Restorable(File),
     /// The id was saved before, or is fenced.
     Spent(FileId),
+    /// There is this lease, which may have outlasted its term.
+    Leased(Leased, Grant),
+    /// The directory whose extended attributes are being changed has these.
+    Xattrs(Xattrs),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, or if a
@@ -115,8 +123,14 @@ pub struct Settle {
 pub enum Effect {
     /// Sets an entry. One that was there goes into the history, which then owns it.
     Put(DirId, Name, Entry),
-    /// Sets the entry of the same file with other attributes.
+    /// Sets the entry of the same file with other attributes, or a longer tail.
     Amend(DirId, Name, Entry),
+    /// Sets the entry of the same file with other contents. The history owns the old ones.
+    Rewrite(DirId, Name, Entry),
+    /// Adds an extent to a tail, at its home. The tail is given with the length that it then has.
+    Extend(Tail, Extent),
+    /// Grants, renews or ends a lease.
+    Lease(Leased, Option<Grant>),
     /// Ends an entry. The history owns it.
     Remove(DirId, Name),
     /// Ends an entry that lives on under another name.
@@ -131,6 +145,8 @@ pub enum Effect {
     SetParent(DirId, DirId),
     /// Sets a directory's permissions, and the times in the change.
     ChangeDir(DirId, Access, Change),
+    /// Sets a directory's extended attributes.
+    DirXattrs(DirId, Xattrs),
     /// Removes an empty directory.
     RemoveDir(DirId),
     /// Makes every cached path through a directory stale. Applied wherever those are locked.

@@ -5,7 +5,7 @@
 
 use crate::block::hash;
 use crate::read::{Found, Listed, Page, RemovedPage};
-use crate::{Access, Contents, Directory, Entry, FileId, Kind, Stored, User};
+use crate::{Access, Contents, Directory, Entry, FileId, Kind, Stored, Time, User, Xattrs};
 
 /// It is the top bit of an id's birth, so no real id has it.
 const VEILED: u128 = 1 << 127;
@@ -39,8 +39,14 @@ impl Veil for Found {
         if let Entry::File(file) = &mut self.entry
             && is_closed_to(user, file.contents.kind(), file.access)
         {
+            let (inode, may_lock) = (file.inode(), file.access.allows(user, Access::WRITE));
+            file.inherited = Some(if may_lock { inode } else { inode.without_secret() });
             file.id = file.id.veiled();
             file.contents = Contents::Stored(Stored { size: file.contents.size(), layout: None });
+            if let Some(tail) = &mut file.tail {
+                tail.id = FileId::new(tail.id.home(), Time::ZERO, 0);
+            }
+            file.xattrs = Xattrs::default();
         }
     }
 }
@@ -68,5 +74,9 @@ impl Veil for RemovedPage {
 }
 
 impl Veil for Directory {
-    fn veil(&mut self, _: &User) {}
+    fn veil(&mut self, user: &User) {
+        if !self.access.allows(user, Access::READ) {
+            self.xattrs = Xattrs::default();
+        }
+    }
 }

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::block::WriteKey;
+use crate::lease::{Lease, Leased};
 use crate::{
-    ClientId, DirId, FileId, GroupId, Layout, Name, No, Place, Resolved, ShardCount, Special, Time,
-    Timed, User, call,
+    ClientId, DirId, FileId, GroupId, Inode, InodeNumber, Layout, LeaseId, Name, No, Place,
+    Resolved, ShardCount, Special, Time, Timed, User, Version, XattrChange, Xattrs, call,
 };
 
 /// How long after a request was first sent its outcome is kept. An older one is never run.
@@ -32,8 +33,17 @@ pub struct Mutate {
 }
 call!(Mutate => Outcome);
 
-/// What became of an operation, and its time. A new directory's id comes with it.
-pub type Outcome = Timed<Result<Option<DirId>, No>>;
+/// What became of an operation, and its time.
+pub type Outcome = Timed<Result<Option<Made>, No>>;
+
+/// What an operation made, if the client could not have known.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Made {
+    /// A directory.
+    Directory(DirId),
+    /// A version of a file.
+    Version(Version),
+}
 
 /// The identity of one mutation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,8 +60,8 @@ pub struct RequestId {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants describe their fields")]
 pub enum Op {
-    /// Gives a new file its entry, replacing a file that is there only if `replace` is set.
-    Save { at: Place, file: NewFile, replace: bool },
+    /// Saves a new file, or the next version of one. With a `lock`, only if that is still held.
+    Save { at: Place, file: NewFile, onto: Onto, lock: Option<Box<Lease>> },
     /// Removes anything but a directory.
     Remove { at: Place },
     /// Makes an empty directory.
@@ -62,7 +72,7 @@ pub enum Op {
     /// and ends in [`No::NeedsCoordinator`] if it finds a directory.
     Move { from: Place, to: Place, replace: bool, maybe_directory: bool },
     /// Changes the attributes of anything but a directory. With `only`, of no other file than that.
-    ChangeFile { at: Place, only: Option<FileId>, change: Change },
+    ChangeFile { at: Place, only: Option<InodeNumber>, change: Change },
     /// Changes a directory's attributes.
     ChangeDir { dir: Resolved, change: Change },
     /// Brings back a removed or replaced file. What is at `to` is replaced only if `replace` is set.
@@ -70,26 +80,93 @@ pub enum Op {
     /// With `last_as_of`, the client chose the version for being the last one removed under its name
     /// at that time. If it no longer is, the answer is [`No::StalePath`]. `to` is then that name.
     Restore { from: Removed, to: Place, replace: bool, last_as_of: Option<Time> },
+    /// Changes an extended attribute of a regular file. With `only`, of no other file than that.
+    ChangeFileXattr { at: Place, only: Option<InodeNumber>, change: XattrChange },
+    /// Changes an extended attribute of a directory.
+    ChangeDirXattr { dir: Resolved, change: XattrChange },
+    /// Claims a free name for an empty `file`, and lists nothing.
+    Claim { at: Place, file: NewFile, id: LeaseId },
+    /// Lists the empty file of a claim, if there is one. It ends in [`No::Claimed`] if the claim is
+    /// too young for that.
+    ListClaim { at: Place },
+    /// Takes the lock of a file.
+    Lock { inode: Inode, id: LeaseId },
+    /// Begins another term of a lock or claim.
+    Renew(Lease),
+    /// Ends a lock or claim.
+    Release(Lease),
+}
+
+/// What a save expects of its name, and what becomes of the file that is there.
+///
+/// A next version keeps the file's inode, owner, permissions and extended attributes. It needs the
+/// right to write the file, or to own it, and no right to write the directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Onto {
+    /// The name must be free.
+    Nothing,
+    /// A file that has the name is removed, and the new one is another file.
+    Replace,
+    /// The bytes are the next version of whichever file has the name, or else a new file.
+    Overwrite,
+    /// The bytes are the next version after exactly this one.
+    Follow(Version),
+    /// The bytes go on the end of exactly this version.
+    Extend(Version),
+    /// The bytes go on the end of the current version of this file. With `None`, of whichever file
+    /// has the name, or else they are a new file.
+    Append(Option<Version>),
+}
+
+impl Onto {
+    /// Whether the save certainly makes a new file, and never the next version of one.
+    pub fn is_new_file(self) -> bool {
+        matches!(self, Onto::Nothing | Onto::Replace)
+    }
+
+    /// Whether the bytes go on the end of a file that is there.
+    pub fn appends(self) -> bool {
+        matches!(self, Onto::Extend(_) | Onto::Append(_))
+    }
+
+    /// The version that it names.
+    pub fn version(self) -> Option<Version> {
+        match self {
+            Onto::Follow(version) | Onto::Extend(version) => Some(version),
+            Onto::Append(version) => version,
+            Onto::Nothing | Onto::Replace | Onto::Overwrite => None,
+        }
+    }
 }
 
 impl Op {
     /// The group that decides this operation: its shard if it touches only one, or the coordinator.
     pub fn group(&self, shards: ShardCount) -> GroupId {
-        let (first, second) = match self {
+        let of = |dir: &Resolved| shards.of(dir.id);
+        let (first, others) = match self {
             Op::MakeDir { .. } | Op::RemoveDir { .. } | Op::Move { maybe_directory: true, .. } => {
                 return GroupId::Coordinator;
             }
             // The coordinator checks permissions along paths, so it must see them change.
             Op::ChangeDir { change, .. } if change.touches_access() => return GroupId::Coordinator,
-            Op::ChangeDir { dir, .. } => (dir.id, None),
-            Op::Remove { at } | Op::ChangeFile { at, .. } => (at.dir.id, None),
-            Op::Save { at, file, .. } => (at.dir.id, file.layout().map(|_| file.id.home())),
-            Op::Move { from, to, .. } => (to.dir.id, Some(shards.of(from.dir.id))),
-            Op::Restore { from, to, .. } => (to.dir.id, Some(shards.of(from.dir))),
+            Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } => (of(dir), [None, None]),
+            Op::Remove { at }
+            | Op::ChangeFile { at, .. }
+            | Op::ChangeFileXattr { at, .. }
+            | Op::Claim { at, .. }
+            | Op::ListClaim { at } => (of(&at.dir), [None, None]),
+            Op::Save { at, file, onto, lock } => {
+                let home = file.needs_home(*onto).then(|| file.id.home());
+                (of(&at.dir), [home, lock.as_ref().map(|lock| lock.on.shard(shards))])
+            }
+            Op::Move { from, to, .. } => (of(&to.dir), [Some(of(&from.dir)), None]),
+            Op::Restore { from, to, .. } => (of(&to.dir), [Some(shards.of(from.dir)), None]),
+            Op::Lock { inode, .. } => (inode.home(), [None, None]),
+            Op::Renew(lease) | Op::Release(lease) => (lease.on.shard(shards), [None, None]),
         };
-        match (shards.of(first), second) {
-            (first, Some(second)) if first != second => GroupId::Coordinator,
-            (only, _) => GroupId::Shard(only),
+        match others.into_iter().flatten().all(|other| other == first) {
+            true => GroupId::Shard(first),
+            false => GroupId::Coordinator,
         }
     }
 
@@ -101,31 +178,54 @@ impl Op {
             | Op::MakeDir { at, .. }
             | Op::RemoveDir { at }
             | Op::ChangeFile { at, .. }
+            | Op::ChangeFileXattr { at, .. }
+            | Op::Claim { at, .. }
+            | Op::ListClaim { at }
             | Op::Restore { to: at, .. } => [Some(at), None],
             Op::Move { from, to, .. } => [Some(from), Some(to)],
-            Op::ChangeDir { .. } => [None, None],
+            Op::ChangeDir { .. }
+            | Op::ChangeDirXattr { .. }
+            | Op::Lock { .. }
+            | Op::Renew(_)
+            | Op::Release(_) => [None, None],
         };
         places.into_iter().flatten()
     }
 
     /// The directories that the operation reaches by path.
     pub fn dirs(&self) -> impl Iterator<Item = &Resolved> {
-        let own = if let Op::ChangeDir { dir, .. } = self { Some(dir) } else { None };
+        let own = match self {
+            Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } => Some(dir),
+            _ => None,
+        };
         self.places().map(|place| &place.dir).chain(own)
+    }
+
+    /// What the lease is on that the operation takes, keeps, ends or relies on, besides the claims
+    /// on its places.
+    pub fn leased(&self) -> Option<Leased> {
+        match self {
+            Op::Save { lock, .. } => lock.as_ref().map(|lock| lock.on.clone()),
+            Op::Lock { inode, .. } => Some(Leased::File(*inode)),
+            Op::Renew(lease) | Op::Release(lease) => Some(lease.on.clone()),
+            _ => None,
+        }
     }
 }
 
-/// A file that is about to be saved.
+/// A file, or bytes for a file, about to be saved.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewFile {
     /// Its id. A save is quickest into a directory of the id's home shard.
     pub id: FileId,
     /// The proof that the id is the writer's own. The first node takes it out, so it is never logged.
     pub key: Option<WriteKey>,
-    /// Its permission bits. It belongs to the user, and is modified at the time of the save.
+    /// The permission bits of a new file. It belongs to the user, and is modified at the time of the save.
     pub mode: u16,
     /// What its writer did to those attributes before closing it.
     pub change: Change,
+    /// All its extended attributes, unless they are to stay as they were.
+    pub xattrs: Option<Xattrs>,
     /// What it holds.
     pub contents: NewContents,
 }
@@ -144,7 +244,22 @@ pub enum NewContents {
     Special(Special),
 }
 
+impl NewContents {
+    /// No bytes.
+    pub const EMPTY: NewContents = NewContents::Inline { bytes: Bytes::new(), crc: 0 };
+}
+
 impl NewFile {
+    /// A file with the usual permissions, and no key.
+    pub fn new(id: FileId, contents: NewContents) -> NewFile {
+        NewFile { id, key: None, mode: 0o644, change: Change::default(), xattrs: None, contents }
+    }
+
+    /// Whether saving it `onto` that writes a row at its id's home: a record, or an extent.
+    pub fn needs_home(&self, onto: Onto) -> bool {
+        self.layout().is_some() || onto.appends()
+    }
+
     /// The file's layout, if it has blocks, and so needs a record at its home.
     pub fn layout(&self) -> Option<&Layout> {
         if let NewContents::Stored(layout) = &self.contents { Some(layout) } else { None }

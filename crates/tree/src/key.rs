@@ -1,9 +1,10 @@
 //! Keys as bytes: their parts one after another, big-endian, so that they sort as their values do.
 
 use bytes::{Buf, Bytes};
+use tidewater_protocol::lease::Leased;
 use tidewater_protocol::write::RequestId;
 use tidewater_protocol::{
-    ClientId, DirId, DiskId, FileId, Name, RegionId, Reign, Time, TxnId, VolumeId,
+    ClientId, DirId, DiskId, FileId, Name, RegionId, Reign, Time, TxnId, VolumeId, codec,
 };
 
 /// Room for most keys, so that writing one allocates only once.
@@ -141,5 +142,15 @@ impl Key for RequestId {
     fn read(bytes: &mut Bytes) -> Option<Self> {
         let (first_sent, client, sequence) = Key::read(bytes)?;
         Some(RequestId { first_sent, client, sequence })
+    }
+}
+
+/// It is never scanned by range, so its order does not matter. It can only be a key's last part.
+impl Key for Leased {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        codec::encode_into(self, bytes);
+    }
+    fn read(bytes: &mut Bytes) -> Option<Self> {
+        codec::decode(&std::mem::take(bytes)).ok()
     }
 }

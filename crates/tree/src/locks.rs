@@ -3,6 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::lease::Leased;
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{DirId, HashMap, Name, Time};
@@ -11,12 +12,16 @@ use tidewater_protocol::{DirId, HashMap, Name, Time};
 pub fn needed_by(op: &Op) -> Vec<Lock> {
     let names = op.places().map(|place| Lock::Name(place.dir.id, place.name.clone()));
     let other = match op {
-        Op::Save { file, .. } => file.layout().map(|_| Lock::Record(file.id)),
-        Op::ChangeDir { dir, .. } => Some(Lock::Directory(dir.id)),
+        Op::Save { file, onto, .. } => file.needs_home(*onto).then_some(Lock::Record(file.id)),
+        Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } => Some(Lock::Directory(dir.id)),
         Op::Restore { from, .. } => Some(Lock::Removed(from.clone())),
         _ => None,
     };
-    names.chain(other).collect()
+    let lease = op.leased().map(|on| match on {
+        Leased::File(inode) => Lock::Lease(inode),
+        Leased::Name(dir, name) => Lock::Name(dir, name),
+    });
+    names.chain(other).chain(lease).collect()
 }
 
 /// The times of an intent, or the earliest of those of several.

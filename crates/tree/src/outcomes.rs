@@ -34,14 +34,12 @@ const SPLIT_SLOTS: usize = 24;
 /// The page of a request that is older than this many pages takes a scan to find.
 const MAX_KNOWN_BOUNDS: usize = 512;
 
-/// Slots in no order.
+/// Slots in no order, one after another. A *slot* is a request's id as a key, the length of its
+/// outcome in one byte, and that outcome.
 #[derive(Debug, Default)]
-struct Page(Vec<Slot>);
+struct Page(Vec<u8>);
 
-/// A request's id as a key, the length of its outcome, and that.
-type Slot = [u8; SLOT_BYTES];
 const ID_BYTES: usize = 24;
-const SLOT_BYTES: usize = 44;
 
 /// The outcomes of one state machine.
 #[derive(Debug)]
@@ -64,13 +62,13 @@ impl Outcomes {
         id: &RequestId,
         now: Time,
     ) -> Result<Option<Result<Outcome, Failure>>, Fault> {
-        let slot = match self.bound_of(state, id)? {
-            LAST_BOUND => self.last.find(id),
-            bound => page_at(state, &bound)?.find(id),
+        let page = match self.bound_of(state, id)? {
+            LAST_BOUND => &self.last,
+            bound => &page_at(state, &bound)?,
         };
-        Ok(match slot {
+        Ok(match page.find(id) {
             Some(_) if planted::is(Bug::ForgetOutcomes) => None,
-            Some(slot) => Some(Ok(outcome_in(&slot)?)),
+            Some(slot) => Some(Ok(decode(&slot[ID_BYTES + 1..])?)),
             None => is_past_horizon(id, now).then_some(Err(Failure::Expired)),
         })
     }
@@ -92,11 +90,9 @@ impl Outcomes {
             LAST_BOUND => &mut self.last,
             _ => &mut page_at(state, &bound)?,
         };
-        page.0.push(slot_of(id, outcome));
-        if page.0.len() >= FULL_SLOTS {
-            page.0.sort_unstable();
-            let new_bound = id_in(&page.0[SPLIT_SLOTS - 1]);
-            PAGES.put(state, &new_bound, &Page(page.0.drain(..SPLIT_SLOTS).collect()));
+        page.push(id, outcome);
+        if let Some((new_bound, lowest)) = page.split_if_full() {
+            PAGES.put(state, &new_bound, &lowest);
             if self.bounds.contains(&bound) {
                 self.bounds.insert(new_bound);
             }
@@ -129,7 +125,7 @@ impl Outcomes {
     }
 
     fn is_last_expired(&self, now: Time) -> bool {
-        self.last.0.iter().max().is_some_and(|newest| is_past_horizon(&id_in(newest), now))
+        self.last.slots().max().is_some_and(|newest| is_past_horizon(&id_in(newest), now))
     }
 
     /// The bound of the page that `id` belongs to.
@@ -142,19 +138,44 @@ impl Outcomes {
 }
 
 impl Page {
-    fn find(&self, id: &RequestId) -> Option<Slot> {
+    fn slots(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let len = ID_BYTES + 1 + usize::from(*rest.get(ID_BYTES)?);
+            rest.split_off(..len)
+        })
+    }
+
+    fn find(&self, id: &RequestId) -> Option<&[u8]> {
         let key: [u8; ID_BYTES] = id.to_bytes()[..].try_into().expect("an id is three numbers");
-        self.0.iter().find(|slot| slot.first_chunk() == Some(&key)).copied()
+        self.slots().find(|slot| slot.first_chunk() == Some(&key))
+    }
+
+    fn push(&mut self, id: &RequestId, outcome: &Outcome) {
+        id.write(&mut self.0);
+        self.0.push(codec::size(outcome).try_into().expect("an outcome is a few numbers"));
+        codec::encode_into(outcome, &mut self.0);
+    }
+
+    /// Takes out the lowest requests, and returns their bound and their page.
+    fn split_if_full(&mut self) -> Option<(RequestId, Page)> {
+        self.slots().nth(FULL_SLOTS - 1)?;
+        let mut slots: Vec<_> = self.slots().collect();
+        slots.sort_unstable();
+        let (lowest, rest) = slots.split_at(SPLIT_SLOTS);
+        let split = (id_in(lowest[SPLIT_SLOTS - 1]), Page(lowest.concat()));
+        self.0 = rest.concat();
+        Some(split)
     }
 }
 
 impl Value for Page {
     fn to_stored(&self) -> impl Deref<Target = [u8]> {
-        self.0.as_flattened()
+        &self.0[..]
     }
 
     fn from_stored(bytes: Bytes) -> Result<Page, Fault> {
-        Ok(Page(bytes.as_chunks().0.to_vec()))
+        Ok(Page(bytes.into()))
     }
 }
 
@@ -162,21 +183,8 @@ fn page_at(state: &dyn State, bound: &RequestId) -> Result<Page, Fault> {
     Ok(PAGES.get(state, bound)?.unwrap_or_default())
 }
 
-fn slot_of(id: &RequestId, outcome: &Outcome) -> Slot {
-    let mut slot = id.to_bytes();
-    slot.push(0);
-    codec::encode_into(outcome, &mut slot);
-    slot[ID_BYTES] = (slot.len() - ID_BYTES - 1) as u8;
-    slot.resize(slot.len().max(SLOT_BYTES), 0);
-    slot.try_into().expect("an outcome is a time, and an id or a no")
-}
-
-fn id_in(slot: &Slot) -> RequestId {
+fn id_in(slot: &[u8]) -> RequestId {
     Key::read(&mut Bytes::copy_from_slice(slot)).expect("any bytes make an id")
-}
-
-fn outcome_in(slot: &Slot) -> Result<Outcome, Fault> {
-    decode(slot[ID_BYTES + 1..].get(..slot[ID_BYTES].into()).unwrap_or_default())
 }
 
 fn expired(
@@ -198,6 +206,7 @@ mod tests {
 
     use proptest::collection::vec;
     use proptest::prelude::*;
+    use tidewater_protocol::write::Made;
     use tidewater_protocol::{DirId, No, Timed};
     use tidewater_store::MemoryState;
 
@@ -221,7 +230,7 @@ mod tests {
                 let id = RequestId { first_sent, client: ClientId(age_s), sequence };
                 let expired = is_past_horizon(&id, now).then_some(Err(Failure::Expired));
                 assert_eq!(outcomes.recall(&state, &id, now).unwrap(), expired);
-                let value = if age_s == 0 { Err(No::Exists) } else { Ok(Some(DirId(!age_s))) };
+                let value = if age_s == 0 { Err(No::Exists) } else { Ok(Some(Made::Directory(DirId(!age_s)))) };
                 let outcome = Timed { time: now, value };
                 let mut loaded = Outcomes::load(&restarted).unwrap();
                 for (it, state) in [(&mut outcomes, &mut state), (&mut loaded, &mut restarted)] {

@@ -145,7 +145,7 @@ pub fn decode<V: DeserializeOwned>(bytes: &[u8]) -> Result<V, Fault> {
 }
 
 /// The most rows that one command prunes from one table, so that no log entry takes long.
-const PRUNE_BATCH: usize = 1024;
+pub const PRUNE_BATCH: usize = 1024;
 
 /// The first keys of `rows` that are `due`, and no more than one command should prune.
 pub fn due_keys<K, V>(

@@ -170,8 +170,11 @@ fn each_kind_of_damage_to_the_tree_is_reported() {
     let take = |dir, entry: &str| Effect::MoveOut(dir, name(entry));
     let new_id = |n| tidewater_client::FileId::new(ShardId(0), rogue.client.now(), n);
     let access = Access { mode: 0o755, uid: 0, gid: 0 };
-    let garbled =
-        File { id: new_id(1), contents: Contents::Inline { bytes: "tinY".into(), crc: 1 }, ..tiny };
+    let garbled = File {
+        id: new_id(1),
+        contents: Contents::Inline { bytes: "tinY".into(), crc: 1 },
+        ..tiny.clone()
+    };
     let unrecorded = File { id: new_id(2), ..stored.clone() };
     let Contents::Stored(contents) = stored.contents else { panic!() };
     let unlisted = Effect::Record(new_id(3), contents.layout.unwrap());

@@ -67,6 +67,11 @@ impl Download {
         Ok(Download { file, ends, ahead: Mutex::default(), streamed_crc: 0 })
     }
 
+    /// The client that reads, and the file.
+    pub fn file(&self) -> (&Client, FileId) {
+        (&self.file.client, self.file.id)
+    }
+
     /// Reads a range that is within the file, and gives its stretches to `take` in order.
     pub async fn read_at(&self, range: Range<u64>, mut take: impl FnMut(Bytes)) -> Result<()> {
         if range.is_empty() {

@@ -5,6 +5,7 @@
 //! keeper uses too.
 
 mod block_io;
+mod body;
 mod download;
 mod gather;
 mod latency;
@@ -15,6 +16,7 @@ mod span_read;
 mod span_write;
 mod stored_file;
 mod stretches;
+mod tail;
 mod upload;
 mod volumes;
 
@@ -24,10 +26,11 @@ use tidewater_net::{Env, Peers};
 use tokio::sync::Semaphore;
 
 pub use block_io::{BlockError, BlockIo};
-pub(crate) use download::{Download, mismatch};
+pub(crate) use body::Body;
 pub use span_read::Unreadable;
 pub use span_write::Unwritten;
 pub(crate) use stretches::append;
+pub(crate) use tail::TailReader;
 pub(crate) use upload::Upload;
 
 /// The most bytes of files that one client has on their way to disks. Their parity comes on top.

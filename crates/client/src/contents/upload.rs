@@ -91,6 +91,11 @@ impl Upload {
         Ok(())
     }
 
+    /// How many bytes have been written.
+    pub fn len(&self) -> u64 {
+        self.digest.get_amount()
+    }
+
     /// Waits until every block is durable, and returns what to save.
     pub async fn finish(&mut self) -> Result<NewContents> {
         self.broken.replace(No::Invalid.into()).map_or(Ok(()), Err)?;

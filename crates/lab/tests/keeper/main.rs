@@ -3,6 +3,7 @@
 //! These scenarios outlast retention, which the reference model knows nothing of. So they are judged
 //! by a [`Shelf`] of files whose names give their bytes, and by what is on the disks.
 
+mod appending;
 mod copying;
 mod healing;
 mod lending;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use futures::future::{join, join_all, try_join, try_join_all};
 use tidewater_client::contents::BlockIo;
-use tidewater_client::{Client, No};
+use tidewater_client::{Client, No, Onto};
 use tidewater_lab::cluster::Shape;
 use tidewater_lab::faults::{Fault, Nemesis};
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
@@ -191,8 +191,10 @@ fn blocks_that_are_dated_in_the_future_go_but_not_before_their_time() {
         let route = Route::around(Side::of([&writer.machine]));
         shelf.world.afflict(route, Trouble::Censorship(Method::Mutate));
         let (client, future) = (&writer.client, Time(YEAR_NS as u64));
-        let mut file =
-            client.create_with("/0/f", client.new_key(), future).await.map_err(violation)?;
+        let mut file = client
+            .writer_with("/0/f", Onto::Nothing, client.new_key(), future)
+            .await
+            .map_err(violation)?;
         file.write(vec![7; 5000]).await.map_err(violation)?;
         assert!(timeout(Duration::from_secs(1), file.close()).await.is_err());
         sleep(ABANDON_AFTER - Duration::from_secs(2)).await;

@@ -4,7 +4,7 @@ use tidewater_lab::cluster::{Cluster, Shape};
 use tidewater_lab::sim::{Detail, World};
 use tidewater_protocol::block::MAX_SPAN_BYTES;
 use tidewater_protocol::read::{Scope, StatDir, When};
-use tidewater_protocol::write::{Change, Mutate, NewContents, NewFile, Op, RequestId};
+use tidewater_protocol::write::{Mutate, NewContents, NewFile, Onto, Op, RequestId};
 use tidewater_protocol::{
     ClientId, DirId, FileId, Layout, MAX_DEPTH, Name, No, Place, Resolved, ShardId, Span, Time,
     User, VolumeId,
@@ -47,10 +47,10 @@ fn a_span_that_cannot_exist_is_not_saved() {
         }];
         let contents = NewContents::Stored(Layout { origin: EAST, crc: 0, spans });
         let id = FileId::new(ShardId(0), client.now(), 1);
-        let file = NewFile { id, key: None, mode: 0o644, change: Change::default(), contents };
+        let file = NewFile::new(id, contents);
         let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("f").unwrap() };
         let id = RequestId { first_sent: client.now(), client: ClientId(1), sequence: 1 };
-        let op = Op::Save { at, file, replace: false };
+        let op = Op::Save { at, file, onto: Onto::Nothing, lock: None };
         let save = Mutate { id, seen: Time::ZERO, user: User::ROOT, op };
         let outcome = client.call_leader(ShardId(0).into(), &save).await;
         assert_eq!(outcome.unwrap().value, Err(No::Invalid));

@@ -9,6 +9,7 @@ mod disks;
 mod failover;
 mod founding;
 mod hostile;
+mod leases;
 mod leftovers;
 mod many_sets;
 mod no_majority;
@@ -25,6 +26,7 @@ mod seeds;
 mod spreading;
 mod status;
 mod subtrees;
+mod versions;
 
 use std::ops::{ControlFlow, Range};
 

@@ -28,6 +28,7 @@ impl Outline {
         let file = FileStat {
             // Only the random part, which gives the inode number, will be in the id that it is saved by.
             id: FileId::new(ShardId(0), Time::ZERO, key.id_part()),
+            inherited: None,
             kind: Kind::File,
             size: 0,
             access,

@@ -113,8 +113,14 @@ impl Sending {
             unreachable!("a draft is a file")
         };
         let key = draft.outline.lock().key;
-        let writer =
-            client.create_with(place, key, earlier.born() + Duration::from_secs(1)).await?;
+        let writer = client
+            .writer_with(
+                place,
+                tidewater_client::Onto::Nothing,
+                key,
+                earlier.born() + Duration::from_secs(1),
+            )
+            .await?;
         draft.outline.lock().stat.id = Id::File(writer.id());
         Ok(Sending { writer, sent: 0 })
     }

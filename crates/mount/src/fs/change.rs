@@ -123,7 +123,16 @@ impl FileSystem {
     async fn change_saved(&self, caller: &Caller, inode: Inode, change: Change) -> Result<Time> {
         let changed = match (inode.stat.id, inode.place.filter(|_| inode.has_name)) {
             (Id::Directory(dir), _) => caller.client().change(dir, change).await,
-            (Id::File(file), Some(place)) => caller.client().change_file(place, file, change).await,
+            (Id::File(file), Some(place)) => {
+                caller
+                    .client()
+                    .change_file(
+                        place,
+                        inode.stat.inherited.unwrap_or(tidewater_client::InodeNumber::of(file)),
+                        change,
+                    )
+                    .await
+            }
             (Id::File(_), None) => return Err(Error::WALK_AGAIN),
         };
         match changed {

@@ -118,7 +118,15 @@ impl FileSystem {
         let Stat { id: Id::File(id), access, times, .. } = stat else {
             return Err(No::IsDirectory.into());
         };
-        let file = File { id, access, times, contents: self.contents(caller, ino).await? };
+        let file = File {
+            id,
+            inherited: None,
+            access,
+            times,
+            contents: self.contents(caller, ino).await?,
+            tail: None,
+            xattrs: Default::default(),
+        };
         let value = Found { since: stat.as_of, ctime: stat.ctime, entry: Entry::File(file) };
         let reader = caller.client().open_found(Timed { time: stat.as_of, value }).await?;
         Ok(OpenFile::Saved(Box::new(Reading::new(reader, self.is_begun(ino)).await?)))

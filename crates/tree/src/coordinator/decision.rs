@@ -7,12 +7,12 @@
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::txn::{Effect, Fact, Vote};
 use tidewater_protocol::write::{Mutate, Op};
-use tidewater_protocol::{Date, DateOffset, Entry, Time, Timed, TxnId};
+use tidewater_protocol::{Date, DateOffset, Entry, No, Time, Timed, TxnId};
 use tidewater_store::{Fault, State};
 
 use super::reach::{self, Reach};
 use super::{Coordinator, Reply, Txn, dirs};
-use crate::rules::{Case, Ruling};
+use crate::rules::{Case, Plan};
 use crate::table::Table;
 
 /// Each decision stays here until all of its shards have logged their settles.
@@ -68,9 +68,9 @@ impl Coordinator {
             // to end.
             Some(reply) => (reply, Vec::new()),
             None => {
-                let made = matches!(txn.request.op, Op::MakeDir { .. }).then_some(txn.new_dir);
-                let (value, effects) = match judge(state, offset.date_of(time), &txn, &vote)? {
-                    Ok(effects) => (Ok(made), effects),
+                let (value, effects) = match judge(state, time, offset.date_of(time), &txn, &vote)?
+                {
+                    Ok(Plan { effects, made }) => (Ok(made), effects),
                     Err(no) => (Err(no), Vec::new()),
                 };
                 if !reach::covers(state, self.shards, &reach, &effects)? {
@@ -91,7 +91,13 @@ impl Coordinator {
 
 /// Checks the request's paths, and puts the shards' facts and the coordinator's own before the
 /// rules.
-fn judge(state: &dyn State, date: Date, txn: &Txn, vote: &Vote) -> Result<Ruling, Fault> {
+fn judge(
+    state: &dyn State,
+    now: Time,
+    date: Date,
+    txn: &Txn,
+    vote: &Vote,
+) -> Result<Result<Plan, No>, Fault> {
     let Mutate { op, user, .. } = &txn.request;
     let mut known = Vec::new();
     for dir in op.dirs() {
@@ -112,5 +118,5 @@ fn judge(state: &dyn State, date: Date, txn: &Txn, vote: &Vote) -> Result<Ruling
         }
     }
     let (new_dir, fits_in_tree) = (Some(txn.new_dir), Some(fits_in_tree));
-    Ok(Case { op, user, date, facts: &vote.facts, dirs: &known, new_dir, fits_in_tree }.ruling())
+    Ok(Case { op, user, now, date, facts: &vote.facts, dirs: &known, new_dir, fits_in_tree }.plan())
 }

@@ -166,6 +166,10 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::MoveOut(..)
             | Effect::Amend(..)
             | Effect::SetParent(..)
+            | Effect::Rewrite(..)
+            | Effect::Extend(..)
+            | Effect::Lease(..)
+            | Effect::DirXattrs(..)
             | Effect::Reclaim(_)
             | Effect::Record(..) => {}
         }

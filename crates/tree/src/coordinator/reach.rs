@@ -79,6 +79,7 @@ pub fn shard_of_lock(shards: ShardCount, lock: &Lock) -> Option<ShardId> {
         }
         Lock::Removed(removed) => Some(shards.of(removed.dir)),
         Lock::Record(file) => Some(file.home()),
+        Lock::Lease(inode) => Some(inode.home()),
         Lock::PathsThrough(_) => None,
     }
 }
@@ -88,6 +89,8 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
     match effect {
         Effect::Put(dir, ..)
         | Effect::Amend(dir, ..)
+        | Effect::Rewrite(dir, ..)
+        | Effect::DirXattrs(dir, _)
         | Effect::Remove(dir, _)
         | Effect::MoveOut(dir, _)
         | Effect::MakeDir(dir, ..)
@@ -96,6 +99,8 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::RemoveDir(dir) => Some(shards.of(*dir)),
         Effect::Reclaim(removed) => Some(shards.of(removed.dir)),
         Effect::Record(file, _) => Some(file.home()),
+        Effect::Extend(tail, _) => Some(tail.id.home()),
+        Effect::Lease(on, _) => Some(on.shard(shards)),
         Effect::BreakPaths(_) => None,
     }
 }

@@ -3,16 +3,18 @@
 //! A shard decides by these rules when it has all the facts itself, and the coordinator when it has
 //! gathered them from several. Where several errors apply, the order is that of Linux.
 
+mod leases;
+mod save;
 mod validate;
 
 use tidewater_protocol::permissions::{
-    changed_access, changed_times, check_sticky, of_new_dir, of_new_file,
+    changed_access, changed_times, check_sticky, check_xattr_change, of_new_dir,
 };
 use tidewater_protocol::txn::{Effect, Fact};
-use tidewater_protocol::write::{Change, NewContents, NewFile, Op, Removed};
+use tidewater_protocol::write::{Change, Made, Op, Removed};
 use tidewater_protocol::{
-    Access, Contents, Date, DirId, Entry, File, FileId, MAX_REPEATED_SPANS, No, Place, Special,
-    Stored, Times, User,
+    Access, Date, DirId, Entry, File, FileId, Inode, InodeNumber, Kind, No, Place, Time, Times,
+    User, XattrChange,
 };
 
 pub use validate::validate;
@@ -28,6 +30,8 @@ pub struct Case<'a> {
     pub user: &'a User,
     /// The date of the decision.
     pub date: Date,
+    /// Its log time, by which leases run out.
+    pub now: Time,
     /// What is under the operation's locks.
     pub facts: &'a [Fact],
     /// The directories that it names. The coordinator adds those that its entries lead to.
@@ -40,15 +44,46 @@ pub struct Case<'a> {
 }
 
 /// All that an operation does, or why it does nothing.
-pub type Ruling = Result<Vec<Effect>, No>;
+type Ruling = Result<Vec<Effect>, No>;
+
+/// An operation that can go ahead.
+pub struct Plan {
+    pub effects: Vec<Effect>,
+    /// What its client is told.
+    pub made: Option<Made>,
+}
 
 impl Case<'_> {
-    pub fn ruling(&self) -> Ruling {
+    pub fn plan(&self) -> Result<Plan, No> {
+        let effects = self.ruling()?;
+        let made = match self.op {
+            Op::MakeDir { .. } => self.new_dir.map(Made::Directory),
+            Op::Save { at, onto, .. } if !onto.is_new_file() => {
+                let entry = effects.iter().find_map(|effect| match effect {
+                    Effect::Put(.., it) | Effect::Amend(.., it) | Effect::Rewrite(.., it) => {
+                        Some(it)
+                    }
+                    _ => None,
+                });
+                match entry.or(self.entry(at)) {
+                    Some(Entry::File(file)) => Some(Made::Version(file.version())),
+                    _ => unreachable!("a save leaves a file under its name"),
+                }
+            }
+            _ => None,
+        };
+        Ok(Plan { effects, made })
+    }
+
+    fn ruling(&self) -> Ruling {
         for place in self.op.places() {
             self.require(place.dir.id, Access::SEARCH)?;
         }
         match self.op {
-            Op::Save { at, file, replace } => self.save(at, file, *replace),
+            Op::Save { at, file, onto, lock } => {
+                self.require_held(lock.as_deref())?;
+                self.save(at, file, *onto)
+            }
             Op::Remove { at } => self.remove(at),
             Op::MakeDir { at, mode } => self.make_dir(at, *mode),
             Op::RemoveDir { at } => self.remove_dir(at),
@@ -56,33 +91,14 @@ impl Case<'_> {
             Op::ChangeFile { at, only, change } => self.change_file(at, *only, change),
             Op::ChangeDir { dir, change } => self.change_dir(dir.id, change),
             Op::Restore { from, to, replace, .. } => self.restore(from, to, *replace),
+            Op::ChangeFileXattr { at, only, change } => self.change_file_xattr(at, *only, change),
+            Op::ChangeDirXattr { dir, change } => self.change_dir_xattr(dir.id, change),
+            Op::Claim { at, file, id } => self.claim(at, file, *id),
+            Op::ListClaim { at } => self.list_claim(at),
+            Op::Lock { inode, id } => self.lock(*inode, *id),
+            Op::Renew(lease) => self.renew(lease),
+            Op::Release(lease) => self.release(lease),
         }
-    }
-
-    fn save(&self, at: &Place, new: &NewFile, replace: bool) -> Ruling {
-        self.may_put_file(at, replace)?;
-        if self.facts.contains(&Fact::Spent(new.id)) {
-            return Err(No::Fenced);
-        }
-        let contents = match new.contents.clone() {
-            NewContents::Inline { bytes, crc } => Contents::Inline { bytes, crc },
-            NewContents::Stored(layout) => Contents::Stored(Stored {
-                size: layout.size(),
-                layout: (layout.spans.len() <= MAX_REPEATED_SPANS).then_some(layout),
-            }),
-            NewContents::Symlink(target) => Contents::Symlink(target),
-            NewContents::Special(Special::CharDevice(_) | Special::BlockDevice(_))
-                if !self.user.is_root() =>
-            {
-                return Err(No::NotPermitted);
-            }
-            NewContents::Special(special) => Contents::Special(special),
-        };
-        let access = of_new_file(self.access(at.dir.id)?, self.user, new.mode);
-        let file = File { id: new.id, access, times: times_at(self.date), contents };
-        let file = self.changed_file(file, &new.change)?;
-        let record = new.layout().map(|layout| Effect::Record(new.id, layout.clone()));
-        Ok(record.into_iter().chain([put(at, Entry::File(file))]).collect())
     }
 
     fn remove(&self, at: &Place) -> Ruling {
@@ -96,6 +112,7 @@ impl Case<'_> {
             return Err(No::Exists);
         }
         self.require(at.dir.id, Access::WRITE)?;
+        self.require_unclaimed(at)?;
         let dir = self.new_dir.ok_or(No::NeedsCoordinator)?;
         let access = of_new_dir(self.access(at.dir.id)?, self.user, mode);
         Ok(vec![Effect::MakeDir(dir, at.dir.id, access), put(at, Entry::Directory(dir))])
@@ -117,7 +134,10 @@ impl Case<'_> {
             return Ok(Vec::new());
         }
         let mut effects = match entry {
-            Entry::Directory(dir) => self.move_dir(*dir, from, to)?,
+            Entry::Directory(dir) => {
+                let effects = self.move_dir(*dir, from, to)?;
+                if replace { effects } else { self.require_unclaimed(to).map(|()| effects)? }
+            }
             Entry::File(_) => {
                 self.may_remove_file(from, entry)?;
                 self.may_put_file(to, replace)?;
@@ -145,17 +165,35 @@ impl Case<'_> {
         Ok(effects.into_iter().flatten().collect())
     }
 
-    fn change_file(&self, at: &Place, only: Option<FileId>, change: &Change) -> Ruling {
-        match self.entry(at) {
-            Some(Entry::File(file))
-                if only.is_none_or(|id| id == file.id || id == file.id.veiled()) =>
-            {
-                let file = self.changed_file(file.clone(), change)?;
-                Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
-            }
-            Some(Entry::Directory(_)) if only.is_none() => Err(No::IsDirectory),
-            _ => Err(No::NotFound),
+    fn change_file(&self, at: &Place, only: Option<InodeNumber>, change: &Change) -> Ruling {
+        let file = self.changed_file(self.file(at, only)?.clone(), change)?;
+        Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
+    }
+
+    fn change_file_xattr(
+        &self,
+        at: &Place,
+        only: Option<InodeNumber>,
+        change: &XattrChange,
+    ) -> Ruling {
+        let mut file = self.file(at, only)?.clone();
+        if file.contents.kind() != Kind::File {
+            return Err(No::NotPermitted);
         }
+        check_xattr_change(file.access, self.user, false)?;
+        file.xattrs.apply(change)?;
+        Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
+    }
+
+    fn change_dir_xattr(&self, dir: DirId, change: &XattrChange) -> Ruling {
+        check_xattr_change(self.access(dir)?, self.user, true)?;
+        let xattrs = self.facts.iter().find_map(|fact| match fact {
+            Fact::Xattrs(xattrs) => Some(xattrs.clone()),
+            _ => None,
+        });
+        let mut xattrs = xattrs.ok_or(No::NotFound)?;
+        xattrs.apply(change)?;
+        Ok(vec![Effect::DirXattrs(dir, xattrs)])
     }
 
     fn change_dir(&self, dir: DirId, change: &Change) -> Ruling {
@@ -178,7 +216,13 @@ impl Case<'_> {
         if from.dir != to.dir.id && !file.access.is_owned_by(self.user) {
             return Err(No::NotPermitted);
         }
-        Ok(vec![Effect::Reclaim(from.clone()), put(to, Entry::File(file.clone()))])
+        // Another version of the file may be listed elsewhere, and two files cannot share an inode.
+        let inode = match self.entry(to) {
+            Some(Entry::File(current)) if current.inode() == file.inode() => file.inode(),
+            _ => Inode::of(FileId::derived(file.id.home(), self.now, &file.id)),
+        };
+        let file = File { inherited: Some(inode), ..file.clone() };
+        Ok(vec![Effect::Reclaim(from.clone()), put(to, Entry::File(file))])
     }
 
     fn changed_file(&self, file: File, change: &Change) -> Result<File, No> {
@@ -188,7 +232,8 @@ impl Case<'_> {
 
     fn may_put_file(&self, at: &Place, replace: bool) -> Result<(), No> {
         match self.entry(at) {
-            None => self.require(at.dir.id, Access::WRITE),
+            None if replace => self.require(at.dir.id, Access::WRITE),
+            None => self.require(at.dir.id, Access::WRITE).and(self.require_unclaimed(at)),
             Some(old) if replace => self.may_remove_file(at, old),
             Some(_) => Err(No::Exists),
         }
@@ -224,6 +269,17 @@ impl Case<'_> {
     fn access(&self, dir: DirId) -> Result<Access, No> {
         let known = self.dirs.iter().find(|(id, _)| *id == dir);
         known.map(|(_, access)| *access).ok_or(No::NeedsCoordinator)
+    }
+
+    /// The file at `at`, unless it is another than `only`.
+    fn file(&self, at: &Place, only: Option<InodeNumber>) -> Result<&File, No> {
+        match self.entry(at) {
+            Some(Entry::File(file)) if only.is_none_or(|it| it == file.inode().number()) => {
+                Ok(file)
+            }
+            Some(Entry::Directory(_)) if only.is_none() => Err(No::IsDirectory),
+            _ => Err(No::NotFound),
+        }
     }
 
     fn entry(&self, at: &Place) -> Option<&Entry> {

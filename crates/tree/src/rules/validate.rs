@@ -1,9 +1,10 @@
 //! What is wrong with an operation whatever the tree holds.
 
 use tidewater_protocol::block::MAX_SPAN_BYTES;
+use tidewater_protocol::lease::Leased;
 use tidewater_protocol::write::{NewContents, NewFile, Op};
 use tidewater_protocol::{
-    ClusterMap, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, No,
+    ClusterMap, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, No, Xattrs,
 };
 
 /// Checks an operation before it is logged. A repeat gets the same answer, so none need be stored.
@@ -11,10 +12,30 @@ pub fn validate(op: &Op, map: &ClusterMap) -> Result<(), No> {
     if op.dirs().any(|dir| dir.via.len() > MAX_DEPTH) {
         return Err(No::NameTooLong);
     }
-    if let Op::Save { file, .. } = op { validate_file(file, map) } else { Ok(()) }
+    if op.leased().is_some_and(|on| !map.shards.contains(on.shard(map.shards))) {
+        return Err(No::Invalid);
+    }
+    match op {
+        Op::Save { file, onto, lock, .. } => {
+            let is_bytes =
+                matches!(file.contents, NewContents::Inline { .. } | NewContents::Stored(_));
+            let has_home = !onto.appends() || map.shards.contains(file.id.home());
+            let is_lock = lock.as_ref().is_none_or(|lock| matches!(lock.on, Leased::File(_)));
+            require((is_bytes || onto.is_new_file()) && has_home && is_lock)?;
+            validate_file(file, map)
+        }
+        Op::Claim { file, .. } => require(file.contents == NewContents::EMPTY),
+        Op::ChangeFileXattr { change, .. } | Op::ChangeDirXattr { change, .. } => change.validate(),
+        _ => Ok(()),
+    }
+}
+
+fn require(is_valid: bool) -> Result<(), No> {
+    if is_valid { Ok(()) } else { Err(No::Invalid) }
 }
 
 fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), No> {
+    file.xattrs.iter().try_for_each(Xattrs::validate)?;
     match &file.contents {
         NewContents::Inline { bytes, .. } if bytes.len() > MAX_INLINE_BYTES => Err(No::TooLarge),
         NewContents::Symlink(target) if target.is_empty() => Err(No::NotFound),

@@ -5,7 +5,9 @@ use tidewater_protocol::inspect::Row;
 use tidewater_protocol::permissions::changed_times;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Change;
-use tidewater_protocol::{Access, Date, DateOffset, DirId, Directory, Entry, Name, Time, Timed};
+use tidewater_protocol::{
+    Access, Date, DateOffset, DirId, Directory, Entry, Name, Time, Timed, Xattrs,
+};
 use tidewater_store::{Fault, State};
 
 use super::history::{self, Ending};
@@ -102,7 +104,7 @@ fn keep_mtime_until(
     Ok(())
 }
 
-/// Gives a file other attributes, which is no change to its directory.
+/// Gives a file other attributes or contents, which is no change to its directory.
 pub fn amend(
     state: &mut dyn State,
     time: Time,
@@ -110,8 +112,9 @@ pub fn amend(
     dir: DirId,
     name: Name,
     entry: Entry,
+    ending: Ending,
 ) -> Result<(), Fault> {
-    swap(state, time, offset, dir, name, Some(entry), Ending::LivesOn).map(drop)
+    swap(state, time, offset, dir, name, Some(entry), ending).map(drop)
 }
 
 /// Sets or clears a name, and returns what it led to, which goes into the history with that
@@ -177,11 +180,34 @@ pub fn change(
     access: Access,
     change: &Change,
 ) -> Result<(), Fault> {
+    next_version(state, time, offset, dir, |old| Directory {
+        access,
+        times: changed_times(old.times, change, offset.date_of(time)),
+        ..old
+    })
+}
+
+pub fn set_xattrs(
+    state: &mut dyn State,
+    time: Time,
+    offset: DateOffset,
+    dir: DirId,
+    xattrs: Xattrs,
+) -> Result<(), Fault> {
+    next_version(state, time, offset, dir, |old| Directory { xattrs, ..old })
+}
+
+fn next_version(
+    state: &mut dyn State,
+    time: Time,
+    offset: DateOffset,
+    dir: DirId,
+    change: impl FnOnce(Directory) -> Directory,
+) -> Result<(), Fault> {
     let Live { version: old, entries, parent } = existing(state, dir)?;
     history::add_dir(state, dir, time, &old);
-    let times = changed_times(old.value.times, change, offset.date_of(time));
     let changed = time.max(old.value.changed);
-    let value = Directory { access, times, changed, ctime: offset.date_of(changed), ..old.value };
+    let value = Directory { changed, ctime: offset.date_of(changed), ..change(old.value) };
     DIRS.put(state, &dir, &Live { version: Timed { time, value }, entries, parent });
     Ok(())
 }
@@ -199,8 +225,14 @@ fn existing(state: &dyn State, dir: DirId) -> Result<Live, Fault> {
 }
 
 fn empty(time: Time, ctime: Date, parent: DirId, access: Access) -> Live {
-    let value =
-        Directory { access, times: times_at(ctime), changed: time, ctime, subdirectories: Some(0) };
+    let value = Directory {
+        access,
+        times: times_at(ctime),
+        changed: time,
+        ctime,
+        subdirectories: Some(0),
+        xattrs: Xattrs::default(),
+    };
     Live { version: Timed { time, value }, entries: 0, parent: Timed { time, value: parent } }
 }
 

@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::upkeep::{Chore, ChoreKind, Task};
-use tidewater_protocol::{Contents, File, FileId, Layout, RegionId, ShardId, Time};
+use tidewater_protocol::{Contents, Extent, File, FileId, Layout, RegionId, ShardId, Time};
 use tidewater_store::{Fault, State};
 
+use super::tails;
 use super::youngest::Youngest;
 use crate::Inspection;
 use crate::locks::Locks;
@@ -81,6 +82,16 @@ impl Files {
     /// The layout of a file that is saved and not purged.
     pub fn layout(&self, state: &dyn State, file: FileId) -> Result<Option<Layout>, Fault> {
         Ok(RECORDS.get(state, &file)?.map(|record| record.layout))
+    }
+
+    /// A page of the extents of `tail`, from the one that holds `offset`, if that is here.
+    pub fn extents(
+        &self,
+        state: &dyn State,
+        tail: FileId,
+        offset: u64,
+    ) -> Result<Option<Vec<(u64, Extent)>>, Fault> {
+        tails::page(state, tail, offset)
     }
 
     /// The chores of `region`, from number `from` on.
@@ -159,12 +170,19 @@ impl Files {
 
     /// Purges a file that nothing owns any more, or notes that its home must.
     pub(super) fn let_go(&mut self, state: &mut dyn State, file: &File) -> Result<(), Fault> {
-        match file.contents {
-            Contents::Stored(_) if file.id.home() == self.shard => self.purge(state, file.id)?,
-            Contents::Stored(_) => UNRELAYED.put(state, &(ONE_RUN, file.id), &()),
-            _ => {}
+        let record = matches!(file.contents, Contents::Stored(_)).then_some(file.id);
+        for id in record.into_iter().chain(file.tail.map(|tail| tail.id)) {
+            match id.home() == self.shard {
+                true => self.purge(state, id)?,
+                false => UNRELAYED.put(state, &(ONE_RUN, id), &()),
+            }
         }
         Ok(())
+    }
+
+    /// Goes on with the purging of tails.
+    pub(super) fn prune_tails(&mut self, state: &mut dyn State) -> Result<(), Fault> {
+        tails::prune(state)?.into_iter().try_for_each(|extent| self.purge(state, extent))
     }
 
     pub(super) fn relayed(&self, state: &mut dyn State, file: &FileId) {
@@ -223,8 +241,12 @@ impl Files {
         Ok(fenced)
     }
 
+    /// Purges the record or the tail that has this id.
     fn purge(&mut self, state: &mut dyn State, file: FileId) -> Result<(), Fault> {
-        let Some(record) = RECORDS.get(state, &file)? else { return Ok(()) };
+        let Some(record) = RECORDS.get(state, &file)? else {
+            tails::purge(state, file);
+            return Ok(());
+        };
         RECORDS.delete(state, &file);
         for region in self.regions() {
             self.drop_chore(state, region, record.chore)?;

@@ -2,17 +2,20 @@
 //! there.
 //!
 //! `write` changes it, `read` says when it can be read, and `queries` and `listing` what a read
-//! finds. What it holds is in `dirs` (the present), `history` (the past), `files` (records and chores), `intents`
-//! (transactions under way) and `breaks` (which cached paths are stale).
+//! finds. What it holds is in `dirs` (the present), `history` (the past), `files` (records and
+//! chores), `tails` (what was appended), `leases` (locks and claims), `intents` (transactions under
+//! way) and `breaks` (which cached paths are stale).
 
 mod breaks;
 mod dirs;
 mod files;
 mod history;
 mod intents;
+mod leases;
 mod listing;
 mod queries;
 mod read;
+mod tails;
 mod write;
 mod youngest;
 
@@ -30,6 +33,7 @@ use crate::{Inspection, locks};
 use breaks::Breaks;
 pub use files::Files;
 use intents::Intents;
+use leases::Leases;
 pub use queries::Query;
 pub use read::{Polled, Reading};
 
@@ -69,6 +73,7 @@ pub struct Shard {
     intents: Intents,
     breaks: Breaks,
     files: Files,
+    leases: Leases,
     outcomes: Outcomes,
     /// The earliest time that can still be read.
     history_begins: Time,
@@ -81,6 +86,7 @@ impl Shard {
             intents: Intents::load(state)?,
             breaks: Breaks::load(state)?,
             files: Files::load(id, map.regions.len(), state)?,
+            leases: Leases::load(state)?,
             outcomes: Outcomes::load(state)?,
             history_begins: history::begins(state)?,
         })
@@ -149,6 +155,8 @@ impl Shard {
     pub fn needs_pruning(&self, state: &dyn State, now: Time, until: Time) -> Result<bool, Fault> {
         Ok(self.outcomes.any_expired(state, now)?
             || history::any_ended_by(state, self.prunable(now, until))?
+            || self.leases.any_abandoned(now)
+            || tails::any_purging(state)?
             || self.files.any_stale_fence(state, now)?)
     }
 
@@ -161,17 +169,20 @@ impl Shard {
     ) -> Result<(), Fault> {
         dirs::inspect(state, page)?;
         history::inspect(state, page)?;
+        tails::inspect(state, page)?;
         files::inspect(state, region, page)
     }
 
     fn prune(&mut self, state: &mut dyn State, now: Time, until: Time) -> Result<(), Fault> {
         self.outcomes.prune(state, now)?;
+        self.leases.prune(state, now);
         self.files.prune_fences(state, now)?;
         for entry in history::prune(state, self.prunable(now, until))? {
             if let Entry::File(file) = entry {
                 self.files.let_go(state, &file)?;
             }
         }
+        self.files.prune_tails(state)?;
         self.history_begins = history::begins(state)?;
         Ok(())
     }

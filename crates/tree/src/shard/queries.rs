@@ -138,7 +138,7 @@ impl Query for StatDir {
     }
 
     fn read(&self, view: &View, (): &mut ()) -> Result<Option<Result<Directory, No>>, Fault> {
-        let mut directory = view.directory;
+        let mut directory = view.directory.clone();
         if directory.changed > view.time {
             directory.ctime = directory.ctime - directory.changed.since(view.time);
             directory.changed = view.time;

@@ -4,15 +4,16 @@
 //! Both gather facts under the same locks, and end in the same effects. They differ only in who
 //! applies the rules in between: this shard, or the coordinator.
 
+use tidewater_protocol::lease::Leased;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Steps, Vote};
 use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{Date, DateOffset, No, Time, Timed};
 use tidewater_store::{Fault, State};
 
-use super::{Output, Shard, dirs, history};
+use super::{Output, Shard, dirs, history, tails};
 use crate::locks;
-use crate::rules::{Case, Ruling};
+use crate::rules::{Case, Plan};
 
 impl Shard {
     /// Runs an operation that touches no other shard, unless it has been run before.
@@ -29,8 +30,10 @@ impl Shard {
         if self.meets_intent(&request.op) {
             return Ok(Output::MetIntent);
         }
-        let value = match self.judge(state, offset.date_of(now), request)? {
-            Ok(effects) => self.carry_out(state, now, offset, effects).map(|()| Ok(None))?,
+        let value = match self.judge(state, now, offset.date_of(now), request)? {
+            Ok(Plan { effects, made }) => {
+                self.carry_out(state, now, offset, effects).map(|()| Ok(made))?
+            }
             Err(no) => Err(no),
         };
         let outcome = Timed { time: now, value };
@@ -42,9 +45,10 @@ impl Shard {
     fn judge(
         &self,
         state: &dyn State,
+        now: Time,
         date: Date,
         Mutate { op, user, .. }: &Mutate,
-    ) -> Result<Ruling, Fault> {
+    ) -> Result<Result<Plan, No>, Fault> {
         if !op.dirs().all(|dir| self.breaks.holds(dir, Time::MAX)) {
             return Ok(Err(No::StalePath));
         }
@@ -60,8 +64,13 @@ impl Shard {
         {
             return Ok(Err(No::StalePath));
         }
-        let facts = &self.facts(state, &locks::needed_by(op))?;
-        Ok(Case { op, user, date, facts, dirs: &dirs, new_dir: None, fits_in_tree: None }.ruling())
+        let mut facts = self.facts(state, &locks::needed_by(op))?;
+        if let Op::ChangeDirXattr { dir, .. } = op {
+            facts.extend(dirs::get(state, dir.id)?.map(|it| Fact::Xattrs(it.version.value.xattrs)));
+        }
+        let facts = &facts;
+        Ok(Case { op, user, now, date, facts, dirs: &dirs, new_dir: None, fits_in_tree: None }
+            .plan())
     }
 
     /// Applies a batch from the coordinator. The same batch may come any number of times, in any
@@ -101,7 +110,9 @@ impl Shard {
         for lock in locks {
             facts.extend(match lock {
                 Lock::Name(dir, name) => dirs::entry(state, *dir, name)?
-                    .map(|found| Fact::Entry(*dir, name.clone(), found.entry)),
+                    .map(|found| Fact::Entry(*dir, name.clone(), found.entry))
+                    .or_else(|| self.leases.claim(*dir, name)),
+                Lock::Lease(inode) => self.leases.fact(Leased::File(*inode)),
                 Lock::Directory(dir) => {
                     (!dirs::is_empty(state, *dir)?).then_some(Fact::NotEmpty(*dir))
                 }
@@ -128,11 +139,26 @@ impl Shard {
         use history::Ending::{LivesOn, Removed};
         effects.into_iter().try_for_each(|effect| match effect {
             Effect::Put(dir, name, entry) => {
+                self.leases.end_claim(state, dir, &name);
                 dirs::set(state, time, offset, dir, name, Some(entry), Removed)
             }
             Effect::Remove(dir, name) => dirs::set(state, time, offset, dir, name, None, Removed),
             Effect::MoveOut(dir, name) => dirs::set(state, time, offset, dir, name, None, LivesOn),
-            Effect::Amend(dir, name, entry) => dirs::amend(state, time, offset, dir, name, entry),
+            Effect::Amend(dir, name, entry) => {
+                dirs::amend(state, time, offset, dir, name, entry, LivesOn)
+            }
+            Effect::Rewrite(dir, name, entry) => {
+                dirs::amend(state, time, offset, dir, name, entry, Removed)
+            }
+            Effect::Extend(tail, extent) => {
+                tails::extend(state, tail, &extent);
+                Ok(())
+            }
+            Effect::Lease(on, grant) => {
+                self.leases.set(state, on, grant);
+                Ok(())
+            }
+            Effect::DirXattrs(dir, xattrs) => dirs::set_xattrs(state, time, offset, dir, xattrs),
             Effect::Reclaim(removed) => history::disown(state, time, &removed),
             Effect::Record(file, layout) => self.files.record(state, file, layout),
             Effect::MakeDir(dir, parent, access) => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::read::{List, When};
-use tidewater_protocol::write::{Change, HORIZON, Op};
+use tidewater_protocol::write::{Change, HORIZON, Made, Op};
 use tidewater_protocol::{DirId, Failure, No, Place, Resolved, Time, User};
 use tidewater_tree::coordinator;
 use tidewater_tree::shard::{Command, Output, Reading};
@@ -314,7 +314,7 @@ fn a_directory_id_is_not_used_again_after_its_directory_is_removed() {
     let mut world = World::new();
     world.run(Op::RemoveDir { at: at(DirId::ROOT, "a") }).unwrap();
     let request = world.request(Op::MakeDir { at: at(DirId::ROOT, "a"), mode: 0o755 });
-    assert_eq!(world.send(&request).unwrap().value, Ok(Some(DirId(12))));
+    assert_eq!(world.send(&request).unwrap().value, Ok(Some(Made::Directory(DirId(12)))));
 }
 
 #[test]

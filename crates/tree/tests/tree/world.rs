@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidewater_protocol::read::{Answer, List, Lookup, Scope, When};
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::txn::{Steps, Vote};
-use tidewater_protocol::write::{Change, Mutate, NewContents, NewFile, Op, Outcome, RequestId};
+use tidewater_protocol::write::{Mutate, NewContents, NewFile, Onto, Op, Outcome, RequestId};
 use tidewater_protocol::{
     ClientId, ClusterId, ClusterMap, DateOffset, DirId, Failure, FileId, Layout, Name, No, Place,
     Region, RegionId, Resolved, ShardId, Span, Time, User, VolumeId,
@@ -322,11 +322,7 @@ pub fn file(number: u64) -> FileId {
 pub fn save(at: Place, id: FileId) -> Op {
     let spans = vec![Span { volume: VolumeId(1), len: 5000, crc: 0, digest: Default::default() }];
     let contents = NewContents::Stored(Layout { origin: RegionId::PRIMARY, crc: 0, spans });
-    Op::Save {
-        at,
-        file: NewFile { id, key: None, mode: 0o644, change: Change::default(), contents },
-        replace: true,
-    }
+    Op::Save { at, file: NewFile::new(id, contents), onto: Onto::Replace, lock: None }
 }
 
 pub fn mv(from: Place, to: Place) -> Op {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewater_protocol::block::{ReadBlock, WriteKey};
-use tidewater_protocol::write::{Change, NewContents, NewFile};
+use tidewater_protocol::write::{NewContents, NewFile, Onto};
 use tidewater_protocol::{FileId, ShardId};
 
 use super::*;
@@ -53,8 +53,13 @@ fn under_load_nothing_is_served_once_the_command_has_returned() {
         let (key, now) = (WriteKey(rand::random()), honest.now());
         let id = FileId::new(ShardId(0), now, key.id_part());
         let contents = NewContents::Symlink("loot".into());
-        let file = NewFile { id, key: Some(key), mode: 0, change: Change::default(), contents };
-        let save = Op::Save { at: place(DirId::ROOT, &id.to_string()), file, replace: false };
+        let file = NewFile { key: Some(key), mode: 0, ..NewFile::new(id, contents) };
+        let save = Op::Save {
+            at: place(DirId::ROOT, &id.to_string()),
+            file,
+            onto: Onto::Nothing,
+            lock: None,
+        };
         node.call(&request(now, thief.role().unwrap().user().unwrap().clone(), save)).await.is_ok()
     };
     let work = async {

@@ -6,8 +6,8 @@ use tidewater_client::{Error, Id};
 use tidewater_protocol::block::{ReadBlock, Refusal, WriteKey};
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::read::{GetLayout, List, ListRemoved, Listed, Lookup, Scope, When};
-use tidewater_protocol::write::{Change, NewContents, NewFile, Removed, SetTime};
-use tidewater_protocol::{Failure, FileId, No, Stored};
+use tidewater_protocol::write::{Change, NewContents, NewFile, Onto, Removed, SetTime};
+use tidewater_protocol::{Failure, FileId, InodeNumber, No, Stored};
 
 use super::*;
 use crate::harness::{PROGRAM, noise, run};
@@ -70,8 +70,8 @@ async fn put(client: &Client, path: &str, mode: u16, len: usize) -> FileId {
 
 fn save(at: Place, id: FileId, key: Option<WriteKey>) -> Op {
     let contents = NewContents::Inline { bytes: Default::default(), crc: 0 };
-    let file = NewFile { id, key, mode: 0o644, change: Change::default(), contents };
-    Op::Save { at, file, replace: true }
+    let file = NewFile { key, ..NewFile::new(id, contents) };
+    Op::Save { at, file, onto: Onto::Replace, lock: None }
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
             // It is still one file to her, and she may do with it what its permissions say.
             assert_eq!(mallory.client.stat("/a/long").await.unwrap().id, Id::File(ids[0].veiled()));
             let touch = Change { mtime: Some(SetTime::Now), ..Change::default() };
-            mallory.client.change_file("/a/long", file, touch).await.unwrap();
+            mallory.client.change_file("/a/long", InodeNumber::of(file), touch).await.unwrap();
             let opened = mallory.client.get("/a/long").await;
             assert!(matches!(opened, Err(Error::No(No::AccessDenied, _))), "{opened:?}");
         });

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewater_blocks::{Block, CodedSpan, crc32c};
 use tidewater_protocol::block::{Refusal, WriteBlock, WriterProof};
 use tidewater_protocol::volume::{Epoch, Geometry};
-use tidewater_protocol::write::{Change, NewContents, NewFile};
+use tidewater_protocol::write::{NewContents, NewFile, Onto};
 use tidewater_protocol::{FileId, Layout, RegionId, VolumeId};
 
 use super::*;
@@ -54,8 +54,8 @@ fn two_texts_with_one_crc_cannot_be_put_in_two_regions() {
 
     let (origin, spans) = (RegionId::PRIMARY, vec![span.id().span()]);
     let contents = NewContents::Stored(Layout { origin, crc: crc32c(&shown), spans });
-    let file = NewFile { id, key: Some(key), mode: 0o644, change: Change::default(), contents };
-    let op = Op::Save { at: place(DirId::ROOT, "f"), file, replace: false };
+    let file = NewFile { key: Some(key), ..NewFile::new(id, contents) };
+    let op = Op::Save { at: place(DirId::ROOT, "f"), file, onto: Onto::Nothing, lock: None };
     let save = request(mallory.now(), mallory.user().clone(), op);
     cluster.block_on(mallory.call_leader(id.home().into(), &save)).unwrap().value.unwrap();
     cluster.ok("--region west sync --contents");

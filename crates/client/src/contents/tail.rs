@@ -1,0 +1,105 @@
+//! Reading what has been appended to a file.
+//!
+//! A tail can have millions of extents, so they are fetched a page at a time, as reads reach them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_protocol::read::GetExtents;
+use tidewater_protocol::{Extent, FileId, Time};
+
+use super::body::Body;
+use super::download::mismatch;
+use crate::{Client, Error, Result};
+
+/// How many extents one read fetches at a time. Most are short, so each costs a round trip. A guess.
+const PARALLEL_EXTENTS: usize = 32;
+
+/// Extents without a gap between them, each with the offsets that it covers.
+type Page = Vec<(Range<u64>, Extent)>;
+
+pub(crate) struct TailReader {
+    client: Client,
+    id: FileId,
+    /// The page that was fetched last.
+    page: Mutex<Arc<Page>>,
+    /// The extent that a read last stopped in, and where it starts. It may have been read ahead.
+    current: Mutex<Option<(u64, Arc<Body>)>>,
+}
+
+impl TailReader {
+    pub fn new(client: Client, id: FileId) -> TailReader {
+        TailReader { client, id, page: Mutex::default(), current: Mutex::default() }
+    }
+
+    /// Reads a range of a version that was found at the time `seen`, and gives its chunks to `take`.
+    pub async fn read_at(
+        &self,
+        mut range: Range<u64>,
+        seen: Time,
+        mut take: impl FnMut(Bytes),
+    ) -> Result<()> {
+        while !range.is_empty() {
+            let page = self.page_at(range.start, seen).await?;
+            let first = page.partition_point(|(covers, _)| covers.end <= range.start);
+            let last = page.partition_point(|(covers, _)| covers.start < range.end) - 1;
+            let read = |number: usize| self.read_extent(&page[number], range.clone(), seen);
+            let mut parts = stream::iter(first..=last).map(read).buffered(PARALLEL_EXTENTS);
+            while let Some(chunks) = parts.try_next().await? {
+                chunks.into_iter().for_each(&mut take);
+            }
+            drop(parts);
+            range.start = page[last].0.end;
+        }
+        Ok(())
+    }
+
+    /// A page that covers `offset`.
+    async fn page_at(&self, offset: u64, seen: Time) -> Result<Arc<Page>> {
+        let covers = |page: &Page| {
+            let ends = page.first().zip(page.last());
+            ends.is_some_and(|(first, last)| (first.0.start..last.0.end).contains(&offset))
+        };
+        let known = self.page.lock().clone();
+        if covers(&known) {
+            return Ok(known);
+        }
+        let call = GetExtents { tail: self.id, offset, seen };
+        let extents = self.client.call_replica(self.id.home().into(), &call).await?;
+        let extents = extents.map_err(|no| Error::No(no, seen))?.into_iter();
+        let page: Option<Page> =
+            extents.map(|(end, it)| Some((end.checked_sub(it.size())?..end, it))).collect();
+        let has_no_gap = |page: &Page| page.windows(2).all(|pair| pair[0].0.end == pair[1].0.start);
+        let page =
+            Arc::new(page.filter(has_no_gap).filter(covers).ok_or_else(|| mismatch(self.id))?);
+        *self.page.lock() = page.clone();
+        Ok(page)
+    }
+
+    /// Reads what one extent holds of `range`.
+    async fn read_extent(
+        &self,
+        (covers, extent): &(Range<u64>, Extent),
+        range: Range<u64>,
+        seen: Time,
+    ) -> Result<Vec<Bytes>> {
+        let current = self.current.lock().clone().filter(|(start, _)| *start == covers.start);
+        let body = match (current, extent.clone()) {
+            (Some((_, body)), _) => body,
+            (None, Extent::Inline { bytes, crc }) => Arc::new(Body::inline(self.id, bytes, crc)?),
+            (None, Extent::Stored(id, stored)) => {
+                Arc::new(Body::stored(&self.client, id, stored, seen).await?)
+            }
+        };
+        if range.end < covers.end {
+            *self.current.lock() = Some((covers.start, body.clone()));
+        }
+        let within = |offset: u64| offset.clamp(covers.start, covers.end) - covers.start;
+        let mut chunks = Vec::new();
+        body.read_at(within(range.start)..within(range.end), |chunk| chunks.push(chunk)).await?;
+        Ok(chunks)
+    }
+}

@@ -1,0 +1,171 @@
+//! Holding exclusive locks on files, and claims on free names. Each is a lease, which a task renews
+//! for as long as its handle lives.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use tidewater_net::Task;
+use tidewater_protocol::lease::{Lease, Leased, TERM};
+use tidewater_protocol::write::{NewContents, NewFile, Op};
+use tidewater_protocol::{FileId, Inode, LeaseId, No, Time, Version};
+use tokio::time::{Instant, sleep};
+
+use crate::error::IsNo;
+use crate::mutate::pause_since;
+use crate::path::Path;
+use crate::retry::deadline_after;
+use crate::walk::Walk;
+use crate::{AsPath, Client, Result};
+
+/// A lease is renewed so often that its holder can lose most of a term to faults.
+const RENEWALS_IN_A_TERM: u32 = 6;
+
+/// The exclusive lock of a file, in all its versions. It is advisory: it keeps out only those who
+/// ask for it. Dropping it unlocks in the background.
+#[must_use = "dropping the lock unlocks it"]
+pub struct FileLock(Held);
+
+/// The sole right to give a free name its entry. Dropping it releases it in the background.
+#[must_use = "dropping the claim releases it"]
+pub struct Claim {
+    held: Held,
+    version: Version,
+}
+
+struct Held {
+    client: Client,
+    lease: Lease,
+    /// Whether the shard is known not to have the lease.
+    is_over: Arc<AtomicBool>,
+    renewing: Option<Task>,
+}
+
+impl Client {
+    /// Locks a file, or says [`No::Locked`]. Once it returns, this region shows all that earlier
+    /// holders saved.
+    pub async fn try_lock(&self, inode: Inode) -> Result<FileLock> {
+        let id = LeaseId(self.env().random());
+        let mut held = Held::new(self, Lease { on: Leased::File(inode), id });
+        held.take(self.mutate_lease(Op::Lock { inode, id })).await?;
+        Ok(FileLock(held))
+    }
+
+    /// Locks a file, however long others hold it.
+    pub async fn lock(&self, inode: Inode) -> Result<FileLock> {
+        let began = Instant::now();
+        loop {
+            match self.try_lock(inode).await {
+                Err(error) if error.is(No::Locked) => sleep(pause_since(self.env(), began)).await,
+                result => return result,
+            }
+        }
+    }
+
+    /// Claims a free name for a new file with the permission bits `mode`, as `O_EXCL` does, and lists
+    /// nothing. If another has claimed it, this waits until that file is saved or dropped. After a
+    /// second it lists that file, empty, and says [`No::Exists`].
+    pub async fn claim(&self, path: impl AsPath, mode: u16) -> Result<Claim> {
+        let path = Path::new(path)?;
+        let mut walk = self.walk_to_write(&path)?;
+        loop {
+            let claim = walk.claim(mode).await;
+            if walk.stands(&claim).await? {
+                return claim;
+            }
+        }
+    }
+
+    async fn mutate_lease(&self, op: Op) -> Result<Time> {
+        if self.past.is_some() {
+            return Err(No::NotPermitted.into());
+        }
+        Ok(self.mutate(op, deadline_after(self.timeout)).await?.time)
+    }
+}
+
+impl Walk<'_> {
+    async fn claim(&mut self, mode: u16) -> Result<Claim> {
+        let (client, at) = (self.client, self.file_place(No::IsDirectory).await?);
+        let (home, key) = (client.shared.routing.shards.of(at.dir.id), client.new_key());
+        let first = FileId::new(home, client.checked_now(self.deadline).await?, key.id_part());
+        let file = NewFile { key: Some(key), mode, ..NewFile::new(first, NewContents::EMPTY) };
+        let id = LeaseId(client.env().random());
+        let mut held =
+            Held::new(client, Lease { on: Leased::Name(at.dir.id, at.name.clone()), id });
+        held.take(self.mutate(Op::Claim { at, file, id })).await?;
+        Ok(Claim { held, version: Version::first(first, 0) })
+    }
+}
+
+impl FileLock {
+    /// Whether the lock is known to have gone to another, because it could not be renewed in time.
+    pub fn is_lost(&self) -> bool {
+        self.0.is_over.load(Relaxed)
+    }
+
+    /// Unlocks the file. It says [`No::LeaseLost`] if the lock had been lost.
+    pub async fn unlock(self) -> Result<Time> {
+        self.0.release().await
+    }
+
+    pub(crate) fn lease(&self) -> Lease {
+        self.0.lease.clone()
+    }
+}
+
+impl Claim {
+    /// The empty file that the first save must follow, whether or not it has been listed meanwhile.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// Lets go of a claim that a save has ended.
+    pub fn saved(self) {
+        self.held.is_over.store(true, Relaxed);
+    }
+
+    /// Gives the name up. It returns false if the claim had ended: the name was listed, or taken.
+    pub async fn release(self) -> Result<bool> {
+        let released = self.held.release().await;
+        if released.is_no(No::LeaseLost) { Ok(false) } else { released.map(|_| true) }
+    }
+}
+
+impl Held {
+    /// It exists before the request is sent, so that a grant whose answer never comes is released.
+    fn new(client: &Client, lease: Lease) -> Held {
+        Held { client: client.clone(), lease, is_over: Arc::default(), renewing: None }
+    }
+
+    async fn take<T>(&mut self, request: impl Future<Output = Result<T>>) -> Result<()> {
+        request
+            .await
+            .inspect_err(|error| self.is_over.store(!error.may_have_applied(), Relaxed))?;
+        let (client, lease, is_over) =
+            (self.client.clone(), self.lease.clone(), self.is_over.clone());
+        self.renewing = Some(self.client.env().spawn_owned(async move {
+            while !is_over.load(Relaxed) {
+                sleep(TERM / RENEWALS_IN_A_TERM).await;
+                let renewed = client.mutate_lease(Op::Renew(lease.clone())).await;
+                is_over.fetch_or(renewed.is_no(No::LeaseLost), Relaxed);
+            }
+        }));
+        Ok(())
+    }
+
+    async fn release(self) -> Result<Time> {
+        let released = self.client.mutate_lease(Op::Release(self.lease.clone())).await;
+        self.is_over.store(released.is_ok() || released.is_no(No::LeaseLost), Relaxed);
+        released
+    }
+}
+
+impl Drop for Held {
+    /// If this fails too, the lease runs out by itself.
+    fn drop(&mut self) {
+        if !self.is_over.load(Relaxed) {
+            let (client, release) = (self.client.clone(), Op::Release(self.lease.clone()));
+            self.client.env().spawn(async move { drop(client.mutate_lease(release).await) });
+        }
+    }
+}

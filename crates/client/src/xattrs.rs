@@ -1,0 +1,59 @@
+//! Reading and changing extended attributes. A symbolic link at the end of a path is not followed.
+
+use tidewater_protocol::write::Op;
+use tidewater_protocol::{Access, Entry, InodeNumber, No, Time, Timed, XattrChange, Xattrs};
+
+use crate::path::Path;
+use crate::read::{LastLink, Reached};
+use crate::retry::Purpose;
+use crate::walk::Walk;
+use crate::{AsPath, Client, Error, Result};
+
+impl Client {
+    /// The extended attributes of a file or directory that the user may read.
+    pub async fn xattrs(&self, path: impl AsPath) -> Result<Timed<Xattrs>> {
+        let path = Path::new(path)?;
+        let mut walk = Walk::new(self, &path, Purpose::Read);
+        loop {
+            let xattrs = walk.xattrs().await;
+            if walk.stands(&xattrs).await? {
+                return xattrs;
+            }
+        }
+    }
+
+    /// Sets or removes an extended attribute. With `only`, of no other file than that.
+    pub async fn change_xattr(
+        &self,
+        path: impl AsPath,
+        only: Option<InodeNumber>,
+        change: XattrChange,
+    ) -> Result<Time> {
+        let path = Path::new(path)?;
+        let of_dir = |dir| Op::ChangeDirXattr { dir, change: change.clone() };
+        let of_file = |at, only| Op::ChangeFileXattr { at, only, change: change.clone() };
+        match only {
+            Some(_) => self.write_file_at(&path, No::IsDirectory, |at| of_file(at, only)).await,
+            None => self.change_either(&path, LastLink::Keep, of_dir, of_file).await,
+        }
+    }
+}
+
+impl Walk<'_> {
+    async fn xattrs(&mut self) -> Result<Timed<Xattrs>> {
+        let (time, access, value) = match self.reach_into(LastLink::Keep).await? {
+            Reached::Directory(dir) => {
+                let Timed { time, value } = self.stat_dir(dir).await?;
+                (time, value.access, value.xattrs)
+            }
+            Reached::Entry(_, found) => match found.value.entry {
+                Entry::File(file) => (found.time, file.access, file.xattrs),
+                Entry::Directory(_) => unreachable!("the walk steps into a directory"),
+            },
+        };
+        match access.allows(self.client.user(), Access::READ) {
+            true => Ok(Timed { time, value }),
+            false => Err(Error::No(No::AccessDenied, time)),
+        }
+    }
+}

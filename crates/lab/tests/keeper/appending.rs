@@ -1,0 +1,61 @@
+//! What is appended to a file is copied, kept and purged with it.
+
+use std::time::Duration;
+
+use tidewater_client::{No, Onto};
+use tidewater_lab::cluster::Shape;
+use tidewater_protocol::RegionId;
+
+use crate::shelf::{contents, violation};
+use crate::{EAST, Shelf, WEST, check, pass_s, shape};
+
+async fn append(shelf: &Shelf<'_>, region: RegionId, path: &str, bytes: &[u8]) {
+    let client = shelf.client(region);
+    client.sync().await.unwrap();
+    let version = match client.lookup(path).await.map(|found| found.value.entry) {
+        Ok(tidewater_protocol::Entry::File(file)) => Some(file.version()),
+        _ => None,
+    };
+    let mut writer = client.writer(path, Onto::Append(version)).await.unwrap();
+    writer.write(bytes.to_vec()).await.unwrap();
+    writer.save().await.unwrap();
+}
+
+#[test]
+fn a_tail_outlives_its_earlier_versions_and_goes_with_its_last() {
+    check(0..3, Shape { retention: Duration::from_secs(2), ..shape(2, 6) }, async |shelf| {
+        let (east, mut whole) = (shelf.client(EAST), Vec::new());
+        for dir in ["/x", "/y", "/z"] {
+            east.make_dir(dir, 0o777).await.map_err(violation)?;
+        }
+        let mut path = "/x/log";
+        // More extents than are pruned at once, both inline and stored.
+        for number in 0..1100 {
+            let bytes = contents(number);
+            let bytes = if number % 100 == 0 { &bytes[..] } else { &bytes[..10] };
+            append(shelf, if number % 200 == 0 { WEST } else { EAST }, path, bytes).await;
+            whole.extend_from_slice(bytes);
+            if number == 500 {
+                east.rename(std::mem::replace(&mut path, "/y/log"), path)
+                    .await
+                    .map_err(violation)?;
+            }
+        }
+        east.rename(path, "/z/log").await.map_err(violation)?;
+        pass_s(10).await;
+        shelf.verify().await?;
+        for region in [EAST, WEST] {
+            assert!(shelf.client(region).get("/z/log").await.map_err(violation)? == whole);
+        }
+
+        let reader = east.open("/z/log").await.map_err(violation)?;
+        east.remove("/z/log").await.map_err(violation)?;
+        for region in [EAST, WEST] {
+            shelf.until("no block is left", || shelf.blocks(region).is_empty()).await?;
+        }
+        for offset in [0, whole.len() as u64 - 1] {
+            assert!(reader.read_at(offset, 1).await.unwrap_err().is(No::NotFound));
+        }
+        Ok(())
+    });
+}

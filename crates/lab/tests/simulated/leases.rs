@@ -1,0 +1,163 @@
+//! Exclusive locks on files, and claims on free names.
+
+use std::time::Duration;
+
+use futures::future::join;
+use tidewater_client::{Client, FileLock, No, Onto, Result, Version};
+use tidewater_lab::sim::Death;
+use tidewater_protocol::lease::{LIST_CLAIM_AFTER, TERM};
+use tidewater_protocol::{Entry, Role};
+use tokio::time::{Instant, sleep};
+
+use crate::versions::{assert_no, check, save};
+use crate::{ALICE, EAST};
+
+async fn save_locked(client: &Client, path: &str, lock: &FileLock, text: &str) -> Result<Version> {
+    let mut writer = client.writer(path, Onto::Overwrite).await?;
+    writer.set_lock(lock).write(text.to_owned()).await?;
+    Ok(writer.save().await?.value)
+}
+
+#[test]
+fn a_lock_excludes_across_versions_moves_terms_and_restarts() {
+    check(async |cluster, east, west| {
+        let inode = save(east, "/a/f", Onto::Nothing, "0").await?.inode;
+        let lock = east.try_lock(inode).await?;
+        assert_no(east.try_lock(inode).await, No::Locked);
+        east.rename("/a/f", "/b/f").await?;
+        assert_eq!(save_locked(east, "/b/f", &lock, "1").await?.inode, inode);
+        for node in cluster.voters(inode.home().into()) {
+            node.machine.stop(Death::PowerCut);
+            node.start();
+        }
+        sleep(3 * TERM).await;
+        assert_no(west.try_lock(inode).await, No::Locked);
+
+        let unlock = async {
+            save_locked(east, "/b/f", &lock, "2").await?;
+            lock.unlock().await
+        };
+        let (next, unlocked) = join(west.lock(inode), unlock).await;
+        let next = unlocked.and(next)?;
+        assert_eq!(west.get("/b/f").await?, "2");
+        drop(next);
+        sleep(Duration::from_secs(1)).await;
+        east.try_lock(inode).await.map(drop)
+    });
+}
+
+#[test]
+fn a_paused_holder_loses_its_lock_only_to_another_and_then_cannot_save() {
+    check(async |cluster, east, west| {
+        let inode = save(east, "/a/f", Onto::Nothing, "0").await?.inode;
+        let holder = cluster.caller(EAST).await.unwrap();
+        let lock = holder.client.try_lock(inode).await?;
+        holder.machine.set_paused(true);
+        sleep(2 * TERM).await;
+        holder.machine.set_paused(false);
+        save_locked(&holder.client, "/a/f", &lock, "1").await?;
+        sleep(TERM / 2).await;
+
+        holder.machine.set_paused(true);
+        let paused = Instant::now();
+        let taken = west.lock(inode).await?;
+        assert!((TERM / 2..2 * TERM).contains(&paused.elapsed()));
+        save_locked(west, "/a/f", &taken, "2").await?;
+        taken.unlock().await?;
+        holder.machine.set_paused(false);
+        assert_no(save_locked(&holder.client, "/a/f", &lock, "late").await, No::LeaseLost);
+        sleep(TERM / 2).await;
+        assert!(lock.is_lost());
+        assert_eq!(east.get("/a/f").await?, "2");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_user_who_may_not_open_a_file_cannot_hold_its_lock() {
+    check(async |cluster, east, _| {
+        let inode = save(east, "/a/f", Onto::Nothing, "0").await?.inode;
+        east.chmod("/a/f", 0o600).await?;
+        let alice = cluster.caller_as(EAST, Role::User(ALICE)).await.unwrap().client.as_user(ALICE);
+        let Entry::File(seen) = alice.lookup("/a/f").await?.value.entry else { panic!() };
+        assert_eq!(seen.inode().number(), inode.number());
+        let _in_vain = alice.try_lock(seen.inode()).await?;
+        east.try_lock(inode).await.map(drop)
+    });
+}
+
+#[test]
+fn a_second_claimant_waits_for_the_first_to_be_saved_or_dropped() {
+    check(async |_, east, west| {
+        let first = east.claim("/a/f", 0o600).await?;
+        assert_no(east.stat("/a/f").await, No::NotFound);
+        let publish = async {
+            sleep(LIST_CLAIM_AFTER / 2).await;
+            assert_no(east.stat("/a/f").await, No::NotFound);
+            save(east, "/a/f", Onto::Follow(first.version()), "whole").await
+        };
+        let (second, saved) = join(west.claim("/a/f", 0o644), publish).await;
+        assert_no(second, No::Exists);
+        assert_eq!(saved?.inode, first.version().inode);
+        assert_eq!(west.get("/a/f").await?, "whole");
+        assert_eq!(west.stat("/a/f").await?.access.mode, 0o600);
+        first.saved();
+
+        let first = east.claim("/a/g", 0o600).await?;
+        let give_up = async {
+            sleep(LIST_CLAIM_AFTER / 2).await;
+            first.release().await
+        };
+        let (second, released) = join(west.claim("/a/g", 0o644), give_up).await;
+        assert!(released? && second?.release().await?);
+        assert_no(east.stat("/a/g").await, No::NotFound);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_claim_that_lasts_is_listed_for_whoever_is_told_that_it_exists() {
+    check(async |_, east, west| {
+        east.put("/b/file", "").await?;
+        east.make_dir("/b/dir", 0o755).await?;
+        for rival in 0..5 {
+            let claim = east.claim("/a/lock", 0o644).await?;
+            sleep(2 * TERM).await;
+            let result = match rival {
+                0 => west.claim("/a/lock", 0o644).await.map(drop),
+                1 => west.put("/a/lock", "x").await.map(drop),
+                2 => west.make_dir("/a/lock", 0o755).await.map(drop),
+                3 => west.rename_no_replace("/b/file", "/a/lock").await.map(drop),
+                _ => west.rename_no_replace("/b/dir", "/a/lock").await.map(drop),
+            };
+            assert_no(result, No::Exists);
+            assert_eq!(west.get("/a/lock").await?, "");
+            save(east, "/a/lock", Onto::Extend(claim.version()), "pid").await?;
+            assert_eq!(east.get("/a/lock").await?, "pid");
+            assert!(!claim.release().await?);
+            east.remove("/a/lock").await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_claim_that_was_broken_or_has_run_out_saves_nothing() {
+    check(async |cluster, east, west| {
+        let claim = east.claim("/a/lock", 0o644).await?;
+        assert_no(west.claim("/a/lock", 0o644).await, No::Exists);
+        west.remove("/a/lock").await?;
+        assert_no(save(east, "/a/lock", Onto::Follow(claim.version()), "").await, No::Outdated);
+
+        let holder = cluster.caller(EAST).await.unwrap();
+        let claim = holder.client.claim("/a/lock", 0o644).await?;
+        holder.machine.set_paused(true);
+        sleep(2 * TERM).await;
+        west.put("/a/lock", "mine").await?;
+        west.remove("/a/lock").await?;
+        holder.machine.set_paused(false);
+        let late = save(&holder.client, "/a/lock", Onto::Follow(claim.version()), "").await;
+        assert_no(late, No::Outdated);
+        Ok(())
+    });
+}

@@ -1,0 +1,198 @@
+//! Files that are written again, appended to, and given extended attributes.
+
+use bytes::Bytes;
+use tidewater_client::{Client, Error, No, Onto, Result, User, Version, XattrChange};
+use tidewater_lab::cluster::{Cluster, Shape};
+use tidewater_lab::sim::{Detail, Route, Side, Trouble, World};
+use tidewater_protocol::{Entry, ShardId};
+
+use crate::{ALICE, EAST, WEST};
+
+const BOB: User = User { uid: 2, gid: 2, groups: Vec::new() };
+
+/// Runs a scenario with a client in each of two regions. `/a` and `/b` are on different shards.
+pub fn check(scenario: impl AsyncFn(&Cluster, &Client, &Client) -> Result<()>) {
+    let report = World::run(0, Detail::from_environment(), async |world| {
+        let cluster = Cluster::found(world, Shape { regions: 2, ..Shape::default() }).await?;
+        let (east, west) = (cluster.caller(EAST).await?, cluster.caller(WEST).await?);
+        east.mkdir_on("/a", ShardId(1)).await?;
+        east.mkdir_on("/b", ShardId(2)).await?;
+        west.client.sync().await.unwrap();
+        scenario(&cluster, &east.client, &west.client).await.unwrap();
+        cluster.until_at_rest().await
+    });
+    report.assert_passed();
+}
+
+pub async fn save(client: &Client, path: &str, onto: Onto, text: &str) -> Result<Version> {
+    let mut writer = client.writer(path, onto).await?;
+    writer.write(text.to_owned()).await?;
+    Ok(writer.save().await?.value)
+}
+
+async fn version(client: &Client, path: &str) -> Result<Version> {
+    let Entry::File(file) = client.lookup(path).await?.value.entry else { panic!("{path}") };
+    Ok(file.version())
+}
+
+#[track_caller]
+pub fn assert_no<T>(result: Result<T>, no: No) {
+    let error = result.err();
+    assert!(error.as_ref().is_some_and(|it| it.is(no)), "{error:?} is not {no:?}");
+}
+
+#[test]
+fn a_file_keeps_its_inode_and_attributes_in_every_version() {
+    check(async |_, east, west| {
+        let first = save(east, "/a/f", Onto::Nothing, "one").await?;
+        assert_eq!(first, version(east, "/a/f").await?);
+        east.chmod("/a/f", 0o4666).await?;
+        let dir = east.stat("/a").await?;
+
+        let second = save(&west.as_user(BOB), "/a/f", Onto::Overwrite, "two").await?;
+        let third = save(east, "/a/f", Onto::Extend(second), "+").await?;
+        let fourth = save(east, "/a/f", Onto::Follow(third), "four").await?;
+        assert_eq!([second.inode, third.inode, fourth.inode], [first.inode; 3]);
+        assert!(first.id != second.id && second.id == third.id && third.id != fourth.id);
+
+        let stat = east.stat("/a/f").await?;
+        assert_eq!((stat.access.uid, stat.access.mode), (0, 0o666));
+        assert_eq!(stat.inode(), Some(first.inode.number()));
+        assert_eq!(east.stat("/a").await?.times, dir.times);
+        assert_ne!(save(east, "/a/f", Onto::Replace, "new").await?.inode, first.inode);
+        assert_no(save(&east.as_user(BOB), "/a/f", Onto::Overwrite, "").await, No::AccessDenied);
+        assert_no(save(&east.as_user(BOB), "/a/f", Onto::Append(None), "").await, No::AccessDenied);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_later_save_undoes_no_write_and_brings_back_no_moved_file() {
+    check(async |_, east, west| {
+        let first = save(east, "/a/f", Onto::Overwrite, "1").await?;
+        let second = save(west, "/a/f", Onto::Append(Some(first)), "2").await?;
+        assert_no(save(east, "/a/f", Onto::Follow(first), "x").await, No::Outdated);
+        assert_no(save(east, "/a/f", Onto::Extend(first), "x").await, No::Outdated);
+        let third = save(east, "/a/f", Onto::Append(Some(first)), "3").await?;
+        assert_eq!((second.size, third.size), (2, 3));
+
+        west.rename("/a/f", "/b/f").await?;
+        for is_taken in [false, true] {
+            for onto in [Onto::Follow(third), Onto::Extend(third), Onto::Append(Some(third))] {
+                assert_no(save(east, "/a/f", onto, "x").await, No::Outdated);
+            }
+            if !is_taken {
+                east.put("/a/f", "123").await?;
+            }
+        }
+        // The tail stays on its shard, so this takes a transaction.
+        save(west, "/b/f", Onto::Extend(third), "4").await?;
+        assert_eq!([east.get("/b/f").await?, west.get("/b/f").await?], ["1234"; 2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_reader_follows_appends_and_no_rewrite_and_the_past_keeps_its_length() {
+    check(async |_, east, west| {
+        let line = |number| format!("{number:700}\n");
+        let mut text = line(0);
+        save(west, "/a/log", Onto::Append(None), &text).await?;
+        let (reader, mut past) = (west.open("/a/log").await?, None);
+        // More than fit on a page of extents.
+        for number in 1..500 {
+            save(east, "/a/log", Onto::Append(None), &line(number)).await?;
+            text += &line(number);
+            past = past.or(Some((east.snapshot().await?, text.clone())));
+        }
+        west.sync().await?;
+        assert_eq!(reader.read_at(0, usize::MAX).await?, line(0));
+        assert!(reader.grow(&west.lookup("/a/log").await?));
+        assert_eq!(reader.read_at(0, usize::MAX).await?, text);
+        assert_eq!(reader.read_at(300_000, 1000).await?, text[300_000..301_000]);
+        assert_eq!(reader.read_at(700, 3).await?, text[700..703]);
+
+        save(west, "/a/log", Onto::Overwrite, "new").await?;
+        assert!(!reader.grow(&west.lookup("/a/log").await?));
+        assert_eq!(reader.read_at(0, usize::MAX).await?, text);
+        let (then, was) = past.unwrap();
+        assert_eq!(then.get("/a/log").await?, was);
+        east.restore("/a/log").await?;
+        assert_eq!(east.get("/a/log").await?, text);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_restored_version_shares_no_inode_with_a_later_one_that_is_listed() {
+    check(async |_, east, _| {
+        let first = save(east, "/a/f", Onto::Overwrite, "1").await?;
+        save(east, "/a/f", Onto::Overwrite, "2").await?;
+        east.restore("/a/f").await?;
+        assert_eq!(version(east, "/a/f").await?, first);
+        east.rename("/a/f", "/b/f").await?;
+        east.restore("/a/f").await?;
+        assert_eq!(east.get("/a/f").await?, "2");
+        assert_ne!(version(east, "/a/f").await?.inode, first.inode);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_append_of_unknown_outcome_can_be_saved_again_and_arrives_once() {
+    check(async |cluster, east, _| {
+        let caller = cluster.caller(EAST).await.unwrap();
+        let client = caller.client.with_timeout(std::time::Duration::from_secs(1));
+        save(&client, "/a/log", Onto::Append(None), "1").await?;
+        let mut writer = client.writer("/a/log", Onto::Append(None)).await?;
+        writer.write("2").await?;
+
+        let others =
+            cluster.world.machines().into_iter().filter(|it| it.name() != caller.machine.name());
+        let replies =
+            Route::one_way(Side::of(&others.collect::<Vec<_>>()), Side::of([&caller.machine]));
+        let loss = cluster.world.afflict(replies, Trouble::Cut);
+        for _ in 0..2 {
+            assert!(matches!(writer.save().await, Err(Error::OutcomeUnknown(_))));
+        }
+        assert_eq!(east.get("/a/log").await?, "12");
+        cluster.world.mend(loss);
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        assert_eq!(writer.save().await?.value.size, 2);
+        assert_eq!(east.get("/a/log").await?, "12");
+        Ok(())
+    });
+}
+
+#[test]
+fn extended_attributes_stay_with_their_file_or_directory() {
+    let set = |value: Option<&[u8]>, expect| XattrChange {
+        name: "user.k".into(),
+        value: value.map(Bytes::copy_from_slice),
+        expect,
+    };
+    check(async |_, east, west| {
+        east.put("/a/f", "1").await?;
+        east.make_dir("/a/d", 0o755).await?;
+        for (path, moved) in [("/a/f", "/b/f"), ("/a/d", "/b/d")] {
+            let change = async |it| east.change_xattr(path, None, it).await;
+            assert_no(change(set(None, None)).await, No::NoXattr);
+            assert_no(change(set(Some(b"v"), Some(true))).await, No::NoXattr);
+            assert_no(change(set(Some(&[0; 5000]), None)).await, No::NoSpace);
+            let before = east.snapshot().await?;
+            change(set(Some(b"v"), Some(false))).await?;
+            assert_no(change(set(Some(b"w"), Some(false))).await, No::Exists);
+            let alice = east.as_user(ALICE);
+            assert_no(alice.change_xattr(path, None, set(None, None)).await, No::AccessDenied);
+            assert_eq!(before.xattrs(path).await?.value.names().count(), 0);
+
+            west.rename(path, moved).await?;
+            assert_eq!(west.xattrs(moved).await?.value.get(b"user.k").unwrap(), "v");
+            east.chmod(moved, 0o700).await?;
+            assert_no(alice.xattrs(moved).await, No::AccessDenied);
+        }
+        save(east, "/b/f", Onto::Overwrite, "2").await?;
+        assert_eq!(east.xattrs("/b/f").await?.value.get(b"user.k").unwrap(), "v");
+        Ok(())
+    });
+}

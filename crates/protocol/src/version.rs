@@ -1,0 +1,168 @@
+//! What stays the same when a file is written again, and what changes.
+//!
+//! Stored bytes never change. A name goes from one whole *version* of a file to the next, in one of
+//! two ways. A rewrite uploads all the bytes under a new [`FileId`]. An append keeps the id, and adds
+//! an [`Extent`] to the file's [`Tail`], so a shorter version with the same id is a prefix of a longer
+//! one. All versions of a file share its [`Inode`].
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::block::WriteKey;
+use crate::{Contents, File, FileId, ShardId, Stored};
+
+/// The identity of a file across its versions and moves. Its lock is named by this.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Inode {
+    number: InodeNumber,
+    home: ShardId,
+    /// Inode numbers are public. Only those who may open the file are told this, so only they can
+    /// lock it.
+    #[serde(with = "postcard::fixint::le")]
+    secret: u64,
+}
+
+/// What `stat` reports as a file's `st_ino`: above 1, which is the root's, and below 2^62.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct InodeNumber(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl InodeNumber {
+    fn from_hash(hash: u64) -> InodeNumber {
+        InodeNumber((hash % (1 << 62)).max(2))
+    }
+
+    /// The number of the file whose first version is `first`, which may be a veiled id.
+    pub fn of(first: FileId) -> InodeNumber {
+        InodeNumber::from_hash(first.veiled().random())
+    }
+}
+
+impl Inode {
+    /// The inode of the file whose first version is `first`. The id cannot be worked out from it.
+    pub fn of(first: FileId) -> Inode {
+        let [number, secret] = hash_twice(first.random());
+        Inode { number: InodeNumber::from_hash(number), home: first.home(), secret }
+    }
+
+    /// Its number.
+    pub fn number(self) -> InodeNumber {
+        self.number
+    }
+
+    /// The shard that keeps its lock.
+    pub fn home(self) -> ShardId {
+        self.home
+    }
+
+    /// As it is shown to a user who may not open the file.
+    pub(crate) fn without_secret(self) -> Inode {
+        Inode { secret: 0, ..self }
+    }
+}
+
+impl WriteKey {
+    /// The inode number of a new file that is written with this key.
+    pub fn inode(self) -> InodeNumber {
+        InodeNumber::from_hash(hash_twice(self.id_part())[0])
+    }
+}
+
+/// Two independent one-way hashes. The first is that of a veiled id.
+fn hash_twice(random: u64) -> [u64; 2] {
+    let digest = Sha256::digest(random.to_le_bytes());
+    let (words, _) = digest.as_chunks();
+    [words[0], words[1]].map(u64::from_le_bytes)
+}
+
+/// Names one version of a file, so that a save can say which it follows. It opens nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// The file.
+    pub inode: Inode,
+    /// The veiled id of its last rewrite.
+    pub id: FileId,
+    /// Its length.
+    pub size: u64,
+    /// The shard that keeps its tail, if it has one.
+    pub tail_home: Option<ShardId>,
+}
+
+impl Version {
+    /// The first version of a new file.
+    pub fn first(id: FileId, size: u64) -> Version {
+        Version { inode: Inode::of(id), id: id.veiled(), size, tail_home: None }
+    }
+}
+
+/// All that has been appended to a file since it was last written whole.
+///
+/// The entry holds only this, so an append costs the same however many came before. The extents are
+/// rows at the id's home shard, and are purged together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tail {
+    /// As with a file's id, to know it is to be allowed to read.
+    pub id: FileId,
+    /// How many of its bytes belong to this version.
+    pub len: u64,
+}
+
+/// The bytes of one append.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extent {
+    /// Few enough bytes to live in the row.
+    Inline {
+        /// The bytes.
+        bytes: Bytes,
+        /// Their CRC32C, computed by the writer.
+        crc: u32,
+    },
+    /// Bytes on storage nodes. They have an id and a record of their own, so they are copied,
+    /// repaired and erased just as a whole file's are.
+    Stored(FileId, Stored),
+}
+
+impl Extent {
+    /// The extent that holds `contents`, which were uploaded under `id`, if they are bytes.
+    pub fn new(id: FileId, contents: Contents) -> Option<Extent> {
+        match contents {
+            Contents::Inline { bytes, crc } => Some(Extent::Inline { bytes, crc }),
+            Contents::Stored(stored) => Some(Extent::Stored(id, stored)),
+            Contents::Symlink(_) | Contents::Special(_) => None,
+        }
+    }
+
+    /// Its length.
+    pub fn size(&self) -> u64 {
+        match self {
+            Extent::Inline { bytes, .. } => bytes.len() as u64,
+            Extent::Stored(_, stored) => stored.size,
+        }
+    }
+}
+
+impl File {
+    /// Its identity across versions.
+    pub fn inode(&self) -> Inode {
+        self.inherited.unwrap_or_else(|| Inode::of(self.id))
+    }
+
+    /// Its length.
+    pub fn size(&self) -> u64 {
+        self.contents.size() + self.tail.map_or(0, |tail| tail.len)
+    }
+
+    /// Which version this is. Moves and changes of attributes do not make another.
+    pub fn version(&self) -> Version {
+        let tail_home = self.tail.map(|tail| tail.id.home());
+        Version { inode: self.inode(), id: self.id.veiled(), size: self.size(), tail_home }
+    }
+}
+
+#[test]
+fn a_key_an_id_and_a_veiled_id_give_the_same_inode_number() {
+    let key = WriteKey([7, 11]);
+    let id = FileId::new(ShardId(3), crate::Time::ZERO, key.id_part());
+    let numbers = [Inode::of(id).number(), InodeNumber::of(id), InodeNumber::of(id.veiled())];
+    assert_eq!(numbers, [key.inode(); 3]);
+}

@@ -1,0 +1,143 @@
+//! What a save means: a new file, a rewrite of the file that has the name, or an append to it.
+
+use tidewater_protocol::permissions::{after_write, of_new_file};
+use tidewater_protocol::txn::{Effect, Fact};
+use tidewater_protocol::write::{NewContents, NewFile, Onto};
+use tidewater_protocol::{
+    Access, Contents, Entry, Extent, File, FileId, Kind, MAX_REPEATED_SPANS, No, Place, Special,
+    Stored, Tail, Times, Xattrs,
+};
+
+use super::{Case, Ruling, put, times_at};
+
+impl Case<'_> {
+    pub(super) fn save(&self, at: &Place, new: &NewFile, onto: Onto) -> Ruling {
+        let old = self.previous_version(at, onto)?;
+        // A claim's file is a previous version that has no entry yet.
+        let keeps_entry = old.is_some() && self.entry(at).is_some();
+        match old {
+            None => self.may_put_file(at, onto == Onto::Replace)?,
+            Some(_) if !keeps_entry => self.require(at.dir.id, Access::WRITE)?,
+            Some(old) => self.may_write(old)?,
+        }
+        if self.facts.contains(&Fact::Spent(new.id)) {
+            return Err(No::Fenced);
+        }
+        let mut effects = Vec::with_capacity(2);
+        effects.extend(new.layout().map(|layout| Effect::Record(new.id, layout.clone())));
+        let file = match old {
+            None => self.new_file(at, new)?,
+            Some(old) if onto.appends() => self.appended(at, old, new, &mut effects)?,
+            Some(old) => self.rewritten(old, new)?,
+        };
+        let mut file = self.changed_file(file, &new.change)?;
+        if let Some(xattrs) = &new.xattrs {
+            file.xattrs = xattrs.clone();
+        }
+        let (dir, name) = (at.dir.id, at.name.clone());
+        effects.extend(match old {
+            _ if !keeps_entry => Some(put(at, Entry::File(file))),
+            Some(old) if *old == file => None,
+            _ if onto.appends() => Some(Effect::Amend(dir, name, Entry::File(file))),
+            _ => Some(Effect::Rewrite(dir, name, Entry::File(file))),
+        });
+        Ok(effects)
+    }
+
+    /// The version that the save comes after, or `None` if it makes a new file.
+    fn previous_version(&self, at: &Place, onto: Onto) -> Result<Option<&File>, No> {
+        let named = onto.version();
+        let current = match (self.entry(at), named) {
+            _ if onto.is_new_file() => return Ok(None),
+            (None, None) => return Ok(None),
+            (Some(Entry::Directory(_)), None) => return Err(No::IsDirectory),
+            (Some(Entry::Directory(_)), Some(_)) => None,
+            (Some(Entry::File(file)), _) => Some(file),
+            (None, Some(_)) => self.claim_on(at).and_then(|claim| claim.unlisted.as_deref()),
+        };
+        let is_expected = |file: &&File| match onto {
+            _ if file.contents.kind() != Kind::File => false,
+            Onto::Append(Some(version)) => file.inode() == version.inode,
+            _ => named.is_none_or(|version| file.version() == version),
+        };
+        current.filter(is_expected).map(Some).ok_or(No::Outdated)
+    }
+
+    /// A file's creator may go on writing it whatever its mode, as through an open descriptor. The
+    /// shard keeps no descriptors, but an owner could change the mode anyway.
+    fn may_write(&self, file: &File) -> Result<(), No> {
+        let Self { user, .. } = self;
+        let allowed = file.access.is_owned_by(user) || file.access.allows(user, Access::WRITE);
+        if allowed { Ok(()) } else { Err(No::AccessDenied) }
+    }
+
+    /// The first version of a file.
+    pub(super) fn new_file(&self, at: &Place, new: &NewFile) -> Result<File, No> {
+        Ok(File {
+            id: new.id,
+            inherited: None,
+            contents: self.contents(new)?,
+            access: of_new_file(self.access(at.dir.id)?, self.user, new.mode),
+            times: times_at(self.date),
+            tail: None,
+            xattrs: Xattrs::default(),
+        })
+    }
+
+    fn rewritten(&self, old: &File, new: &NewFile) -> Result<File, No> {
+        let (inherited, contents) = (Some(old.inode()), self.contents(new)?);
+        Ok(File { id: new.id, inherited, contents, tail: None, ..self.written(old) })
+    }
+
+    fn appended(
+        &self,
+        at: &Place,
+        old: &File,
+        new: &NewFile,
+        effects: &mut Vec<Effect>,
+    ) -> Result<File, No> {
+        let extent = Extent::new(new.id, self.contents(new)?).ok_or(No::Invalid)?;
+        if extent.size() == 0 {
+            return Ok(old.clone());
+        }
+        // A name changes at most once at any time, so no other tail gets this id.
+        let home = new.id.home();
+        let id = || FileId::derived(home, self.now, &(old.id, at.dir.id, &at.name));
+        let mut tail = old.tail.unwrap_or_else(|| Tail { id: id(), len: 0 });
+        // Only the extent's home takes part. If the tail's is another, the file has been rewritten
+        // and has grown again since the writer looked.
+        if tail.id.home() != home {
+            return Err(No::Outdated);
+        }
+        old.size()
+            .checked_add(extent.size())
+            .and_then(|size| i64::try_from(size).ok())
+            .ok_or(No::TooLarge)?;
+        tail.len += extent.size();
+        effects.push(Effect::Extend(tail, extent));
+        Ok(File { tail: Some(tail), ..self.written(old) })
+    }
+
+    /// `old`, with what any write does to its attributes.
+    fn written(&self, old: &File) -> File {
+        let times = Times { atime_ns: old.times.atime_ns, ..times_at(self.date) };
+        File { access: after_write(old.access, self.user), times, ..old.clone() }
+    }
+
+    fn contents(&self, new: &NewFile) -> Result<Contents, No> {
+        Ok(match new.contents.clone() {
+            NewContents::Inline { bytes, crc } => Contents::Inline { bytes, crc },
+            NewContents::Stored(layout) => Contents::Stored(Stored {
+                size: layout.size(),
+                layout: (layout.spans.len() <= MAX_REPEATED_SPANS).then_some(layout),
+            }),
+            NewContents::Symlink(target) => Contents::Symlink(target),
+            NewContents::Special(Special::CharDevice(_) | Special::BlockDevice(_))
+                if !self.user.is_root() =>
+            {
+                return Err(No::NotPermitted);
+            }
+            NewContents::Special(special) => Contents::Special(special),
+        })
+    }
+}

@@ -1,0 +1,94 @@
+//! The extents of the tails whose home this shard is: what has been appended to files.
+//!
+//! An extent never changes, and a tail only grows, until the file that owns it is purged. A tail can
+//! have millions of extents, so purging it is a mark here, and pruning then drops them in batches.
+
+use tidewater_protocol::inspect::Row;
+use tidewater_protocol::{Extent, FileId, Tail, codec};
+use tidewater_store::{Fault, State};
+
+use crate::Inspection;
+use crate::table::{PRUNE_BATCH, Table};
+
+/// Each is stored under the offset at which it ends, so a scan from any offset finds its extent first.
+const EXTENTS: Table<(FileId, u64), Extent> = Table::new(b'a');
+
+/// The tails that are being purged, each with the offset up to which it is gone. They are one run, so
+/// that looking for them seldom goes to the store.
+const PURGING: Table<(u64, FileId), u64> = Table::in_runs(b'p');
+const ONE_RUN: u64 = 0;
+
+/// A page of extents ends at either limit. They are those of a page of a listing, give or take.
+const MAX_PAGE_EXTENTS: usize = 1024;
+const MAX_PAGE_BYTES: usize = 256 << 10;
+
+/// Adds `extent`, with which `tail` ends.
+pub fn extend(state: &mut dyn State, tail: Tail, extent: &Extent) {
+    assert!((1..=tail.len).contains(&extent.size()), "an extent is a part of its tail");
+    EXTENTS.insert(state, &(tail.id, tail.len), extent);
+}
+
+/// A page of the extents of `tail` from the one that holds `offset`, unless that is not here.
+pub fn page(
+    state: &dyn State,
+    tail: FileId,
+    offset: u64,
+) -> Result<Option<Vec<(u64, Extent)>>, Fault> {
+    let (mut page, mut bytes, mut reached) = (Vec::new(), 0, offset);
+    for row in after(state, tail, offset).take(MAX_PAGE_EXTENTS) {
+        let (end, extent) = row?;
+        // Transactions can be resolved here out of order, which leaves a gap for a moment.
+        if end - extent.size() > reached || bytes >= MAX_PAGE_BYTES {
+            break;
+        }
+        (bytes, reached) = (bytes + codec::size(&extent), end);
+        page.push((end, extent));
+    }
+    Ok((!page.is_empty()).then_some(page))
+}
+
+fn after(
+    state: &dyn State,
+    tail: FileId,
+    offset: u64,
+) -> impl Iterator<Item = Result<(u64, Extent), Fault>> {
+    let rows = EXTENTS.scan(state, &tail, &offset.saturating_add(1));
+    rows.map(|row| row.map(|((_, end), extent)| (end, extent)))
+}
+
+/// Begins to purge `tail`. A repeat is harmless, and so is an id that has no extents.
+pub fn purge(state: &mut dyn State, tail: FileId) {
+    PURGING.put(state, &(ONE_RUN, tail), &0);
+}
+
+pub fn any_purging(state: &dyn State) -> Result<bool, Fault> {
+    Ok(PURGING.scan(state, &ONE_RUN, &()).next().transpose()?.is_some())
+}
+
+/// Drops a batch of the extents of purged tails, and returns the ids of those that have records.
+pub fn prune(state: &mut dyn State) -> Result<Vec<FileId>, Fault> {
+    let (mut stored, mut room) = (Vec::new(), PRUNE_BATCH);
+    while room > 0 {
+        let next = PURGING.scan(state, &ONE_RUN, &()).next().transpose()?;
+        let Some((key @ (_, tail), gone)) = next else { break };
+        let batch: Vec<_> = after(state, tail, gone).take(room).collect::<Result<_, _>>()?;
+        match batch.last() {
+            Some((end, _)) if batch.len() == room => PURGING.put(state, &key, end),
+            _ => PURGING.delete(state, &key),
+        }
+        room -= batch.len().max(1);
+        for (end, extent) in batch {
+            EXTENTS.delete(state, &(tail, end));
+            if let Extent::Stored(id, _) = extent {
+                stored.push(id);
+            }
+        }
+    }
+    Ok(stored)
+}
+
+pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
+    EXTENTS
+        .inspect(state, page, |(tail, end), extent| Ok(Some(Row::Extent { tail, end, extent })))?;
+    PURGING.inspect(state, page, |(_, tail), _| Ok(Some(Row::Unrelayed(tail))))
+}
