@@ -62,9 +62,24 @@ program. Before each one it copies the directory as POSIX allows a cut to leave 
 
 We believe that ext4 hides the last two, by committing all earlier names with any new file's sync.
 
-**Not fixed: a sync that fails, and then a cut.** The test first stood for a kill by failing one sync. If that was of the file `current`, just renamed, a second
-worker of fjall's went on, and wrote the manifest that it names anew. A cut then left the two at odds, and the store was set aside. That takes a disk's error, and costs that
-node's store. No kill does it, so the test now also has every later sync fail. Both ways run with one worker for fjall, so **the test no longer reaches the case that failed**,
-nor a kill during a flush and a compaction at once. One worker in production would close it, at a price in compaction that we have not measured.
+## A sync that fails, and then a cut
+
+The test also fails one sync, or all from some point on. If that was the sync of the file `current`, just renamed, a second worker of fjall's went on and overwrote
+the manifest that `current` names. A cut then left the two at odds, and the store was set aside. For a while the test ran with one worker, which hid this. With fjall's
+usual four workers it failed in 5 runs of 16. A full disk can fail a sync on every voter at once, so this had to be mended.
+
+| Option | Against it |
+|---|---|
+| One worker in production | Flushes would wait behind compactions. We did not measure that. |
+| RocksDB | The figures above, for a flaw that can be mended at start. |
+| Our own fork of fjall, which stops all workers at the first error | The cleanest cure, but a fork to keep up. |
+| **At start, go back to the manifest before** (`store/src/disk/manifest.rs`) | It relies on fjall's order of deletions, and the older manifest's checksum is not kept. |
+
+A manifest is overwritten only if it never took effect, so fjall has deleted nothing that the one before needs. With that, the test passed 60 runs of 60, with all workers and as it was first written.
+It costs nothing while the node runs.
+
+A manifest that rots later looks the same. Going back then finds a table or a numbered write missing, and the store is set aside as before, or it finds all the writes again in the journal.
+If the newest journal is still empty it can find an older state, as after damage to the journal's end; the node then catches up like any with an old store.
+Two manifests that rot at once could go unnoticed, unless the damage to the older one stops it from being parsed.
 
 The test writes too little for fjall to begin a second journal.

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::fs::{self, OpenOptions};
 use std::io::{Error, ErrorKind};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use tempfile::TempDir;
 use tidewater_store::{DiskStore, Source, Store, Trouble, Ward};
@@ -32,6 +33,50 @@ fn a_store_whose_creation_was_cut_short_is_begun_again() {
     drop(DiskStore::open(ward.clone(), 1 << 20).unwrap());
     fs::remove_file(directory.path().join("store/version")).unwrap();
     DiskStore::open(ward, 1 << 20).unwrap();
+}
+
+/// Writes keys from 0 up to `count`, with so little memory that fjall makes many manifests, and closes the store.
+fn fill(ward: &Ward, count: u8) {
+    let store = DiskStore::open(ward.clone(), 2048).unwrap();
+    let write = |key| store.write(vec![(vec![key].into(), Some(vec![key; 2000].into()))], true);
+    (0..count).try_for_each(write).unwrap();
+}
+
+fn keys_in(ward: &Ward) -> usize {
+    DiskStore::open(ward.clone(), 2048).unwrap().scan(&[], &[0xff]).map(Result::unwrap).count()
+}
+
+/// The number of the manifest that `current` names, and the rest of that file.
+fn current_manifest(keyspace: &Path) -> (u64, Vec<u8>) {
+    let current = fs::read(keyspace.join("current")).unwrap();
+    let (number, checksum) = current.split_first_chunk().unwrap();
+    (u64::from_le_bytes(*number), checksum.to_vec())
+}
+
+#[test]
+fn a_manifest_that_was_overwritten_before_it_took_effect_costs_nothing() {
+    let directory = TempDir::new().unwrap();
+    let ward = Ward::new(directory.path().join("store"));
+    let keyspace = directory.path().join("store/keyspaces/1");
+    fill(&ward, 50);
+    let (number, checksum) = current_manifest(&keyspace);
+    let next = [&(number + 1).to_le_bytes()[..], &checksum].concat();
+    fs::write(keyspace.join("current"), next).unwrap();
+    fs::write(keyspace.join(format!("v{}", number + 1)), "torn").unwrap();
+    assert_eq!(keys_in(&ward), 50);
+}
+
+#[test]
+fn a_manifest_that_is_damaged_later_never_leaves_a_part_of_the_keys() {
+    for count in 1..40 {
+        let directory = TempDir::new().unwrap();
+        let ward = Ward::new(directory.path().join("store"));
+        let keyspace = directory.path().join("store/keyspaces/1");
+        fill(&ward, count);
+        fs::write(keyspace.join(format!("v{}", current_manifest(&keyspace).0)), "rot").unwrap();
+        let (left, aside) = (keys_in(&ward), directory.path().join("store.set-aside"));
+        assert_eq!(left, if aside.exists() { 0 } else { count.into() });
+    }
 }
 
 #[test]

@@ -8,8 +8,6 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
-use nix::sched::{CpuSet, sched_getcpu, sched_setaffinity};
-use nix::unistd::Pid;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use supply::{Cut, Supply};
@@ -161,11 +159,6 @@ fn a_log_keeps_all_that_was_synced_though_its_writer_is_killed_again_and_again()
 
 #[test]
 fn a_store_keeps_all_that_was_synced_though_its_writer_is_killed_again_and_again() {
-    // On one core fjall has one worker, which ends at its failed sync. A second would outlive the kill.
-    let mut core = CpuSet::new();
-    core.set(sched_getcpu().unwrap())
-        .and_then(|()| sched_setaffinity(Pid::from_raw(0), &core))
-        .unwrap();
     let open = |ward| DiskStore::open(ward, CACHE_BYTES / 4);
     let write = |store: &DiskStore, number| put(store, number, true);
     kill_again_and_again((0..4, 50), open, write, |store| last_in_store(store));

@@ -1,6 +1,7 @@
 //! The real store, on fjall. The other files here each make up for something that fjall lacks.
 
 mod latency;
+mod manifest;
 mod memtables;
 mod read_ahead;
 mod recovery;

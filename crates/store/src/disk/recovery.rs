@@ -5,8 +5,8 @@ use std::{fs, io};
 
 use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
-use xxhash_rust::xxh3::xxh3_128;
 
+use super::manifest::recover_manifests;
 use super::{SERIAL_PREFIX, serial_key, torn, trouble};
 use crate::Trouble;
 
@@ -17,7 +17,7 @@ const JOURNAL_BYTES: u64 = 128 << 20;
 /// Returns the database, its one keyspace, and the number of its last write.
 pub fn recover(directory: &Path, memory_bytes: u64) -> Result<(Database, Keyspace, u64), Trouble> {
     sync_leftovers(directory)?;
-    check_manifests(directory)?;
+    recover_manifests(directory)?;
     // Few blocks are read again soon, since what was wanted of them is cached above the store.
     let builder = || Database::builder(directory).cache_size(memory_bytes / 4);
     let open = || builder().max_journaling_size(JOURNAL_BYTES).open();
@@ -77,21 +77,4 @@ fn sync_leftovers(path: &Path) -> io::Result<()> {
         return Ok(());
     }
     fs::File::open(path)?.sync_all()
-}
-
-/// fjall stores a checksum of each keyspace's manifest but never checks it, and it panics on some
-/// damaged ones. The file `current` holds the manifest's number and then that checksum.
-fn check_manifests(directory: &Path) -> Result<(), Trouble> {
-    for keyspace in fs::read_dir(directory.join("keyspaces")).into_iter().flatten() {
-        let keyspace = keyspace?.path();
-        // Without one, its creation was cut short, which fjall deals with.
-        let Ok(current) = fs::read(keyspace.join("current")) else { continue };
-        let damage = || Trouble::damage(format!("the manifest in {} is wrong", keyspace.display()));
-        let (number, checksum) = current.split_first_chunk().ok_or_else(damage)?;
-        let manifest = fs::read(keyspace.join(format!("v{}", u64::from_le_bytes(*number))))?;
-        if !checksum.starts_with(&xxh3_128(&manifest).to_le_bytes()) {
-            return Err(damage());
-        }
-    }
-    Ok(())
 }

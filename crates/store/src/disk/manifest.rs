@@ -1,0 +1,65 @@
+//! Checking fjall's manifests, and undoing the one change to them that is not atomic.
+//!
+//! A keyspace's manifest lists its tables. To change it, fjall writes and syncs the file `vN`, renames
+//! a new file `current` into place, and syncs that. Only then does it delete anything that `vN-1` needs.
+//!
+//! If a sync fails after the rename, `current` names `vN` but fjall still takes `vN-1` for the newest.
+//! Its next worker then overwrites `vN` in place, and a second error, a kill or a power cut leaves the two
+//! at odds. No `vN` has taken effect in that case, so `vN-1` and the journal hold every write.
+//!
+//! ```text
+//! current = N (8), xxh3 of vN (16), 0
+//! ```
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Trouble;
+
+/// Leaves each keyspace with a durable manifest that has the checksum in its `current`. fjall never
+/// checks that, and it panics on some damaged manifests.
+pub fn recover_manifests(directory: &Path) -> Result<(), Trouble> {
+    let mut keyspaces = fs::read_dir(directory.join("keyspaces")).into_iter().flatten();
+    keyspaces.try_for_each(|keyspace| recover_manifest(&keyspace?.path()))
+}
+
+/// A manifest that took effect and was damaged later looks like one that was overwritten. If fjall has
+/// since deleted what the one before needs, opening finds a table or a numbered write missing.
+fn recover_manifest(keyspace: &Path) -> Result<(), Trouble> {
+    let current = match fs::read(keyspace.join("current")) {
+        // The keyspace's creation was cut short, which fjall deals with.
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        current => current?,
+    };
+    let damage = || Trouble::damage(format!("the manifest in {} is wrong", keyspace.display()));
+    let number = u64::from_le_bytes(*current.first_chunk().ok_or_else(damage)?);
+    if current == pointer_to(keyspace, number)? {
+        // It may have been overwritten with the same bytes, which are not yet synced.
+        return Ok(File::open(manifest(keyspace, number))?.sync_all()?);
+    }
+    let before = number.checked_sub(1).filter(|&before| manifest(keyspace, before).exists());
+    let before = before.ok_or_else(damage)?;
+    tracing::warn!(keyspace = %keyspace.display(), number, "going back from a torn manifest");
+    Ok(set_current(keyspace, before)?)
+}
+
+fn manifest(keyspace: &Path, number: u64) -> PathBuf {
+    keyspace.join(format!("v{number}"))
+}
+
+/// What `current` holds when it names the manifest `number`, as that is now.
+fn pointer_to(keyspace: &Path, number: u64) -> io::Result<Vec<u8>> {
+    let checksum = xxh3_128(&fs::read(manifest(keyspace, number))?);
+    Ok([&number.to_le_bytes()[..], &checksum.to_le_bytes(), &[0]].concat())
+}
+
+fn set_current(keyspace: &Path, number: u64) -> io::Result<()> {
+    let draft = keyspace.join("current.new");
+    fs::write(&draft, pointer_to(keyspace, number)?)?;
+    File::open(&draft)?.sync_all()?;
+    fs::rename(draft, keyspace.join("current"))?;
+    File::open(keyspace)?.sync_all()
+}
