@@ -32,6 +32,10 @@ What was built for those two, all at once, so we do not know which helped most:
 The same faults then cost a sixth as many failed calls, and dials fell to a third. The first power cut was worked off within half a minute. **The second, of the coordinator's leader, still overloaded the primary
 for the rest of the run**, and neither kept the bound of 1.5 s.
 
+**The last row's price was real, and that limit has been replaced.** In the simulator, with three cold replicas whose disks took 400 ms, one `stat` had all three fetch its row. That triples the disks' work just when they are behind.
+A read now waits up to 250 ms for one of 512 places, *before* its first fetch, and once in it stays to the end. So a read that is sent away has cost the disk nothing. Dropping a queued fetch at 250 ms would
+also save the work, but no read would ever end while every node's runners start that late. The new price: up to 512 reads wait for a slow node until their clients' first timeout of 1.25 s. This has not been run on separate machines.
+
 ## What to try next
 
 Not built, and in the order of our confidence:

@@ -27,6 +27,8 @@ pub struct Image {
     undo: Batch,
 }
 
+type OnRead = dyn Fn(&[u8]) -> Result<(), Fault> + Send;
+
 #[derive(Default)]
 struct Hardware {
     image: Image,
@@ -34,6 +36,7 @@ struct Hardware {
     time: Option<Time>,
     full: bool,
     slow: bool,
+    on_read: Option<Box<OnRead>>,
     /// Rises when a process loses the disks, so that work it left behind cannot touch them.
     tenancy: u64,
 }
@@ -87,6 +90,11 @@ impl MemoryDisks {
         self.0.lock().slow = slow;
     }
 
+    /// Shows `watch` each key that is read from the store. If it fails, so does the read.
+    pub fn on_read(&self, watch: impl Fn(&[u8]) -> Result<(), Fault> + Send + 'static) {
+        self.0.lock().on_read = Some(Box::new(watch));
+    }
+
     /// How many keys the store holds.
     pub fn stored_keys(&self) -> usize {
         self.0.lock().image.store.scan(&[], &[0xff]).count()
@@ -111,6 +119,10 @@ struct Tenant {
 impl Tenant {
     fn lock(&self) -> MutexGuard<'_, Hardware> {
         self.machine.0.lock()
+    }
+
+    fn note_read(&self, key: &[u8]) -> Result<(), Fault> {
+        self.lock().on_read.as_ref().map_or(Ok(()), |watch| watch(key))
     }
 
     fn lock_as_tenant(&self) -> Result<MutexGuard<'_, Hardware>, Fault> {
@@ -171,6 +183,7 @@ impl Log for Tenant {
 
 impl Source for Tenant {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.note_read(key)?;
         self.lock().image.store.get(key)
     }
 
@@ -178,6 +191,7 @@ impl Source for Tenant {
         let (mut from, to) = (from.to_vec(), to.to_vec());
         Box::new(std::iter::from_fn(move || {
             let next = self.lock().image.store.scan(&from, &to).next()?;
+            let next = next.and_then(|row| self.note_read(&row.0).map(|()| row));
             Some(next.inspect(|(key, _)| from = [key, &[0][..]].concat()))
         }))
     }

@@ -3,25 +3,36 @@
 //! A blocking task for each would cost its caller a wake each time. And on a busy machine the runtime
 //! would start threads by the hundred, since it does not count those that have yet to be given a core.
 //! So misses queue, and *runners* empty the queue. They start one after another, each waking the next.
+//!
+//! A read is admitted before its first fetch, or sent to another node. Once admitted it waits for all
+//! its fetches, so none is made in vain, even when every replica is cold.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_net::Env;
 use tidewater_store::{Fault, Miss};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::time::timeout;
 
 /// How many reads wait for the disk at once.
 const MAX_RUNNERS: usize = 32;
 
-const MAX_QUEUED: usize = 4096;
+/// How many reads may be fetching at once. A guess: enough that the runners find work while readers
+/// wait for a core, and a small part of a crowd that meets a node which has just started.
+const MAX_ADMITTED: usize = 512;
+
+/// A read that waits longer to be admitted goes to another node, which may be warmer. A guess, well
+/// within the 1.5 s that a node's failure may cost.
+const ADMISSION_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub struct Fetcher {
     env: Env,
     room: Arc<Semaphore>,
     queue: Mutex<Queue>,
-    /// Told by the runner itself, since a bad sector takes longer than a reader waits.
+    /// Told by the runner itself, since a bad sector can take longer than a reader stays.
     fault: watch::Sender<Option<Fault>>,
 }
 
@@ -36,20 +47,32 @@ struct Queue {
 struct Fetch {
     miss: Miss,
     done: oneshot::Sender<()>,
-    _room: OwnedSemaphorePermit,
+    _admission: Admission,
+}
+
+/// A read's right to fetch. Its fetch holds it too, so the queue stays bounded if the reader leaves.
+#[derive(Clone)]
+pub struct Admission {
+    _room: Arc<OwnedSemaphorePermit>,
 }
 
 impl Fetcher {
     pub fn new(env: Env, fault: watch::Sender<Option<Fault>>) -> Arc<Fetcher> {
-        let room = Arc::new(Semaphore::new(MAX_QUEUED));
+        let room = Arc::new(Semaphore::new(MAX_ADMITTED));
         Arc::new(Fetcher { env, room, queue: Mutex::default(), fault })
     }
 
+    /// Nothing if the disk has too much to do.
+    pub async fn admit(&self) -> Option<Admission> {
+        let room = timeout(ADMISSION_TIMEOUT, self.room.clone().acquire_owned()).await.ok()?;
+        Some(Admission { _room: Arc::new(room.expect("it is never closed")) })
+    }
+
     /// Brings what was missed into the cache, and returns whether it could.
-    pub async fn fetch(self: &Arc<Self>, miss: Miss) -> bool {
-        let room = self.room.clone().acquire_owned().await.expect("it is never closed");
+    pub async fn fetch(self: &Arc<Self>, miss: Miss, admission: &Admission) -> bool {
         let (done, result) = oneshot::channel();
-        self.change(|queue| queue.fetches.push_back(Fetch { miss, done, _room: room }));
+        let fetch = Fetch { miss, done, _admission: admission.clone() };
+        self.change(|queue| queue.fetches.push_back(fetch));
         result.await.is_ok()
     }
 

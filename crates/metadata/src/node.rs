@@ -15,10 +15,10 @@ use tidewater_protocol::{
 use tidewater_store::{Fault, Miss, State};
 use tidewater_tree::registry::Census;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use crate::dates::Dates;
-use crate::fetcher::Fetcher;
+use crate::fetcher::{Admission, Fetcher};
 use crate::machine::{Group, Machine};
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
@@ -34,10 +34,6 @@ const MAX_CLOCK_WAIT: Duration = Duration::from_millis(250);
 
 /// Enough for a path of ordinary depth. After that a read waits for the disk where it is.
 const MAX_FETCHES_PER_READ: usize = 12;
-
-/// A read that waits longer for the disk is sent to another node, which may be warmer. A fetch that
-/// is queued goes on, so a node that has just started warms at its own pace, and a repeat gets further each time.
-const FETCH_PATIENCE: Duration = Duration::from_millis(250);
 
 pub struct Node {
     pub env: Env,
@@ -154,25 +150,25 @@ impl Node {
         group: G,
         mut read: impl FnMut(&G::Machine, &dyn State, Time) -> Result<R, Fault>,
     ) -> Result<R, Failure> {
-        let mut deadline = None;
+        let mut admission = None;
         for _ in 0..MAX_FETCHES_PER_READ {
             let found = self.host.read(group.id(), |it, state, now| {
                 state.if_resident(|state| read(G::machine(it), state, now))
             });
             match found? {
                 Ok(result) => return result.map_err(|fault| self.stop(fault)),
-                Err(miss) => {
-                    let deadline = deadline.get_or_insert_with(|| Instant::now() + FETCH_PATIENCE);
-                    Box::pin(self.fetch(miss, *deadline)).await?;
-                }
+                Err(miss) => Box::pin(self.fetch(miss, &mut admission)).await?,
             }
         }
         self.read(group, read)
     }
 
-    async fn fetch(&self, miss: Miss, deadline: Instant) -> Result<(), Failure> {
-        let fetched = timeout_at(deadline, self.fetcher.fetch(miss)).await;
-        if fetched == Ok(true) { Ok(()) } else { Err(Failure::Behind) }
+    async fn fetch(&self, miss: Miss, admission: &mut Option<Admission>) -> Result<(), Failure> {
+        let admission = match admission {
+            Some(admission) => admission,
+            None => admission.insert(self.fetcher.admit().await.ok_or(Failure::Behind)?),
+        };
+        if self.fetcher.fetch(miss, admission).await { Ok(()) } else { Err(Failure::Behind) }
     }
 
     /// Has the node shut down, and gives the failure that sends the caller to another.

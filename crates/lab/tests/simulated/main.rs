@@ -4,6 +4,7 @@
 //! `TIDEWATER_DETAIL=logs` or `=frames` makes the trace of a failed scenario tell more.
 
 mod clocks;
+mod cold_reads;
 mod contents;
 mod disks;
 mod failover;
