@@ -121,6 +121,10 @@ impl Client {
         let root = OsStr::new("/");
         call(py, root, self.reading(py, root)?.sync()).map(drop)
     }
+
+    fn sync_replicated(&self, py: Python<'_>, path: OsString) -> PyResult<()> {
+        call(py, &path, self.reading(py, &path)?.sync_replicated(path.as_bytes())).map(drop)
+    }
 }
 
 impl Client {

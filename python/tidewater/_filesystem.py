@@ -87,6 +87,10 @@ class TidewaterFileSystem(AbstractFileSystem):
         """Waits until this region shows all that the primary had at the call."""
         self._client.sync()
 
+    def sync_replicated(self, path: Path) -> None:
+        """Waits until the file at `path`, or every file below it, is whole in a second region."""
+        self._client.sync_replicated(self._strip_protocol(path))
+
     # Looking. fsspec's own versions take any error for "not there", an outage too.
 
     def info(self, path: Path, **_: Any) -> Info:

@@ -92,6 +92,7 @@ fn errno_of(no: No) -> i32 {
         No::Locked | No::Claimed => libc::EWOULDBLOCK,
         No::NoXattr => libc::ENODATA,
         No::NeedsCoordinator => libc::EIO,
+        No::OneRegion => libc::EOPNOTSUPP,
     }
 }
 

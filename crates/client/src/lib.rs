@@ -75,6 +75,7 @@ mod read;
 mod reader;
 mod remove_all;
 mod rename;
+mod replication;
 mod restore;
 mod retry;
 mod routing;

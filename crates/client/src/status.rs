@@ -96,6 +96,8 @@ impl Client {
 
     /// Like [`Client::sync`], and also waits until the contents of the files that the primary had
     /// at the call are in this region. It gives up once none has arrived for the whole timeout.
+    ///
+    /// It does not wait for a file that no region has any more: see [`ClusterStatus::lost_files`].
     pub async fn sync_contents(&self) -> Result<Time> {
         let time = self.sync().await?;
         // For each shard that is not done, the chore that copying must reach, once that is known.
@@ -143,12 +145,29 @@ impl ClusterStatus {
         self.map.shards.all().filter_map(backlog).copied().fold(0, u64::saturating_add)
     }
 
+    /// How many files the region cannot copy, because no region has their blocks.
+    pub fn lost_files(&self, region: RegionId) -> u64 {
+        let lost = |shard| {
+            self.replicas_in(shard, region).max_by_key(|it| it.time).map(|it| it.lost_files)
+        };
+        self.map.shards.all().filter_map(lost).fold(0, u64::saturating_add)
+    }
+
+    fn replicas_in(
+        &self,
+        shard: ShardId,
+        region: RegionId,
+    ) -> impl Iterator<Item = &ReplicaStatus> {
+        let set = self.map.replicas(shard.into(), region);
+        let all = set.iter().filter_map(|id| self.nodes.get(id)).flat_map(|node| &node.replicas);
+        all.filter(move |replica| replica.group == shard.into())
+    }
+
     /// The chores of `shard` that `region` has not finished copying, by a majority of its replicas
     /// there. One of those has what the region has caught up with.
     fn uncopied(&self, shard: ShardId, region: RegionId) -> Option<Range<u64>> {
         let set = self.map.replicas(shard.into(), region);
-        let all = set.iter().filter_map(|id| self.nodes.get(id)).flat_map(|node| &node.replicas);
-        let heard: Vec<_> = all.filter(|replica| replica.group == shard.into()).collect();
+        let heard: Vec<_> = self.replicas_in(shard, region).collect();
         let newest = heard.iter().max_by_key(|replica| replica.time)?;
         (heard.len() > set.len() / 2).then(|| newest.uncopied.clone())
     }

@@ -36,6 +36,9 @@ pub struct Hosts {
     /// How often every block is read and checked.
     #[serde(default, deserialize_with = "setting")]
     pub scrub_period: Option<Duration>,
+    /// How long a region that is away may keep the others from freeing space.
+    #[serde(default, deserialize_with = "setting")]
+    pub region_grace: Option<Duration>,
     /// The regions, the primary first.
     pub regions: Vec<RegionHosts>,
 }
@@ -118,11 +121,12 @@ impl Hosts {
     }
 
     fn care(&self) -> Care {
-        let Care { repair_grace, abandon_after, scrub_period } = Care::DEFAULT;
+        let Care { repair_grace, abandon_after, scrub_period, region_grace } = Care::DEFAULT;
         Care {
             repair_grace: self.repair_grace.unwrap_or(repair_grace),
             abandon_after: self.abandon_after.unwrap_or(abandon_after),
             scrub_period: self.scrub_period.unwrap_or(scrub_period),
+            region_grace: self.region_grace.unwrap_or(region_grace),
         }
     }
 

@@ -151,6 +151,7 @@ impl Shape {
             repair_grace: Some(self.care.repair_grace),
             abandon_after: Some(self.care.abandon_after),
             scrub_period: Some(self.care.scrub_period),
+            region_grace: Some(self.care.region_grace),
             regions: REGIONS[..self.regions].iter().map(region).collect::<Result<_>>()?,
         })
     }

@@ -66,6 +66,15 @@ impl Pause {
     }
 }
 
+/// How one attempt at a chore ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Done,
+    Failed,
+    /// It failed because no region has the file, and that is news.
+    Lost,
+}
+
 /// What this node has done of one shard's chores.
 #[derive(Default)]
 struct Queue {
@@ -76,6 +85,8 @@ struct Queue {
     under_way: BTreeMap<u64, FileId>,
     /// Those that are done, until the shard has logged that.
     unreported: BTreeSet<u64>,
+    /// Copies whose files were found to be lost, until the shard has been told.
+    lost: BTreeSet<u64>,
 }
 
 impl Queue {
@@ -148,12 +159,19 @@ impl Keeper {
         chore.layout.spans.iter().enumerate().map(id).collect()
     }
 
-    /// Copies every span that can be copied. Returns whether that was all of them.
-    async fn copy(&self, chore: &Chore) -> bool {
-        let Ok(spans) = self.spans_of(chore) else { return false };
-        let copies = stream::iter(spans).map(|span| self.send_for(span, chore.layout.origin));
-        let results = copies.buffer_unordered(SPANS_AT_ONCE);
-        results.fold(true, async |all, result| all && result.is_ok()).await
+    /// Copies every span that can be copied. Of those that cannot, it looks into one.
+    async fn copy(&self, chore: &Chore) -> Ending {
+        let Ok(spans) = self.spans_of(chore) else { return Ending::Failed };
+        let origin = chore.layout.origin;
+        let copy = |span| async move { self.send_for(span, origin).await.err().map(|_| span) };
+        let failures = stream::iter(spans).map(copy).buffer_unordered(SPANS_AT_ONCE);
+        match failures.fold(None, async |first, failed| first.or(failed)).await {
+            None => Ending::Done,
+            Some(span) if chore.kind == ChoreKind::Copy && self.is_lost(span, origin).await => {
+                Ending::Lost
+            }
+            Some(_) => Ending::Failed,
+        }
     }
 }
 
@@ -173,6 +191,7 @@ impl Follower {
             () = self.take_failed() => {}
             () = self.recheck() => {}
             () = self.report() => {}
+            () = self.report_lost() => {}
         }
     }
 
@@ -263,7 +282,7 @@ impl Follower {
             None => return,
         }
         let (copies, erasures): (Vec<_>, Vec<_>) =
-            chores.into_iter().partition(|chore| chore.kind == ChoreKind::Copy);
+            chores.into_iter().partition(|chore| chore.kind != ChoreKind::Erase);
         let env = self.keeper.client.env();
         if !erasures.is_empty() {
             let turn = allowance.clone().acquire_many_owned(erasures.len() as u32).await;
@@ -271,7 +290,11 @@ impl Follower {
             env.spawn(async move {
                 let done = follower.keeper.erase_purged(&erasures).await;
                 for (chore, done) in erasures.iter().zip(done) {
-                    follower.finish(shard, chore.number, done);
+                    follower.finish(
+                        shard,
+                        chore.number,
+                        if done { Ending::Done } else { Ending::Failed },
+                    );
                 }
                 drop(turn);
             });
@@ -285,14 +308,33 @@ impl Follower {
         }
     }
 
-    fn finish(&self, shard: ShardId, number: u64, done: bool) {
+    fn finish(&self, shard: ShardId, number: u64, ending: Ending) {
         if let Some(queue) = self.queues.lock().get_mut(&shard) {
             queue.under_way.remove(&number);
-            if done && queue.unreported.len() < MAX_UNREPORTED {
+            if ending == Ending::Lost && queue.lost.len() < MAX_REPORTED {
+                queue.lost.insert(number);
+            }
+            if ending == Ending::Done && queue.unreported.len() < MAX_UNREPORTED {
                 queue.unreported.insert(number);
             } else {
                 queue.fail(number);
             }
+        }
+    }
+
+    /// A report that fails is forgotten, since the next attempt at the chore finds the same.
+    async fn report_lost(&self) {
+        let Keeper { client, region, .. } = &*self.keeper;
+        loop {
+            sleep(RETRY_PAUSE).await;
+            let calls: Vec<_> = (self.queues.lock().iter_mut())
+                .filter(|(_, queue)| !queue.lost.is_empty())
+                .map(|(&shard, queue)| {
+                    let numbers = std::mem::take(&mut queue.lost).into_iter().collect();
+                    Upkeep { shard, task: Task::Lost(*region, numbers) }
+                })
+                .collect();
+            join_all(calls.iter().map(|call| client.call_leader(call.shard.into(), call))).await;
         }
     }
 

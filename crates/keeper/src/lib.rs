@@ -23,6 +23,7 @@ mod inventory;
 mod keeper;
 mod kept;
 mod lending;
+mod lost;
 mod mend;
 mod mirror;
 mod node;

@@ -2,7 +2,7 @@
 //!
 //! | The block | The decision |
 //! |---|---|
-//! | belongs to a file that was purged | the purge, which left an erase chore |
+//! | belongs to a file that was purged | the purge, which left an erase chore; if that was dropped, a fence |
 //! | belongs to a file that was never saved | a fence, after which the file never can be |
 //! | belongs to a span that its writer wrote again elsewhere | the save, whose layout never changes |
 //! | is on a disk that no longer has its place in the volume | the registry's release of that place |
@@ -13,10 +13,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tidewater_protocol::block::{BlockId, EraseBlocks, Listing, SpanId};
 use tidewater_protocol::registry::Release;
-use tidewater_protocol::upkeep::{Chore, Task, Upkeep};
+use tidewater_protocol::upkeep::{Chore, ErasuresDropped, Task, Upkeep};
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{DiskId, GroupId, Time, VolumeId};
 use tokio::time::{Instant, sleep};
@@ -30,6 +30,10 @@ const TICK: Duration = Duration::from_secs(1);
 /// A disk is swept this many times in the time that it takes for a file to be abandoned.
 const SWEEPS_PER_ABANDONMENT: u32 = 4;
 
+/// After a sweep for dropped erasures, a disk rests for this many times as long as that took. A
+/// guess. While a dead disk keeps erasures from being done, some are dropped all the time.
+const REST_PER_FULL_SWEEP: u32 = 9;
+
 /// In how many ticks a block that looks left over is asked about.
 const LEFTOVER_ROUNDS: usize = 4;
 
@@ -42,6 +46,10 @@ struct Swept {
     born_before: Time,
     /// The volumes that no longer involve the disk, and have been tidied since.
     left: BTreeSet<VolumeId>,
+    /// The erasures that were dropped by this time have been made up for.
+    made_up_to: Time,
+    /// When the next sweep for dropped erasures may begin.
+    rests_until: Option<Instant>,
 }
 
 impl Keeper {
@@ -81,9 +89,11 @@ impl Keeper {
         let mut progress = BTreeMap::<DiskId, Swept>::new();
         loop {
             sleep(TICK).await;
+            let dropped = self.erasures_dropped().await.unwrap_or_default();
             for disk in self.disks() {
-                if let Err(setback) = self.sweep_disk(disk, progress.entry(disk).or_default()).await
-                {
+                let swept = progress.entry(disk).or_default();
+                let made_up = self.make_up_for_erasures(disk, swept, dropped).await;
+                if let Err(setback) = made_up.and(self.sweep_disk(disk, swept).await) {
                     tracing::debug!(%disk, %setback, "a sweep was not completed");
                 }
             }
@@ -110,6 +120,31 @@ impl Keeper {
                 }
             }
         }
+    }
+
+    /// When any shard last dropped erasures that this region had not done.
+    async fn erasures_dropped(&self) -> Result<Time, Setback> {
+        let map = self.client.map();
+        let one_of_each_set = map.shards.all().take(map.sets(self.region).len());
+        let asks = one_of_each_set.map(|it| self.client.call_replica(it.into(), &ErasuresDropped));
+        Ok(try_join_all(asks).await?.into_iter().max().unwrap_or_default())
+    }
+
+    /// Has the whole disk swept again, if erasures were `dropped` since it last was.
+    async fn make_up_for_erasures(
+        &self,
+        disk: DiskId,
+        swept: &mut Swept,
+        dropped: Time,
+    ) -> Result<(), Setback> {
+        let began = Instant::now();
+        if dropped <= swept.made_up_to || swept.rests_until.is_some_and(|until| began < until) {
+            return Ok(());
+        }
+        (swept.at, swept.born_before) = (None, Time::ZERO);
+        let outcome = self.sweep_disk(disk, swept).await;
+        swept.rests_until = Some(Instant::now() + began.elapsed() * REST_PER_FULL_SWEEP);
+        outcome.map(|()| swept.made_up_to = dropped)
     }
 
     async fn sweep_disk(&self, disk: DiskId, swept: &mut Swept) -> Result<(), Setback> {

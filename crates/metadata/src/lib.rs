@@ -13,8 +13,8 @@
 //!    disk.
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
-//! 5. In the background: `pruning`, the `upkeep` of blocks, the `registry` and its `map`, `dates`
-//!    and `founding`.
+//! 5. In the background: `pruning`, which waits for `replication`, the `upkeep` of blocks, the
+//!    `registry` and its `map`, `dates` and `founding`.
 //! 6. For operators: `status`, `vitals` and `inspect`.
 
 mod dates;
@@ -30,6 +30,7 @@ mod primary;
 mod pruning;
 mod reads;
 mod registry;
+mod replication;
 mod routing;
 mod seals;
 mod status;
@@ -105,6 +106,7 @@ impl MetadataServer {
             writes::routes,
             steps::routes,
             upkeep::routes,
+            replication::routes,
             registry::routes,
             status::routes,
             vitals::routes,

@@ -41,6 +41,11 @@ impl Node {
         if self.is_primary() {
             return self.newest_time().await;
         }
+        self.until_caught_up().await
+    }
+
+    /// Outside the primary, waits until this region shows all that the primary has now.
+    pub async fn until_caught_up(&self) -> Result<Time, Failure> {
         self.require_primary()?;
         let time = self.time_in_primary().await?;
         self.until_visible(time).await.map_err(|_| Failure::Behind)?;
@@ -54,7 +59,7 @@ impl Node {
 
     /// A time no earlier than that of anything that has been answered, which all shards will soon
     /// reach.
-    async fn newest_time(&self) -> Result<Time, Failure> {
+    pub async fn newest_time(&self) -> Result<Time, Failure> {
         let map = self.map();
         let asks = map.sets(RegionId::PRIMARY).iter().map(|set| async {
             let held = |&group: &GroupId| map.replicas(group, RegionId::PRIMARY) == &set[..];

@@ -2,6 +2,9 @@
 //!
 //! Pruning the version that owns a file *purges* that file. Only its home shard can log that, so if
 //! the file has moved to another shard, the purge is *relayed*.
+//!
+//! Another region reads at its tide mark, so history is kept from there on, but for no longer than
+//! `region_grace`. See journal/absent-regions.md.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +12,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tidewater_protocol::upkeep::{Task, Upkeep};
+use tidewater_protocol::write::Removed;
 use tidewater_protocol::{Failure, FileId, GroupId, ShardId, Time};
 use tidewater_tree::{coordinator, shard};
 use tokio::time::sleep;
@@ -21,20 +26,25 @@ const PRUNE_PERIOD: Duration = Duration::from_secs(2);
 
 /// How many groups prune at once, and how many batches each may drop before the others get a turn.
 const PRUNING_GROUPS: usize = 8;
-const MAX_BATCHES: usize = 64;
+pub const MAX_BATCHES: usize = 64;
+
+/// For each shard, how far the slow pass through its held versions has got.
+type HeldCursors = Mutex<BTreeMap<ShardId, Removed>>;
 
 impl Node {
     /// Prunes the groups that this node leads. What fails is found again in the next round.
     pub async fn prune(self: Arc<Self>) {
+        let cursors = &HeldCursors::default();
         loop {
             sleep(PRUNE_PERIOD).await;
+            let until = self.prunable().await;
             let seats = self.host.seats().borrow().clone();
             let led = seats.into_iter().filter(|(_, seat)| seat.leading).map(|(group, _)| group);
             let prune = |group| {
                 let node = &self;
                 async move {
                     let pruned = match group {
-                        GroupId::Shard(shard) => node.prune_shard(shard).await,
+                        GroupId::Shard(shard) => node.prune_shard(shard, until, cursors).await,
                         GroupId::Coordinator => node.prune_coordinator().await,
                         GroupId::Registry => Ok(()),
                     };
@@ -46,14 +56,51 @@ impl Node {
         }
     }
 
-    /// History may go once retention has passed, and no region still reads at a time before.
-    fn prunable(&self) -> Time {
-        let expired = self.now() - self.map().retention;
-        self.marks().into_iter().fold(expired, Time::min)
+    /// History may go once retention has passed, and no region still reads at a time before, or
+    /// that region is further behind than the grace.
+    async fn prunable(&self) -> Time {
+        let (map, marks, now) = (self.map(), self.marks(), self.now());
+        let expired = now - map.retention;
+        let read_at = map.region_ids().map(|it| marks[usize::from(it.0)]).fold(expired, Time::min);
+        let overdue = expired.min(now - map.care.region_grace);
+        // Every mark stands still while one of the primary's own replica sets is down.
+        if read_at < overdue && self.newest_time().await.is_ok() { overdue } else { read_at }
     }
 
-    async fn prune_shard(&self, id: ShardId) -> Result<(), Failure> {
-        let (now, until) = (self.now(), self.prunable());
+    async fn prune_shard(
+        &self,
+        id: ShardId,
+        until: Time,
+        cursors: &HeldCursors,
+    ) -> Result<(), Failure> {
+        self.prune_history(id, until).await?;
+        // The newest are looked at in every round. However many wait for long, they cost a batch.
+        let older = self.release_held(id, None).await?;
+        let from = cursors.lock().remove(&id).or(older);
+        if from.is_some()
+            && let Some(next) = self.release_held(id, from).await?
+        {
+            cursors.lock().insert(id, next);
+        }
+        self.expire_chores(id).await
+    }
+
+    /// A sweep takes the place of an erasure that expires, and a sweep leaves alone the blocks of
+    /// files that are young enough to be open.
+    async fn expire_chores(&self, id: ShardId) -> Result<(), Failure> {
+        let care = self.map().care;
+        let overdue = self.now() - care.region_grace.max(care.abandon_after);
+        for _ in 0..MAX_BATCHES {
+            if !self.read(id, |shard, state, _| shard.files().any_chore_due(state, overdue))? {
+                break;
+            }
+            self.propose(id, &shard::Command::ExpireChores(overdue)).await?;
+        }
+        Ok(())
+    }
+
+    async fn prune_history(&self, id: ShardId, until: Time) -> Result<(), Failure> {
+        let now = self.now();
         for _ in 0..MAX_BATCHES {
             let unrelayed = self.read(id, |shard, state, _| shard.files().unrelayed(state))?;
             if !unrelayed.is_empty() {

@@ -150,11 +150,26 @@ impl Node {
             return Ok(Ok(row));
         }
         self.bring_to(home, seen).await?;
-        self.read_until(home, self.patience(home, When::At(seen)), |shard, state, now| {
-            let is_final = shard.safe_time(now) >= seen;
-            Ok(read(shard.files(), state)?.map(Ok).or(is_final.then_some(Err(No::NotFound))))
-        })
-        .await
+        let row =
+            self.read_until(home, self.patience(home, When::At(seen)), |shard, state, now| {
+                let is_final = shard.safe_time(now) >= seen;
+                Ok(read(shard.files(), state)?.map(Ok).or(is_final.then_some(Err(No::NotFound))))
+            });
+        let row = row.await?;
+        if row.is_err() {
+            self.until_purges_are_visible(home).await?;
+        }
+        Ok(row)
+    }
+
+    /// A region that is further behind than the grace may list a file that `home` has purged. It
+    /// must not say that the file is gone until its tide mark has passed the purge.
+    async fn until_purges_are_visible(&self, home: ShardId) -> Result<(), Failure> {
+        let last_purge = self.read(home, |shard, _, _| Ok(shard.files().last_purge()))?;
+        if last_purge > self.shown_everywhere() {
+            self.until_visible(last_purge).await.map_err(|_| Failure::Behind)?;
+        }
+        Ok(())
     }
 
     /// What `when` means here. Outside the primary the latest state is that at the tide mark, or at

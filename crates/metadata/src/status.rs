@@ -44,10 +44,11 @@ impl Node {
 
     async fn status(self: Arc<Self>, _: Context, _: Status) -> Result<NodeStatus, Failure> {
         let replicas = self.host.status().await.into_iter().filter_map(|status| {
-            let mut oldest_intent = None;
+            let (mut oldest_intent, mut lost_files) = (None, 0);
             let work = self.host.read(status.group, |machine, state, _| match machine {
                 Machine::Shard(shard) => {
                     oldest_intent = shard.oldest_intent();
+                    lost_files = shard.files().lost_files(self.region);
                     let uncopied = shard.files().uncopied(state, self.region).ok()?;
                     Some((shard.intents(), shard.files().backlog_bytes().to_vec(), uncopied))
                 }
@@ -69,6 +70,7 @@ impl Node {
                 oldest_intent,
                 backlog_bytes,
                 uncopied,
+                lost_files,
             })
         });
         let replicas = replicas.collect();

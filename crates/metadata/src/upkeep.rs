@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::upkeep::{Chore, Chores, Fates, Task, Upkeep};
-use tidewater_protocol::{Failure, FileId, Layout, Role, ShardId};
+use tidewater_protocol::upkeep::{Chore, ChoreKind, Chores, ErasuresDropped, Fates, Task, Upkeep};
+use tidewater_protocol::{Failure, FileId, Layout, Role, ShardId, Time};
 use tidewater_tree::shard;
 use tokio::time::{Instant, sleep};
 
@@ -21,6 +21,7 @@ const MAX_SPANS_PER_REPLY: usize = 16_384;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::chores).on(node, Node::upkeep).on(node, Node::fates);
+    router.on(node, Node::erasures_dropped);
 }
 
 impl Node {
@@ -30,12 +31,17 @@ impl Node {
         call: Upkeep,
     ) -> Result<Vec<FileId>, Failure> {
         permit(match call.task {
-            Task::Done(region, _) => context.role.keeps(region),
+            Task::Done(region, _) | Task::Lost(region, _) => context.role.keeps(region),
             Task::Fence(_) => true,
             Task::Purge(_) => matches!(*context.role, Role::Meta(_)),
         })?;
         if !self.is_primary() {
-            return self.forward(call.shard.into(), &call).await;
+            let fenced = self.forward(call.shard.into(), &call).await?;
+            // A purged file can be fenced too, and this region lists it until its mark has caught up.
+            if !fenced.is_empty() {
+                self.until_caught_up().await?;
+            }
+            return Ok(fenced);
         }
         match self.propose(call.shard, &shard::Command::Upkeep(call.task)).await? {
             shard::Output::Fenced(files) => Ok(files),
@@ -67,6 +73,7 @@ impl Node {
         limit: u32,
         room: &mut usize,
     ) -> Result<Vec<Chore>, Failure> {
+        let shown = self.shown_everywhere();
         self.read(id, |shard, state, _| {
             let (files, mut chores) = (shard.files(), Vec::new());
             if *from < files.next_chore() {
@@ -75,6 +82,9 @@ impl Node {
                         break;
                     }
                     let chore = chore?;
+                    if chore.kind == ChoreKind::Erase && chore.since > shown {
+                        return Ok(chores);
+                    }
                     *room = room.saturating_sub(chore.layout.spans.len());
                     chores.push(chore);
                 }
@@ -82,6 +92,19 @@ impl Node {
             }
             Ok(chores)
         })
+    }
+
+    async fn erasures_dropped(
+        self: Arc<Self>,
+        _: Context,
+        _: ErasuresDropped,
+    ) -> Result<Time, Failure> {
+        let held = self.shards.all().filter(|&shard| self.holds(shard));
+        let mut dropped =
+            held.map(|id| self.read(id, |it, _, _| Ok(it.files().erasures_dropped(self.region))));
+        let last = dropped.try_fold(Time::ZERO, |last, time| time.map(|time| time.max(last)))?;
+        // A sweep would be in vain until the region has caught up.
+        if last <= self.shown_everywhere() { Ok(last) } else { Err(Failure::Behind) }
     }
 
     async fn fates(

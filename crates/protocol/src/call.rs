@@ -118,6 +118,8 @@ methods! {
     41 Upkeep: Meta | Storage,
     42 Fates: Admin | Storage,
     43 Inspect: Admin,
+    47 ErasuresDropped: Meta | Storage,
+    48 AreReplicated: Reader,
     50 CopySpan: Meta | Storage,
 
     // The registry: 60 to 79.
@@ -156,7 +158,10 @@ impl Method {
         use Method::*;
         let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
         is_listing
-            || matches!(self, Hello | Status | GetVolumes | OpenVolumes | Health | GetCalendar)
+            || matches!(
+                self,
+                Hello | Status | GetVolumes | OpenVolumes | Health | GetCalendar | AreReplicated
+            )
     }
 
     /// Whether a holder of `role` may make this call.

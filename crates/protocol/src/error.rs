@@ -57,6 +57,8 @@ pub enum No {
     /// Only for clients, which ask the coordinator instead.
     #[error("only the coordinator can move a directory")]
     NeedsCoordinator,
+    #[error("the cluster has no second region")]
+    OneRegion,
 }
 
 /// Why a call got no answer.
@@ -89,6 +91,8 @@ pub enum Failure {
     NoVolume,
     #[error("too many of the file's blocks are damaged or out of reach")]
     Unreadable,
+    #[error("not everything is whole in a second region yet")]
+    NotReplicated,
 }
 
 impl Failure {

@@ -130,6 +130,8 @@ pub struct ReplicaStatus {
     /// The numbers of this shard's chores from the first that the node's region may still have to
     /// copy, up to the one that comes next.
     pub uncopied: Range<u64>,
+    /// How many of this shard's files the node's region cannot copy, because no region has them.
+    pub lost_files: u64,
 }
 
 /// Enough of a log to tell whether it goes with another. Each entry is named by its term and index.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::volume::{DiskAt, Epoch, Volume};
 use crate::{ClusterMap, DiskId, NodeId, RegionId, VolumeId, call};
 
-/// How patient a cluster is with its disks and its writers. It is part of the cluster map.
+/// How patient a cluster is with its disks, writers and regions. It is part of the cluster map.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Care {
     /// How long a disk may be silent before it is rebuilt on others. It should outlast a reboot.
@@ -19,6 +19,8 @@ pub struct Care {
     pub abandon_after: Duration,
     /// How often every block is read and checked.
     pub scrub_period: Duration,
+    /// How long a region that is away may keep the others from freeing space.
+    pub region_grace: Duration,
 }
 
 impl Care {
@@ -27,6 +29,7 @@ impl Care {
         repair_grace: Duration::from_secs(15 * 60),
         abandon_after: Duration::from_secs(24 * 60 * 60),
         scrub_period: Duration::from_secs(14 * 24 * 60 * 60),
+        region_grace: Duration::from_secs(7 * 24 * 60 * 60),
     };
 
     /// For a cluster on one machine.
@@ -34,6 +37,7 @@ impl Care {
         repair_grace: Duration::from_secs(10),
         abandon_after: Duration::from_secs(60 * 60),
         scrub_period: Duration::from_secs(5 * 60),
+        region_grace: Care::DEFAULT.region_grace,
     };
 }
 

@@ -2,16 +2,19 @@
 //!
 //! When a shard saves or purges a file it leaves a chore for each region in the same write. A chore
 //! stays until that region says that it is done, so the queue is also the list of what to retry.
+//! Only an erasure that has waited very long is dropped undone: see [`ErasuresDropped`].
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileId, Layout, RegionId, ShardId, call};
+use crate::{FileId, Layout, RegionId, ShardId, Time, call};
 
 /// Something that a region must do about a file.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chore {
     /// Its place in the queue of its shard. Later chores have higher numbers.
     pub number: u64,
+    /// When the file was saved or purged.
+    pub since: Time,
     /// The file.
     pub file: FileId,
     /// What to do.
@@ -27,10 +30,16 @@ pub enum ChoreKind {
     Copy,
     /// It was purged: erase its blocks.
     Erase,
+    /// A copy for which no region had enough blocks. It is still tried, since a disk may come back,
+    /// but nobody waits for it.
+    CopyLost,
 }
 
 /// Reads the chores of the answering node's region. The reply has one list for each shard asked
 /// about. If all would be empty, the node waits up to a second for one to come.
+///
+/// A list ends before the first erasure that the region's tide mark has not reached, since the
+/// region may still list that file.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chores {
     /// Shards of one replica set, each with the lowest number wanted.
@@ -39,6 +48,12 @@ pub struct Chores {
     pub limit: u32,
 }
 call!(Chores => Vec<Vec<Chore>>);
+
+/// Asks when the shards of the answering node last dropped erasures that its region had not done.
+/// The region must then find those blocks by sweeping its disks. Zero means never.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErasuresDropped;
+call!(ErasuresDropped => Time);
 
 /// Logs a task on a shard. It is routed like a [`Mutate`](crate::write::Mutate).
 /// The reply is the files that a [`Task::Fence`] has fenced, and otherwise empty.
@@ -61,6 +76,8 @@ pub enum Task {
     Fence(Vec<FileId>),
     /// The history that owned these files has let them go.
     Purge(Vec<FileId>),
+    /// A region has found that the files of these copy chores are lost.
+    Lost(RegionId, Vec<u64>),
 }
 
 /// Reads the records of files of one home shard, as far as the answering replica has got.
@@ -73,3 +90,35 @@ pub struct Fates {
     pub files: Vec<FileId>,
 }
 call!(Fates => Vec<Option<Layout>>);
+
+/// Asks whether files of one home shard would outlast the loss of a region. A file would if it is
+/// whole in two regions that both show the tree at `saved_by`, or in the only region that there is.
+/// The answer is also yes for a file that has been purged, since nothing is left to lose.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AreReplicated {
+    /// The shard.
+    pub shard: ShardId,
+    /// At most [`AreReplicated::MAX_FILES`] files.
+    pub files: Vec<FileId>,
+    /// A time by which all of them had been saved.
+    pub saved_by: Time,
+}
+call!(AreReplicated => Vec<bool>);
+
+impl AreReplicated {
+    /// The most files in one call. A guess: the node may have to read each record from its disk.
+    pub const MAX_FILES: usize = 256;
+
+    /// The calls that ask about all of `files`.
+    pub fn calls(mut files: Vec<FileId>, saved_by: Time) -> Vec<AreReplicated> {
+        files.sort_unstable_by_key(|&file| (file.home(), file));
+        let homes = files.chunk_by(|a, b| a.home() == b.home());
+        let batches = homes.flat_map(|files| files.chunks(AreReplicated::MAX_FILES));
+        let call = |files: &[FileId]| AreReplicated {
+            shard: files[0].home(),
+            files: files.to_vec(),
+            saved_by,
+        };
+        batches.map(call).collect()
+    }
+}

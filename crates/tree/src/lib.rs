@@ -22,7 +22,8 @@
 //! 5. `shard::write`: a shard carries effects out only in the step that ends their intent, so never
 //!    twice.
 //! 6. `shard::history` and `shard::files`: blocks are erased only when the version that *owns* a
-//!    file is pruned. The version that a move leaves behind owns nothing.
+//!    file is pruned. The version that a move leaves behind owns nothing, and one that was replaced
+//!    is `held` until its replacement is in a second region.
 //!
 //! Moving a directory also makes cached paths stale: see `coordinator::reach` and `shard::breaks`.
 //! `outcomes` is why a repeated request is not run twice. `table` and `key` lay all of this out in

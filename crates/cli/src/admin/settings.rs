@@ -26,11 +26,20 @@ pub struct Set {
     /// How often every block is read and checked
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     scrub_period: Option<Duration>,
+    /// How long a region that is away may keep the others from freeing space
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    region_grace: Option<Duration>,
 }
 
 impl Set {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let given = [self.retention, self.repair_grace, self.abandon_after, self.scrub_period];
+        let given = [
+            self.retention,
+            self.repair_grace,
+            self.abandon_after,
+            self.scrub_period,
+            self.region_grace,
+        ];
         if given.into_iter().flatten().any(|duration| duration < MIN_SETTING) {
             bail!(Exit::usage("each of these must be a second at least"));
         }
@@ -39,6 +48,7 @@ impl Set {
         map.care.repair_grace = self.repair_grace.unwrap_or(map.care.repair_grace);
         map.care.abandon_after = self.abandon_after.unwrap_or(map.care.abandon_after);
         map.care.scrub_period = self.scrub_period.unwrap_or(map.care.scrub_period);
+        map.care.region_grace = self.region_grace.unwrap_or(map.care.region_grace);
         cluster.set_map(map).await
     }
 }

@@ -65,6 +65,7 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
         doctor.metadata_nodes(region);
         doctor.storage_nodes(region, storage);
         doctor.room(region, storage);
+        doctor.lost_files(region);
     }
     doctor.troubles.sort_by_key(|trouble| std::cmp::Reverse(trouble.verdict));
     doctor.troubles
@@ -117,9 +118,31 @@ impl Doctor<'_> {
             ),
         };
         let what = format!("No metadata node of {name} answers from here. {effect}");
-        let remedy =
+        let mut remedy =
             format!("Mend the network or the power of {name}. It then catches up by itself.");
+        if region != RegionId::PRIMARY {
+            remedy += &self.held_space(&name);
+        }
         self.note(verdict, section, what, remedy);
+    }
+
+    /// What a region that is away costs the others.
+    fn held_space(&self, name: &str) -> String {
+        let grace = in_words(self.status.map.care.region_grace);
+        let replaced = match self.status.map.region_ids().count() {
+            2 => format!(", and replaced files until {name} is back"),
+            _ => String::new(),
+        };
+        format!(" Meanwhile removed files keep their room for {grace} at least{replaced}.")
+    }
+
+    fn lost_files(&mut self, region: RegionId) {
+        if let lost @ 1.. = self.status.lost_files(region) {
+            let (name, files) = (self.name(region), count(lost as usize, "file"));
+            let what = format!("{name} cannot copy {files} that no region has the blocks of.");
+            let remedy = "Bring back the disks of the region that wrote them. If those are gone, `tidewater check` names the files: restore what they replaced, or remove them.";
+            self.note(Degraded, "another-region-is-lost", what, remedy);
+        }
     }
 
     /// The groups that no node which answers claims to lead with a majority behind it.
@@ -206,7 +229,7 @@ impl Doctor<'_> {
             "Check the network between {} and {name}. It then catches up by itself. If it is sound, run `tidewater check --tree-only`.",
             self.name(RegionId::PRIMARY)
         );
-        self.note(Degraded, "another-region-is-lost", what, remedy);
+        self.note(Degraded, "another-region-is-lost", what, remedy + &self.held_space(&name));
     }
 
     fn metadata_nodes(&mut self, region: RegionId) {

@@ -15,14 +15,14 @@ use crate::{EAST, NORTH, Outcome, Shelf, WEST, check, pass_s, shape};
 const PADDING_BYTES: u64 = 4;
 
 /// Keeps every keeper from learning of its chores. Readers can still have spans fetched.
-async fn hold_copying(shelf: &Shelf<'_>) -> TroubleId {
+pub async fn hold_copying(shelf: &Shelf<'_>) -> TroubleId {
     let hold = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::Chores));
     // The calls that are waiting for chores already must run out.
     pass_s(2).await;
     hold
 }
 
-fn cut_off(shelf: &Shelf, region: RegionId) -> TroubleId {
+pub fn cut_off(shelf: &Shelf, region: RegionId) -> TroubleId {
     shelf.world.afflict(Route::around(Side::Region(region)), Trouble::Cut)
 }
 

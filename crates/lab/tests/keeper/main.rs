@@ -3,12 +3,14 @@
 //! These scenarios outlast retention, which the reference model knows nothing of. So they are judged
 //! by a [`Shelf`] of files whose names give their bytes, and by what is on the disks.
 
+mod absent_regions;
 mod appending;
 mod copying;
 mod healing;
 mod lending;
 mod narrow_links;
 mod reaping;
+mod replacements;
 mod shelf;
 
 use std::ops::{ControlFlow, Range};

@@ -28,7 +28,7 @@ const YEAR_NS: i64 = 365 * 24 * 3600 * 1_000_000_000;
 /// A cluster in which everything that can expire does so within one scenario.
 fn hasty(shape: Shape) -> Shape {
     let (repair_grace, scrub_period) = (Duration::from_secs(2), Duration::from_secs(25));
-    let care = Care { repair_grace, abandon_after: ABANDON_AFTER, scrub_period };
+    let care = Care { repair_grace, abandon_after: ABANDON_AFTER, scrub_period, ..Care::DEV };
     Shape { retention: RETENTION, care, ..shape }
 }
 

@@ -91,6 +91,11 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
+    /// The time that no read in this region is behind. In the primary none is behind any.
+    pub fn shown_everywhere(&self) -> Time {
+        if self.is_primary() { Time::MAX } else { self.tide.borrow().mark.visible() }
+    }
+
     /// Waits until every client in the region will see what happened by `time`.
     pub async fn until_visible(&self, time: Time) -> Result<(), Failure> {
         let mut tide = self.tide.subscribe();

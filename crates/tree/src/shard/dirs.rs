@@ -10,7 +10,7 @@ use tidewater_protocol::{
 };
 use tidewater_store::{Fault, State};
 
-use super::history::{self, Ending};
+use super::history::{self, Ending, Past};
 use crate::Inspection;
 use crate::rules::{ROOT_ACCESS, times_at};
 use crate::table::Table;
@@ -130,6 +130,10 @@ fn swap(
 ) -> Result<Option<Entry>, Fault> {
     let key = (dir, name);
     let old = ENTRIES.get(state, &key)?;
+    let replaced_by = match (&old, &entry, ending) {
+        (Some(_), Some(Entry::File(new)), Ending::Removed) => new.stored_ids(),
+        _ => Vec::new(),
+    };
     let ctime = offset.date_of(time);
     match entry.map(|entry| Found { since: time, ctime, entry }) {
         Some(new) if old.is_none() => ENTRIES.insert(state, &key, &new),
@@ -137,7 +141,8 @@ fn swap(
         None => ENTRIES.delete(state, &key),
     }
     Ok(old.map(|old| {
-        history::add_entry(state, dir, time, key.1, old.clone(), ending);
+        let past = Past { found: old.clone(), ending, replaced_by };
+        history::add_entry(state, dir, time, key.1, past);
         old.entry
     }))
 }

@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::{Found, Listed};
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{DirId, Directory, Entry, File, Name, Time, Timed};
+use tidewater_protocol::{DirId, Directory, Entry, File, FileId, Name, Time, Timed};
 use tidewater_store::{Fault, State};
 
 use super::dirs::Live;
+use super::held;
 use crate::Inspection;
 use crate::key::InnerName;
 use crate::table::{Cell, Table, due_keys};
@@ -47,6 +48,8 @@ const PRUNED: Cell<Time> = Table::new(b'X');
 pub struct Past {
     pub found: Found,
     pub ending: Ending,
+    /// The records of the file that replaced it, if one did.
+    pub replaced_by: Vec<FileId>,
 }
 
 /// Every file has one owner at a time: its live entry, or one version that ended as `Removed`.
@@ -67,18 +70,12 @@ impl Ending {
     }
 }
 
-pub fn add_entry(
-    state: &mut dyn State,
-    dir: DirId,
-    until: Time,
-    name: Name,
-    found: Found,
-    ending: Ending,
-) {
+pub fn add_entry(state: &mut dyn State, dir: DirId, until: Time, name: Name, past: Past) {
+    let found = &past.found;
     assert!(found.since < until, "the versions of one name are in the order of their times");
-    let listed = Timed { time: found.since, value: Listed::from(&found) };
-    BY_TIME.put(state, &((dir, class_of(&found, until)), until, name.clone()), &listed);
-    PAST_ENTRIES.put(state, &(dir, InnerName(name.clone()), until), &Past { found, ending });
+    let listed = Timed { time: found.since, value: Listed::from(found) };
+    BY_TIME.put(state, &((dir, class_of(found, until)), until, name.clone()), &listed);
+    PAST_ENTRIES.put(state, &(dir, InnerName(name.clone()), until), &past);
     ENDED.put(state, &(until, dir, Some(name)), &());
 }
 
@@ -201,9 +198,11 @@ pub fn removed_dir(state: &dyn State, dir: DirId) -> Result<Option<Timed<Live>>,
 /// The file that a removed version owns, unless it was restored or purged.
 pub fn owned(state: &dyn State, removed: &Removed) -> Result<Option<File>, Fault> {
     Ok(match PAST_ENTRIES.get(state, &key(removed))? {
-        Some(Past { found: Found { entry: Entry::File(file), .. }, ending: Ending::Removed }) => {
-            Some(file)
-        }
+        Some(Past {
+            found: Found { entry: Entry::File(file), .. },
+            ending: Ending::Removed,
+            ..
+        }) => Some(file),
         _ => None,
     })
 }
@@ -244,8 +243,9 @@ pub fn any_ended_by(state: &dyn State, time: Time) -> Result<bool, Fault> {
     Ok(ended_by(state, time)?.next().transpose()?.is_some())
 }
 
-/// Drops a batch of the versions that ended by `time`, and returns what they owned.
-pub fn prune(state: &mut dyn State, time: Time) -> Result<Vec<Entry>, Fault> {
+/// Drops a batch of the versions that ended by `time`, and returns what they owned. If
+/// `holds_replaced`, those that have a replacement to wait for are `held` instead.
+pub fn prune(state: &mut dyn State, time: Time, holds_replaced: bool) -> Result<Vec<Entry>, Fault> {
     let mut owned = Vec::new();
     let batch: Vec<_> = ended_by(state, time)?.collect::<Result<_, _>>()?;
     for ended in batch {
@@ -254,28 +254,31 @@ pub fn prune(state: &mut dyn State, time: Time) -> Result<Vec<Entry>, Fault> {
         match ended {
             (until, dir, None) => drop_dir(state, dir, until)?,
             (until, dir, Some(name)) => {
-                let past = drop_entry(state, dir, until, name)?;
-                owned.extend(
-                    past.filter(|it| it.ending == Ending::Removed).map(|it| it.found.entry),
-                );
+                let version = Removed { dir, name, until };
+                let Some(past) = get(state, &version)? else { continue };
+                let is_owner = past.ending == Ending::Removed;
+                if is_owner && holds_replaced && !past.replaced_by.is_empty() {
+                    held::add(state, &version);
+                } else {
+                    drop_entry(state, version, &past);
+                    owned.extend(is_owner.then_some(past.found.entry));
+                }
             }
         }
     }
     Ok(owned)
 }
 
-/// Deletes a version of an entry, and returns it.
-fn drop_entry(
-    state: &mut dyn State,
-    dir: DirId,
-    until: Time,
-    name: Name,
-) -> Result<Option<Past>, Fault> {
-    let key = (dir, InnerName(name.clone()), until);
-    let Some(past) = PAST_ENTRIES.get(state, &key)? else { return Ok(None) };
-    PAST_ENTRIES.delete(state, &key);
+/// A version of an entry, unless it has been dropped.
+pub fn get(state: &dyn State, version: &Removed) -> Result<Option<Past>, Fault> {
+    PAST_ENTRIES.get(state, &key(version))
+}
+
+/// Deletes a version of an entry that has been pruned or released.
+pub fn drop_entry(state: &mut dyn State, version: Removed, past: &Past) {
+    PAST_ENTRIES.delete(state, &key(&version));
+    let Removed { dir, name, until } = version;
     BY_TIME.delete(state, &((dir, class_of(&past.found, until)), until, name));
-    Ok(Some(past))
 }
 
 /// Deletes whatever of a directory's own ended at `until`.

@@ -2,13 +2,14 @@
 //! there.
 //!
 //! `write` changes it, `read` says when it can be read, and `queries` and `listing` what a read
-//! finds. What it holds is in `dirs` (the present), `history` (the past), `files` (records and
-//! chores), `tails` (what was appended), `leases` (locks and claims), `intents` (transactions under
-//! way) and `breaks` (which cached paths are stale).
+//! finds. What it holds is in `dirs` (the present), `history` (the past), `held` (what outlives its
+//! retention), `files` (records and chores), `tails` (what was appended), `leases` (locks and
+//! claims), `intents` (transactions under way) and `breaks` (which cached paths are stale).
 
 mod breaks;
 mod dirs;
 mod files;
+mod held;
 mod history;
 mod intents;
 mod leases;
@@ -22,7 +23,7 @@ mod youngest;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::upkeep::Task;
-use tidewater_protocol::write::{Mutate, Op, Outcome};
+use tidewater_protocol::write::{Mutate, Op, Outcome, Removed};
 use tidewater_protocol::{
     ClusterMap, DateOffset, Entry, Failure, FileId, MAX_DEPTH, RegionId, Resolved, ShardId, Time,
 };
@@ -32,6 +33,7 @@ use crate::outcomes::Outcomes;
 use crate::{Inspection, locks};
 use breaks::Breaks;
 pub use files::Files;
+pub use held::HeldVersion;
 use intents::Intents;
 use leases::Leases;
 pub use queries::Query;
@@ -50,6 +52,10 @@ pub enum Command {
     Prune(Time),
     /// The home shards of these files have logged their purge.
     Relayed(Vec<FileId>),
+    /// These held versions, newest first, have no replacement left to wait for.
+    Release(Vec<Removed>),
+    /// Drops a batch of the erasures that were queued by this time, and are still not done.
+    ExpireChores(Time),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -105,7 +111,7 @@ impl Shard {
             Command::Mutate(request) => self.mutate(state, *now, offset, &request)?,
             Command::Steps(steps) => Output::Votes(self.take_steps(state, now, steps)?),
             Command::Upkeep(task) => {
-                Output::Fenced(self.files.upkeep(state, task, self.intents.locks())?)
+                Output::Fenced(self.files.upkeep(state, *now, task, self.intents.locks())?)
             }
             Command::Prune(until) => {
                 self.prune(state, *now, until)?;
@@ -114,6 +120,12 @@ impl Shard {
             Command::Relayed(files) => {
                 files.iter().for_each(|file| self.files.relayed(state, file));
                 Output::Done
+            }
+            Command::Release(versions) => {
+                self.release(state, *now, versions).map(|()| Output::Done)?
+            }
+            Command::ExpireChores(time) => {
+                self.files.expire_chores(state, *now, time).map(|()| Output::Done)?
             }
         })
     }
@@ -177,12 +189,13 @@ impl Shard {
         self.outcomes.prune(state, now)?;
         self.leases.prune(state, now);
         self.files.prune_fences(state, now)?;
-        for entry in history::prune(state, self.prunable(now, until))? {
+        let has_other_regions = self.files.regions().count() > 1;
+        for entry in history::prune(state, self.prunable(now, until), has_other_regions)? {
             if let Entry::File(file) = entry {
-                self.files.let_go(state, &file)?;
+                self.files.let_go(state, now, &file)?;
             }
         }
-        self.files.prune_tails(state)?;
+        self.files.prune_tails(state, now)?;
         self.history_begins = history::begins(state)?;
         Ok(())
     }

@@ -160,7 +160,7 @@ impl Shard {
             }
             Effect::DirXattrs(dir, xattrs) => dirs::set_xattrs(state, time, offset, dir, xattrs),
             Effect::Reclaim(removed) => history::disown(state, time, &removed),
-            Effect::Record(file, layout) => self.files.record(state, file, layout),
+            Effect::Record(file, layout) => self.files.record(state, time, file, layout),
             Effect::MakeDir(dir, parent, access) => {
                 dirs::make(state, time, offset, dir, parent, access);
                 Ok(())

@@ -20,6 +20,11 @@ fn is_kept(world: &World, file: FileId) -> bool {
     world.shard(0).files().layout(&world.shards[0].state, file).unwrap().is_some()
 }
 
+fn held(world: &World) -> Vec<Removed> {
+    let held = world.shard(0).held(&world.shards[0].state, None).unwrap();
+    held.into_iter().map(|it| it.version).collect()
+}
+
 fn fence(world: &mut World, shard: usize, file: FileId) -> bool {
     world.on_shard(shard, Command::Upkeep(Task::Fence(vec![file]))) == Output::Fenced(vec![file])
 }
@@ -77,12 +82,64 @@ fn a_move_leaves_nothing_to_purge_and_a_replace_does() {
     world.run(mv(at(A, "f"), at(A, "g"))).unwrap();
     assert_eq!(world.shard(0).files().backlog_bytes(), [0, 10_000]);
     world.on_shard(0, Command::Prune(Time::MAX));
+    assert!(is_kept(&world, file(2)), "it is held");
+    world.on_shard(0, Command::Release(held(&world)));
 
     assert_eq!([is_kept(&world, file(1)), is_kept(&world, file(2))], [true, false]);
     assert_eq!(chores(&world, RegionId::PRIMARY), [(ChoreKind::Erase, file(2))]);
     assert_eq!(chores(&world, WEST), [(ChoreKind::Copy, file(1)), (ChoreKind::Erase, file(2))]);
     world.on_shard(0, Command::Upkeep(Task::Done(WEST, vec![0, 0, 1])));
     assert_eq!(world.shard(0).files().backlog_bytes(), [0, 0]);
+}
+
+#[test]
+fn a_restore_that_overtakes_a_release_keeps_the_versions_that_wait_for_it() {
+    for is_finished in [false, true] {
+        let mut world = World::new();
+        (1..=3).for_each(|number| _ = world.run(save(at(A, "f"), file(number))).unwrap());
+        world.on_shard(0, Command::Prune(Time::MAX));
+        let chain = held(&world);
+        let restore = Op::Restore {
+            from: chain[0].clone(),
+            to: at(B, "back"),
+            replace: false,
+            last_as_of: None,
+        };
+        let request = world.request(restore);
+        world.begin(&request);
+        if is_finished {
+            world.finish()
+        } else {
+            world.advance()
+        }
+        world.on_shard(0, Command::Release(chain.clone()));
+        world.finish();
+
+        assert!((1..=3).all(|number| is_kept(&world, file(number))) && world.ls(B) == "back");
+        assert!(held(&world).contains(&chain[1]));
+    }
+}
+
+#[test]
+fn the_queue_of_a_region_that_is_away_shrinks_to_one_copy_for_each_file() {
+    let mut world = World::new();
+    world.run(save(at(A, "kept"), file(0))).unwrap();
+    for number in 1..600 {
+        world.run(save(at(A, "f"), file(number))).unwrap();
+        world.run(Op::Remove { at: at(A, "f") }).unwrap();
+    }
+    world.on_shard(0, Command::Prune(Time::MAX));
+    let overdue = world.shards[0].now;
+    world.run(save(at(A, "f"), file(600))).unwrap();
+    world.run(Op::Remove { at: at(A, "f") }).unwrap();
+    world.on_shard(0, Command::Prune(Time::MAX));
+    assert_eq!(world.shard(0).files().erasures_dropped(WEST), Time::ZERO);
+
+    while world.shard(0).files().any_chore_due(&world.shards[0].state, overdue).unwrap() {
+        world.on_shard(0, Command::ExpireChores(overdue));
+    }
+    assert_eq!(chores(&world, WEST), [(ChoreKind::Copy, file(0)), (ChoreKind::Erase, file(600))]);
+    assert!(world.shard(0).files().erasures_dropped(WEST) > overdue);
 }
 
 #[test]

@@ -3,17 +3,18 @@
 //! There are two such decisions, and each is final: a file with a record is *purged*, and an id
 //! without one is *fenced*, so that its writer can never save it.
 
-use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+mod chores;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::txn::Lock;
-use tidewater_protocol::upkeep::{Chore, ChoreKind, Task};
+use tidewater_protocol::upkeep::{ChoreKind, Task};
 use tidewater_protocol::{Contents, Extent, File, FileId, Layout, RegionId, ShardId, Time};
 use tidewater_store::{Fault, State};
 
+use self::chores::Queue;
 use super::tails;
 use super::youngest::Youngest;
 use crate::Inspection;
@@ -23,12 +24,8 @@ use crate::table::{Cell, Table, due_keys};
 /// How long after its file's birth a fence is kept. Then it joins [`FENCED_UP_TO`].
 const FENCE_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
-/// How many erasures are read past in search of the first copy.
-const MAX_SKIPPED_CHORES: usize = 64;
-
 const RECORDS: Table<FileId, Record> = Table::new(b'r');
 const FENCES: Table<FileId, ()> = Table::new(b'f');
-const CHORES: Table<(RegionId, u64), Chore> = Table::new(b'c');
 const COUNTS: Cell<Counts> = Table::new(b'C');
 
 /// Stands for the fences that were dropped: no id up to this one can be saved. Going by an id's age
@@ -58,6 +55,7 @@ struct Counts {
     last_fenced: Option<FileId>,
     /// The highest id that ever had a record.
     last_recorded: Option<FileId>,
+    last_purge: Time,
 }
 
 /// A shard's records, fences and chores.
@@ -66,17 +64,16 @@ pub struct Files {
     shard: ShardId,
     counts: Counts,
     youngest: Youngest,
-    /// For each region, a number that none of its chores is below, as far as readers have noticed.
-    /// Starting there saves stepping over what the store has yet to compact away.
-    done_below: Vec<AtomicU64>,
+    /// One for each region.
+    queues: Vec<Queue>,
 }
 
 impl Files {
     pub(super) fn load(shard: ShardId, regions: usize, state: &dyn State) -> Result<Files, Fault> {
         let mut counts = COUNTS.load(state)?;
         counts.backlog_bytes.resize(regions, 0);
-        let done_below = (0..regions).map(|_| AtomicU64::new(0)).collect();
-        Ok(Files { shard, youngest: Youngest::above(counts.last_recorded), counts, done_below })
+        let queues = chores::load_queues(state, regions)?;
+        Ok(Files { shard, youngest: Youngest::above(counts.last_recorded), counts, queues })
     }
 
     /// The layout of a file that is saved and not purged.
@@ -94,44 +91,22 @@ impl Files {
         tails::page(state, tail, offset)
     }
 
-    /// The chores of `region`, from number `from` on.
-    pub fn chores<'a>(
-        &self,
-        state: &'a dyn State,
-        region: RegionId,
-        from: u64,
-    ) -> impl Iterator<Item = Result<Chore, Fault>> + use<'a> {
-        CHORES.scan(state, &region, &from).map(|row| Ok(row?.1))
-    }
-
-    /// The number that the next chore will have.
-    pub fn next_chore(&self) -> u64 {
-        self.counts.next_chore
-    }
-
-    /// For each region, the bytes that it has yet to copy.
-    pub fn backlog_bytes(&self) -> &[u64] {
-        &self.counts.backlog_bytes
-    }
-
-    /// The numbers from the first chore that `region` may still have to copy, up to the next chore.
-    pub fn uncopied(&self, state: &dyn State, region: RegionId) -> Result<Range<u64>, Fault> {
-        let mut first = self.counts.next_chore;
-        if self.counts.backlog_bytes.get(usize::from(region.0)).is_some_and(|&bytes| bytes > 0) {
-            let done_below = &self.done_below[usize::from(region.0)];
-            let chores = self.chores(state, region, done_below.load(Relaxed));
-            for (skipped, chore) in chores.take(MAX_SKIPPED_CHORES).enumerate() {
-                let chore = chore?;
-                if skipped == 0 {
-                    done_below.store(chore.number, Relaxed);
-                }
-                first = chore.number;
-                if chore.kind == ChoreKind::Copy {
-                    break;
-                }
+    /// The regions that have all of a file's blocks, as far as their chores tell, unless the file
+    /// has no record.
+    pub fn holders(&self, state: &dyn State, file: FileId) -> Result<Option<Vec<RegionId>>, Fault> {
+        let Some(record) = RECORDS.get(state, &file)? else { return Ok(None) };
+        let mut holders = Vec::new();
+        for region in self.regions() {
+            if !chores::is_queued(state, region, record.chore)? {
+                holders.push(region);
             }
         }
-        Ok(first..self.counts.next_chore)
+        Ok(Some(holders))
+    }
+
+    /// When a file was last purged here.
+    pub fn last_purge(&self) -> Time {
+        self.counts.last_purge
     }
 
     /// A batch of the files whose purge must be relayed to their homes.
@@ -153,6 +128,7 @@ impl Files {
     pub(super) fn record(
         &mut self,
         state: &mut dyn State,
+        time: Time,
         file: FileId,
         layout: Layout,
     ) -> Result<(), Fault> {
@@ -163,17 +139,22 @@ impl Files {
         );
         self.youngest.add(file);
         self.counts.last_recorded = self.counts.last_recorded.max(Some(file));
-        let chore = self.add_chores(state, file, ChoreKind::Copy, &layout);
+        let chore = self.add_chores(state, time, file, ChoreKind::Copy, &layout);
         RECORDS.put(state, &file, &Record { layout, chore });
         Ok(())
     }
 
     /// Purges a file that nothing owns any more, or notes that its home must.
-    pub(super) fn let_go(&mut self, state: &mut dyn State, file: &File) -> Result<(), Fault> {
+    pub(super) fn let_go(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        file: &File,
+    ) -> Result<(), Fault> {
         let record = matches!(file.contents, Contents::Stored(_)).then_some(file.id);
         for id in record.into_iter().chain(file.tail.map(|tail| tail.id)) {
             match id.home() == self.shard {
-                true => self.purge(state, id)?,
+                true => self.purge(state, now, id)?,
                 false => UNRELAYED.put(state, &(ONE_RUN, id), &()),
             }
         }
@@ -181,8 +162,8 @@ impl Files {
     }
 
     /// Goes on with the purging of tails.
-    pub(super) fn prune_tails(&mut self, state: &mut dyn State) -> Result<(), Fault> {
-        tails::prune(state)?.into_iter().try_for_each(|extent| self.purge(state, extent))
+    pub(super) fn prune_tails(&mut self, state: &mut dyn State, now: Time) -> Result<(), Fault> {
+        tails::prune(state)?.into_iter().try_for_each(|extent| self.purge(state, now, extent))
     }
 
     pub(super) fn relayed(&self, state: &mut dyn State, file: &FileId) {
@@ -193,6 +174,7 @@ impl Files {
     pub(super) fn upkeep(
         &mut self,
         state: &mut dyn State,
+        now: Time,
         task: Task,
         locks: &Locks,
     ) -> Result<Vec<FileId>, Fault> {
@@ -202,7 +184,12 @@ impl Files {
                     .into_iter()
                     .try_for_each(|number| self.drop_chore(state, region, number))?;
             }
-            Task::Purge(files) => files.into_iter().try_for_each(|file| self.purge(state, file))?,
+            Task::Purge(files) => {
+                files.into_iter().try_for_each(|file| self.purge(state, now, file))?
+            }
+            Task::Lost(region, numbers) => {
+                numbers.into_iter().try_for_each(|number| self.note_lost(state, region, number))?;
+            }
             Task::Fence(files) => return self.fence(state, files, locks),
         }
         Ok(Vec::new())
@@ -242,8 +229,10 @@ impl Files {
     }
 
     /// Purges the record or the tail that has this id.
-    fn purge(&mut self, state: &mut dyn State, file: FileId) -> Result<(), Fault> {
+    fn purge(&mut self, state: &mut dyn State, now: Time, file: FileId) -> Result<(), Fault> {
+        self.counts.last_purge = now;
         let Some(record) = RECORDS.get(state, &file)? else {
+            COUNTS.put(state, &(), &self.counts);
             tails::purge(state, file);
             return Ok(());
         };
@@ -251,50 +240,9 @@ impl Files {
         for region in self.regions() {
             self.drop_chore(state, region, record.chore)?;
         }
-        self.add_chores(state, file, ChoreKind::Erase, &record.layout);
+        self.add_chores(state, now, file, ChoreKind::Erase, &record.layout);
         Ok(())
     }
-
-    fn add_chores(
-        &mut self,
-        state: &mut dyn State,
-        file: FileId,
-        kind: ChoreKind,
-        layout: &Layout,
-    ) -> u64 {
-        let chore = Chore { number: self.counts.next_chore, file, kind, layout: layout.clone() };
-        for region in self.regions() {
-            if kind == ChoreKind::Erase || region != layout.origin {
-                CHORES.insert(state, &(region, chore.number), &chore);
-                self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(&chore);
-            }
-        }
-        self.counts.next_chore += 1;
-        COUNTS.put(state, &(), &self.counts);
-        chore.number
-    }
-
-    fn drop_chore(
-        &mut self,
-        state: &mut dyn State,
-        region: RegionId,
-        number: u64,
-    ) -> Result<(), Fault> {
-        if let Some(chore) = CHORES.get(state, &(region, number))? {
-            CHORES.delete(state, &(region, number));
-            self.counts.backlog_bytes[usize::from(region.0)] -= bytes_to_copy(&chore);
-            COUNTS.put(state, &(), &self.counts);
-        }
-        Ok(())
-    }
-
-    fn regions(&self) -> impl Iterator<Item = RegionId> + use<> {
-        (0..self.counts.backlog_bytes.len()).map(|index| RegionId(index as u8))
-    }
-}
-
-fn bytes_to_copy(chore: &Chore) -> u64 {
-    if chore.kind == ChoreKind::Copy { chore.layout.size() } else { 0 }
 }
 
 fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<FileId, Fault>> {
@@ -304,7 +252,7 @@ fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<Fil
 pub fn inspect(state: &dyn State, region: RegionId, page: &mut Inspection) -> Result<(), Fault> {
     UNRELAYED.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
     RECORDS.inspect(state, page, |file, Record { layout, chore }| {
-        let is_here = CHORES.get(state, &(region, chore))?.is_none();
+        let is_here = !chores::is_queued(state, region, chore)?;
         Ok(Some(Row::Record { file, layout, is_here }))
     })
 }

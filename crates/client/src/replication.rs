@@ -1,0 +1,90 @@
+//! Waiting until files would outlast the loss of the region that they were written in.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_protocol::node::Status;
+use tidewater_protocol::read::{Found, Listed};
+use tidewater_protocol::upkeep::AreReplicated;
+use tidewater_protocol::{Entry, Failure, FileId, GroupId, Kind, No, RegionId, Time};
+use tokio::time::{Instant, sleep};
+
+use crate::path::Path;
+use crate::read::LastLink;
+use crate::{AsPath, Client, Error, Result};
+
+/// A guess: about a round trip between regions.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How many files are looked up at once, and how many calls ask about their copies. Both are guesses.
+const PARALLEL_LOOKUPS: usize = 128;
+const PARALLEL_POLLS: usize = 16;
+
+impl Client {
+    /// Like [`Client::sync`], and also waits until the file at `path`, or every file below it, is
+    /// listed and whole in two regions. Other files are not waited for. Returns the time of the
+    /// tree that this is true of.
+    ///
+    /// It gives up once no file has been copied for the whole timeout. The user must be allowed to
+    /// read the files, and the cluster must have a second region.
+    pub async fn sync_replicated(&self, path: impl AsPath) -> Result<Time> {
+        let time = self.sync().await?;
+        let mut waiting = self.at(time).stored_below(path).await?;
+        if self.map().region_ids().count() < 2 {
+            return Err(Error::No(No::OneRegion, time));
+        }
+        let mut progressed = Instant::now();
+        loop {
+            let before = waiting.len();
+            waiting = self.unreplicated(waiting, time).await?;
+            // Names, and the bytes of tiny files, travel in the shards' logs.
+            if waiting.is_empty() && self.is_shown_abroad(time).await? {
+                return Ok(time);
+            }
+            if waiting.len() < before {
+                progressed = Instant::now();
+            }
+            if progressed.elapsed() > self.timeout {
+                return Err(Error::RetryLater(Failure::NotReplicated));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// The ids of the records of all files at or below `path`.
+    async fn stored_below(&self, path: impl AsPath) -> Result<Vec<FileId>> {
+        let top = self.find(&Path::new(path)?, LastLink::Follow).await?.value;
+        let Entry::Directory(dir) = top.entry else { return stored_ids(top) };
+        let mut files = self.list_tree(dir).await?.value;
+        files.retain(|it| matches!(it.listed, Listed::File(file) if file.kind == Kind::File));
+        let look_up = |file: crate::TreeEntry| async move {
+            stored_ids(self.lookup((dir, &file.path[..])).await?.value)
+        };
+        stream::iter(files).map(look_up).buffer_unordered(PARALLEL_LOOKUPS).try_concat().await
+    }
+
+    async fn unreplicated(&self, files: Vec<FileId>, saved_by: Time) -> Result<Vec<FileId>> {
+        let ask = |mut call: AreReplicated| async move {
+            let mut replies = self.call_replica(call.shard.into(), &call).await?.into_iter();
+            call.files.retain(|_| replies.next() != Some(true));
+            Ok(call.files)
+        };
+        let calls = stream::iter(AreReplicated::calls(files, saved_by));
+        calls.map(ask).buffer_unordered(PARALLEL_POLLS).try_concat().await
+    }
+
+    /// Whether a region other than the primary shows the tree at `time`.
+    async fn is_shown_abroad(&self, time: Time) -> Result<bool> {
+        let marks = self.call_replica(GroupId::Coordinator, &Status).await?.marks;
+        let mut others = self.map().region_ids().filter(|&region| region != RegionId::PRIMARY);
+        Ok(others.any(|region| marks.get(usize::from(region.0)) >= Some(&time)))
+    }
+}
+
+fn stored_ids(found: Found) -> Result<Vec<FileId>> {
+    match found.entry {
+        Entry::File(file) if file.id == file.id.veiled() => Err(No::AccessDenied.into()),
+        Entry::File(file) => Ok(file.stored_ids()),
+        Entry::Directory(_) => Ok(Vec::new()),
+    }
+}

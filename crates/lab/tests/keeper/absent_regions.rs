@@ -1,0 +1,133 @@
+//! A region that is away for longer than `region_grace`, and its return.
+
+use std::time::Duration;
+
+use tidewater_client::Error;
+use tidewater_lab::cluster::Shape;
+use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_protocol::registry::Care;
+use tidewater_protocol::{NodeKind, RegionId};
+
+use crate::copying::{cut_off, hold_copying};
+use crate::shelf::violation;
+use crate::{EAST, NORTH, Outcome, Shelf, WEST, check, pass_s, shape};
+
+const GRACE_S: u64 = 20;
+
+/// No scrub comes in time to erase what the chores and the sweep miss.
+fn impatient(shape: Shape) -> Shape {
+    let care = Care {
+        region_grace: Duration::from_secs(GRACE_S),
+        abandon_after: Duration::from_secs(8),
+        scrub_period: Care::DEFAULT.scrub_period,
+        ..Care::DEV
+    };
+    Shape { retention: Duration::from_secs(1), care, ..shape }
+}
+
+/// Removes every file on the shelf, and returns their paths.
+async fn remove_all(shelf: &Shelf<'_>) -> Result<Vec<String>, tidewater_lab::check::Violation> {
+    let paths: Vec<_> = shelf.files.take().into_values().collect();
+    for path in &paths {
+        shelf.client(EAST).remove(path.as_str()).await.map_err(violation)?;
+    }
+    Ok(paths)
+}
+
+async fn until_empty(shelf: &Shelf<'_>, region: RegionId) -> Outcome {
+    shelf.until(&format!("region {region} is empty"), || shelf.blocks(region).is_empty()).await
+}
+
+#[test]
+fn space_comes_back_after_the_grace_and_the_absent_region_reads_its_old_cut() {
+    check(0..3, impatient(Shape { learners: 3, ..shape(3, 6) }), async |shelf| {
+        shelf.add(EAST, 6).await?;
+        shelf.verify().await?;
+        let (blocks, cut) = (shelf.blocks(EAST), cut_off(shelf, WEST));
+        let removed = remove_all(shelf).await?;
+        pass_s(GRACE_S - 5).await;
+        assert_eq!(shelf.blocks(EAST), blocks, "the grace is not over");
+        until_empty(shelf, EAST).await?;
+        until_empty(shelf, NORTH).await?;
+
+        // By now the queue of west's erasures has been dropped too.
+        pass_s(2 * GRACE_S).await;
+        for path in removed {
+            shelf.read(WEST, &path).await.map_err(violation)?;
+        }
+        shelf.add(EAST, 6).await?;
+        shelf.world.mend(cut);
+        shelf.until("west has what east has", || shelf.blocks(WEST) == shelf.blocks(EAST)).await
+    });
+}
+
+#[test]
+fn a_region_returns_with_the_only_copy_of_its_own_writes() {
+    check(0..3, impatient(Shape { learners: 3, ..shape(2, 6) }), async |shelf| {
+        shelf.add(EAST, 6).await?;
+        shelf.verify().await?;
+        let doomed = shelf.files.take();
+        let hold = hold_copying(shelf).await;
+        shelf.add(WEST, 6).await?;
+        let cut = cut_off(shelf, WEST);
+        shelf.world.mend(hold);
+        let kept = shelf.files.replace(doomed);
+        remove_all(shelf).await?;
+        shelf.files.replace(kept);
+        until_empty(shelf, EAST).await?;
+        pass_s(2 * GRACE_S).await;
+
+        shelf.world.mend(cut);
+        shelf.until("east has what west has", || shelf.blocks(WEST) == shelf.blocks(EAST)).await
+    });
+}
+
+/// Half of west's shards go on applying purges while its tide mark stands still.
+#[test]
+fn a_region_erases_nothing_that_it_lists_at_its_own_mark() {
+    check(0..3, impatient(Shape { learner_sets: 2, ..shape(2, 6) }), async |shelf| {
+        shelf.add(EAST, 24).await?;
+        shelf.verify().await?;
+        let (blocks, learners) = (shelf.blocks(WEST), shelf.cluster.nodes(WEST, NodeKind::Meta));
+        let route = Route::one_way(Side::Region(EAST), Side::of([&learners[1].machine]));
+        let lag = shelf.world.afflict(route, Trouble::Cut);
+        let removed = remove_all(shelf).await?;
+        until_empty(shelf, EAST).await?;
+        // A node that boots looks at all of its blocks.
+        for node in shelf.nodes(WEST) {
+            node.machine.stop(Death::Kill);
+            node.start();
+        }
+        pass_s(2 * GRACE_S).await;
+
+        assert_eq!(shelf.blocks(WEST), blocks);
+        let impatient = shelf.client(WEST).with_timeout(Duration::from_secs(2));
+        for path in removed {
+            let read = impatient.get(path.as_str()).await.map(drop);
+            assert!(matches!(read, Ok(()) | Err(Error::RetryLater(_))), "{path}: {read:?}");
+        }
+        shelf.world.mend(lag);
+        until_empty(shelf, WEST).await
+    });
+}
+
+/// All other regions' marks stand still then, through no fault of theirs.
+#[test]
+fn regions_keep_their_cut_while_a_set_of_the_primary_is_down_for_longer_than_the_grace() {
+    let shape = Shape { sets: 2, retention: Duration::from_secs(5), ..impatient(shape(2, 6)) };
+    check(0..2, shape, async |shelf| {
+        shelf.add(EAST, 24).await?;
+        shelf.verify().await?;
+        let set = shelf.cluster.map().sets(EAST)[1].clone();
+        set.iter().for_each(|&id| shelf.cluster.node(id).machine.stop(Death::Kill));
+        let (paths, east) = (shelf.files.borrow().clone(), shelf.client(EAST));
+        for path in paths.values() {
+            _ = east.with_timeout(Duration::from_secs(1)).chmod(path.as_str(), 0o444).await;
+        }
+        pass_s(2 * GRACE_S).await;
+        for path in paths.values() {
+            shelf.read(WEST, path).await.map_err(violation)?;
+        }
+        Ok(())
+    });
+}

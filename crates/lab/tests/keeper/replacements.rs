@@ -1,0 +1,191 @@
+//! A version outlives its retention for as long as its replacement is in one region only.
+
+use std::time::Duration;
+
+use tidewater_client::{Client, Error, No, Result};
+use tidewater_lab::cluster::Shape;
+use tidewater_protocol::Failure;
+
+use crate::copying::{cut_off, hold_copying};
+use crate::shelf::{contents, violation};
+use crate::{EAST, Outcome, Shelf, WEST, check, pass_s, shape};
+
+/// Several rounds of pruning after the retention has passed.
+const LONG_ENOUGH_S: u64 = 15;
+
+const NOT_REPLICATED: Result<tidewater_protocol::Time> =
+    Err(Error::RetryLater(Failure::NotReplicated));
+
+fn forgetful(regions: usize) -> Shape {
+    Shape { retention: Duration::from_secs(3), ..shape(regions, 6) }
+}
+
+async fn replace(client: &Client, path: &str, number: u64) -> Result<()> {
+    client.replace(path, contents(number)).await.map(drop)
+}
+
+/// West loses all of its blocks, and starts again with empty disks.
+fn destroy_west(shelf: &Shelf) {
+    for node in shelf.nodes(WEST) {
+        shelf.destroy(&node);
+        node.start();
+    }
+}
+
+/// `/0/0` is in both regions. West does `replacing`, and loses its storage before anything is copied.
+async fn lose_the_replacement(
+    shelf: &Shelf<'_>,
+    replacing: impl AsyncFnOnce(&Client) -> Result<()>,
+) -> Outcome {
+    shelf.add(EAST, 1).await?;
+    shelf.verify().await?;
+    let hold = hold_copying(shelf).await;
+    replacing(shelf.client(WEST)).await.map_err(violation)?;
+    destroy_west(shelf);
+    shelf.world.mend(hold);
+    pass_s(LONG_ENOUGH_S).await;
+    Ok(())
+}
+
+#[test]
+fn the_old_version_can_be_restored_however_it_was_replaced() {
+    for way in ["save", "rename", "restore", "save and move"] {
+        check(0..2, forgetful(2), async |shelf| {
+            lose_the_replacement(shelf, async |west| match way {
+                "save" => replace(west, "/0/0", 1).await,
+                "rename" => {
+                    west.put("/1/new", contents(1)).await?;
+                    west.rename("/1/new", "/0/0").await.map(drop)
+                }
+                "restore" => {
+                    west.rename("/0/0", "/1/aside").await?;
+                    west.put("/0/0", contents(1)).await?;
+                    west.rename("/1/aside", "/0/0").await?;
+                    west.restore("/0/0").await.map(drop)
+                }
+                _ => {
+                    replace(west, "/0/0", 1).await?;
+                    west.rename("/0/0", "/2/moved").await.map(drop)
+                }
+            })
+            .await?;
+            let east = shelf.client(EAST);
+            east.restore("/0/0").await.map_err(violation)?;
+            if way == "save and move" {
+                east.remove("/2/moved").await.map_err(violation)?;
+            }
+            shelf.read(EAST, "/0/0").await.map_err(violation)
+        });
+    }
+}
+
+#[test]
+fn a_held_version_holds_nothing_else_and_goes_when_its_replacement_is_removed() {
+    check(0..2, forgetful(2), async |shelf| {
+        lose_the_replacement(shelf, async |west| {
+            for number in 1..20 {
+                replace(west, "/0/0", number).await?;
+            }
+            Ok(())
+        })
+        .await?;
+        let (east, held) = (shelf.client(EAST), shelf.blocks(EAST));
+        assert!(!held.is_empty());
+        east.put("/0/other", contents(1)).await.map_err(violation)?;
+        east.remove("/0/other").await.map_err(violation)?;
+        shelf.until("only the other file is erased", || shelf.blocks(EAST) == held).await?;
+
+        shelf.files.take();
+        east.remove("/0/0").await.map_err(violation)?;
+        pass_s(LONG_ENOUGH_S).await;
+        assert_eq!(shelf.blocks(EAST), [""; 0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replaced_version_goes_once_its_replacement_is_copied_or_at_once_in_one_region() {
+    for regions in [1, 2] {
+        check(0..2, forgetful(regions), async |shelf| {
+            let (east, hold) = (shelf.client(EAST), hold_copying(shelf).await);
+            east.put("/0/0", contents(1)).await.map_err(violation)?;
+            let old = shelf.blocks(EAST);
+            replace(east, "/0/0", 0).await.map_err(violation)?;
+            pass_s(LONG_ENOUGH_S).await;
+            // No chore is done meanwhile, so the disks cannot tell whether it has been purged.
+            let dir = east.list("/0").await.map_err(violation)?.dir;
+            let kept = east.list_removed(dir, None).await.map_err(violation)?.entries;
+            assert_eq!(kept.len(), usize::from(regions > 1));
+
+            shelf.world.mend(hold);
+            shelf.until("it is erased", || !shelf.blocks(EAST).contains(&old[0])).await?;
+            assert!(east.restore("/0/0").await.is_err_and(|error| error.is(No::NotFound)));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_lost_file_does_not_fail_everybodys_sync() {
+    check(0..2, forgetful(2), async |shelf| {
+        lose_the_replacement(shelf, async |west| replace(west, "/0/0", 1).await).await?;
+        let east = shelf.client(EAST);
+        east.sync_contents().await.map_err(violation)?;
+        assert_eq!(east.status().await.map_err(violation)?.lost_files(EAST), 1);
+        assert_eq!(east.sync_replicated("/0").await, NOT_REPLICATED);
+        east.restore("/0/0").await.map_err(violation)?;
+        pass_s(LONG_ENOUGH_S).await;
+        assert_eq!(east.status().await.map_err(violation)?.lost_files(EAST), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_file_that_is_only_out_of_reach_is_waited_for() {
+    check(0..2, forgetful(2), async |shelf| {
+        let hold = hold_copying(shelf).await;
+        shelf.add(WEST, 3).await?;
+        let cut = cut_off(shelf, WEST);
+        shelf.world.mend(hold);
+        assert_eq!(
+            shelf.client(EAST).sync_contents().await,
+            Err(Error::RetryLater(Failure::Behind))
+        );
+        shelf.world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_job_waits_for_its_own_files_and_for_no_others() {
+    for (writer, other) in [(EAST, WEST), (WEST, EAST)] {
+        check(0..2, forgetful(2), async |shelf| {
+            let job = shelf.client(writer);
+            shelf.add(writer, 8).await?;
+            job.sync_replicated("/").await.map_err(violation)?;
+            assert_eq!(shelf.blocks(other), shelf.blocks(writer));
+
+            let hold = hold_copying(shelf).await;
+            shelf.add(writer, 1).await?;
+            for path in ["/", "/0", "/0/8"] {
+                assert_eq!(job.sync_replicated(path).await, NOT_REPLICATED);
+            }
+            for path in ["/1", "/0/4"] {
+                job.sync_replicated(path).await.map_err(violation)?;
+            }
+            shelf.world.mend(hold);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_tiny_file_is_in_a_second_region_once_that_lists_it() {
+    check(0..2, forgetful(2), async |shelf| {
+        let (east, cut) = (shelf.client(EAST), cut_off(shelf, WEST));
+        east.put("/tiny", "in its entry").await.map_err(violation)?;
+        assert_eq!(east.sync_replicated("/tiny").await, NOT_REPLICATED);
+        shelf.world.mend(cut);
+        east.sync_replicated("/tiny").await.map(drop).map_err(violation)
+    });
+}

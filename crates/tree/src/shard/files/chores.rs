@@ -1,0 +1,234 @@
+//! Each region's queue of copies and erasures, and what keeps it bounded while the region is away.
+//!
+//! There is at most one copy for each record, since a purge drops it. So copies are never given up:
+//! they are also the only note of which regions lack a file. Erasures could pile up without limit,
+//! so the old ones *expire*, and the region is told to sweep its disks instead.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::upkeep::{Chore, ChoreKind};
+use tidewater_protocol::{FileId, Layout, RegionId, Time};
+use tidewater_store::{Fault, State};
+
+use super::{COUNTS, Files};
+use crate::table::Table;
+
+/// The most chores that one read steps over, or one command expires. A guess, lower than other
+/// batches because a chore has a whole layout in it.
+const MAX_SCANNED: usize = 256;
+
+const CHORES: Table<(RegionId, u64), Chore> = Table::new(b'c');
+const QUEUES: Table<RegionId, Stored> = Table::new(b'Q');
+
+/// What is known about one region's chores as a whole.
+#[derive(Debug, Default)]
+pub struct Queue {
+    stored: Stored,
+    /// Where readers last found the first copy, and the first chore that has not been passed over
+    /// by expiry. Starting there saves stepping over what the store has yet to compact away.
+    first_copy: AtomicU64,
+    first_unexpired: AtomicU64,
+}
+
+/// It seldom changes, unlike the counts.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Stored {
+    /// No erasure is left below this number.
+    expired_below: u64,
+    /// When an erasure last expired.
+    erasures_dropped: Time,
+    /// How many chores are [`ChoreKind::CopyLost`].
+    lost_files: u64,
+}
+
+pub fn load_queues(state: &dyn State, regions: usize) -> Result<Vec<Queue>, Fault> {
+    let load = |index| {
+        let stored = QUEUES.get(state, &RegionId(index as u8))?.unwrap_or_default();
+        Ok(Queue { stored, ..Queue::default() })
+    };
+    (0..regions).map(load).collect()
+}
+
+pub fn is_queued(state: &dyn State, region: RegionId, number: u64) -> Result<bool, Fault> {
+    Ok(CHORES.get(state, &(region, number))?.is_some())
+}
+
+impl Files {
+    /// The chores of `region`, from number `from` on.
+    pub fn chores<'a>(
+        &self,
+        state: &'a dyn State,
+        region: RegionId,
+        from: u64,
+    ) -> impl Iterator<Item = Result<Chore, Fault>> + use<'a> {
+        CHORES.scan(state, &region, &from).map(|row| Ok(row?.1))
+    }
+
+    /// The number that the next chore will have.
+    pub fn next_chore(&self) -> u64 {
+        self.counts.next_chore
+    }
+
+    /// For each region, the bytes that it has yet to copy. Lost files are not counted.
+    pub fn backlog_bytes(&self) -> &[u64] {
+        &self.counts.backlog_bytes
+    }
+
+    /// How many files `region` cannot copy, because no region has them.
+    pub fn lost_files(&self, region: RegionId) -> u64 {
+        self.queue(region).stored.lost_files
+    }
+
+    /// When erasures that `region` had not done last expired, or zero.
+    pub fn erasures_dropped(&self, region: RegionId) -> Time {
+        self.queue(region).stored.erasures_dropped
+    }
+
+    /// The numbers from the first chore that `region` may still have to copy, up to the next chore.
+    pub fn uncopied(&self, state: &dyn State, region: RegionId) -> Result<Range<u64>, Fault> {
+        let (first_copy, end) = (&self.queue(region).first_copy, self.counts.next_chore);
+        if self.counts.backlog_bytes[usize::from(region.0)] == 0 {
+            first_copy.store(end, Relaxed);
+            return Ok(end..end);
+        }
+        for chore in self.chores(state, region, first_copy.load(Relaxed)).take(MAX_SCANNED) {
+            let chore = chore?;
+            first_copy.fetch_max(chore.number, Relaxed);
+            if chore.kind == ChoreKind::Copy {
+                break;
+            }
+        }
+        Ok(first_copy.load(Relaxed)..end)
+    }
+
+    /// Whether expiry has any chore to look at that was queued by `time`.
+    pub fn any_chore_due(&self, state: &dyn State, time: Time) -> Result<bool, Fault> {
+        for region in self.regions() {
+            let first = self.unexpired(state, region).next().transpose()?;
+            let number = first.as_ref().map_or(self.counts.next_chore, |chore| chore.number);
+            self.queue(region).first_unexpired.fetch_max(number, Relaxed);
+            if first.is_some_and(|chore| chore.since <= time) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Looks at a batch of each region's chores that were queued by `time`, and drops the erasures.
+    pub(in crate::shard) fn expire_chores(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        time: Time,
+    ) -> Result<(), Fault> {
+        for region in self.regions() {
+            let is_due = |chore: &Result<Chore, _>| !matches!(chore, Ok(it) if it.since > time);
+            let due = self.unexpired(state, region).take(MAX_SCANNED).take_while(is_due);
+            let mut due: Vec<_> =
+                due.map(|it| it.map(|it| (it.number, it.kind))).collect::<Result<_, _>>()?;
+            let Some(&(last, _)) = due.last() else { continue };
+            due.retain(|&(_, kind)| kind == ChoreKind::Erase);
+            due.iter().for_each(|&(number, _)| CHORES.delete(state, &(region, number)));
+            self.change_queue(state, region, |queue| {
+                queue.expired_below = last + 1;
+                if !due.is_empty() {
+                    queue.erasures_dropped = now;
+                }
+            });
+        }
+        Ok(())
+    }
+
+    fn unexpired<'a>(
+        &self,
+        state: &'a dyn State,
+        region: RegionId,
+    ) -> impl Iterator<Item = Result<Chore, Fault>> + use<'a> {
+        let Queue { stored, first_unexpired, .. } = self.queue(region);
+        self.chores(state, region, stored.expired_below.max(first_unexpired.load(Relaxed)))
+    }
+
+    /// Queues a chore for each region that has to do it, and returns the number that they share.
+    pub(super) fn add_chores(
+        &mut self,
+        state: &mut dyn State,
+        since: Time,
+        file: FileId,
+        kind: ChoreKind,
+        layout: &Layout,
+    ) -> u64 {
+        let number = self.counts.next_chore;
+        let chore = Chore { number, since, file, kind, layout: layout.clone() };
+        for region in self.regions() {
+            if kind == ChoreKind::Erase || region != layout.origin {
+                CHORES.insert(state, &(region, number), &chore);
+                self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(&chore);
+            }
+        }
+        self.counts.next_chore += 1;
+        COUNTS.put(state, &(), &self.counts);
+        number
+    }
+
+    pub(super) fn drop_chore(
+        &mut self,
+        state: &mut dyn State,
+        region: RegionId,
+        number: u64,
+    ) -> Result<(), Fault> {
+        if let Some(chore) = CHORES.get(state, &(region, number))? {
+            CHORES.delete(state, &(region, number));
+            self.leave_backlog(state, region, &chore);
+            if chore.kind == ChoreKind::CopyLost {
+                self.change_queue(state, region, |queue| queue.lost_files -= 1);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_lost(
+        &mut self,
+        state: &mut dyn State,
+        region: RegionId,
+        number: u64,
+    ) -> Result<(), Fault> {
+        let chore = CHORES.get(state, &(region, number))?;
+        if let Some(chore) = chore.filter(|chore| chore.kind == ChoreKind::Copy) {
+            self.leave_backlog(state, region, &chore);
+            self.change_queue(state, region, |queue| queue.lost_files += 1);
+            CHORES.put(state, &(region, number), &Chore { kind: ChoreKind::CopyLost, ..chore });
+        }
+        Ok(())
+    }
+
+    fn leave_backlog(&mut self, state: &mut dyn State, region: RegionId, chore: &Chore) {
+        self.counts.backlog_bytes[usize::from(region.0)] -= bytes_to_copy(chore);
+        COUNTS.put(state, &(), &self.counts);
+    }
+
+    /// The regions that get chores.
+    pub(in crate::shard) fn regions(&self) -> impl Iterator<Item = RegionId> + use<> {
+        (0..self.queues.len()).map(|index| RegionId(index as u8))
+    }
+
+    fn queue(&self, region: RegionId) -> &Queue {
+        &self.queues[usize::from(region.0)]
+    }
+
+    fn change_queue(
+        &mut self,
+        state: &mut dyn State,
+        region: RegionId,
+        change: impl FnOnce(&mut Stored),
+    ) {
+        let stored = &mut self.queues[usize::from(region.0)].stored;
+        change(stored);
+        QUEUES.put(state, &region, stored);
+    }
+}
+
+fn bytes_to_copy(chore: &Chore) -> u64 {
+    if chore.kind == ChoreKind::Copy { chore.layout.size() } else { 0 }
+}
