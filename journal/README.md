@@ -12,6 +12,7 @@ the code as it was then, and most come from a busy machine.
 - [multi-raft-host](multi-raft-host.md): heartbeats, elections, reads and snapshots for 258 groups in one process
 - [confirming-reads](confirming-reads.md): one round for all groups, with a bare majority and no clock
 - [seals](seals.md): moving the time of idle shards without log entries
+- [counted-time](counted-time.md): ages that no wall clock can move, and a calendar for dates
 - [no-majority](no-majority.md): when the other regions count the primary as unreachable
 - [applying](applying.md): where a write waited, and running entries beside the driver
 - [the-log-on-disk](the-log-on-disk.md): raft-engine against a ring of our own files, and real disks

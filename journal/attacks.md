@@ -60,4 +60,4 @@ does not explain the second row, and we do not know that noise does.
 ## Left open
 
 Reaping blocks that are dated in the future would also fence honest files whenever a keeper's clock is behind a leap of the cluster's. We kept the
-promise about clocks. Binding request ids to their user would cost a hash for each write, and only replace one secret of 64 bits with another.
+promise about clocks, and later found [a way to do both](counted-time.md#the-clock). Binding request ids to their user would cost a hash for each write, and only replace one secret of 64 bits with another.

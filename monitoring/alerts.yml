@@ -26,7 +26,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The clock of {{ $labels.node }} is off cluster time. If most voters' clocks leap ahead, history expires early."
+          summary: "The clock of {{ $labels.node }} is off the cluster's. While most voters' clocks are wrong, so are the dates of new files."
       - alert: TidewaterCredentialExpiring
         expr: min by (cluster, role) (tidewater_credential_remaining_seconds) < 14 * 86400
         labels: { severity: warning }

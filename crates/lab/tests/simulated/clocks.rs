@@ -130,6 +130,22 @@ fn an_outage_of_the_primary_does_not_count_toward_retention_or_the_horizon() {
     });
 }
 
+/// To the nodes, that is the same as a leap of their monotonic clocks.
+#[test]
+fn nor_does_a_pause_of_every_node() {
+    check(0..2, Shape { retention: 20 * SECOND, ..Shape::default() }, async |cluster| {
+        let (caller, voters) = (cluster.caller(EAST).await?, cluster.voters(GroupId::Registry));
+        caller.script(&["mkdir /d", "put /kept 1", "rm /kept"]).await?;
+        voters.iter().for_each(|node| node.machine.set_paused(true));
+        sleep(60 * SECOND).await;
+        voters.iter().for_each(|node| node.machine.set_paused(false));
+        sleep(5 * SECOND).await;
+        check_dates(&caller.client, "/d", 0).await?;
+        caller.must("restore /kept").await?;
+        clear(&caller.client).await
+    });
+}
+
 #[test]
 fn a_replica_set_that_was_down_beyond_the_horizon_takes_up_the_time_of_the_other() {
     check(0..1, Shape { sets: 2, shards: 2, ..Shape::default() }, async |cluster| {

@@ -127,7 +127,7 @@ fn a_client_that_knows_only_a_learner_that_was_replaced_while_down_is_sent_on() 
 }
 
 #[test]
-fn when_one_replica_set_leaps_ahead_the_other_follows() {
+fn wrong_clocks_in_one_replica_set_fail_no_write_in_either() {
     check(0..1, Shape { sets: 2, ..Shape::default() }, async |cluster| {
         cluster.caller(EAST).await?.mkdir_on("/on-the-other-set", ShardId(1)).await?;
         for node in cluster.voters(GroupId::Coordinator) {
@@ -184,7 +184,7 @@ fn a_client_that_makes_calls_outlives_every_node_that_it_began_with() {
 }
 
 #[test]
-fn a_client_gets_over_a_leap_of_time_that_the_cluster_has_forgotten() {
+fn a_client_gets_over_wrong_clocks_that_the_cluster_has_forgotten() {
     check(0..1, Shape::default(), async |cluster| {
         let nodes = cluster.voters(GroupId::Coordinator);
         let restart = |running: &[Node], error_ns| {
