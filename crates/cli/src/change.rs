@@ -129,15 +129,24 @@ impl Rmdir {
 
 /// Bring back the last removed or replaced version of a file or a directory
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater restore /shared/result-7")]
+#[command(
+    after_help = "Examples:\n  tidewater restore /shared/result-7\n  tidewater restore --at '3h ago' /shared/result-7"
+)]
 pub struct Restore {
+    /// Instead, the version that a file had at TIME, or else the next that is still kept
+    #[arg(long, value_name = "TIME")]
+    at: Option<When>,
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
 }
 
 impl Restore {
     pub async fn run(self, options: &Options) -> Result<()> {
-        for_each(options, &self.paths, async |client, path| client.restore(path).await).await
+        let restore = async |client: &Client, path: &Path| match self.at {
+            Some(when) => client.restore_as_of(path, when.date(client)).await.map(drop),
+            None => client.restore(path).await.map(drop),
+        };
+        for_each(options, &self.paths, restore).await
     }
 }
 

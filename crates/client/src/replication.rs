@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::node::Status;
-use tidewater_protocol::read::{Found, Listed};
+use tidewater_protocol::read::{Found, GetExtents, Listed};
 use tidewater_protocol::upkeep::AreReplicated;
-use tidewater_protocol::{Entry, Failure, FileId, GroupId, Kind, No, RegionId, Time};
+use tidewater_protocol::{Entry, Failure, FileId, GroupId, Kind, No, RegionId, Time, Timed};
 use tokio::time::{Instant, sleep};
 
 use crate::path::Path;
@@ -53,14 +53,31 @@ impl Client {
 
     /// The ids of the records of all files at or below `path`.
     async fn stored_below(&self, path: impl AsPath) -> Result<Vec<FileId>> {
-        let top = self.find(&Path::new(path)?, LastLink::Follow).await?.value;
-        let Entry::Directory(dir) = top.entry else { return stored_ids(top) };
+        let top = self.find(&Path::new(path)?, LastLink::Follow).await?;
+        let Entry::Directory(dir) = top.value.entry else { return self.records_of(top).await };
         let mut files = self.list_tree(dir).await?.value;
         files.retain(|it| matches!(it.listed, Listed::File(file) if file.kind == Kind::File));
         let look_up = |file: crate::TreeEntry| async move {
-            stored_ids(self.lookup((dir, &file.path[..])).await?.value)
+            self.records_of(self.lookup((dir, &file.path[..])).await?).await
         };
         stream::iter(files).map(look_up).buffer_unordered(PARALLEL_LOOKUPS).try_concat().await
+    }
+
+    async fn records_of(&self, Timed { time: seen, value }: Timed<Found>) -> Result<Vec<FileId>> {
+        let Entry::File(file) = value.entry else { return Ok(Vec::new()) };
+        if file.id == file.id.veiled() {
+            return Err(Error::No(No::AccessDenied, seen));
+        }
+        let mut records = Vec::from_iter(file.records().whole);
+        let mut next = Some(0);
+        while let Some((tail, offset)) = file.tail.zip(next) {
+            let call = GetExtents { tail: tail.id, offset, seen };
+            // A tail that has been purged since has nothing left to wait for.
+            let page = self.call_replica(tail.id.home().into(), &call).await?.unwrap_or_default();
+            records.extend(tail.records_on(&page));
+            next = tail.goes_on_at(&page).filter(|&next| next > offset);
+        }
+        Ok(records)
     }
 
     async fn unreplicated(&self, files: Vec<FileId>, saved_by: Time) -> Result<Vec<FileId>> {
@@ -78,13 +95,5 @@ impl Client {
         let marks = self.call_replica(GroupId::Coordinator, &Status).await?.marks;
         let mut others = self.map().region_ids().filter(|&region| region != RegionId::PRIMARY);
         Ok(others.any(|region| marks.get(usize::from(region.0)) >= Some(&time)))
-    }
-}
-
-fn stored_ids(found: Found) -> Result<Vec<FileId>> {
-    match found.entry {
-        Entry::File(file) if file.id == file.id.veiled() => Err(No::AccessDenied.into()),
-        Entry::File(file) => Ok(file.stored_ids()),
-        Entry::Directory(_) => Ok(Vec::new()),
     }
 }

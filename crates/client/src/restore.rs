@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::read::{FileStat, ListRemoved, Listed, RemovedPage};
 use tidewater_protocol::write::{Change, Op, Removed};
-use tidewater_protocol::{Access, DirId, Name, No, Resolved, Time, Timed};
+use tidewater_protocol::{Access, Date, DirId, Name, No, Resolved, Time, Timed};
 
 use crate::path::Path;
 use crate::retry::Purpose;
@@ -38,6 +38,20 @@ impl Client {
         let Listed::Directory(old) = restored.value else { return Ok(restored) };
         let Timed { time, value: new } = self.restore_dir(path.parts(), old, restored.time).await?;
         Ok(Timed { time, value: Listed::Directory(new) })
+    }
+
+    /// Brings back the oldest version of the file at `path` that was removed or replaced after `date`,
+    /// which is the one that it had then, if that is still kept. It replaces the file that is there.
+    pub async fn restore_as_of(&self, path: impl AsPath, date: Date) -> Result<Time> {
+        let then = self.at_date(date).await.map_err(Error::before_write)?;
+        let (path, time) = (Path::new(&path)?, then.past.expect("it is a view of the past"));
+        let mut walk = self.walk_to_write(&path)?;
+        loop {
+            let restored = walk.restore_first_after(time).await;
+            if walk.stands(&restored).await? {
+                return restored;
+            }
+        }
     }
 
     /// One page of what was removed from or replaced in `dir` and is still kept, by name and then
@@ -101,6 +115,24 @@ impl Walk<'_> {
             time,
             value: Listed::File(FileStat { ctime: self.client.date_of(time), ..file }),
         })
+    }
+
+    async fn restore_first_after(&mut self, time: Time) -> Result<Time> {
+        let to = self.place(No::Invalid).await?;
+        let (only, after) = (Some(to.name.clone()), Some((to.name.clone(), time)));
+        let mut call = ListRemoved { scope: self.scope(to.dir.clone()), only, after };
+        let (until, name) = loop {
+            let Timed { time, value: page } = self.ask(&call.scope, &call).await?;
+            call.after = page.next();
+            match page.entries.into_iter().next() {
+                Some((until, name, Listed::File(_))) => break (until, name),
+                Some(_) => return Err(Error::No(No::IsDirectory, time)),
+                None if call.after.is_none() => return Err(Error::No(No::NotFound, time)),
+                None => {}
+            }
+        };
+        let from = Removed { dir: to.dir.id, name, until };
+        Ok(self.mutate(Op::Restore { from, to, replace: true, last_as_of: None }).await?.time)
     }
 
     /// What can be restored from `dir`, under `only` that name or under any.

@@ -1,13 +1,14 @@
 //! Whether files have reached a second region, and releasing the replaced versions that wait for that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
 use tidewater_net::{Context, Router};
+use tidewater_protocol::read::GetExtents;
 use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{Failure, FileId, RegionId, ShardId};
+use tidewater_protocol::{Call, Failure, FileId, RegionId, ShardId, Tail, Time};
 use tidewater_tree::shard::{Command, HeldVersion};
 
 use crate::node::Node;
@@ -69,25 +70,51 @@ impl Node {
     /// Those of `held` whose replacement is in two regions, is purged, or is about to be.
     async fn releasable(&self, held: Vec<HeldVersion>) -> Vec<Removed> {
         let Some(newest) = held.first() else { return Vec::new() };
-        let awaited = held.iter().flat_map(|it| &it.waits_for).copied().collect();
-        let calls = AreReplicated::calls(awaited, newest.version.until);
-        let replies = join_all(calls.iter().map(|call| self.replicated_among(call))).await;
-        let mut settled: BTreeSet<_> = replies.into_iter().flatten().collect();
+        let saved_by = newest.version.until;
+        let whole = held.iter().filter_map(|it| it.waits_for.whole).collect();
+        let mut settled = self.replicated_among(whole, saved_by).await;
+        // The newest version that a tail has replaced knows it at its longest.
+        let tails = held.iter().rev().filter_map(|it| it.waits_for.tail).map(|it| (it.id, it));
+        let tails = BTreeMap::from_iter(tails).into_values().map(|tail| async move {
+            (self.is_tail_replicated(tail, saved_by).await == Ok(true)).then_some(tail.id)
+        });
+        settled.extend(join_all(tails).await.into_iter().flatten());
         let mut released = Vec::new();
         for HeldVersion { version, owns, waits_for } in held {
-            if waits_for.iter().all(|file| settled.contains(file)) {
-                settled.extend(owns);
+            if waits_for.ids().all(|id| settled.contains(&id)) {
+                settled.extend(owns.ids());
                 released.push(version);
             }
         }
         released
     }
 
+    /// Whether all of a tail is in two regions, or is purged.
+    async fn is_tail_replicated(&self, tail: Tail, seen: Time) -> Result<bool, Failure> {
+        let mut next = Some(0);
+        while let Some(offset) = next {
+            let call = GetExtents { tail: tail.id, offset, seen };
+            let Ok(page) = self.ask_home(tail.id.home(), &call).await? else { break };
+            let records: Vec<_> = tail.records_on(&page).collect();
+            if records.len() > self.replicated_among(records, seen).await.len() {
+                return Ok(false);
+            }
+            next = tail.goes_on_at(&page);
+        }
+        Ok(true)
+    }
+
     /// A home that does not answer holds back only the versions that wait for its files.
-    async fn replicated_among(&self, call: &AreReplicated) -> Vec<FileId> {
-        let map = self.map();
-        let replies = self.call_any(map.replicas(call.shard.into(), RegionId::PRIMARY), call).await;
-        let replies = call.files.iter().zip(replies.unwrap_or_default());
-        replies.filter_map(|(&file, is_replicated)| is_replicated.then_some(file)).collect()
+    async fn replicated_among(&self, files: Vec<FileId>, saved_by: Time) -> BTreeSet<FileId> {
+        let ask = |call: AreReplicated| async move {
+            let replies = self.ask_home(call.shard, &call).await.unwrap_or_default();
+            call.files.into_iter().zip(replies).filter_map(|(file, yes)| yes.then_some(file))
+        };
+        let calls = AreReplicated::calls(files, saved_by);
+        join_all(calls.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    async fn ask_home<C: Call>(&self, home: ShardId, call: &C) -> Result<C::Reply, Failure> {
+        self.call_any(self.map().replicas(home.into(), RegionId::PRIMARY), call).await
     }
 }

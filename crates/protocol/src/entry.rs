@@ -75,13 +75,6 @@ pub struct File {
     pub xattrs: Xattrs,
 }
 
-impl File {
-    /// The ids of the records that its bytes are stored under.
-    pub fn stored_ids(&self) -> Vec<FileId> {
-        matches!(self.contents, Contents::Stored(_)).then_some(self.id).into_iter().collect()
-    }
-}
-
 /// What a file holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Contents {

@@ -141,7 +141,44 @@ impl Extent {
     }
 }
 
+/// The rows outside a file's entry that its bytes are stored under.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Records {
+    /// The record of its last whole save, unless that is inline.
+    pub whole: Option<FileId>,
+    /// What was appended since. Each extent that is not inline has a record too.
+    pub tail: Option<Tail>,
+}
+
+impl Records {
+    /// The ids by which they are purged.
+    pub fn ids(self) -> impl Iterator<Item = FileId> {
+        self.whole.into_iter().chain(self.tail.map(|tail| tail.id))
+    }
+}
+
+impl Tail {
+    /// Where the page after `page` begins, unless `page` reaches the end of this tail.
+    pub fn goes_on_at(self, page: &[(u64, Extent)]) -> Option<u64> {
+        page.last().map(|&(end, _)| end).filter(|&end| end < self.len)
+    }
+
+    /// The ids of the records of those extents on `page` that are part of this tail.
+    pub fn records_on(self, page: &[(u64, Extent)]) -> impl Iterator<Item = FileId> {
+        page.iter().filter_map(move |extent| match *extent {
+            (end, Extent::Stored(id, _)) if end <= self.len => Some(id),
+            _ => None,
+        })
+    }
+}
+
 impl File {
+    /// The rows that its bytes are stored under.
+    pub fn records(&self) -> Records {
+        let whole = matches!(self.contents, Contents::Stored(_)).then_some(self.id);
+        Records { whole, tail: self.tail }
+    }
+
     /// Its identity across versions.
     pub fn inode(&self) -> Inode {
         self.inherited.unwrap_or_else(|| Inode::of(self.id))

@@ -9,7 +9,7 @@ use tidewater_protocol::RegionId;
 use crate::shelf::{contents, violation};
 use crate::{EAST, Shelf, WEST, check, pass_s, shape};
 
-async fn append(shelf: &Shelf<'_>, region: RegionId, path: &str, bytes: &[u8]) {
+pub async fn append(shelf: &Shelf<'_>, region: RegionId, path: &str, bytes: &[u8]) {
     let client = shelf.client(region);
     client.sync().await.unwrap();
     let version = match client.lookup(path).await.map(|found| found.value.entry) {

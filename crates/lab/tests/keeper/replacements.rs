@@ -6,6 +6,7 @@ use tidewater_client::{Client, Error, No, Result};
 use tidewater_lab::cluster::Shape;
 use tidewater_protocol::Failure;
 
+use crate::appending::append;
 use crate::copying::{cut_off, hold_copying};
 use crate::shelf::{contents, violation};
 use crate::{EAST, Outcome, Shelf, WEST, check, pass_s, shape};
@@ -77,6 +78,41 @@ fn the_old_version_can_be_restored_however_it_was_replaced() {
             shelf.read(EAST, "/0/0").await.map_err(violation)
         });
     }
+}
+
+#[test]
+fn what_was_appended_to_a_replacement_counts_as_part_of_it() {
+    check(0..2, forgetful(2), async |shelf| {
+        lose_the_replacement(shelf, async |west| {
+            // The only extent with blocks is not on the first page.
+            for _ in 0..1100 {
+                append(shelf, WEST, "/1/log", b"inline").await;
+            }
+            west.sync_replicated("/1").await?;
+            append(shelf, WEST, "/1/log", &contents(1)).await;
+            assert_eq!(west.sync_replicated("/1").await, NOT_REPLICATED);
+            west.rename("/1/log", "/0/0").await.map(drop)
+        })
+        .await?;
+        shelf.client(EAST).restore("/0/0").await.map(drop).map_err(violation)
+    });
+}
+
+#[test]
+fn the_last_good_version_can_be_restored_from_behind_a_chain_of_lost_ones() {
+    check(0..2, forgetful(2), async |shelf| {
+        let (east, mut date) = (shelf.client(EAST), None);
+        lose_the_replacement(shelf, async |west| {
+            date = Some(east.date());
+            pass_s(1).await;
+            replace(west, "/0/0", 1).await?;
+            replace(west, "/0/0", 2).await?;
+            west.put("/1/new", contents(3)).await?;
+            west.rename("/1/new", "/0/0").await.map(drop)
+        })
+        .await?;
+        east.restore_as_of("/0/0", date.unwrap()).await.map(drop).map_err(violation)
+    });
 }
 
 #[test]

@@ -6,7 +6,7 @@ use tidewater_protocol::permissions::changed_times;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Change;
 use tidewater_protocol::{
-    Access, Date, DateOffset, DirId, Directory, Entry, Name, Time, Timed, Xattrs,
+    Access, Date, DateOffset, DirId, Directory, Entry, Name, Records, Time, Timed, Xattrs,
 };
 use tidewater_store::{Fault, State};
 
@@ -131,8 +131,8 @@ fn swap(
     let key = (dir, name);
     let old = ENTRIES.get(state, &key)?;
     let replaced_by = match (&old, &entry, ending) {
-        (Some(_), Some(Entry::File(new)), Ending::Removed) => new.stored_ids(),
-        _ => Vec::new(),
+        (Some(_), Some(Entry::File(new)), Ending::Removed) => new.records(),
+        _ => Records::default(),
     };
     let ctime = offset.date_of(time);
     match entry.map(|entry| Found { since: time, ctime, entry }) {

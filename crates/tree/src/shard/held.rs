@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{DirId, Entry, File, FileId, Name, Time};
+use tidewater_protocol::{DirId, Entry, File, Name, Records, Time};
 use tidewater_store::{Fault, State};
 
 use super::Shard;
@@ -29,9 +29,9 @@ pub struct HeldVersion {
     /// Which it is.
     pub version: Removed,
     /// The records that its release purges.
-    pub owns: Vec<FileId>,
+    pub owns: Records,
     /// The records of its replacement. There are none to wait for once it has been restored.
-    pub waits_for: Vec<FileId>,
+    pub waits_for: Records,
 }
 
 impl HeldVersion {
@@ -67,7 +67,7 @@ impl Shard {
             let version = Removed { dir, name, until: Time(!reversed) };
             let (past, file) = load(state, &version)?;
             let (owns, waits_for) = match past.ending {
-                Ending::Removed => (file.stored_ids(), past.replaced_by),
+                Ending::Removed => (file.records(), past.replaced_by),
                 _ => Default::default(),
             };
             Ok(HeldVersion { version, owns, waits_for })
@@ -90,11 +90,11 @@ impl Shard {
             }
             let (past, file) = load(state, &version)?;
             let stays = self.intents.locks().on(&Lock::Removed(version.clone())).is_some()
-                || past.replaced_by.iter().any(|id| kept.contains(id));
+                || past.replaced_by.ids().any(|id| kept.contains(&id));
             if past.ending == Ending::Removed && !stays {
                 self.files.let_go(state, now, &file)?;
             } else {
-                kept.extend(file.stored_ids());
+                kept.extend(file.records().ids());
             }
             if !stays {
                 HELD.delete(state, &key(&version));

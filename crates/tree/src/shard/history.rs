@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::{Found, Listed};
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{DirId, Directory, Entry, File, FileId, Name, Time, Timed};
+use tidewater_protocol::{DirId, Directory, Entry, File, Name, Records, Time, Timed};
 use tidewater_store::{Fault, State};
 
 use super::dirs::Live;
@@ -49,7 +49,7 @@ pub struct Past {
     pub found: Found,
     pub ending: Ending,
     /// The records of the file that replaced it, if one did.
-    pub replaced_by: Vec<FileId>,
+    pub replaced_by: Records,
 }
 
 /// Every file has one owner at a time: its live entry, or one version that ended as `Removed`.
@@ -257,7 +257,7 @@ pub fn prune(state: &mut dyn State, time: Time, holds_replaced: bool) -> Result<
                 let version = Removed { dir, name, until };
                 let Some(past) = get(state, &version)? else { continue };
                 let is_owner = past.ending == Ending::Removed;
-                if is_owner && holds_replaced && !past.replaced_by.is_empty() {
+                if is_owner && holds_replaced && past.replaced_by != Records::default() {
                     held::add(state, &version);
                 } else {
                     drop_entry(state, version, &past);

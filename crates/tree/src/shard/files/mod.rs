@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::upkeep::{ChoreKind, Task};
-use tidewater_protocol::{Contents, Extent, File, FileId, Layout, RegionId, ShardId, Time};
+use tidewater_protocol::{Extent, File, FileId, Layout, RegionId, ShardId, Time};
 use tidewater_store::{Fault, State};
 
 use self::chores::Queue;
@@ -151,8 +151,7 @@ impl Files {
         now: Time,
         file: &File,
     ) -> Result<(), Fault> {
-        let record = matches!(file.contents, Contents::Stored(_)).then_some(file.id);
-        for id in record.into_iter().chain(file.tail.map(|tail| tail.id)) {
+        for id in file.records().ids() {
             match id.home() == self.shard {
                 true => self.purge(state, now, id)?,
                 false => UNRELAYED.put(state, &(ONE_RUN, id), &()),
