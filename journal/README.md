@@ -47,6 +47,7 @@ the code as it was then, and most come from a busy machine.
 - [calls-over-tls](calls-over-tls.md): frames, pings and certificates
 - [revocation](revocation.md): a list in the map, and what a node does before it listens
 - [attacks](attacks.md): veiled ids, lesser credentials for storage nodes, and a share of a node for each user
+- [ancestors](ancestors.md): why a directory's id opens nothing, now or in the past
 - [rolling-restarts](rolling-restarts.md): when the next node may go, and what calls waited
 - [threads-and-memory](threads-and-memory.md): where a call runs, on how many threads, and with which allocator
 - [overload](overload.md): twice the peak, and a network that is short of packets

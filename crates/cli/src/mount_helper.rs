@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -102,5 +103,10 @@ impl Helper {
 }
 
 fn open_log(file: &str) -> Result<File> {
-    File::options().create(true).append(true).open(file).with_context(|| format!("log {file}"))
+    File::options()
+        .create(true)
+        .append(true)
+        .mode(0o600)
+        .open(file)
+        .with_context(|| format!("log {file}"))
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use rustix::fs::Mode;
 use tidewater_consensus::{Limits, OpenError};
 use tidewater_deploy::{Disk, NodeConfig, Work, cache_within, memory};
 use tidewater_keeper::StorageNode;
@@ -47,6 +48,8 @@ impl Node {
     pub fn run(self) -> Result<()> {
         let config = NodeConfig::load(&self.config)?;
         let work = config.work()?;
+        // What a node stores is every user's data, with none of their permissions.
+        rustix::process::umask(Mode::RWXG | Mode::RWXO);
         if matches!(work, Work::Meta(_)) && is_tight(cache_of(&config)) {
             spare_memory();
         }

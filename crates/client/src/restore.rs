@@ -73,7 +73,7 @@ impl Client {
         old: DirId,
         until: Time,
     ) -> Result<Timed<DirId>> {
-        let just_before = self.at(Time(until.0.saturating_sub(1)));
+        let just_before = self.at(until.previous());
         let Access { mode, uid, gid } =
             just_before.stat(old).await.map_err(Error::before_write)?.access;
         let versions =

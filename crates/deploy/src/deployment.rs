@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -52,7 +52,7 @@ impl Deployment {
         let map = hosts.map(ClusterId(rand::random()))?;
         let authority = Authority::generate(map.cluster)?;
         for dir in ["nodes", "issued"].map(|name| self.0.join(name)) {
-            std::fs::create_dir_all(&dir).map_err(|error| ConfigError::file(&dir, error))?;
+            create_private_dir(&dir).map_err(|error| ConfigError::file(&dir, error))?;
         }
         write_secret(&self.authority_key(), &authority.key())?;
         for (id, region, host) in hosts.nodes() {
@@ -174,6 +174,11 @@ fn entries(map: &ClusterMap) -> Vec<RegionEntry> {
         metadata: map.nodes_in(id, NodeKind::Meta).map(|(_, node)| node.address.clone()).collect(),
     };
     map.region_ids().zip(&map.regions).map(entry).collect()
+}
+
+/// Makes a directory that only its owner can enter, and likewise any above it that are missing.
+pub fn create_private_dir(path: &Path) -> std::io::Result<()> {
+    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 /// Writes a file that only its owner can read, wholly or not at all.

@@ -10,7 +10,7 @@ mod issued;
 mod memory;
 mod node_config;
 
-pub use deployment::{Deployment, write_toml};
+pub use deployment::{Deployment, create_private_dir, write_toml};
 pub use duration::{MIN_SETTING, parse_duration};
 pub use hosts::{Host, Hosts, RegionHosts};
 pub use issued::Issued;

@@ -1,6 +1,7 @@
 //! Processes that outlive the command which started them.
 
 use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -46,8 +47,8 @@ impl Process {
     /// Starts `command`, unless the process is running. Returns whether it did.
     pub fn start(&self, command: &mut Command) -> Result<bool> {
         let append = |path: &Path| {
-            fs::create_dir_all(path.with_file_name(""))?;
-            File::options().create(true).append(true).open(path)
+            tidewater_deploy::create_private_dir(&path.with_file_name(""))?;
+            File::options().create(true).append(true).mode(0o600).open(path)
         };
         let lock = append(&self.pid_file)?;
         lock.lock()?;

@@ -10,13 +10,14 @@
 //! 2. `writes`. One that touches several shards goes on to `transactions`, whose batches `steps`
 //!    takes to the shards, at the pace of a `window`. `routing` finds their leaders.
 //! 3. `reads`, and `paths` for a client that lacks the directory's id. `fetcher` waits for the
-//!    disk.
+//!    disk. `ancestry` checks the directories above one that a user names by its id.
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
 //! 5. In the background: `pruning`, which waits for `replication`, the `upkeep` of blocks, the
 //!    `registry` and its `map`, `dates` and `founding`.
 //! 6. For operators: `status`, `vitals` and `inspect`.
 
+mod ancestry;
 mod dates;
 mod fetcher;
 mod founding;
@@ -100,6 +101,7 @@ impl MetadataServer {
             dates::routes,
             reads::routes,
             paths::routes,
+            ancestry::routes,
             present::routes,
             inspect::routes,
             primary::routes,

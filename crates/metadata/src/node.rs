@@ -17,6 +17,7 @@ use tidewater_tree::registry::Census;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::ancestry::AncestorCache;
 use crate::dates::Dates;
 use crate::fetcher::{Admission, Fetcher};
 use crate::machine::{Group, Machine};
@@ -43,6 +44,7 @@ pub struct Node {
     pub host: Host<Machine>,
     pub leaders: Leaders,
     pub paths: KnownPaths,
+    pub ancestors: AncestorCache,
     pub regions: Regions,
     pub dates: Dates,
     pub seals: Seals,
@@ -81,6 +83,7 @@ impl Node {
             host: Host::start(env, map::host_config(config), disks, &peers, load).await?,
             leaders: Leaders::default(),
             paths: KnownPaths::new(config.limits.cache_bytes / 3),
+            ancestors: AncestorCache::new(config.limits.cache_bytes / 8),
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),
             seals: Seals::default(),

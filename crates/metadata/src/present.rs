@@ -38,6 +38,11 @@ impl Node {
     }
 
     async fn catch_up(self: Arc<Self>, _: Context, _: CatchUp) -> Result<Time, Failure> {
+        self.caught_up().await
+    }
+
+    /// A time that can be read in this region, and that is after all that has been answered anywhere.
+    pub async fn caught_up(&self) -> Result<Time, Failure> {
         if self.is_primary() {
             return self.newest_time().await;
         }

@@ -8,9 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::read::{
-    Answer, GetExtents, GetLayout, List, ListRemoved, Lookup, StatDir, When,
-};
+use tidewater_protocol::read::{Answer, GetExtents, GetLayout, List, Lookup, StatDir, When};
 use tidewater_protocol::{Extent, Failure, Layout, No, Resolved, ShardId, Time, Timed, Veil};
 use tidewater_store::{Fault, State};
 use tidewater_tree::Shard;
@@ -38,10 +36,10 @@ const SUSPECT_PATH_AGE: Duration = Duration::from_secs(2);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router
-        .on(node, Node::query::<Lookup>)
-        .on(node, Node::query::<StatDir>)
-        .on(node, Node::query::<List>)
-        .on(node, Node::query::<ListRemoved>)
+        .on(node, Node::query_by_id::<Lookup>)
+        .on(node, Node::query_by_id::<StatDir>)
+        .on(node, Node::query_by_id::<List>)
+        .on(node, Node::list_removed)
         .on(node, Node::get_layout)
         .on(node, Node::get_extents);
 }
@@ -50,12 +48,12 @@ impl Node {
     /// Brings this replica far enough for the read, and then reads as soon as no intent is in the
     /// way.
     pub async fn query<Q: Query>(
-        self: Arc<Self>,
-        context: Context,
-        query: Q,
+        &self,
+        context: &Context,
+        query: &Q,
     ) -> Result<Answer<Q::Value>, Failure> {
         let scope = query.scope();
-        authorize(&context, &scope.user)?;
+        authorize(context, &scope.user)?;
         let shard = self.shards.of(scope.dir.id);
         self.reads.count(shard);
         let when = self.in_region(scope.when)?;
@@ -68,7 +66,7 @@ impl Node {
             When::At(_) => {}
         }
         let mut reading = Reading::new(when);
-        let mut poll = |it: &_, state: &dyn State, now| reading.poll(&query, it, state, now);
+        let mut poll = |it: &_, state: &dyn State, now| reading.poll(query, it, state, now);
         let mut answer = match self.read_or_fetch(shard, &mut poll).await? {
             Polled::Ready(answer) => answer,
             // Few reads wait here, and the others should not have to carry a timer around.
@@ -183,7 +181,7 @@ impl Node {
         }
     }
 
-    fn patience(&self, shard: ShardId, when: When) -> Duration {
+    pub fn patience(&self, shard: ShardId, when: When) -> Duration {
         let is_covered = |time| Some(time) <= self.tide.borrow().mark_for_reads();
         match self.host.leader(shard.into()) {
             _ if self.is_primary() => PATIENCE,

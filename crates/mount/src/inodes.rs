@@ -353,7 +353,7 @@ impl Inodes {
 pub fn number_of(id: Id) -> Ino {
     match id {
         Id::Directory(DirId::ROOT) => ROOT,
-        Id::Directory(DirId(number)) => FIRST_DIRECTORY + number % FIRST_DIRECTORY,
+        Id::Directory(dir) => FIRST_DIRECTORY + dir.number() % FIRST_DIRECTORY,
         Id::File(file) => (file.veiled().random() % FIRST_DIRECTORY).max(ROOT + 1),
     }
 }

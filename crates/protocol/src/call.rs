@@ -104,6 +104,7 @@ methods! {
     23 Tide: Meta,
     24 RegionMark: Meta,
     25 PassSteps: Meta,
+    27 GetChain: Meta,
     29 Wave: Meta,
 
     // The time, from any metadata node.

@@ -12,6 +12,11 @@ impl DirId {
         self.0 as u16
     }
 
+    /// An id on the same shard that no directory has, but for a chance of one in 2^48.
+    pub fn nonexistent_twin(self) -> DirId {
+        DirId(self.0 | u64::MAX << u16::BITS)
+    }
+
     /// The id for a directory that is made in this one as `name`. All but its lineage is `random`.
     pub fn child(self, cluster: ClusterId, name: &[u8], random: u64) -> DirId {
         const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;

@@ -23,6 +23,11 @@ impl Time {
         Time(self.0.saturating_add(1))
     }
 
+    /// The latest time before this one.
+    pub fn previous(self) -> Time {
+        Time(self.0.saturating_sub(1))
+    }
+
     /// How long after `earlier` this is, or zero.
     pub fn since(self, earlier: Time) -> Duration {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))

@@ -5,7 +5,7 @@
 
 use crate::block::hash;
 use crate::read::{Found, Listed, Page, RemovedPage};
-use crate::{Access, Contents, Directory, Entry, FileId, Kind, Stored, Time, User, Xattrs};
+use crate::{Access, Contents, DirId, Directory, Entry, FileId, Kind, Stored, Time, User, Xattrs};
 
 /// It is the top bit of an id's birth, so no real id has it.
 const VEILED: u128 = 1 << 127;
@@ -17,6 +17,13 @@ impl FileId {
             0 => FileId((VEILED | u128::from(hash(&self.random().to_le_bytes()))).to_be_bytes()),
             _ => self,
         }
+    }
+}
+
+impl DirId {
+    /// A number that tells this directory from others, and that all may see.
+    pub fn number(self) -> u64 {
+        hash(&self.0.to_le_bytes())
     }
 }
 
@@ -67,9 +74,14 @@ impl Veil for Page {
     }
 }
 
+/// A version is restored by its name and time, so nobody needs its id.
 impl Veil for RemovedPage {
-    fn veil(&mut self, user: &User) {
-        self.entries.iter_mut().for_each(|(.., listed)| listed.veil(user));
+    fn veil(&mut self, _: &User) {
+        for (.., listed) in &mut self.entries {
+            if let Listed::File(file) = listed {
+                file.id = file.id.veiled();
+            }
+        }
     }
 }
 

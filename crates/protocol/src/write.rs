@@ -211,6 +211,25 @@ impl Op {
             _ => None,
         }
     }
+
+    /// The directories of [`Op::dirs`], to be changed.
+    pub fn dirs_mut(&mut self) -> impl Iterator<Item = &mut Resolved> {
+        let dirs = match self {
+            Op::Save { at, .. }
+            | Op::Remove { at }
+            | Op::MakeDir { at, .. }
+            | Op::RemoveDir { at }
+            | Op::ChangeFile { at, .. }
+            | Op::ChangeFileXattr { at, .. }
+            | Op::Claim { at, .. }
+            | Op::ListClaim { at }
+            | Op::Restore { to: at, .. } => [Some(&mut at.dir), None],
+            Op::Move { from, to, .. } => [Some(&mut from.dir), Some(&mut to.dir)],
+            Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } => [Some(dir), None],
+            Op::Lock { .. } | Op::Renew(_) | Op::Release(_) => [None, None],
+        };
+        dirs.into_iter().flatten()
+    }
 }
 
 /// A file, or bytes for a file, about to be saved.

@@ -102,16 +102,21 @@ impl Locks {
         self.others.get(lock).copied()
     }
 
+    /// The intent that locks a whole directory.
+    pub fn on_dir(&self, dir: DirId) -> Option<Held> {
+        self.dirs.get(&dir).copied()
+    }
+
     /// The intents that lock a name, alone or with its whole directory.
     pub fn on_name(&self, dir: DirId, name: &Name) -> Option<Held> {
         let own = self.names.get(&dir).and_then(|names| names.get(name)).copied();
-        own.into_iter().chain(self.dirs.get(&dir).copied()).reduce(Held::earliest)
+        own.into_iter().chain(self.on_dir(dir)).reduce(Held::earliest)
     }
 
     /// The intents that lock anything in a directory.
     pub fn in_dir(&self, dir: DirId) -> Option<Held> {
         let names = self.names.get(&dir).into_iter().flat_map(|names| names.values().copied());
-        names.chain(self.dirs.get(&dir).copied()).reduce(Held::earliest)
+        names.chain(self.on_dir(dir)).reduce(Held::earliest)
     }
 
     /// The time when the earliest of the locked removed versions was removed.

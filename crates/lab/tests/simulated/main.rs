@@ -3,6 +3,7 @@
 //!
 //! `TIDEWATER_DETAIL=logs` or `=frames` makes the trace of a failed scenario tell more.
 
+mod ancestry;
 mod clocks;
 mod cold_reads;
 mod contents;

@@ -111,7 +111,7 @@ impl Node {
         if dirs.value.len() == names.len() && self.holds(self.shards.of(dir.id)) {
             let mut read = read.clone();
             read.scope_mut().dir = dir;
-            answer = Some(self.clone().query(context.clone(), read).await?);
+            answer = Some(self.query(context, &read).await?);
         }
         Ok(Walked { dirs, answer })
     }

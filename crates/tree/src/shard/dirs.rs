@@ -35,6 +35,18 @@ pub fn get(state: &dyn State, dir: DirId) -> Result<Option<Live>, Fault> {
     Ok(DIRS.get(state, &dir)?.or_else(root))
 }
 
+/// A directory as it is, or as it last was if it has been removed since `time`.
+pub fn last_unless_removed_by(
+    state: &dyn State,
+    dir: DirId,
+    time: Time,
+) -> Result<Option<Live>, Fault> {
+    Ok(match get(state, dir)? {
+        Some(live) => Some(live),
+        None => history::removed_dir(state, dir)?.filter(|it| time < it.time).map(|it| it.value),
+    })
+}
+
 pub fn entry(state: &dyn State, dir: DirId, name: &Name) -> Result<Option<Found>, Fault> {
     ENTRIES.get(state, &(dir, name.clone()))
 }

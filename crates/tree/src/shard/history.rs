@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::{Found, Listed};
@@ -180,13 +181,37 @@ pub fn entries_at(
     Ok(entries)
 }
 
-/// The attributes that `dir` had at `time`, if it existed then and they were changed later.
+/// The attributes that `dir` had at `time`, if it existed then, given its `last` ones.
 pub fn dir_at(
     state: &dyn State,
     dir: DirId,
+    last: Timed<Directory>,
     time: Time,
 ) -> Result<Option<Timed<Directory>>, Fault> {
-    let first = PAST_DIRS.scan(state, &dir, &time.next()).next().transpose()?;
+    version_at(&PAST_DIRS, state, dir, last, time)
+}
+
+/// The parent that `dir` had at `time`, if it existed then, given its `last` one.
+pub fn parent_at(
+    state: &dyn State,
+    dir: DirId,
+    last: Timed<DirId>,
+    time: Time,
+) -> Result<Option<Timed<DirId>>, Fault> {
+    version_at(&PAST_PARENTS, state, dir, last, time)
+}
+
+fn version_at<T: Serialize + DeserializeOwned>(
+    ended: &Table<(DirId, Time), Timed<T>>,
+    state: &dyn State,
+    dir: DirId,
+    last: Timed<T>,
+    time: Time,
+) -> Result<Option<Timed<T>>, Fault> {
+    if last.time <= time {
+        return Ok(Some(last));
+    }
+    let first = ended.scan(state, &dir, &time.next()).next().transpose()?;
     Ok(first.map(|(_, version)| version).filter(|version| version.time <= time))
 }
 

@@ -5,6 +5,7 @@
 //! finds. What it holds is in `dirs` (the present), `history` (the past), `held` (what outlives its
 //! retention), `files` (records and chores), `tails` (what was appended), `leases` (locks and
 //! claims), `intents` (transactions under way) and `breaks` (which cached paths are stale).
+//! `position` says where a directory was.
 
 mod breaks;
 mod dirs;
@@ -14,6 +15,7 @@ mod history;
 mod intents;
 mod leases;
 mod listing;
+mod position;
 mod queries;
 mod read;
 mod tails;
@@ -36,6 +38,7 @@ pub use files::Files;
 pub use held::HeldVersion;
 use intents::Intents;
 use leases::Leases;
+pub use position::Position;
 pub use queries::Query;
 pub use read::{Polled, Reading};
 

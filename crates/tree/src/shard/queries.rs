@@ -88,18 +88,11 @@ impl<'a> View<'a> {
         time: Time,
         even_removed: bool,
     ) -> Result<Option<View<'a>>, Fault> {
-        let last = match dirs::get(state, id)? {
-            Some(live) => Some(live),
-            None => history::removed_dir(state, id)?
-                .filter(|removed| even_removed || time < removed.time)
-                .map(|removed| removed.value),
-        };
+        let removed_by = if even_removed { Time::ZERO } else { time };
+        let last = dirs::last_unless_removed_by(state, id, removed_by)?;
         let Some(last) = last else { return Ok(None) };
         let is_past = last.version.time > time || last.version.value.changed > time;
-        let version = match last.version.time <= time {
-            true => Some(last.version),
-            false => history::dir_at(state, id, time)?,
-        };
+        let version = history::dir_at(state, id, last.version, time)?;
         let entries = last.entries as usize;
         Ok(version.map(|it| View { state, id, directory: it.value, entries, time, is_past }))
     }

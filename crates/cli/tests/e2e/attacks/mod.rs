@@ -1,5 +1,7 @@
 //! Holders of lesser credentials who make whatever calls they like. docs/security.md lists the attacks.
 
+mod directory_id;
+mod local_user;
 mod revoked;
 mod storage_node;
 mod user;

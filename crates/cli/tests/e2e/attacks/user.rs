@@ -12,18 +12,18 @@ use tidewater_protocol::{Failure, FileId, InodeNumber, No, Stored};
 use super::*;
 use crate::harness::{PROGRAM, noise, run};
 
-const ALICE: &str = "user:1001:100";
+pub const ALICE: &str = "user:1001:100";
 const MALLORY: &str = "user:1002:200:300";
 
 /// Mallory's own connection to one metadata node.
-struct Mallory {
+pub struct Mallory {
     client: Client,
     node: Peer,
 }
 
 impl Mallory {
     /// In the west her writes are passed on under a node's credential.
-    fn in_each_region(cluster: &Cluster) -> [Mallory; 2] {
+    pub fn in_each_region(cluster: &Cluster) -> [Mallory; 2] {
         let file = issue(cluster, MALLORY);
         cluster.ok("--region west sync");
         ["east", "west"].map(|region| Mallory {
@@ -32,7 +32,7 @@ impl Mallory {
         })
     }
 
-    fn scope(&self, dir: Resolved) -> Scope {
+    pub fn scope(&self, dir: Resolved) -> Scope {
         Scope { user: self.client.user().clone(), when: When::Latest { seen: Time::ZERO }, dir }
     }
 
@@ -40,12 +40,12 @@ impl Mallory {
         Lookup { scope: self.scope(dir), name }
     }
 
-    fn request(&self, op: Op) -> Mutate {
+    pub fn request(&self, op: Op) -> Mutate {
         request(self.client.now(), self.client.user().clone(), op)
     }
 
     /// Asks again while the node is not ready, as a client would.
-    async fn ask<C: tidewater_protocol::Call>(&self, call: &C) -> Result<C::Reply, Failure> {
+    pub async fn ask<C: tidewater_protocol::Call>(&self, call: &C) -> Result<C::Reply, Failure> {
         let deadline = std::time::Instant::now() + PATIENCE;
         loop {
             match self.node.call(call).await {
@@ -57,12 +57,12 @@ impl Mallory {
         }
     }
 
-    async fn attempt(&self, op: Op) -> Result<(), No> {
+    pub async fn attempt(&self, op: Op) -> Result<(), No> {
         self.ask(&self.request(op)).await.unwrap().value.map(drop)
     }
 }
 
-async fn put(client: &Client, path: &str, mode: u16, len: usize) -> FileId {
+pub async fn put(client: &Client, path: &str, mode: u16, len: usize) -> FileId {
     let mut writer = client.create(path).await.unwrap();
     writer.set_mode(mode).write(noise(1, len)).await.unwrap();
     writer.close().await.unwrap().value
@@ -191,11 +191,12 @@ fn to_know_the_id_of_a_closed_directory_opens_nothing() {
                     Op::Remove { at: at.clone() },
                     Op::Move { from: at.clone(), to, replace, maybe_directory },
                     save(at, own, Some(key)),
-                    Op::Restore { from, to: loot, replace, last_as_of: None },
                     Op::ChangeDir { dir: way.clone(), change },
                 ] {
                     answers.push(mallory.attempt(op).await);
                 }
+                let restore = Op::Restore { from, to: loot, replace, last_as_of: None };
+                assert_eq!(mallory.attempt(restore).await, Err(No::NotFound));
                 let refusals = [No::AccessDenied, No::NotPermitted, No::StalePath].map(Err);
                 assert!(answers.iter().all(|answer| refusals.contains(answer)), "{answers:?}");
             }

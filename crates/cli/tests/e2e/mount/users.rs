@@ -91,10 +91,13 @@ fn pjdfstest() {
 
 /// Whoever has a file's id can read its blocks, and anyone may see its inode number.
 #[test]
-fn an_inode_number_does_not_give_away_a_files_id() {
+fn an_inode_number_gives_away_neither_a_files_id_nor_a_directorys() {
     let machine = Machine::new();
     machine.cluster.put("/f", "hush");
-    let id = machine.cluster.json("stat /f")["id"].as_str().unwrap().to_owned();
-    let end = &id[id.len() - 12..];
-    machine.bash(&format!("number=$(stat -c %i a/f); [[ $(printf %016x $number) != *{end} ]]"));
+    machine.cluster.ok("mkdir /d");
+    for name in ["f", "d"] {
+        let id = machine.cluster.json(&format!("stat /{name}"))["id"].as_str().unwrap().to_owned();
+        let end = &id[id.len() - 12..];
+        machine.bash(&format!("n=$(stat -c %i a/{name}); [[ $(printf %016x $n) != *{end} ]]"));
+    }
 }

@@ -1,0 +1,325 @@
+//! Whether a user could have reached a directory by its path, at the time of a read or a write.
+//!
+//! A shard checks only the permissions of the directory that a request names by id. But an id may
+//! have been learnt at another time, or worked out from an inode number. So for a credential that is
+//! bound to one user, the node also checks every directory above, as they were at the request's time.
+//! NFS calls this subtree checking. A mount that speaks for all users is trusted to have walked there.
+//!
+//! Each shard knows the parents of its directories, at any time in its history. The node climbs from
+//! one to the next, and hands over to another node where it lacks a shard. What it finds is cached, and
+//! stays true until the directory's own shard logs a break in that path.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use quick_cache::Weighter;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use serde::{Deserialize, Serialize};
+use tidewater_net::{Context, Router};
+use tidewater_protocol::read::{Answer, ListRemoved, RemovedPage, When};
+use tidewater_protocol::write::{Mutate, Op};
+use tidewater_protocol::{
+    Access, DirId, Failure, MAX_DEPTH, No, Resolved, Time, Timed, User, call,
+};
+use tidewater_tree::shard::{Position, Query};
+
+use crate::node::Node;
+
+/// How old the permissions may be that let a write through, unless its client has seen later ones.
+/// Any replica that keeps up has reached that time, so the check need not wait. The value is a guess.
+const WRITE_CHECK_AGE: Duration = Duration::from_secs(1);
+
+/// What the cache takes for one directory, and for each that is above it.
+const ENTRY_BYTES: u64 = 200;
+const ANCESTOR_BYTES: u64 = (size_of::<DirId>() + size_of::<Access>()) as u64;
+
+/// The directories from the root down to some directory, with their permissions.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct Chain {
+    ids: Vec<DirId>,
+    permissions: Vec<Access>,
+    /// From `since` to `time`, these were the directories, and the same users could search each.
+    since: Time,
+    time: Time,
+}
+
+/// Asks a replica of a directory's shard for the [`Chain`] down to it. [`No::NotFound`] means that
+/// there was no such directory, as far as the history goes back. A failure further up is part of the
+/// reply, so that the caller does not have each of the other replicas meet it too.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct GetChain {
+    dir: DirId,
+    time: Time,
+    /// Whether a replica that has not reached the time may answer as of its own. That spares an idle
+    /// shard a log entry. If the parts then do not fit together, the answer is [`No::StalePath`].
+    may_be_earlier: bool,
+    /// How many directories have been climbed already.
+    depth: usize,
+}
+call!(GetChain => Result<Result<Chain, No>, Failure>);
+
+/// What is above a directory.
+struct Ancestors {
+    permissions: Vec<Access>,
+    since: Time,
+    /// The path to the directory, dated when it was last known to hold.
+    path: Resolved,
+}
+
+/// The ancestors of the directories that users have lately named to this node.
+pub struct AncestorCache(Cache<DirId, Arc<Ancestors>, InBytes, FixedState>);
+
+#[derive(Clone)]
+struct InBytes;
+
+impl Weighter<DirId, Arc<Ancestors>> for InBytes {
+    fn weight(&self, _: &DirId, ancestors: &Arc<Ancestors>) -> u64 {
+        ENTRY_BYTES + ANCESTOR_BYTES * ancestors.permissions.len() as u64
+    }
+}
+
+impl AncestorCache {
+    /// It grows to about `bytes`.
+    pub fn new(bytes: u64) -> AncestorCache {
+        let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
+        let entries = (bytes / ENTRY_BYTES) as usize;
+        AncestorCache(Cache::with(entries, bytes, InBytes, hasher, lifecycle))
+    }
+}
+
+impl Chain {
+    /// Whether `user` could search down to the last directory, and had the `wanted` permissions there.
+    fn allows(&self, user: &User, wanted: u16) -> bool {
+        let last = self.permissions.split_last();
+        last.is_some_and(|(own, above)| may_search(user, above) && own.allows(user, wanted))
+    }
+}
+
+impl Ancestors {
+    /// The ancestors of `dir`, which has been in the last directory of `parent` since it was `moved`.
+    fn of(dir: DirId, moved: Time, parent: Chain) -> Ancestors {
+        let via = parent.ids.into_iter().skip(1).chain([dir]).collect();
+        let path = Resolved { id: dir, via, at: parent.time };
+        Ancestors { permissions: parent.permissions, since: parent.since.max(moved), path }
+    }
+
+    /// The chain that ends in the directory itself, which had `position` at `time`.
+    fn chain(&self, position: &Position, time: Time) -> Chain {
+        let permissions = self.permissions.iter().copied().chain([position.access.value]).collect();
+        let since = self.since.max(position.access.time);
+        Chain { ids: self.path.relied_on().collect(), permissions, since, time }
+    }
+}
+
+fn may_search(user: &User, dirs: &[Access]) -> bool {
+    dirs.iter().all(|access| access.allows(user, Access::SEARCH))
+}
+
+/// The user whose requests are checked, if the caller's credential is bound to one.
+fn checked_user(context: &Context) -> Option<&User> {
+    context.role.user().filter(|user| !user.is_root())
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, |node, _, call: GetChain| async move {
+        node.position(call).await?;
+        Ok(node.climb(call).await)
+    });
+}
+
+impl Node {
+    /// Answers a read of a directory that the client has named by its id.
+    pub async fn query_by_id<Q: Query>(
+        self: Arc<Self>,
+        context: Context,
+        query: Q,
+    ) -> Result<Answer<Q::Value>, Failure> {
+        let answer = self.query(&context, &query).await?;
+        let (dir, time) = (query.scope().dir.id, answer.time);
+        let Some(user) = checked_user(&context).filter(|_| dir != DirId::ROOT) else {
+            return Ok(answer);
+        };
+        if matches!(answer.value, Err(No::StalePath | No::Pruned))
+            || self.cached_ancestors(dir, time)?.is_some_and(|it| may_search(user, &it.permissions))
+        {
+            return Ok(answer);
+        }
+        let is_latest = matches!(query.scope().when, When::Latest { .. });
+        let no = match Box::pin(self.chain_at(dir, time)).await? {
+            Ok(chain) if chain.allows(user, 0) => return Ok(answer),
+            // The way may have been opened before the call, by a decision that settles here later.
+            Ok(chain) if is_latest && self.is_primary() && self.is_changing(&chain)? => {
+                return Err(Failure::Behind);
+            }
+            Ok(_) => No::AccessDenied,
+            Err(No::NotFound) if answer.value.is_err() => return Ok(answer),
+            Err(No::NotFound) if is_latest => return Err(Failure::Behind),
+            Err(No::NotFound) => No::Pruned,
+            Err(no) => no,
+        };
+        Ok(Timed { time, value: Err(no) })
+    }
+
+    /// Lists removed versions, but to a user only those that they could have listed while they lasted.
+    pub async fn list_removed(
+        self: Arc<Self>,
+        context: Context,
+        mut query: ListRemoved,
+    ) -> Result<Answer<RemovedPage>, Failure> {
+        loop {
+            let mut answer = self.query(&context, &query).await?;
+            let (Some(user), Ok(page)) = (checked_user(&context), &mut answer.value) else {
+                return Ok(answer);
+            };
+            query.after = page.next();
+            // Going back in time, each chain serves for all versions since the path last changed.
+            let mut visible = Vec::new();
+            let mut chain = Chain { since: Time::MAX, ..Chain::default() };
+            page.entries.sort_by_key(|(until, ..)| *until);
+            while let Some(version) = page.entries.pop() {
+                let time = version.0.previous();
+                if time < chain.since {
+                    let unknown = Chain { since: time, ..Chain::default() };
+                    chain = self.chain_at(query.scope.dir.id, time).await?.unwrap_or(unknown);
+                }
+                visible.extend(chain.allows(user, ListRemoved::NEEDS).then_some(version));
+            }
+            visible.sort_by(|a, b| (&a.1, a.0).cmp(&(&b.1, b.0)));
+            page.entries = visible;
+            if !page.more || !page.entries.is_empty() {
+                return Ok(answer);
+            }
+        }
+    }
+
+    /// Has a write name a directory that does not exist, in place of each that its user cannot reach.
+    ///
+    /// To refuse the write here would be wrong if it is a repeat of one that was applied while the way
+    /// was open. As it is, the log gives that one's outcome, and otherwise finds no such directory.
+    pub async fn hide_unreachable(
+        &self,
+        context: &Context,
+        Mutate { op, seen, .. }: &mut Mutate,
+    ) -> Result<(), Failure> {
+        let Some(user) = checked_user(context) else { return Ok(()) };
+        if !self.is_primary() {
+            self.require_primary()?;
+        }
+        for dir in op.dirs_mut().filter(|dir| dir.id != DirId::ROOT) {
+            if !Box::pin(self.can_reach(user, dir.id, *seen)).await? {
+                dir.id = dir.id.nonexistent_twin();
+            }
+        }
+        if let Op::Restore { from, .. } = op {
+            let chain = Box::pin(self.chain_at(from.dir, from.until.previous())).await?;
+            if !chain.is_ok_and(|chain| chain.allows(user, Access::SEARCH)) {
+                from.dir = from.dir.nonexistent_twin();
+            }
+        }
+        Ok(())
+    }
+
+    /// A yes may be a little out of date, but a no is checked against all that has been decided.
+    async fn can_reach(&self, user: &User, dir: DirId, seen: Time) -> Result<bool, Failure> {
+        let is_open = |chain: Result<Chain, No>| chain.is_ok_and(|chain| chain.allows(user, 0));
+        let time = seen.max(self.now() - WRITE_CHECK_AGE);
+        let lately = GetChain { dir, time, may_be_earlier: true, depth: 0 };
+        Ok(is_open(self.climb(lately).await?)
+            || is_open(self.chain_at(dir, self.caught_up().await?).await?))
+    }
+
+    /// Whether the path along `chain` has broken since its time, or is about to.
+    fn is_changing(&self, chain: &Chain) -> Result<bool, Failure> {
+        let path = Resolved::along(Timed { time: chain.time, value: chain.ids.clone() });
+        self.read(self.shards.of(path.id), |shard, _, _| {
+            Ok(shard.path_held(&path, Time::MAX) != Some(true))
+        })
+    }
+
+    /// What the cache knows to have been above `dir` at `time`, which its shard has reached here.
+    fn cached_ancestors(&self, dir: DirId, time: Time) -> Result<Option<Arc<Ancestors>>, Failure> {
+        let Some(cached) = self.ancestors.0.get(&dir).filter(|it| it.since <= time) else {
+            return Ok(None);
+        };
+        let is_good = time <= cached.path.at
+            || self.read(self.shards.of(dir), |shard, _, now| {
+                Ok(time <= now && shard.path_held(&cached.path, time) == Some(true))
+            })?;
+        Ok(is_good.then_some(cached))
+    }
+
+    async fn chain_at(&self, dir: DirId, time: Time) -> Result<Result<Chain, No>, Failure> {
+        let call = GetChain { dir, time, may_be_earlier: true, depth: 0 };
+        match self.climb(call).await? {
+            Ok(chain) if chain.time == time => Ok(Ok(chain)),
+            _ => self.climb(GetChain { may_be_earlier: false, ..call }).await,
+        }
+    }
+
+    /// Climbs to the root, to a directory that is cached, or to one that another node must answer for.
+    /// On the way back down it caches the ancestors of each directory.
+    async fn climb(&self, mut call: GetChain) -> Result<Result<Chain, No>, Failure> {
+        let mut climbed = Vec::new();
+        let mut chain = loop {
+            let (dir, shard) = (call.dir, self.shards.of(call.dir));
+            if call.depth > MAX_DEPTH {
+                return Ok(Err(No::NameTooLong));
+            }
+            let Ok(Timed { time, value: position }) = self.position(call).await else {
+                // This node lacks the shard, or its replica is behind.
+                let map = self.map();
+                let mut others = map.replicas(shard.into(), self.region).to_vec();
+                others.retain(|&node| node != self.id);
+                match self.call_any(&others, &call).await?? {
+                    Ok(chain) => break chain,
+                    Err(no) => return Ok(Err(no)),
+                }
+            };
+            let Some(position) = position else { return Ok(Err(No::NotFound)) };
+            if dir == DirId::ROOT {
+                let Timed { time: since, value: access } = position.access;
+                break Chain { ids: vec![dir], permissions: vec![access], since, time };
+            }
+            if let Some(ancestors) = self.cached_ancestors(dir, time)? {
+                break ancestors.chain(&position, time);
+            }
+            call = GetChain { dir: position.parent.value, time, depth: call.depth + 1, ..call };
+            climbed.push((dir, position, time));
+        };
+        for (dir, position, time) in climbed.into_iter().rev() {
+            let mut ancestors = Ancestors::of(dir, position.parent.time, chain);
+            if ancestors.path.at < ancestors.since || !self.path_held(&ancestors.path, time).await?
+            {
+                return Ok(Err(No::StalePath));
+            }
+            ancestors.path.at = time;
+            chain = ancestors.chain(&position, time);
+            self.ancestors.0.insert(dir, Arc::new(ancestors));
+        }
+        Ok(Ok(chain))
+    }
+
+    /// Where the directory of `call` was, as this node's replica has it, and as of which time.
+    async fn position(&self, call: GetChain) -> Result<Timed<Option<Position>>, Failure> {
+        let shard = self.shards.of(call.dir);
+        if !call.may_be_earlier {
+            self.bring_to(shard, call.time).await?;
+        }
+        self.read_until(shard, self.patience(shard, When::At(call.time)), |it, state, now| {
+            let time = if call.may_be_earlier { call.time.min(now) } else { call.time };
+            if now < time || it.may_yet_change(call.dir, time) {
+                return Ok(None);
+            }
+            Ok(Some(Timed { time, value: it.position(state, call.dir, time)? }))
+        })
+        .await
+    }
+
+    /// Whether `path` held until `time`, which the shard at its end has reached here.
+    async fn path_held(&self, path: &Resolved, time: Time) -> Result<bool, Failure> {
+        let shard = self.shards.of(path.id);
+        let patience = self.patience(shard, When::At(time));
+        self.read_until(shard, patience, |it, _, _| Ok(it.path_held(path, time))).await
+    }
+}
