@@ -19,6 +19,7 @@ mod get;
 mod ls;
 mod mount;
 mod mount_helper;
+mod mount_metrics;
 mod node;
 mod options;
 mod output;

@@ -6,8 +6,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tidewater_mount as mount;
+use tokio::net::TcpListener;
 
 use crate::exit::Exit;
+use crate::mount_metrics;
 use crate::options::Options;
 use crate::process::{block_on_threads, notify_ready, stop_signal};
 
@@ -16,7 +18,7 @@ const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
 /// Mount the cluster at a directory, until SIGTERM or umount
 ///
-/// A file is saved by its last close, and cannot be modified after that. Root's mount serves every
+/// A close saves what was written, as the next version of the file. A killed writer saves nothing. Root's mount serves every
 /// user of the machine. Anyone else needs fusermount3.
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -28,7 +30,7 @@ In /etc/fstab, once /sbin/mount.tidewater is a link to this program:
 pub struct Mount {
     /// Where to mount it
     dir: PathBuf,
-    /// A local directory for files that are not closed yet, with room for all of them at once
+    /// A local directory for what has been written and not yet saved, with room for all of it at once
     #[arg(long, value_name = "DIR", env = "TMPDIR", default_value = "/var/tmp")]
     spool: PathBuf,
     /// Refuse every change
@@ -43,6 +45,20 @@ pub struct Mount {
     /// Never read a caller's path from its memory. Each name in a path then costs a request
     #[arg(long)]
     no_prefetch: bool,
+    /// Whom exclusive locks and O_EXCL exclude
+    #[arg(long, value_enum, default_value_t = Locks::Cluster)]
+    locks: Locks,
+    /// Serve Prometheus metrics at http://ADDRESS/metrics
+    #[arg(long, value_name = "ADDRESS")]
+    metrics: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Locks {
+    /// The processes of all mounts
+    Cluster,
+    /// Only the processes of this mount, which saves a request to the primary region
+    Local,
 }
 
 impl Mount {
@@ -52,15 +68,41 @@ impl Mount {
     }
 
     async fn serve(self, options: &Options) -> Result<()> {
-        let Mount { dir, spool, read_only, no_exec, allow_other, no_prefetch } = self;
+        let Mount { dir, spool, read_only, no_exec, allow_other, no_prefetch, locks, metrics } =
+            self;
+        let listener = match metrics {
+            Some(address) => {
+                let listener = TcpListener::bind(&address).await;
+                Some(
+                    listener
+                        .map_err(|e| Exit::usage(format!("cannot listen at {address}: {e}")))?,
+                )
+            }
+            None => None,
+        };
         let (role, client) = (options.cluster_file()?.role()?, options.reader().await?);
         let source = std::path::absolute(options.cluster_path()?)?.display().to_string();
-        let how =
-            mount::Options { source, role, spool, allow_other, read_only, no_exec, no_prefetch };
+        let how = mount::Options {
+            source,
+            role,
+            spool,
+            allow_other,
+            read_only,
+            no_exec,
+            no_prefetch,
+            local_locks: locks == Locks::Local,
+        };
         let stop = stop_signal()?;
         let mounted = mount::Mount::new(client, &dir, how).await;
         let mounted =
             mounted.map_err(|e| Exit::usage(format!("cannot mount {}: {e}", dir.display())))?;
+        if let Some(listener) = listener {
+            tokio::spawn(mount_metrics::serve(
+                listener,
+                std::path::absolute(&dir)?,
+                mounted.stats(),
+            ));
+        }
         // Whoever started it may be waiting for this line, or may have stopped listening.
         drop(writeln!(std::io::stdout(), "mounted at {}", dir.display()));
         notify_ready();

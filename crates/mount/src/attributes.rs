@@ -31,7 +31,7 @@ impl Attributes {
     /// As programs see them: with the number that the entry has on every mount, whichever inode
     /// stands for it here.
     pub fn shown(self) -> FileAttr {
-        Attributes { ino: number_of(self.stat.id), ..self }.into()
+        Attributes { ino: number_of(&self.stat), ..self }.into()
     }
 }
 

@@ -1,16 +1,17 @@
 //! Who is making a system call.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use tidewater_client::{Client, No, User};
 use tidewater_protocol::Access;
 
 use crate::error::Result;
-use crate::process::{Pid, Thread};
+use crate::procfs::{Pid, Processes, Window};
 
 /// The thread behind a request.
 pub struct Caller {
     pub thread: Pid,
+    processes: Arc<dyn Processes>,
     /// Has the rights of the mount's credential.
     anyone: Client,
     /// The user and group to act for, unless all callers act as the credential's one user.
@@ -19,8 +20,18 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn new(thread: Pid, anyone: Client, ids: Option<(u32, u32)>) -> Caller {
-        Caller { thread, anyone, ids, client: OnceLock::new() }
+    pub fn new(
+        thread: Pid,
+        processes: Arc<dyn Processes>,
+        anyone: Client,
+        ids: Option<(u32, u32)>,
+    ) -> Caller {
+        Caller { thread, processes, anyone, ids, client: OnceLock::new() }
+    }
+
+    /// Shows which system call it is in, if the mount may trace it.
+    pub fn window(&self) -> Option<Window> {
+        self.processes.window(self.thread)
     }
 
     /// A client that acts for its user. A request names only one of the user's groups. The others are
@@ -28,7 +39,7 @@ impl Caller {
     pub fn client(&self) -> &Client {
         let Some((uid, gid)) = self.ids else { return &self.anyone };
         self.client.get_or_init(|| {
-            let found = if uid == 0 { None } else { Thread::find(self.thread) };
+            let found = if uid == 0 { None } else { self.processes.thread(self.thread) };
             let mut groups = found.map(|thread| thread.groups).unwrap_or_default();
             groups.truncate(User::MAX_GROUPS);
             self.anyone.as_user(User { uid, gid, groups })

@@ -8,7 +8,7 @@ use crate::inodes::Place;
 const COUNTERS: usize = 4096;
 
 /// How many changes there had been at some moment.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Stamp(u64);
 
 pub struct Changes {

@@ -14,17 +14,17 @@ impl Error {
     /// Has the kernel walk the path again, and repeat the call. It does that once.
     pub const WALK_AGAIN: Error = Error(libc::ESTALE);
 
-    /// A saved file cannot be modified.
-    pub const IMMUTABLE: Error = Error(libc::EPERM);
+    /// The name no longer holds the version that a save follows, or the mount has lost its lock.
+    pub const CONFLICT: Error = Error(libc::ESTALE);
 
-    /// Another process is still writing the file, so its bytes would be partial.
-    pub const UNFINISHED: Error = Error(libc::EAGAIN);
+    /// Another holds the lock.
+    pub const LOCKED: Error = Error(libc::EWOULDBLOCK);
 
     /// A read cannot be served now.
     pub const OUT_OF_REACH: Error = Error(libc::EAGAIN);
 
-    /// The rest of a file that has been begun did not come within reach.
-    pub const STALLED: Error = Error(libc::EIO);
+    /// The bytes will never come.
+    pub const GONE: Error = Error(libc::EIO);
 
     /// A process was killed while it wrote the file.
     pub const WRITER_KILLED: Error = Error(libc::ECANCELED);

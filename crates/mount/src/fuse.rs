@@ -3,6 +3,7 @@
 //! A request begins on the thread that took it from the kernel. Most end there too. One that has to
 //! wait goes on as a task of its own.
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -14,12 +15,14 @@ use bytes::Bytes;
 use fuser::{
     AccessFlags, BsdFileFlags, Errno, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags,
     KernelConfig, LockOwner, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId,
-    TimeOrNow, WriteFlags,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite,
+    ReplyXattr, Request, RequestId, TimeOrNow, WriteFlags,
 };
 use futures::FutureExt;
-use tidewater_client::Change;
+use parking_lot::Mutex;
+use tidewater_client::{Change, XattrChange};
 use tokio::runtime::Handle as Runtime;
+use tokio::sync::Notify;
 
 use crate::attributes::{self, file_type, permissions, set_time};
 use crate::caller::Caller;
@@ -27,6 +30,7 @@ use crate::error::Result;
 use crate::fs::{FileSystem, OpenFile, Row};
 use crate::inodes::{Ino, number_of};
 use crate::linger::Linger;
+use crate::locks::{self, END, Lock};
 use crate::reply::Reply;
 
 /// The most that the kernel puts in one read or write, unless it is tuned.
@@ -36,7 +40,7 @@ const MAX_REQUEST_BYTES: u32 = 1 << 20;
 const MAX_BACKGROUND_REQUESTS: u16 = 256;
 
 /// A draft bypasses the page cache. That keeps it from being mapped for writing, too: a mapping
-/// could go on changing the file after its last close.
+/// could go on changing the file after it was saved.
 const DRAFT: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 
 pub struct Fuse {
@@ -45,6 +49,8 @@ pub struct Fuse {
     pub linger: Arc<Linger>,
     /// Whether the credential lets each caller act as itself, rather than all as its one user.
     pub speaks_for_anyone: bool,
+    /// The requests that wait for a lock, which a signal may cut short.
+    pub interruptible: Arc<Mutex<HashMap<RequestId, Arc<Notify>>>>,
 }
 
 impl Fuse {
@@ -81,13 +87,57 @@ impl Fuse {
 
     fn caller(&self, request: &Request) -> Caller {
         let ids = request.uid().zip(request.gid()).filter(|_| self.speaks_for_anyone);
-        Caller::new(request.pid(), self.fs.client.clone(), ids)
+        Caller::new(request.pid(), self.fs.desk.processes.clone(), self.fs.client.clone(), ids)
+    }
+
+    fn change_lock(
+        &self,
+        (request, reply): (&Request, ReplyEmpty),
+        lock: Lock,
+        kind: i32,
+        waits: bool,
+    ) {
+        let (id, waiting) = (request.request_id(), self.interruptible.clone());
+        let interrupted = waits.then(|| waiting.lock().entry(id).or_default().clone());
+        self.serve((request, reply), |fs, caller| async move {
+            let outcome = match kind {
+                libc::F_UNLCK => fs.unlock(caller.thread, lock).await,
+                _ => fs.lock(&caller, lock, interrupted.as_deref()).await,
+            };
+            waiting.lock().remove(&id);
+            outcome
+        });
+    }
+
+    fn change_xattr(
+        &self,
+        (request, reply): (&Request, ReplyEmpty),
+        ino: INodeNo,
+        change: XattrChange,
+    ) {
+        self.serve((request, reply), |fs, caller| async move {
+            fs.change_xattr(&caller, ino.0, change).await
+        });
     }
 }
 
+fn lock(
+    owner: locks::Owner,
+    handle: FileHandle,
+    (first, last): (u64, u64),
+    kind: i32,
+    process: u32,
+) -> Lock {
+    Lock { owner, handle: handle.0, process, first, last, is_exclusive: kind == libc::F_WRLCK }
+}
+
 fn opened(fs: &FileSystem, ino: Ino, file: OpenFile) -> (FileHandle, FopenFlags) {
-    let flags = match file {
-        OpenFile::Saved(_) => FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
+    let flags = match &file {
+        OpenFile::Saved(it) if it.is_cached => {
+            FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH
+        }
+        // The inode may have been a draft's, with pages from a private mapping.
+        OpenFile::Saved(_) => FopenFlags::FOPEN_NOFLUSH,
         OpenFile::ReadingDraft(_) => DRAFT | FopenFlags::FOPEN_NOFLUSH,
         OpenFile::Writing(_) => DRAFT,
     };
@@ -100,6 +150,8 @@ impl Filesystem for Fuse {
             | InitFlags::FUSE_HANDLE_KILLPRIV
             | InitFlags::FUSE_PARALLEL_DIROPS
             | InitFlags::FUSE_CACHE_SYMLINKS
+            | InitFlags::FUSE_POSIX_LOCKS
+            | InitFlags::FUSE_FLOCK_LOCKS
             | InitFlags::FUSE_ASYNC_DIO;
         let lacks = |flags| io::Error::other(format!("this kernel's FUSE lacks {flags:?}"));
         config.add_capabilities(needed).map_err(lacks)?;
@@ -108,8 +160,9 @@ impl Filesystem for Fuse {
         if accepted { Ok(()) } else { Err(io::ErrorKind::InvalidInput.into()) }
     }
 
-    /// No signal cuts a request short.
-    fn interrupt(&self, _: &Request, _: RequestId) -> Result<(), Errno> {
+    /// A signal cuts short only a wait for a lock.
+    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
+        self.interruptible.lock().get(&id).inspect(|waiter| waiter.notify_one());
         Ok(())
     }
 
@@ -119,11 +172,11 @@ impl Filesystem for Fuse {
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        self.fs.inodes.lock().forget(ino.0, lookups);
+        self.fs.desk.inodes.lock().forget(ino.0, lookups);
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.serve((request, reply), |fs, _| async move { fs.attributes(ino.0).await });
+        self.serve((request, reply), |fs, _| async move { fs.current_attributes(ino.0).await });
     }
 
     fn setattr(
@@ -303,11 +356,13 @@ impl Filesystem for Fuse {
         offset: u64,
         data: &[u8],
         _: WriteFlags,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let (thread, bytes, len) = (request.pid(), Bytes::copy_from_slice(data), data.len() as u32);
+        // The kernel's idea of where the file ends may be out of date.
+        let offset = (flags.0 & libc::O_APPEND == 0).then_some(offset);
         self.answer(reply, |fs| async move {
             fs.written(handle.0)?.write(thread, offset, bytes).await.map(|()| len)
         });
@@ -315,7 +370,7 @@ impl Filesystem for Fuse {
 
     fn fallocate(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -326,13 +381,15 @@ impl Filesystem for Fuse {
         if mode != 0 {
             return reply.error(Errno::EOPNOTSUPP);
         }
+        let thread = request.pid();
         self.answer(reply, |fs| async move {
-            fs.written(handle.0)?.resize(|size| size.max(offset.saturating_add(len))).await
+            fs.written(handle.0)?.resize(thread, |size| size.max(offset.saturating_add(len))).await
         });
     }
 
-    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.answer(reply, |fs| async move { fs.sync(handle.0).await });
+    fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        let thread = request.pid();
+        self.answer(reply, |fs| async move { fs.sync(thread, handle.0).await });
     }
 
     fn flush(
@@ -340,11 +397,11 @@ impl Filesystem for Fuse {
         request: &Request,
         _: INodeNo,
         handle: FileHandle,
-        _: LockOwner,
+        owner: LockOwner,
         reply: ReplyEmpty,
     ) {
         let thread = request.pid();
-        self.answer(reply, |fs| async move { fs.flush(thread, handle.0).await });
+        self.answer(reply, |fs| async move { fs.flush(thread, handle.0, owner.0).await });
     }
 
     fn release(
@@ -360,6 +417,97 @@ impl Filesystem for Fuse {
         self.answer(reply, |fs| async move { fs.release(handle.0).map(Ok).await });
     }
 
+    fn getlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        kind: i32,
+        process: u32,
+        reply: ReplyLock,
+    ) {
+        let wanted = lock(locks::Owner::Record(owner.0), handle, (first, last), kind, process);
+        self.serve(
+            (request, reply),
+            |fs, caller| async move { fs.test_lock(&caller, wanted).await },
+        );
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        kind: i32,
+        process: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = lock(locks::Owner::Record(owner.0), handle, (first, last), kind, process);
+        self.change_lock((request, reply), lock, kind, waits);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        kind: i32,
+        process: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = lock(locks::Owner::Flock(owner.0), handle, (0, END), kind, process);
+        self.change_lock((request, reply), lock, kind, waits);
+    }
+
+    fn getxattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        name: &OsStr,
+        room: u32,
+        reply: ReplyXattr,
+    ) {
+        let name = name.to_owned();
+        self.serve((request, reply), |fs, caller| async move {
+            Ok((fs.xattr(&caller, ino.0, name.as_bytes()).await?, room))
+        });
+    }
+
+    fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        self.serve((request, reply), |fs, caller| async move {
+            Ok((fs.xattr_names(&caller, ino.0).await?, room))
+        });
+    }
+
+    fn setxattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: i32,
+        _: u32,
+        reply: ReplyEmpty,
+    ) {
+        let [name, value] = [name.as_bytes(), value].map(Bytes::copy_from_slice);
+        let expect = (flags != 0).then_some(flags & libc::XATTR_REPLACE != 0);
+        self.change_xattr((request, reply), ino, XattrChange { name, value: Some(value), expect });
+    }
+
+    fn removexattr(&self, request: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = Bytes::copy_from_slice(name.as_bytes());
+        self.change_xattr((request, reply), ino, XattrChange { name, value: None, expect: None });
+    }
+
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.serve((request, reply), |fs, caller| async move {
             Ok((FileHandle(fs.open_dir(&caller, ino.0).await?), FopenFlags::empty()))
@@ -368,17 +516,18 @@ impl Filesystem for Fuse {
 
     fn readdir(
         &self,
-        _: &Request,
+        request: &Request,
         ino: INodeNo,
         handle: FileHandle,
         offset: u64,
         mut reply: ReplyDirectory,
     ) {
+        let thread = request.pid();
         self.run(|fs| async move {
             let take = |Row { next, name, stat }: Row| {
-                !reply.add(INodeNo(number_of(stat.id)), next, file_type(stat.kind), name)
+                !reply.add(INodeNo(number_of(&stat)), next, file_type(stat.kind), name)
             };
-            let outcome = fs.read_dir((ino.0, handle.0), offset, take).await;
+            let outcome = fs.read_dir(thread, (ino.0, handle.0), offset, take).await;
             reply.send(outcome);
         });
     }

@@ -1,6 +1,6 @@
 //! The inodes that the kernel knows, and what was last heard of each.
 //!
-//! **An inode stands for one entry under one name**, and only this mount's own rename gives it another.
+//! **An inode stands for one version of one entry under one name**, and only this mount's own rename gives it another.
 //! For a rename the kernel looks up the source, and then the target. If another mount made that move in
 //! between and both led to one inode, the kernel would take them for hard links, and return 0 without
 //! asking. So what another mount has moved gets a new inode here.
@@ -8,19 +8,19 @@
 //! A directory's inode also has **one parent inode**. The kernel can give it another only while no move
 //! is under way anywhere on the mount, and otherwise fails the lookup with `ESTALE`.
 //!
-//! Programs do not see that. They are shown a number that comes from the entry's id, veiled if it is a file's,
-//! and is the same on every mount and for good. The inode has that number too, if it is free.
+//! Programs do not see that. They are shown the entry's own number, which is the same on every mount, in every
+//! version and for good. The inode has that number too, if it is free.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_client::{AsPath, Date, DirId, Id, Kind, Listed, Name, No, Stat, Time};
-use tidewater_protocol::{Access, Contents, Times};
+use tidewater_client::{AsPath, Date, DirId, Found, Id, Kind, Listed, Name, No, Stat, Time, Timed};
+use tidewater_protocol::{Access, File, Times};
 
 use crate::attributes::Attributes;
-use crate::changes::Changes;
+use crate::changes::{Changes, Stamp};
 use crate::draft::Draft;
 use crate::error::{Error, Result};
 
@@ -55,16 +55,17 @@ pub struct Inode {
     /// The name that it stands for. The root is nowhere.
     pub place: Option<Place>,
     pub has_name: bool,
-    /// A file's contents, once a lookup has brought them.
-    pub contents: Option<Contents>,
-    /// Whether the kernel has been given any of its bytes. Any reader may then have got some from the
-    /// page cache, without a request.
-    pub is_begun: bool,
-    /// Until the file is saved, this has the last word on its attributes.
+    /// A file's entry, once a lookup has brought it.
+    pub file: Option<Arc<File>>,
+    /// Whether the kernel has read from it, and so may have pages of it.
+    pub is_cached: bool,
+    /// What it stands for instead, for as long as that is open.
     pub draft: Option<Arc<Draft>>,
     /// When a directory's attributes were last read. Until then they are made up.
     pub read_at: Option<Instant>,
-    found_at: Instant,
+    /// When it was last looked up, and how many names this mount had changed by then.
+    pub found_at: Instant,
+    pub stamp: Stamp,
     route: Route,
     /// How often the kernel was given it, less how often it has forgotten it.
     lookups: u64,
@@ -90,14 +91,15 @@ pub struct Inodes {
 
 impl Inode {
     fn new(stat: Stat) -> Inode {
-        let (place, contents, draft, read_at) = (None, None, None, None);
+        let (place, file, draft, read_at, stamp) = Default::default();
         let found_at = Instant::now();
         Inode {
             stat,
             place,
             has_name: true,
-            contents,
-            is_begun: false,
+            file,
+            stamp,
+            is_cached: false,
             draft,
             read_at,
             found_at,
@@ -115,10 +117,17 @@ impl Inode {
 
     /// The kernel keeps contents by inode, and a writer chooses its file's id. So an id alone is never
     /// taken as proof that two files are one.
-    fn is(&self, stat: &Stat, contents: Option<&Contents>) -> bool {
-        let own = self.draft.as_ref().map_or(self.stat, |draft| draft.attributes().stat);
-        (own.id, own.kind, own.size) == (stat.id, stat.kind, stat.size)
-            && self.contents.as_ref().zip(contents).is_none_or(|(own, other)| own == other)
+    pub fn is(&self, stat: &Stat, file: Option<&File>) -> bool {
+        let own = &self.stat;
+        let is_same = match (own.id, stat.id, self.file.as_ref().zip(file)) {
+            (_, _, Some((own, new))) => {
+                (own.id, &own.contents, own.tail) == (new.id, &new.contents, new.tail)
+            }
+            // A draft knows only the veiled id of what it saved.
+            (Id::File(own), Id::File(new), None) => own.veiled() == new.veiled(),
+            (own, new, None) => own == new,
+        };
+        is_same && self.draft.is_none() && (own.kind, own.size) == (stat.kind, stat.size)
     }
 }
 
@@ -160,11 +169,11 @@ impl Inodes {
         parent: Ino,
         place: Place,
         stat: Stat,
-        contents: Option<Contents>,
+        file: Option<File>,
     ) -> Attributes {
-        let known = self.known(&place, &stat, contents.as_ref());
+        let known = self.known(&place, &stat, file.as_ref());
         let known = known.and_then(|ino| self.reached_through(parent, &place, ino));
-        let found = self.take_in(known, place, stat, contents);
+        let found = self.take_in(known, place, stat, file);
         if let Ok(Inode { route, .. }) = self.get(found.ino) {
             let is_only = [Route::None, Route::Through(parent)].contains(route);
             *route = if is_only { Route::Through(parent) } else { Route::Several };
@@ -173,8 +182,8 @@ impl Inodes {
     }
 
     /// Takes in a file that the kernel is about to be given.
-    pub fn found(&mut self, place: Place, stat: Stat, contents: Option<Contents>) -> Attributes {
-        self.take_in(self.known(&place, &stat, contents.as_ref()), place, stat, contents)
+    pub fn found(&mut self, place: Place, stat: Stat, file: Option<File>) -> Attributes {
+        self.take_in(self.known(&place, &stat, file.as_ref()), place, stat, file)
     }
 
     fn take_in(
@@ -182,16 +191,19 @@ impl Inodes {
         known: Option<Ino>,
         place: Place,
         stat: Stat,
-        contents: Option<Contents>,
+        file: Option<File>,
     ) -> Attributes {
-        let ino = known.unwrap_or_else(|| self.allot(stat.id));
+        let ino = known.unwrap_or_else(|| self.allot(&stat));
         // Answers can overtake each other.
         let is_latest = self.at(&place).is_none_or(|there| stat.as_of >= there.stat.as_of);
         let new = || Inode { place: Some(place.clone()), ..Inode::new(stat) };
         let inode = self.by_number.entry(ino).or_insert_with(new);
         (inode.lookups, inode.found_at) = (inode.lookups + 1, Instant::now());
-        inode.contents = contents.or(inode.contents.take());
-        if inode.draft.take().is_some() || is_latest {
+        inode.stamp = self.changes.stamp();
+        if is_latest || inode.file.is_none() {
+            inode.file = file.map(Arc::new);
+        }
+        if is_latest {
             if stat.kind == Kind::Directory {
                 (inode.stat.as_of, inode.stat.ctime) =
                     (stat.as_of, stat.ctime.max(inode.stat.ctime));
@@ -203,12 +215,10 @@ impl Inodes {
         self.by_number[&ino].attributes(ino)
     }
 
-    /// The inode that stands for this entry at `place`. It may be a draft's that has just been saved.
-    fn known(&self, place: &Place, stat: &Stat, contents: Option<&Contents>) -> Option<Ino> {
-        let draft = self.by_number.get(&number_of(stat.id)).and_then(|it| it.draft.as_ref());
-        let draft = draft.filter(|draft| draft.place().as_ref() == Some(place));
-        let ino = draft.map(|draft| draft.ino).or(self.by_place.get(place).copied())?;
-        self.by_number.get(&ino)?.is(stat, contents).then_some(ino)
+    /// The inode that stands for this entry at `place`.
+    fn known(&self, place: &Place, stat: &Stat, file: Option<&File>) -> Option<Ino> {
+        let ino = *self.by_place.get(place)?;
+        self.by_number.get(&ino)?.is(stat, file).then_some(ino)
     }
 
     /// The inode that `parent` leads to, where `ino` was last seen at `place`. A file has only that one.
@@ -221,13 +231,16 @@ impl Inodes {
         latest_first.find(|ino| self.by_number.get(ino).is_some_and(is_it))
     }
 
-    fn allot(&mut self, id: Id) -> Ino {
-        let mut ino = number_of(id);
-        if self.by_number.contains_key(&ino) {
-            ino = self.next_spare;
-            self.next_spare += 1;
-        }
-        if let Id::Directory(dir) = id {
+    /// A number that no entry has, and that is never given out again.
+    pub fn spare(&mut self) -> Ino {
+        self.next_spare += 1;
+        self.next_spare
+    }
+
+    fn allot(&mut self, stat: &Stat) -> Ino {
+        let own = number_of(stat);
+        let ino = if self.by_number.contains_key(&own) { self.spare() } else { own };
+        if let Id::Directory(dir) = stat.id {
             self.by_directory.entry(dir).or_default().push(ino);
         }
         ino
@@ -242,14 +255,25 @@ impl Inodes {
         inode.attributes(ino)
     }
 
-    /// A draft has become a saved file, and keeps its inode.
-    pub fn saved(&mut self, ino: Ino, place: Place, stat: Stat) {
-        if let Some(inode) = self.by_number.get_mut(&ino)
-            && inode.draft.take().is_some()
-        {
-            inode.stat = stat;
+    /// A draft has ended with nothing unsaved, and its inode now stands for the saved version. The kernel
+    /// still has the name for that inode, so the rename that follows a close needs no second lookup.
+    pub fn retire(&mut self, ino: Ino, place: Place, stat: Stat) {
+        let is_latest = self.at(&place).is_none_or(|there| stat.as_of > there.stat.as_of);
+        let Ok(inode) = self.get(ino) else { return };
+        (inode.draft, inode.stat, inode.place) = (None, stat, Some(place.clone()));
+        if is_latest {
             self.put(ino, place);
         }
+    }
+
+    /// The path by which the kernel reached `place`, for the log.
+    pub fn path(&self, place: &Place) -> String {
+        let above = |place: &&Place| {
+            self.by_number.get(self.of_directory(place.dir).last()?)?.place.as_ref()
+        };
+        // Places that other mounts have changed since can form a loop.
+        let places = std::iter::successors(Some(place), above).take(libc::PATH_MAX as usize / 2);
+        places.fold(String::new(), |below, place| format!("/{}{below}", place.name))
     }
 
     pub fn removed(&mut self, place: &Place, time: Time, date: Date) {
@@ -350,12 +374,16 @@ impl Inodes {
 }
 
 /// The number that programs are shown for an entry.
-pub fn number_of(id: Id) -> Ino {
-    match id {
+pub fn number_of(stat: &Stat) -> Ino {
+    match stat.id {
         Id::Directory(DirId::ROOT) => ROOT,
         Id::Directory(dir) => FIRST_DIRECTORY + dir.number() % FIRST_DIRECTORY,
-        Id::File(file) => (file.veiled().random() % FIRST_DIRECTORY).max(ROOT + 1),
+        Id::File(_) => stat.inode().expect("a file has an inode number").0,
     }
+}
+
+pub fn stat_of_found(found: &Timed<Found>) -> Stat {
+    Stat { ctime: found.value.ctime, ..stat_of(Listed::from(&found.value), found.time) }
 }
 
 /// A directory's entry does not hold its attributes. Made-up ones do no harm, since the kernel asks
@@ -379,7 +407,8 @@ pub fn stat_of(listed: Listed, as_of: Time) -> Stat {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_client::{FileId, FileStat};
+    use tidewater_client::FileId;
+    use tidewater_protocol::{Contents, Entry};
 
     use super::*;
 
@@ -389,17 +418,18 @@ mod tests {
 
     /// Looks up a file whose id is always the same.
     fn find(inodes: &mut Inodes, parent: Ino, name: &str, bytes: &'static str) -> Ino {
-        let file = FileStat {
+        let file = File {
             id: FileId([7; 16]),
             inherited: None,
-            kind: Kind::File,
-            size: bytes.len() as u64,
+            contents: Contents::Inline { bytes: bytes.into(), crc: 0 },
             access: Access { mode: 0o644, uid: 0, gid: 0 },
             times: Times { mtime_ns: 0, atime_ns: None },
-            ctime: Date(1),
+            tail: None,
+            xattrs: Default::default(),
         };
-        let contents = Contents::Inline { bytes: bytes.into(), crc: 0 };
-        inodes.looked_up(parent, place(name), Stat::of_file(file, Time(1)), Some(contents)).ino
+        let value = Found { since: Time(1), ctime: Date(1), entry: Entry::File(file.clone()) };
+        let stat = stat_of_found(&Timed { time: Time(1), value });
+        inodes.looked_up(parent, place(name), stat, Some(file)).ino
     }
 
     #[test]

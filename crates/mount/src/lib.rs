@@ -3,8 +3,9 @@
 //! * The kernel is told to remember no name and no attribute, so it asks for every step of a path.
 //!   `scout` answers them all with one request to the cluster. The kernel does keep contents, which
 //!   never change.
-//! * A file that is being written is a *draft*: it is on this machine only, until it is saved.
-//! * FUSE does not say which close is the last. `close` finds that out, and who was killed.
+//! * A file that is open to write is a `draft`: its last saved version, with this machine's changes. The
+//!   rules in `close` say which calls save it as the next version.
+//! * `locks` exclude between processes and between mounts, and `procfs` is all that looks into other processes.
 //!
 //! `fuse` translates the kernel's requests into calls of `fs`, where they get their meaning.
 
@@ -19,12 +20,15 @@ mod fuse;
 mod inodes;
 mod linger;
 mod listing;
+mod locks;
 mod mount;
-mod process;
+mod outages;
+mod procfs;
 mod reading;
 mod reply;
 mod scout;
 mod sightings;
-mod system_call;
+mod stats;
 
 pub use mount::{Mount, Options};
+pub use stats::Stats;

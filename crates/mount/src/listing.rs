@@ -1,11 +1,11 @@
-//! An open directory: a snapshot that is read a page at a time, with this mount's drafts among it.
+//! An open directory: a snapshot that is read a page at a time, with the reader's own new files among it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_client::{Client, DirId, Listing, Name, Stat};
 
-use crate::draft::{Desk, Draft};
+use crate::draft::Draft;
 use crate::error::Result;
 use crate::inodes::stat_of;
 
@@ -36,22 +36,21 @@ impl Cursor {
         Cursor { client, dir, drafts: BTreeMap::new(), page: None }
     }
 
-    /// Takes a new snapshot.
-    pub async fn rewind(&mut self, desk: &Desk) -> Result<()> {
-        // Drafts come first, so that one which is saved meanwhile is in one or the other.
-        self.drafts = desk.drafts.lock().within(self.dir);
+    pub fn is_begun(&self) -> bool {
+        self.page.is_some()
+    }
+
+    /// Takes a new snapshot. The `drafts` are older, so one that is saved meanwhile is in one or the other.
+    pub async fn rewind(&mut self, drafts: BTreeMap<Name, Arc<Draft>>) -> Result<()> {
+        self.drafts = drafts;
         let listing = self.client.list_page(self.dir, None).await?;
         self.page = Some(self.page(0, None, listing));
         Ok(())
     }
 
     /// Some items from `position` on. None only at the end.
-    pub async fn items(&mut self, desk: &Desk, position: u64) -> Result<&[(Name, Item)]> {
-        loop {
-            let Some(Page { start, items, listing }) = &self.page else {
-                self.rewind(desk).await?;
-                continue;
-            };
+    pub async fn items(&mut self, position: u64) -> Result<&[(Name, Item)]> {
+        while let Some(Page { start, items, listing }) = &self.page {
             let end = start + items.len() as u64;
             let next = if position < *start {
                 self.page(0, None, self.client.at(listing.time).list_page(self.dir, None).await?)

@@ -7,7 +7,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
@@ -20,11 +19,15 @@ use tidewater_net::Task;
 use tidewater_protocol::Role;
 use tokio::runtime::Handle as Runtime;
 
+use crate::draft::{Desk, Room};
 use crate::fs::FileSystem;
 use crate::fuse::Fuse;
 use crate::inodes::Ino;
 use crate::linger::Linger;
+use crate::locks::Locks;
+use crate::procfs::Procfs;
 use crate::scout::Scout;
+use crate::stats::Stats;
 
 /// The threads that take requests from the kernel, and answer those that need not wait.
 const THREADS: usize = 4;
@@ -44,6 +47,12 @@ const TRIM_THREADS: usize = 64;
 /// How often the mount looks whether the kernel has ended the connection.
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 
+/// How often a log that grows is saved. Each save is a log entry, and `tail -f` elsewhere lags by this much.
+const SAVE_LOGS_EVERY: Duration = Duration::from_secs(2);
+
+/// How often the spool is searched for unsaved files that have been kept for long enough.
+const CLEAN_SPOOL_EVERY: Duration = Duration::from_secs(600);
+
 /// How long the files that are open at an unmount go on working.
 const GRACE: Duration = Duration::from_secs(3);
 
@@ -54,7 +63,7 @@ pub struct Options {
     pub source: String,
     /// The role of the client's credential.
     pub role: Role,
-    /// A local directory, for the bytes of files that are not closed yet.
+    /// A local directory, for bytes that are not saved yet.
     pub spool: PathBuf,
     /// Lets in other users than the one who mounts. Root's mount does anyway, if its credential can
     /// tell them apart.
@@ -65,6 +74,8 @@ pub struct Options {
     pub no_exec: bool,
     /// Never reads a caller's memory, and so asks the cluster for each name in a path.
     pub no_prefetch: bool,
+    /// Has locks and `O_EXCL` exclude only the processes of this mount.
+    pub local_locks: bool,
 }
 
 /// A mounted file system.
@@ -72,8 +83,7 @@ pub struct Mount {
     fs: Arc<FileSystem>,
     unmounter: SessionUnmounter,
     session: Task<io::Result<()>>,
-    _trimming: Task,
-    _watching: Task,
+    _chores: [Task; 4],
 }
 
 impl Mount {
@@ -82,42 +92,67 @@ impl Mount {
         let (env, directory) = (client.env().clone(), directory.to_owned());
         let spool = usable_spool(&options.spool, &directory)?;
         let scout = Scout::new(if options.no_prefetch { 0 } else { THREADS - 1 });
-        let fs = Arc::new(FileSystem::new(client, spool, scout));
+        let (room, procfs) = (Room::new(env.clone(), spool), Arc::new(Procfs::default()));
+        let desk = Desk::new(client, room, Locks::new(options.local_locks), procfs.clone());
+        let fs = Arc::new(FileSystem::new(desk, scout));
         let (runtime, speaks_for_anyone) = (Runtime::current(), options.speaks_for_anyone());
         let linger = Arc::new(Linger::default());
-        let fuse = Fuse { fs: fs.clone(), runtime, linger: linger.clone(), speaks_for_anyone };
+        let fuse = Fuse {
+            fs: fs.clone(),
+            runtime,
+            linger: linger.clone(),
+            speaks_for_anyone,
+            interruptible: Arc::default(),
+        };
         let at = directory.clone();
         let mut session = env.blocking(move || Session::new(fuse, at, &options.config())).await?;
         *linger.0.lock() = Some(session.as_fd().try_clone_to_owned()?);
+        fs.kernel.get_or_init(|| session.notifier());
         let mount = Mount {
             unmounter: session.unmount_callable(),
-            _trimming: env.spawn_owned(trim(fs.clone(), session.notifier())),
-            _watching: env.spawn_owned(watch(fs.clone(), session.as_fd().try_clone_to_owned()?)),
+            _chores: [
+                env.spawn_owned(trim(fs.clone(), session.notifier())),
+                env.spawn_owned(watch(fs.clone(), session.as_fd().try_clone_to_owned()?)),
+                env.spawn_owned(save_logs(fs.desk.clone())),
+                env.spawn_owned(clean_spool(fs.desk.clone())),
+            ],
             session: env.blocking(move || session.run()),
             fs,
         };
-        if let Err(error) = env.blocking(move || widen_read_ahead(&directory)).await {
+        let tune = move || {
+            let device = device_of(&directory)?;
+            widen_read_ahead(procfs.device.get_or_init(|| device))
+        };
+        if let Err(error) = env.blocking(tune).await {
             tracing::debug!(%error, "the kernel's read-ahead stays as it is");
         }
         Ok(mount)
     }
 
-    /// Serves until someone unmounts it, or until `stop`, and then unmounts it. A file that is still
-    /// being written shortly after that is not saved, and its writer gets an error.
+    /// A way to read the mount's counters at any later time.
+    pub fn stats(&self) -> impl Fn() -> Stats + Clone + Send + Sync + use<> {
+        let counters = self.fs.desk.stats.clone();
+        move || counters.read()
+    }
+
+    /// Serves until someone unmounts it, or until `stop`, and then unmounts it. Of the files that are still
+    /// being written shortly after that only logs are saved, and their writers get an error.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let Mount { fs, mut unmounter, session, _trimming, _watching } = self;
+        let Mount { fs, mut unmounter, session, _chores } = self;
         let mut session = pin!(async {
             let ended = session.await;
             drop(fs.running.write().await);
             ended
         });
-        tokio::select! {
-            ended = &mut session => return ended,
-            () = stop => fs.client.env().blocking(move || unmounter.unmount()).await?,
-        }
-        let ended = tokio::time::timeout(GRACE, session).await;
-        fs.desk.finish_saves().await;
-        ended.unwrap_or(Ok(()))
+        let ended = tokio::select! {
+            ended = &mut session => ended,
+            () = stop => {
+                fs.client.env().blocking(move || unmounter.unmount()).await?;
+                tokio::time::timeout(GRACE, &mut session).await.unwrap_or(Ok(()))
+            }
+        };
+        fs.desk.shut_down().await;
+        ended
     }
 }
 
@@ -163,14 +198,32 @@ fn usable_spool(spool: &Path, directory: &Path) -> io::Result<PathBuf> {
     Ok(spool)
 }
 
-/// FUSE itself can only narrow it.
+/// The mount's device, as `major:minor`.
 ///
 /// The mount must never send a request to itself. If it were killed then, the thread that waits for
 /// the answer could not end, the kernel would not end the mount, and every caller would hang.
-fn widen_read_ahead(directory: &Path) -> io::Result<()> {
+fn device_of(directory: &Path) -> io::Result<String> {
     let cached = statx(CWD, directory, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-    let (major, minor) = (cached.stx_dev_major, cached.stx_dev_minor);
-    std::fs::write(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"), READ_AHEAD_KIB)
+    Ok(format!("{}:{}", cached.stx_dev_major, cached.stx_dev_minor))
+}
+
+/// FUSE itself can only narrow it.
+fn widen_read_ahead(device: &str) -> io::Result<()> {
+    std::fs::write(format!("/sys/class/bdi/{device}/read_ahead_kb"), READ_AHEAD_KIB)
+}
+
+async fn save_logs(desk: Arc<Desk>) {
+    loop {
+        tokio::time::sleep(SAVE_LOGS_EVERY).await;
+        desk.save_logs();
+    }
+}
+
+async fn clean_spool(desk: Arc<Desk>) {
+    loop {
+        desk.room.drop_old().await;
+        tokio::time::sleep(CLEAN_SPOOL_EVERY).await;
+    }
 }
 
 /// After `umount -f` the session ends only once every request has, and a stalled read has to be told.
@@ -179,15 +232,14 @@ async fn watch(fs: Arc<FileSystem>, device: OwnedFd) {
     while poll(&mut errors, Some(&Timespec::default())) != Ok(1) {
         tokio::time::sleep(WATCH_EVERY).await;
     }
-    fs.is_cut_off.store(true, Ordering::Relaxed);
+    fs.desk.outages.cut_off();
 }
 
 async fn trim(fs: Arc<FileSystem>, kernel: Notifier) {
     loop {
         tokio::time::sleep(TRIM_EVERY).await;
-        fs.sightings.drop_old();
-        fs.scout.drop_old();
-        let surplus = fs.inodes.lock().surplus(MAX_KNOWN_FILES, || fs.open_inodes());
+        fs.drop_old();
+        let surplus = fs.desk.inodes.lock().surplus(MAX_KNOWN_FILES, || fs.open_inodes());
         let drop_some = |names: &[(Ino, Name)]| {
             let (kernel, names) = (kernel.clone(), names.to_vec());
             fs.client.env().blocking(move || drop_names(&kernel, &names))

@@ -5,13 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{
     FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite,
+    ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 use tidewater_protocol::MAX_NAME_BYTES;
 use tidewater_protocol::volume::RegionHealth;
 
 use crate::attributes::Attributes;
 use crate::error::Result;
+use crate::locks::Lock;
 
 /// For how long the kernel may rely on a name or on attributes.
 const NO_TIME: Duration = Duration::ZERO;
@@ -50,6 +51,18 @@ replies! {
     ReplyOpen: |reply, (handle, flags): (FileHandle, FopenFlags)| reply.opened(handle, flags),
     ReplyCreate: |reply, (made, (handle, flags)): (Attributes, (FileHandle, FopenFlags))| {
         reply.created(&NO_TIME, &made.into(), Generation(0), handle, flags)
+    },
+    ReplyLock: |reply, held: Option<Lock>| match held {
+        Some(Lock { first, last, is_exclusive, process, .. }) => {
+            reply.locked(first, last, if is_exclusive { libc::F_WRLCK } else { libc::F_RDLCK }, process);
+        }
+        None => reply.locked(0, 0, libc::F_UNLCK, 0),
+    },
+    // The caller has room for so many bytes. With none, it asks only for the length.
+    ReplyXattr: |reply, (bytes, room): (Bytes, u32)| match bytes.len() as u32 {
+        len if room == 0 => reply.size(len),
+        len if len > room => reply.error(fuser::Errno::ERANGE),
+        _ => reply.data(&bytes),
     },
     ReplyStatfs: |reply, space: RegionHealth| send_space(reply, space),
 }

@@ -21,8 +21,7 @@ use tokio::sync::Semaphore;
 use crate::caller::Caller;
 use crate::changes::{Changes, Stamp};
 use crate::inodes::Place;
-use crate::process::Pid;
-use crate::system_call::{SystemCall, Window};
+use crate::procfs::{Pid, SystemCall, Window};
 
 /// If a trace takes longer, each name is asked for in turn, so an error comes at the right one.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -97,7 +96,7 @@ impl Scout {
     }
 
     async fn trace(&self, caller: &Caller, from: &Place, stamp: Stamp) -> Option<Trail> {
-        let window = Window::on(caller.thread)?;
+        let window = caller.window()?;
         let call = self.call_in(&window)?;
         let routes = routes(&call.paths, from.name.as_bytes());
         if routes.iter().all(|names| names.len() == 1) {

@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::caller::Caller;
 use crate::inodes::{Ino, Place};
-use crate::process::Pid;
-use crate::system_call::may_be_renaming;
+use crate::procfs::Pid;
 
 /// Far longer than the kernel takes from one lookup of a rename to the next.
 const LIFETIME: Duration = Duration::from_secs(60);
@@ -53,7 +53,7 @@ impl Sightings {
     /// lookup must come here, even one that failed, or the source would be forgotten.
     pub fn admit(
         &self,
-        thread: Pid,
+        caller: &Caller,
         last: Option<&Sighting>,
         at: (Ino, Place),
         found: Option<Ino>,
@@ -63,9 +63,11 @@ impl Sightings {
             _ => (last.and_then(|last| last.ino), 1),
         };
         let is_source = found.is_some() && found == source;
-        let is_refused = is_source && lookups <= MAX_LOOKUPS_PER_NAME && may_be_renaming(thread);
+        let is_refused = is_source
+            && lookups <= MAX_LOOKUPS_PER_NAME
+            && caller.window().is_none_or(|it| it.may_be_renaming());
         let (ino, seen_at) = (found.filter(|_| !is_refused), Instant::now());
-        self.0.lock().insert(thread, Sighting { at, ino, source, lookups, seen_at });
+        self.0.lock().insert(caller.thread, Sighting { at, ino, source, lookups, seen_at });
         !is_refused
     }
 

@@ -22,23 +22,28 @@ pub struct Metric<'a> {
 }
 
 impl Page {
+    /// An empty page, whose samples will all have the `common` labels. There must be at least one.
     pub fn new(common: Labels) -> Page {
         let common = common.iter().map(|(name, value)| label(name, value));
         Page { text: String::new(), common: common.collect::<Vec<_>>().join(",") }
     }
 
+    /// Begins a metric that goes up and down.
     pub fn gauge(&mut self, name: &'static str, help: &str) -> Metric<'_> {
         self.begin("gauge", name, help)
     }
 
+    /// Begins a metric that only goes up.
     pub fn counter(&mut self, name: &'static str, help: &str) -> Metric<'_> {
         self.begin("counter", name, help)
     }
 
+    /// Begins a metric that has buckets, a sum and a count.
     pub fn histogram(&mut self, name: &'static str, help: &str) -> Metric<'_> {
         self.begin("histogram", name, help)
     }
 
+    /// The text of the page.
     pub fn finish(self) -> String {
         self.text
     }
@@ -64,6 +69,7 @@ impl Metric<'_> {
         samples.into_iter().for_each(|(key, value)| self.sample(&[(label, &key)], value));
     }
 
+    /// Adds a sample with any labels.
     pub fn sample(&mut self, labels: Labels, value: impl Display) {
         self.part("", labels, value);
     }

@@ -1,39 +1,35 @@
-//! Which close is the last, and whether the file was finished.
+//! Which closes save a file.
 //!
-//! The kernel sends a *flush* for every descriptor that is closed: by `close`, `dup2`, `exec` or
-//! death, in any process. Its *release* follows the last one, but too late to hold up that close or
-//! to give it an error. However, a descriptor leaves its table before its flush is sent. So a flush
-//! is the last if `/proc` shows no other descriptor that could write to the file.
+//! The kernel sends a *flush* for every descriptor that is closed: by `close`, `dup2`, `exec` or death, in
+//! any process. NFS saves at each of them. Here a flush saves only if its process has a reason to, so that a
+//! shell's redirection never shows an empty file and a killed writer never leaves half of one:
 //!
-//! When in doubt, the answer is that it is not the last. The release then saves the file.
+//! * it has written since the last save, or
+//! * it opened the file to write, and has no descriptor left that can.
+//!
+//! Who else holds the file does not matter. `docs/semantics.md` states the rules for users, and `tests.rs`
+//! as a table.
 
-mod births;
-mod sharing;
+#[cfg(test)]
+mod tests;
 
-use std::collections::{HashMap, HashSet};
-use std::io;
-
-pub use births::{Census, Moment};
-use sharing::Sharing;
+use std::collections::HashMap;
+use std::sync::Arc;
 
 use crate::error::{Error, Result};
-use crate::process::{Hold, Killed, Pid, Thread};
+use crate::procfs::{Life, Numbers, Pid, Processes, Thread};
 
-/// How many generations of processes may be born while one flush is judged.
-const MAX_ROUNDS: usize = 32;
+/// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
+const MAX_ANCESTORS: usize = 64;
 
-/// What one flush means.
+/// What to do about a draft's unsaved changes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Verdict {
-    /// Nothing can write to the file any more.
-    Last,
-    /// Something still can, or may.
-    NotLast,
-    /// A writer has closed it. It is still held by children that may soon lose it to `exec`, as happens
-    /// whenever another thread starts a program, or that seem to have it by accident.
-    LastButForChildren,
-    /// The file is unfinished, because a writer was killed.
-    WriterKilled,
+pub enum Decision {
+    Save,
+    /// Leave them to a later close.
+    Wait,
+    /// Save nothing, and tell the caller that a killed writer left the file unfinished.
+    Cancel,
 }
 
 /// The kernel gives no id for a caller outside the mount's pid namespace. Its death would look like
@@ -46,172 +42,136 @@ pub fn require_seen(writer: Pid) -> Result<()> {
     Ok(())
 }
 
-/// The processes that have one draft open for writing.
-pub struct Holders {
-    inode: u64,
-    opened: Moment,
-    /// The threads that opened it or wrote to it, and their processes, until those let go of it.
-    writers: HashMap<Pid, Pid>,
-    /// Whether any of them is one that `/proc` does not show.
-    has_unseen_writer: bool,
-    /// Whether a program that had been handed the file was killed before it wrote.
-    lost_a_program: bool,
-    sharing: Sharing,
-    was_closed: bool,
+/// The processes that have opened one draft to write, or have written to it.
+pub struct Writers {
+    processes: Arc<dyn Processes>,
+    pub file: Numbers,
+    by_process: HashMap<Pid, Writer>,
+    /// Threads whose next write is no news. It saves a look into `/proc` for each write.
+    known_threads: Vec<Pid>,
+    /// Whether the draft is open to append, or is a writer's standard error.
+    is_log: bool,
+    /// Whether a process that had a part in the unsaved changes was killed.
+    is_unfinished: bool,
+    /// False if the kernel never gave out a descriptor, because the open failed after the mount's answer.
+    was_flushed: bool,
 }
 
-impl Holders {
-    pub fn new(inode: u64, opened: Moment) -> Holders {
-        Holders {
-            inode,
-            opened,
-            writers: HashMap::new(),
-            has_unseen_writer: false,
-            lost_a_program: false,
-            sharing: Sharing::default(),
-            was_closed: false,
+#[derive(Default, Clone, Copy)]
+struct Writer {
+    has_opened: bool,
+    has_written: bool,
+    has_unsaved_writes: bool,
+}
+
+impl Writers {
+    pub fn new(processes: Arc<dyn Processes>, file: Numbers) -> Writers {
+        let (by_process, known_threads, is_log, is_unfinished, was_flushed) = Default::default();
+        Writers { processes, file, by_process, known_threads, is_log, is_unfinished, was_flushed }
+    }
+
+    pub fn opened_by(&mut self, thread: Pid, appends: bool) {
+        self.is_log |= appends;
+        if let Some(opener) = self.processes.thread(thread) {
+            self.by_process.entry(opener.process).or_default().has_opened = true;
         }
     }
 
-    pub fn opened_by(&mut self, thread: Pid) {
-        self.enrol(thread).inspect(|opener| self.sharing.opened_by(opener.process));
-    }
-
-    /// Whether a write by the thread would be no news.
-    pub fn wrote_last(&self, thread: Pid) -> bool {
-        self.writers.get(&thread).is_some_and(|&process| self.sharing.author == Some(process))
-    }
-
-    pub fn written_by(&mut self, thread: Pid) {
-        if let Some(author) = self.enrol(thread) {
-            self.sharing.written_by(&author, author.hold_in_use(self.inode).unwrap_or(Hold::None));
+    /// Notes a write or a change of size.
+    pub fn written_by(&mut self, thread: Pid, appends: bool) {
+        self.is_log |= appends;
+        if self.known_threads.contains(&thread) {
+            return;
         }
+        let Some(Thread { process, .. }) = self.processes.thread(thread) else { return };
+        let writer = self.by_process.entry(process).or_default();
+        (writer.has_written, writer.has_unsaved_writes) = (true, true);
+        self.is_log = self.is_log || self.processes.is_stderr(thread, self.file);
+        self.known_threads.push(thread);
     }
 
-    fn enrol(&mut self, thread: Pid) -> Option<Thread> {
-        let found = Thread::find(thread);
-        self.has_unseen_writer |= found.is_none();
-        self.writers.extend(found.as_ref().map(|found| (thread, found.process)));
-        found
+    /// Notes that no earlier write is left to save: the draft has been saved, or emptied by an open.
+    pub fn start_afresh(&mut self) {
+        self.is_unfinished = false;
+        self.known_threads.clear();
+        self.by_process.values_mut().for_each(|writer| writer.has_unsaved_writes = false);
     }
 
-    /// Whether the thread's process has the draft open for writing.
-    pub fn include(&self, thread: Pid) -> bool {
-        Thread::find(thread).is_some_and(|thread| {
-            self.is_writer(thread.process) || thread.hold(self.inode).is_ok_and(|h| h > Hold::None)
-        })
-    }
-
-    /// Whether the thread's process, or one that it descends from, is a writer of the draft.
-    pub fn include_kin_of(&self, thread: Pid) -> bool {
-        let lineage = std::iter::successors(Thread::find(thread), |it| Thread::find(it.parent));
-        self.include(thread) || lineage.take(MAX_ROUNDS).any(|it| self.is_writer(it.process))
-    }
-
-    /// Judges a flush. The flushes of one draft must be judged, and answered, one at a time.
-    pub fn flushed_by(&mut self, thread: Pid) -> Verdict {
-        self.was_closed = true;
-        let Some(closer) = Thread::find(thread) else { return Verdict::NotLast };
-        let is_writer = self.is_writer(closer.process);
-        match closer.killed() {
-            Some(_) if is_writer => return Verdict::WriterKilled,
-            killed => self.lost_a_program |= killed == Some(Killed::Program),
+    /// Judges the close of one descriptor. `is_dirty` says whether anything is unsaved.
+    pub fn flushed_by(&mut self, thread: Pid, is_dirty: bool) -> Decision {
+        self.was_flushed = true;
+        let Some(closer) = self.processes.thread(thread) else { return Decision::Wait };
+        let writer = self.by_process.get(&closer.process).copied();
+        let is_alive = matches!(closer.life, Life::Running | Life::Doomed);
+        if !is_alive {
+            self.by_process.remove(&closer.process);
+            self.known_threads.clear();
         }
-        let Ok(hold) = closer.hold(self.inode) else { return Verdict::NotLast };
-        self.sharing.held_by(closer.process, hold);
-        if hold > Hold::None {
-            return Verdict::NotLast;
-        }
-        let passing = self.sharing.accidental_hold(closer.process).max(Hold::UntilExec);
-        self.writers.retain(|_, process| *process != closer.process);
-        match self.hold_of_others(&closer) {
-            Ok(Hold::None) if self.is_a_writer_dying() => Verdict::WriterKilled,
-            Ok(Hold::None) if !self.has_unseen_writer => self.released(),
-            Ok(hold) if is_writer && (Hold::UntilExec..=passing).contains(&hold) => {
-                Verdict::LastButForChildren
+        let is_last = || !is_alive || self.processes.can_write(thread, self.file) == Some(false);
+        match (closer.life, writer) {
+            _ if !is_dirty => Decision::Wait,
+            // A program that has written nothing may be `program > file`, killed before it printed.
+            (Life::KilledProgram, _) | (Life::KilledCopy, Some(_)) => {
+                self.is_unfinished = !self.is_log;
+                if self.is_log { Decision::Save } else { Decision::Wait }
             }
-            Ok(_) => Verdict::NotLast,
-            Err(error) => {
-                tracing::info!(%error, "cannot tell whether a close is the last");
-                Verdict::NotLast
+            (_, Some(it)) if it.has_unsaved_writes || (it.has_opened && is_last()) => {
+                self.allow(it)
             }
+            _ => Decision::Wait,
         }
     }
 
-    /// Judges a close again, after its children have had time to let go or to write. If they have
-    /// done neither, it must not report a save that waits for them to end.
-    pub fn outwaited_by(&self, thread: Pid) -> Verdict {
-        let is_finished = Thread::find(thread).is_some_and(|closer| {
-            let accidental = self.sharing.accidental_hold(closer.process);
-            // An exit promises nothing, and is how a daemon leaves its log to its child.
-            !closer.is_exiting
-                && !self.has_unseen_writer
-                && self.writers.is_empty()
-                && self.hold_of_others(&closer).is_ok_and(|hold| hold <= accidental)
-        });
-        if is_finished { self.released() } else { Verdict::NotLast }
-    }
-
-    /// Judges the file once it is certain that nothing holds it.
-    pub fn released(&self) -> Verdict {
-        // The first is `program > file`, killed before it printed. The second is an open that failed.
-        let is_unfinished =
-            (self.lost_a_program && self.sharing.author.is_none()) || !self.was_closed;
-        if is_unfinished { Verdict::WriterKilled } else { Verdict::Last }
-    }
-
-    fn is_writer(&self, process: Pid) -> bool {
-        self.writers.values().any(|writer| *writer == process)
-    }
-
-    /// One that was killed together with the closer holds nothing, but its flush is yet to come.
-    fn is_a_writer_dying(&self) -> bool {
-        self.writers.values().any(|&id| Thread::find(id).is_some_and(|it| it.killed().is_some()))
-    }
-
-    /// Processes run on while they are looked at. One may fork and let go of the file just before
-    /// its turn, so the children that each round's processes have had since are the next round.
-    fn hold_of_others(&self, closer: &Thread) -> io::Result<Hold> {
-        let mut ids: Vec<_> = self.writers.values().copied().collect();
-        let (mut seen, mut parents) = (HashSet::from([closer.process]), None::<HashSet<Pid>>);
-        for _ in 0..MAX_ROUNDS {
-            ids.extend(self.opened.born_since()?);
-            let (mut firmest, mut round) = (Hold::None, HashSet::new());
-            for id in ids.drain(..) {
-                let found = if seen.contains(&id) { None } else { Thread::find(id) };
-                let Some(other) = found else { continue };
-                let is_due = parents.as_ref().is_none_or(|parents| parents.contains(&other.parent));
-                if other.process == id && is_due {
-                    seen.insert(id);
-                    round.insert(id);
-                    firmest = firmest.max(self.hold_of(&other, closer)?);
-                }
-                if firmest == Hold::Firm {
-                    break;
-                }
-            }
-            if firmest > Hold::None || round.is_empty() {
-                return Ok(firmest);
-            }
-            parents = Some(round);
+    /// Follows each flush. The kernel lets go of a draft only some time after its last close, and until then
+    /// a process that has left it unsaved must not find it by name, nor must its children.
+    pub fn closed_by(&mut self, thread: Pid, has_failed: bool) {
+        if (has_failed || self.is_unfinished)
+            && self.processes.can_write(thread, self.file) == Some(false)
+            && let Some(closer) = self.processes.thread(thread)
+        {
+            self.by_process.remove(&closer.process);
+            self.known_threads.clear();
         }
-        Ok(Hold::Firm)
     }
 
-    /// A descriptor can slip past one look, by being duplicated to where the look has been and closed
-    /// where it has not. But that close then waits for its own flush, which waits for this one. So
-    /// it cannot slip past a second look.
-    fn hold_of(&self, other: &Thread, closer: &Thread) -> io::Result<Hold> {
-        let look = || other.hold(self.inode);
-        let is_writer = self.is_writer(other.process);
-        let is_family = is_writer || self.is_writer(other.parent) || other.parent == closer.process;
-        match look().and_then(|hold| if hold == Hold::None { look() } else { Ok(hold) }) {
-            Ok(hold) if is_writer && hold > Hold::None => Ok(Hold::Firm),
-            // A mount without privileges sees into no other user's process, nor into `sudo`.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && !is_family => {
-                Ok(Hold::None)
-            }
-            hold => hold,
+    /// Judges an `fsync`, an unlock or a rename.
+    pub fn synced_by(&self, thread: Pid) -> Decision {
+        let process = || self.processes.thread(thread).map(|thread| thread.process);
+        let writer = self.is_unfinished.then(process).flatten();
+        self.allow(writer.and_then(|it| self.by_process.get(&it)).copied().unwrap_or_default())
+    }
+
+    /// Judges changes that no close has saved, once the kernel has let go of the draft. That happens if
+    /// the opener's descriptors could not be seen.
+    pub fn released(&self) -> Decision {
+        if self.was_flushed { self.allow(Writer::default()) } else { Decision::Wait }
+    }
+
+    /// What a killed writer left is saved only along with a living writer's own bytes. A writer whose
+    /// bytes are all saved has lost nothing, and is told of nothing.
+    fn allow(&self, writer: Writer) -> Decision {
+        match writer {
+            _ if !self.is_unfinished || self.is_log => Decision::Save,
+            Writer { has_unsaved_writes: true, .. } => Decision::Save,
+            Writer { has_written: true, .. } => Decision::Wait,
+            _ => Decision::Cancel,
         }
+    }
+
+    /// Whether the draft is a log by now. A process may make it its standard error at any time.
+    pub fn is_log(&mut self) -> bool {
+        let Writers { processes, file, by_process, .. } = self;
+        // A process that closes the file and ends later sends no flush, and its id may be used again.
+        by_process.retain(|&process, _| processes.thread(process).is_some());
+        self.is_log = self.is_log || by_process.keys().any(|&it| processes.is_stderr(it, *file));
+        self.is_log
+    }
+
+    /// Whether the thread's process is one of the writers, or descends from one. Its descriptors would not tell,
+    /// since every draft of a file shows the same inode number.
+    pub fn include_kin(&self, thread: Pid) -> bool {
+        let find = |id| self.processes.thread(id);
+        let lineage = std::iter::successors(find(thread), |child| find(child.parent));
+        lineage.take(MAX_ANCESTORS).any(|it| self.by_process.contains_key(&it.process))
     }
 }

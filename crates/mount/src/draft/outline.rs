@@ -1,32 +1,79 @@
-//! All that a draft will be saved with, but for its bytes.
+//! All that is known of a draft but for its bytes: its attributes, which version it follows, and what has
+//! changed since. From that follows how it is saved.
 
 use tidewater_client::{
-    Change, Client, FileId, FileStat, Kind, SetTime, Stat, Time, WriteKey, Writer,
+    Change, Client, FileId, FileStat, Id, Kind, Onto, SetTime, Stat, Time, Version, WriteKey,
+    Writer, Xattrs,
 };
-use tidewater_protocol::permissions::{changed_access, changed_times};
-use tidewater_protocol::{Access, ShardId, Times};
+use tidewater_protocol::permissions::{after_write, changed_access, changed_times};
+use tidewater_protocol::{Access, File, ShardId, Times};
 
 use crate::caller::Caller;
 use crate::error::Result;
 use crate::inodes::Place;
 
+/// What the cluster has of a draft's file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    /// Nothing. The name was free at the open.
+    Free,
+    /// A claim on the name, which keeps others from creating it.
+    Claimed(Version),
+    /// The version that was opened, or last saved.
+    Saved(Version),
+}
+
+/// What has been done to a draft since its last save.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Unsaved {
+    /// No byte before this offset has changed.
+    from: u64,
+    /// Whether every write, if there was any, was made with `O_APPEND`.
+    only_appends: bool,
+    /// Whether it was opened with `O_TRUNC`, which asks to be rid of whatever the name holds.
+    overwrites: bool,
+}
+
+impl Unsaved {
+    pub fn and(self, later: Option<Unsaved>) -> Unsaved {
+        later.map_or(self, |later| Unsaved {
+            from: self.from.min(later.from),
+            only_appends: self.only_appends && later.only_appends,
+            overwrites: self.overwrites || later.overwrites,
+        })
+    }
+}
+
 pub struct Outline {
     pub stat: Stat,
-    /// Where it will be saved. Nowhere, once it has been removed or given up.
+    pub xattrs: Xattrs,
+    /// Where it is saved. Nowhere, once this mount has removed or replaced it.
     pub place: Option<Place>,
-    /// Whether it replaces a file that is there by then.
-    pub replace: bool,
-    /// Acts for the user who saves it: its creator, or root once root has moved or changed it.
+    /// Whether its name has been seen to hold another file, or none.
+    pub is_displaced: bool,
+    pub origin: Origin,
+    /// How long the draft was when it was opened, or last saved.
+    pub saved_len: u64,
+    pub unsaved: Option<Unsaved>,
+    /// Whether it has been opened to write since its last save.
+    pub is_reopened: bool,
+    /// Whether it has ever been opened with `O_APPEND`.
+    pub appends: bool,
+    /// Whether it was created with `O_EXCL`.
+    pub is_exclusive: bool,
+    /// Attributes that are set along with the next save.
+    pub pending: Change,
+    pub has_pending_xattrs: bool,
+    /// Acts for the user who opened it. Every save is made with that user's rights, and no other's.
     pub client: Client,
+    /// Gives a new file its inode number.
     pub key: WriteKey,
 }
 
 impl Outline {
-    pub fn new(caller: &Caller, place: Place, access: Access, replace: bool) -> Outline {
-        let (client, now) = (caller.client().clone(), caller.client().date());
-        let key = client.new_key();
+    pub fn of_new_file(caller: &Caller, place: Place, access: Access) -> Outline {
+        let (now, key) = (caller.client().date(), caller.client().new_key());
         let file = FileStat {
-            // Only the random part, which gives the inode number, will be in the id that it is saved by.
             id: FileId::new(ShardId(0), Time::ZERO, key.id_part()),
             inherited: None,
             kind: Kind::File,
@@ -35,39 +82,148 @@ impl Outline {
             times: Times { mtime_ns: now.0, atime_ns: None },
             ctime: now,
         };
-        Outline { stat: Stat::of_file(file, Time::ZERO), place: Some(place), replace, client, key }
+        let unsaved = Some(Unsaved { from: 0, only_appends: true, overwrites: false });
+        Outline { unsaved, key, ..Outline::new(caller, place, Stat::of_file(file, Time::ZERO)) }
     }
 
-    pub fn modified(&mut self, size: u64) {
-        let now = self.client.date();
-        (self.stat.size, self.stat.ctime) = (size, now);
-        self.stat.times.mtime_ns = now.0;
+    pub fn of_saved_file(caller: &Caller, place: Place, stat: Stat, file: &File) -> Outline {
+        let mut outline = Outline::new(caller, place, stat);
+        outline.move_to(stat, file);
+        outline
     }
 
-    pub fn changed_by(&mut self, caller: &Caller) {
-        self.stat.ctime = self.client.date();
-        if caller.user().is_root() {
-            self.client = caller.client().clone();
+    fn new(caller: &Caller, place: Place, stat: Stat) -> Outline {
+        Outline {
+            stat,
+            xattrs: Xattrs::default(),
+            place: Some(place),
+            is_displaced: false,
+            origin: Origin::Free,
+            saved_len: 0,
+            unsaved: None,
+            is_reopened: false,
+            appends: false,
+            is_exclusive: false,
+            pending: Change::default(),
+            has_pending_xattrs: false,
+            client: caller.client().clone(),
+            key: caller.client().new_key(),
         }
     }
 
-    pub fn change(&mut self, caller: &Caller, change: &Change) -> Result<()> {
+    /// Makes it a draft of `file`, with nothing changed yet.
+    pub fn move_to(&mut self, stat: Stat, file: &File) {
+        self.stat = Stat { size: file.size(), ..stat };
+        (self.xattrs, self.saved_len, self.unsaved) = (file.xattrs.clone(), file.size(), None);
+        (self.pending, self.has_pending_xattrs) = Default::default();
+        self.follow(Origin::Saved(file.version()));
+    }
+
+    pub fn follow(&mut self, origin: Origin) {
+        self.origin = origin;
+        if let Some(version) = self.version() {
+            (self.stat.id, self.stat.inherited) =
+                (Id::File(version.id), Some(version.inode.number()));
+        }
+    }
+
+    pub fn version(&self) -> Option<Version> {
+        match self.origin {
+            Origin::Free => None,
+            Origin::Claimed(version) | Origin::Saved(version) => Some(version),
+        }
+    }
+
+    /// Whether the cluster is known to list its file.
+    pub fn is_listed(&self) -> bool {
+        matches!(self.origin, Origin::Saved(_))
+    }
+
+    /// Whether it is a draft of that file, or would become one when it is saved.
+    pub fn is_of(&self, file: &File) -> bool {
+        self.version().is_none_or(|own| own.inode.number() == file.inode().number())
+    }
+
+    /// Whether moving to another version would undo something. Having been created does not count.
+    pub fn has_unsaved_bytes(&self) -> bool {
+        let has_any = |it: Unsaved| it.overwrites || !it.only_appends;
+        self.stat.size != self.saved_len || self.unsaved.is_some_and(has_any)
+    }
+
+    /// Notes an open with `O_TRUNC`.
+    pub fn emptied(&mut self) {
+        self.modified(0, 0, false);
+        self.unsaved = Some(Unsaved { from: 0, only_appends: false, overwrites: true });
+    }
+
+    /// Notes that the bytes `from` an offset on may have changed, and that there are now `size`.
+    pub fn modified(&mut self, from: u64, size: u64, is_append: bool) {
+        let now = self.client.date();
+        (self.stat.size, self.stat.ctime, self.stat.times.mtime_ns) = (size, now, now.0);
+        self.stat.access = after_write(self.stat.access, self.client.user());
+        self.pending.mtime = None;
+        self.pending.mode = self.pending.mode.and(Some(self.stat.access.mode));
+        let change = Unsaved { from, only_appends: is_append, overwrites: false };
+        self.unsaved = Some(change.and(self.unsaved));
+    }
+
+    /// Shows a change of attributes that `caller` may make.
+    pub fn show(&mut self, caller: &Caller, change: &Change) -> Result<()> {
         self.stat.access = changed_access(self.stat.access, caller.user(), change, false)?;
-        self.changed_by(caller);
+        self.stat.ctime = self.client.date();
         self.stat.times = changed_times(self.stat.times, change, self.stat.ctime);
         Ok(())
     }
 
+    /// Has the next save make a change that is shown already.
+    pub fn defer(&mut self, change: &Change) {
+        let Change { mode, uid, gid, mtime, atime } = self.pending;
+        self.pending = Change {
+            mode: change.touches_access().then_some(self.stat.access.mode).or(mode),
+            uid: change.uid.or(uid),
+            gid: change.gid.or(gid),
+            mtime: change.mtime.or(mtime),
+            atime: change.atime.or(atime),
+        };
+    }
+
+    /// What the next save goes onto, and from which offset on it takes the draft's bytes.
+    pub fn plan(&self) -> Option<(Onto, u64)> {
+        Some(plan(self.origin, self.is_exclusive, self.unsaved?, self.saved_len))
+    }
+
+    /// Gives up a claim that was made only for the sake of a lock, if the draft may overwrite whatever
+    /// has come of it.
+    pub fn may_overwrite_claim(&self) -> bool {
+        let overwrites = self.unsaved.is_some_and(|it| it.overwrites);
+        matches!(self.origin, Origin::Claimed(_)) && overwrites && !self.is_exclusive
+    }
+
     /// Has `writer` save the file with the attributes that `fstat` has been showing.
-    pub fn describe(&self, writer: &mut Writer) {
-        let (Stat { access, times, .. }, user) = (self.stat, self.client.user());
-        writer.set_user(user.clone()).set_replace(self.replace).set_change(Change {
-            mode: Some(access.mode),
-            uid: Some(access.uid),
-            // Any other group came from the directory, and will again.
-            gid: Some(access.gid).filter(|&gid| user.is_root() || user.is_in(gid)),
-            mtime: Some(SetTime::To(times.mtime_ns)),
-            atime: times.atime_ns.map(SetTime::To),
-        });
+    pub fn describe(&self, writer: &mut Writer, onto: Onto) {
+        // The date of an append is the cluster's, so that it follows those of other machines.
+        let may_date =
+            !matches!(onto, Onto::Append(_)) && self.stat.access.is_owned_by(self.client.user());
+        let last_write = may_date.then_some(SetTime::To(self.stat.times.mtime_ns));
+        let change = Change { mtime: self.pending.mtime.or(last_write), ..self.pending };
+        writer.set_onto(onto).set_mode(self.stat.access.mode).set_change(change);
+        if self.has_pending_xattrs {
+            writer.set_xattrs(self.xattrs.clone());
+        }
+    }
+}
+
+/// Only `O_TRUNC` and `O_APPEND` may go ahead whatever another machine has saved meanwhile.
+fn plan(origin: Origin, is_exclusive: bool, unsaved: Unsaved, saved_len: u64) -> (Onto, u64) {
+    match origin {
+        Origin::Claimed(claim) if unsaved.only_appends => (Onto::Append(Some(claim)), 0),
+        Origin::Claimed(claim) => (Onto::Follow(claim), 0),
+        Origin::Free if is_exclusive => (Onto::Nothing, 0),
+        _ if unsaved.overwrites => (Onto::Overwrite, 0),
+        Origin::Free if unsaved.only_appends => (Onto::Append(None), 0),
+        Origin::Free => (Onto::Nothing, 0),
+        Origin::Saved(last) if unsaved.only_appends => (Onto::Append(Some(last)), saved_len),
+        Origin::Saved(last) if unsaved.from >= saved_len => (Onto::Extend(last), saved_len),
+        Origin::Saved(last) => (Onto::Follow(last), 0),
     }
 }

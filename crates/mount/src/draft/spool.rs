@@ -1,13 +1,16 @@
-//! Where a draft's bytes are kept. A small one that is only appended to stays in memory. Any other goes
-//! to a local file without a name, which vanishes with the mount.
+//! Where a draft's unsaved bytes are kept. A few that are written in order stay in memory. Any others go
+//! to a local file without a name, which vanishes with the mount. It gets a name only if the draft ends unsaved.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use rustix::fs::{AtFlags, CWD, linkat};
 use tidewater_client::Env;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -21,6 +24,12 @@ const MAX_HELD_PIECES: usize = 256;
 /// The most that all of a mount's drafts keep in memory.
 const MEMORY_BYTES: usize = 128 << 20;
 
+/// How the names of unsaved files begin.
+const KEPT_PREFIX: &str = "tidewater-unsaved-";
+
+/// How long those are kept: enough to notice a failed job, and short, since a killed one may leave gigabytes.
+const KEEP_FOR: Duration = Duration::from_secs(3600);
+
 /// What the spools of one mount share.
 pub struct Room {
     env: Env,
@@ -31,6 +40,27 @@ pub struct Room {
 impl Room {
     pub fn new(env: Env, directory: PathBuf) -> Room {
         Room { env, directory, memory: Arc::new(Semaphore::new(MEMORY_BYTES)) }
+    }
+
+    /// Removes the unsaved files that have been kept for long enough, those of earlier mounts too.
+    pub async fn drop_old(&self) {
+        self.drop_kept(KEEP_FOR).await;
+    }
+
+    async fn drop_kept(&self, min_age: Duration) {
+        let directory = self.directory.clone();
+        let remove = move || {
+            for entry in directory.read_dir().into_iter().flatten().flatten() {
+                let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+                let is_kept =
+                    entry.file_name().as_encoded_bytes().starts_with(KEPT_PREFIX.as_bytes());
+                if is_kept && age().unwrap_or_default() >= min_age {
+                    // In a shared directory it may be another user's.
+                    drop(std::fs::remove_file(entry.path()));
+                }
+            }
+        };
+        self.env.blocking(remove).await;
     }
 
     async fn run<T: Send + 'static>(
@@ -54,7 +84,18 @@ impl Spool {
         Spool { room, held: Vec::new(), file: None }
     }
 
+    /// Bytes that are being written come before those that are kept of unsaved files.
     pub async fn write(&mut self, offset: u64, bytes: Bytes) -> io::Result<()> {
+        match self.try_to_write(offset, bytes.clone()).await {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                self.room.drop_kept(Duration::ZERO).await;
+                self.try_to_write(offset, bytes).await
+            }
+            written => written,
+        }
+    }
+
+    async fn try_to_write(&mut self, offset: u64, bytes: Bytes) -> io::Result<()> {
         if let Some(share) = self.memory_for(offset, bytes.len()) {
             self.held.push((bytes, share));
             return Ok(());
@@ -80,6 +121,18 @@ impl Spool {
         }
         let file = self.file().await?;
         self.room.env.blocking(move || file.set_len(size)).await
+    }
+
+    /// Keeps the bytes for a while, in a file that only the mount's own user can read.
+    pub async fn keep(&mut self) -> io::Result<PathBuf> {
+        let file = self.file().await?;
+        let path =
+            self.room.directory.join(format!("{KEPT_PREFIX}{:016x}", self.room.env.random()));
+        file.set_permissions(Permissions::from_mode(0o600))?;
+        file.set_modified(std::time::SystemTime::now())?;
+        let open = format!("/proc/self/fd/{}", file.as_raw_fd());
+        linkat(CWD, open, CWD, &path, AtFlags::SYMLINK_FOLLOW)?;
+        Ok(path)
     }
 
     fn held_len(&self) -> usize {

@@ -1,23 +1,86 @@
-//! The drafts that have a name, by that name.
+//! What all drafts of a mount share, and the table that finds them by name.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use tidewater_client::{DirId, Name};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidewater_client::{Client, DirId, Name};
+use tokio::runtime::Handle as Runtime;
 
-use super::Draft;
-use crate::inodes::Place;
+use super::upload::Turns;
+use super::{Draft, Room};
+use crate::changes::Changes;
+use crate::close::Decision;
+use crate::error::Error;
+use crate::inodes::{Inodes, Place};
+use crate::locks::Locks;
+use crate::outages::Outages;
+use crate::procfs::Processes;
+use crate::stats::Counters;
 
-/// Several writers can be making a file of one name. They are kept oldest first.
+pub struct Desk {
+    /// Has the rights of the mount's credential.
+    pub client: Client,
+    pub drafts: Mutex<Drafts>,
+    pub inodes: Mutex<Inodes>,
+    pub changes: Arc<Changes>,
+    pub locks: Locks,
+    pub outages: Outages,
+    pub processes: Arc<dyn Processes>,
+    pub room: Arc<Room>,
+    pub stats: Arc<Counters>,
+    pub(super) runtime: Runtime,
+    pub(super) turns: Turns,
+}
+
+impl Desk {
+    pub fn new(client: Client, room: Room, locks: Locks, processes: Arc<dyn Processes>) -> Desk {
+        let (changes, stats) = (Arc::new(Changes::new()), Arc::new(Counters::default()));
+        Desk {
+            client,
+            drafts: Mutex::default(),
+            inodes: Mutex::new(Inodes::new(changes.clone())),
+            changes,
+            locks,
+            outages: Outages::new(processes.clone(), stats.clone()),
+            processes,
+            room: room.into(),
+            stats,
+            runtime: Runtime::current(),
+            turns: Turns::new(),
+        }
+    }
+
+    /// Begins to save each log that has grown.
+    pub fn save_logs(&self) {
+        let drafts = self.drafts.lock().all();
+        drafts.into_iter().for_each(|draft| drop(self.runtime.spawn(draft.save_if_log())));
+    }
+
+    /// Waits for the saves that are under way, saves the logs, and keeps what is unsaved of the other drafts.
+    pub async fn shut_down(&self) {
+        let end = async |draft: Arc<Draft>| {
+            let mut work = draft.work.lock().await;
+            let is_log = draft.writers.lock().is_log();
+            work.last_failure = (!is_log).then_some(Error(libc::ENOTCONN));
+            draft.end(&mut work, Decision::Save).await;
+        };
+        let drafts = self.drafts.lock().all();
+        join_all(drafts.into_iter().map(end)).await;
+    }
+}
+
+/// Several strangers can be writing to one name. Their drafts are kept oldest first.
 #[derive(Default)]
 pub struct Drafts(HashMap<DirId, BTreeMap<Name, Vec<Arc<Draft>>>>);
 
 impl Drafts {
-    pub fn insert(&mut self, place: Place, draft: Arc<Draft>) {
+    pub(super) fn insert(&mut self, place: Place, draft: Arc<Draft>) {
         self.0.entry(place.dir).or_default().entry(place.name).or_default().push(draft);
     }
 
-    pub fn remove(&mut self, place: &Place, draft: &Draft) {
+    pub(super) fn remove(&mut self, place: &Place, draft: &Draft) {
         let Some(names) = self.0.get_mut(&place.dir) else { return };
         let Some(drafts) = names.get_mut(&place.name) else { return };
         drafts.retain(|other| other.ino != draft.ino);
@@ -33,9 +96,11 @@ impl Drafts {
         self.0.get(&place.dir).and_then(|names| names.get(&place.name)).cloned().unwrap_or_default()
     }
 
-    /// The newest draft of each name in a directory.
-    pub fn within(&self, dir: DirId) -> BTreeMap<Name, Arc<Draft>> {
-        let names = self.0.get(&dir).into_iter().flatten();
-        names.filter_map(|(name, drafts)| Some((name.clone(), drafts.last()?.clone()))).collect()
+    pub fn within(&self, dir: DirId) -> BTreeMap<Name, Vec<Arc<Draft>>> {
+        self.0.get(&dir).cloned().unwrap_or_default()
+    }
+
+    pub fn all(&self) -> Vec<Arc<Draft>> {
+        self.0.values().flat_map(BTreeMap::values).flatten().cloned().collect()
     }
 }

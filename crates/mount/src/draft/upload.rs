@@ -1,22 +1,19 @@
-//! Takes a draft's bytes from its spool to the cluster.
+//! Takes a draft's bytes to the cluster.
 //!
-//! A file that is written from start to end is sent as it grows, so that its close has little left
-//! to wait for. If its writer then goes back on bytes that were sent, all is sent again at close.
+//! A file that is written from start to end is sent as it grows, so that its save has little left
+//! to wait for. If its writer then goes back on bytes that were sent, all is sent again by the save.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{Id, No, Time, Writer};
+use tidewater_client::{Onto, Time, Writer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{Draft, Spool};
-use crate::error::Result;
-use crate::inodes::Place;
+use super::body::{Body, PIECE_BYTES};
+use super::{Draft, Origin};
+use crate::error::{Error, Result};
 
-/// The client does not copy pieces of this size.
-const PIECE_BYTES: u64 = 4 << 20;
-
-/// A file smaller than this does not fill a span, so there is nothing to send before its close.
+/// Fewer bytes than this do not fill a span, so there is nothing to send before the save.
 const STREAM_FROM_BYTES: u64 = 16 << 20;
 
 /// How many growing files, and how many large closed ones, are sent at a time. Each may hold a span
@@ -30,112 +27,110 @@ const MAX_SMALL_UPLOADS: usize = 128;
 /// keep one for days.
 pub struct Turns {
     growing: Arc<Semaphore>,
-    large: Semaphore,
-    small: Semaphore,
+    large: Arc<Semaphore>,
+    small: Arc<Semaphore>,
 }
 
 impl Turns {
     pub fn new() -> Turns {
-        Turns {
-            growing: Arc::new(Semaphore::new(MAX_LARGE_UPLOADS)),
-            large: Semaphore::new(MAX_LARGE_UPLOADS),
-            small: Semaphore::new(MAX_SMALL_UPLOADS),
-        }
+        let [growing, large, small] = [MAX_LARGE_UPLOADS, MAX_LARGE_UPLOADS, MAX_SMALL_UPLOADS]
+            .map(|turns| Arc::new(Semaphore::new(turns)));
+        Turns { growing, large, small }
     }
 }
 
-pub enum Upload {
-    /// So far it was written in order, up to here.
-    InOrder(u64, Option<Box<(Sending, OwnedSemaphorePermit)>>),
-    /// Nothing is sent before its close.
-    AtClose,
+#[derive(Default)]
+pub struct Upload {
+    /// Where the writes since the last save began and have got to, while they come in order. Nothing
+    /// once bytes that were sent have changed.
+    in_order: Option<(u64, u64)>,
+    stream: Option<Box<Sending>>,
+    /// A new file keeps its key from one upload to the next, so each must be born later for its id to differ.
+    not_before: Time,
 }
 
-/// A file in the client, and how many bytes it has been given.
+/// A version in the client, which has been given the draft's bytes `from` one offset until `sent`.
 pub struct Sending {
-    writer: Writer,
+    pub writer: Writer,
+    from: u64,
     sent: u64,
+    _turn: OwnedSemaphorePermit,
 }
 
 impl Upload {
+    /// Forgets what was sent. The draft is `size` bytes long.
+    pub fn restart(&mut self, size: u64) {
+        (self.in_order, self.stream) = (Some((size, size)), None);
+    }
+
     /// Notes that the bytes from `offset` on may have changed.
     pub fn touch(&mut self, offset: u64) {
-        if matches!(self, Upload::InOrder(_, Some(stream)) if offset < stream.0.sent) {
-            *self = Upload::AtClose;
+        if self.stream.take_if(|stream| offset < stream.sent).is_some() {
+            self.in_order = None;
         }
     }
 
-    /// Notes a write, and sends what it completes. A failure here only leaves the work to the close.
-    pub async fn follow(&mut self, draft: &Draft, spool: &Spool, offset: u64, len: u64) {
+    /// Notes a write, and sends what it completes. A failure here only leaves the work to the save.
+    pub async fn follow(&mut self, draft: &Draft, body: &Body, offset: u64, len: u64) {
         self.touch(offset);
-        let Upload::InOrder(end, stream) = self else { return };
+        let Some((start, end)) = &mut self.in_order else { return };
         if offset <= *end {
             *end = (*end).max(offset + len).min(draft.size());
         }
-        if stream.is_none()
-            && *end >= STREAM_FROM_BYTES
-            && let Some(place) = draft.place()
+        let (written, end) = (end.saturating_sub(*start), *end);
+        if self.stream.is_none()
+            && written >= STREAM_FROM_BYTES
             && let Ok(turn) = draft.desk.turns.growing.clone().try_acquire_owned()
         {
-            *stream = Sending::new(draft, &place).await.ok().map(|it| Box::new((it, turn)));
+            self.stream = self.begin(draft, turn).await.ok().map(Box::new);
+            self.in_order = self.in_order.filter(|_| self.stream.is_some());
         }
-        if let Some(stream) = stream
-            && stream.0.send(spool, *end - *end % PIECE_BYTES).await.is_err()
+        if let Some(stream) = &mut self.stream
+            && stream.send(body, end - end.saturating_sub(stream.from) % PIECE_BYTES).await.is_err()
         {
-            *self = Upload::AtClose;
+            (self.in_order, self.stream) = (None, None);
         }
     }
 
-    /// Sends the rest, and saves the file at `place`.
-    pub async fn save(&mut self, draft: &Draft, spool: &Spool, place: &Place) -> Result<Time> {
-        if let Upload::InOrder(_, Some(stream)) = std::mem::replace(self, Upload::AtClose) {
-            let (mut sending, _turn) = *stream;
-            // What was sent long ago may have been lost to an outage since, or been given up.
-            if sending.send(spool, draft.size()).await.is_ok() {
-                match sending.close(draft, place).await {
-                    Err(error) if error.is(No::Fenced) => {}
-                    saved => return Ok(saved?),
-                }
-            }
-        }
+    /// Sends the rest of what was sent as it grew, if that began `from` the right offset and is still good.
+    pub async fn finish(&mut self, draft: &Draft, body: &Body, from: u64) -> Option<Sending> {
+        self.in_order = None;
+        let mut stream = *self.stream.take().filter(|stream| stream.from == from)?;
+        stream.send(body, draft.size()).await.ok().map(|()| stream)
+    }
+
+    /// Sends all that the next save needs, from the offset `from` on.
+    pub async fn send_all(&mut self, draft: &Draft, body: &Body, from: u64) -> Result<Sending> {
         let Turns { large, small, .. } = &draft.desk.turns;
-        let turns = if draft.size() > PIECE_BYTES { large } else { small };
-        let _turn = turns.acquire().await;
-        let mut sending = Sending::new(draft, place).await?;
-        sending.send(spool, draft.size()).await?;
-        Ok(sending.close(draft, place).await?)
+        let turns = if draft.size() - from > PIECE_BYTES { large } else { small };
+        let turn = turns.clone().acquire_owned().await.expect("the turns are never closed");
+        let mut sending = self.begin(draft, turn).await?;
+        sending.send(body, draft.size()).await.map(|()| sending)
+    }
+
+    async fn begin(&mut self, draft: &Draft, turn: OwnedSemaphorePermit) -> Result<Sending> {
+        let (client, place, plan, key) = {
+            let outline = draft.outline.lock();
+            let key = Some(outline.key).filter(|_| outline.origin == Origin::Free);
+            (outline.client.clone(), outline.place.clone(), outline.plan(), key)
+        };
+        let (place, (onto, from)): (_, (Onto, _)) = place.zip(plan).ok_or(Error::GONE)?;
+        let writer = match key {
+            Some(key) => client.writer_with(&place, onto, key, self.not_before).await?,
+            None => client.writer(&place, onto).await?,
+        };
+        self.not_before = writer.id().born() + Duration::from_secs(1);
+        Ok(Sending { writer, from, sent: from, _turn: turn })
     }
 }
 
 impl Sending {
-    async fn new(draft: &Draft, place: &Place) -> Result<Sending> {
-        let (client, Id::File(earlier)) = (draft.client(), draft.attributes().stat.id) else {
-            unreachable!("a draft is a file")
-        };
-        let key = draft.outline.lock().key;
-        let writer = client
-            .writer_with(
-                place,
-                tidewater_client::Onto::Nothing,
-                key,
-                earlier.born() + Duration::from_secs(1),
-            )
-            .await?;
-        draft.outline.lock().stat.id = Id::File(writer.id());
-        Ok(Sending { writer, sent: 0 })
-    }
-
-    async fn send(&mut self, spool: &Spool, end: u64) -> Result<()> {
+    async fn send(&mut self, body: &Body, end: u64) -> Result<()> {
         while self.sent < end {
             let len = PIECE_BYTES.min(end - self.sent);
-            self.writer.write(spool.read(self.sent, len as usize).await?).await?;
+            self.writer.write(body.read(self.sent, len).await?).await?;
             self.sent += len;
         }
         Ok(())
-    }
-
-    async fn close(mut self, draft: &Draft, place: &Place) -> tidewater_client::Result<Time> {
-        draft.outline.lock().describe(self.writer.set_path(place)?);
-        Ok(self.writer.close().await?.time)
     }
 }

@@ -1,5 +1,6 @@
 //! Reading, checking and changing attributes.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_client::{Change, Id, Kind, No, Stat, Time};
@@ -9,9 +10,9 @@ use tidewater_protocol::permissions::{changed_access, changed_times};
 use super::{FileSystem, Handle};
 use crate::attributes::Attributes;
 use crate::caller::Caller;
+use crate::draft::Draft;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inode};
-use crate::system_call::may_lead_to_a_watch;
 
 /// For how long a directory's permissions are trusted to let a caller in. A save checks them again.
 const TRUST_DIRECTORY_FOR: Duration = Duration::from_secs(1);
@@ -19,10 +20,16 @@ const TRUST_DIRECTORY_FOR: Duration = Duration::from_secs(1);
 const ANYONE_RUNS: u16 = 0o111;
 
 impl FileSystem {
+    /// What `stat` shows. Anyone who has got here may see it.
+    pub async fn current_attributes(&self, ino: Ino) -> Result<Attributes> {
+        self.follow(ino).await?;
+        self.attributes(ino).await
+    }
+
     /// A directory is asked about. A file need not be: a call by path has just looked it up, and an
-    /// open file must answer whatever has become of its name. Anyone who has got here may see them.
-    pub async fn attributes(&self, ino: Ino) -> Result<Attributes> {
-        let known = self.inodes.lock().get(ino)?.attributes(ino);
+    /// open file must answer whatever has become of its name.
+    pub(super) async fn attributes(&self, ino: Ino) -> Result<Attributes> {
+        let known = self.desk.inodes.lock().get(ino)?.attributes(ino);
         let Id::Directory(dir) = known.stat.id else { return Ok(known) };
         let stat = match self.client.stat(dir).await {
             Err(error) if error.is(No::NotFound) => {
@@ -30,7 +37,7 @@ impl FileSystem {
             }
             stat => stat?,
         };
-        let mut inodes = self.inodes.lock();
+        let mut inodes = self.desk.inodes.lock();
         let inode = inodes.get(ino)?;
         // When it was moved, and when it was last seen in its place, only its entry can tell.
         let stat =
@@ -69,16 +76,20 @@ impl FileSystem {
         let is_open = |access: Access| {
             [Access::READ, Access::SEARCH].iter().any(|&right| access.allows(caller.user(), right))
         };
+        let may_watch = async || match caller.window() {
+            Some(window) => window.may_lead_to_a_watch().await,
+            None => false,
+        };
         let is_harmless = found.stat.kind != Kind::Directory
             || caller.is_trusted()
-            || !may_lead_to_a_watch(caller.thread).await
             || self.recent_access(found.ino).is_some_and(is_open)
+            || !may_watch().await
             || is_open(self.attributes(found.ino).await?.stat.access);
         if is_harmless { Ok(()) } else { Err(No::AccessDenied.into()) }
     }
 
     fn recent_access(&self, dir: Ino) -> Option<Access> {
-        let mut inodes = self.inodes.lock();
+        let mut inodes = self.desk.inodes.lock();
         let Inode { stat, read_at, .. } = inodes.get(dir).ok()?;
         (read_at.as_ref()?.elapsed() < TRUST_DIRECTORY_FOR).then_some(stat.access)
     }
@@ -91,22 +102,32 @@ impl FileSystem {
         size: u64,
     ) -> Result<()> {
         if let Some(handle) = handle {
-            return self.written(handle)?.resize(|_| size).await;
+            return self.written(handle)?.resize(caller.thread, |_| size).await;
         }
-        let inode = self.inode(ino)?;
-        caller.require(inode.attributes(ino).stat.access, Access::WRITE)?;
-        self.draft_meant(caller, &inode).await.ok_or(Error::IMMUTABLE)?.resize(|_| size).await
+        self.access(caller, ino, Access::WRITE).await?;
+        if let Some(draft) = self.hold_draft(ino).await? {
+            return draft.resize(caller.thread, |_| size).await;
+        }
+        // No close will follow, so this is an open, a truncation and a close in one.
+        let flags = if size == 0 { libc::O_WRONLY | libc::O_TRUNC } else { libc::O_WRONLY };
+        let (file, inode) = (self.saved_file(caller, ino).await?, self.inode(ino)?);
+        let place = inode.place.filter(|_| inode.has_name).ok_or(Error::WALK_AGAIN)?;
+        let draft = self.draft_of(caller, place, (inode.stat, &file), flags).await;
+        draft.open(caller.thread, flags).await?;
+        draft.resize(caller.thread, |_| size).await?;
+        draft.sync(caller.thread).await
     }
 
     pub async fn change(&self, caller: &Caller, ino: Ino, change: Change) -> Result<Attributes> {
-        let is_done = change == Change::default()
-            || match self.draft_meant(caller, &self.inode(ino)?).await {
-                Some(draft) => draft.change(caller, &change).await?,
-                None => false,
-            };
-        if !is_done {
+        if change == Change::default() {
+            return self.attributes(ino).await;
+        }
+        if let Some(draft) = self.hold_draft(ino).await? {
+            draft.change(caller, &change).await?;
+        } else {
             let time = self.change_saved(caller, self.inode(ino)?, change).await?;
-            let mut inodes = self.inodes.lock();
+            self.drafts_of(ino)?.iter().for_each(|draft| draft.show_change(caller, &change));
+            let mut inodes = self.desk.inodes.lock();
             let stat = &mut inodes.get(ino)?.stat;
             let is_dir = stat.kind == Kind::Directory;
             let access = changed_access(stat.access, caller.user(), &change, is_dir);
@@ -117,7 +138,15 @@ impl FileSystem {
                 stat.as_of = time;
             }
         }
-        Ok(self.inodes.lock().get(ino)?.attributes(ino))
+        Ok(self.desk.inodes.lock().get(ino)?.attributes(ino))
+    }
+
+    /// The drafts of the file that `ino` is a saved version of.
+    pub(super) fn drafts_of(&self, ino: Ino) -> Result<Vec<Arc<Draft>>> {
+        let Inode { place, stat, .. } = self.inode(ino)?;
+        let mut drafts = place.map(|it| self.desk.drafts.lock().at(&it)).unwrap_or_default();
+        drafts.retain(|draft| draft.attributes().stat.inode() == stat.inode());
+        Ok(drafts)
     }
 
     async fn change_saved(&self, caller: &Caller, inode: Inode, change: Change) -> Result<Time> {

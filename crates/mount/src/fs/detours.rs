@@ -1,8 +1,9 @@
 //! Leads an `open` to another inode than the one that its path led to.
 //!
-//! If an open with `O_TRUNC` succeeded on a saved file's inode, the kernel would empty that inode
-//! under its readers. So that open fails with `ESTALE`. The kernel then walks the path once more,
-//! and this time, for this thread alone, the name leads to the draft.
+//! If an open to write succeeded on a saved version's inode, the kernel would empty or resize that inode
+//! under its readers. So that open fails with `ESTALE`. The kernel then walks the path once more, and this
+//! time, for this thread alone, the name leads to a draft. There is no third walk, so the draft is chosen by
+//! the second, and is held until the open arrives.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,16 +11,23 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::draft::Draft;
+use crate::draft::{Draft, Hold};
 use crate::error::Error;
 use crate::inodes::Place;
-use crate::process::Pid;
-use crate::system_call::may_be_opening;
+use crate::procfs::Pid;
 
 pub struct Detours {
     /// A thread that is killed on its way never arrives.
     lifetime: Duration,
-    by_thread: Mutex<HashMap<Pid, (Instant, Arc<Draft>)>>,
+    by_thread: Mutex<HashMap<Pid, Detour>>,
+}
+
+pub struct Detour {
+    place: Place,
+    /// Those of the open.
+    pub flags: i32,
+    pub to: Option<Hold>,
+    began: Instant,
 }
 
 impl Detours {
@@ -28,22 +36,30 @@ impl Detours {
     }
 
     /// Returns the error that sends the thread on its way.
-    pub fn begin(&self, thread: Pid, to: Arc<Draft>) -> Error {
-        let mut detours = self.by_thread.lock();
-        detours.retain(|_, (began, _)| began.elapsed() < self.lifetime);
-        detours.insert(thread, (Instant::now(), to));
+    pub fn begin(&self, thread: Pid, place: Option<Place>, flags: i32) -> Error {
+        let detour = place.map(|place| Detour { place, flags, to: None, began: Instant::now() });
+        self.by_thread.lock().extend(detour.map(|detour| (thread, detour)));
         Error::WALK_AGAIN
     }
 
-    pub fn at(&self, thread: Pid, place: &Place) -> Option<Arc<Draft>> {
-        let (began, draft) = self.by_thread.lock().get(&thread)?.clone();
-        let leads_there = began.elapsed() < self.lifetime && draft.place().as_ref() == Some(place);
-        // The kernel walks again only once. If that was used up, the open has failed and is over.
-        (leads_there && may_be_opening(thread)).then_some(draft)
+    /// The flags of the thread's open, if it is on its way to `place`, and the draft if that has been chosen.
+    pub fn at(&self, thread: Pid, place: &Place) -> Option<(i32, Option<Arc<Draft>>)> {
+        let detours = self.by_thread.lock();
+        let detour = detours.get(&thread).filter(|detour| detour.place == *place)?;
+        Some((detour.flags, detour.to.as_deref().cloned()))
     }
 
-    /// Returns the draft that the thread was being led to.
-    pub fn end(&self, thread: Pid) -> Option<Arc<Draft>> {
-        self.by_thread.lock().remove(&thread).map(|(_, draft)| draft)
+    pub fn lead_to(&self, thread: Pid, draft: Hold) {
+        if let Some(detour) = self.by_thread.lock().get_mut(&thread) {
+            detour.to = Some(draft);
+        }
+    }
+
+    pub fn end(&self, thread: Pid) -> Option<Detour> {
+        self.by_thread.lock().remove(&thread)
+    }
+
+    pub fn drop_old(&self) {
+        self.by_thread.lock().retain(|_, detour| detour.began.elapsed() < self.lifetime);
     }
 }

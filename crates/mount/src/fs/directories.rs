@@ -11,6 +11,7 @@ use crate::caller::Caller;
 use crate::error::Result;
 use crate::inodes::{Ino, stat_of};
 use crate::listing::{Cursor, Item};
+use crate::procfs::Pid;
 
 /// One line of a listing.
 pub struct Row<'a> {
@@ -25,7 +26,7 @@ impl FileSystem {
         if !caller.user().is_root() {
             self.access(caller, ino, Access::READ).await?;
         }
-        let dir = self.inodes.lock().directory(ino)?;
+        let dir = self.desk.inodes.lock().directory(ino)?;
         Ok(self.directories.insert(Cursor::new(caller.client().clone(), dir).into()))
     }
 
@@ -36,19 +37,21 @@ impl FileSystem {
     /// Offers the rows from `offset` on, until `take` refuses one.
     pub async fn read_dir(
         &self,
+        thread: Pid,
         (ino, handle): (Ino, Handle),
         offset: u64,
         mut take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
-        let (dir, cursor) = (self.inodes.lock().directory(ino)?, self.directories.get(handle)?);
+        let (dir, cursor) =
+            (self.desk.inodes.lock().directory(ino)?, self.directories.get(handle)?);
         let parent = self.inode(ino)?.place.map_or(dir, |place| place.dir);
         let mut cursor = cursor.lock().await;
-        if offset == 0 {
-            cursor.rewind(&self.desk).await?;
+        if offset == 0 || !cursor.is_begun() {
+            cursor.rewind(self.new_files_within(thread, dir)).await?;
         }
         let dots = [(".", dir), ("..", parent)];
         let start = offset.max(dots.len() as u64);
-        let items = cursor.items(&self.desk, start - dots.len() as u64).await?;
+        let items = cursor.items(start - dots.len() as u64).await?;
         for (next, (name, dir)) in (1..).zip(dots).filter(|&(next, _)| next > offset) {
             let stat = stat_of(Listed::Directory(dir), Time::ZERO);
             if !take(Row { next, name: name.as_ref(), stat }) {

@@ -1,36 +1,51 @@
 //! Opening, reading, writing and closing files.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use tidewater_client::{Found, Id, No, Stat, Timed};
-use tidewater_protocol::permissions::{check_sticky, of_new_file};
-use tidewater_protocol::{Access, Entry, File};
+use tidewater_client::{Inode as FileInode, No, Stat};
+use tidewater_protocol::permissions::of_new_file;
+use tidewater_protocol::{Access, File};
 
 use super::{FileSystem, Handle};
 use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::close::require_seen;
-use crate::draft::{Draft, Outline};
+use crate::draft::{Base, Draft, Hold, Outline};
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Inode, Place};
-use crate::process::{Pid, is_doomed, prints_to};
+use crate::inodes::{Ino, Place};
+use crate::locks::FileLocks;
+use crate::procfs::Pid;
 use crate::reading::Reading;
 
 /// The flag by which the kernel says that it opens a file to run it.
 const FMODE_EXEC: i32 = 0x20;
 
-/// The bits that a file hands on to the one that replaces it. The set-id bits are not among them.
-const INHERITED_MODE: u16 = 0o777;
+/// An open file description.
+pub struct Open {
+    pub ino: Ino,
+    pub file: OpenFile,
+    /// Set by its first lock: the file as the cluster locks it, and the locks on it here.
+    pub locks: OnceLock<(Option<FileInode>, Arc<FileLocks>)>,
+}
 
 pub enum OpenFile {
     Saved(Box<Reading>),
-    ReadingDraft(Arc<Draft>),
-    Writing(Arc<Draft>),
+    ReadingDraft(Hold),
+    Writing(Hold),
+}
+
+impl Open {
+    pub fn draft(&self) -> Option<&Arc<Draft>> {
+        match &self.file {
+            OpenFile::Saved(_) => None,
+            OpenFile::ReadingDraft(draft) | OpenFile::Writing(draft) => Some(draft),
+        }
+    }
 }
 
 impl FileSystem {
+    /// Opens a name that the kernel has just found free.
     pub async fn create(
         &self,
         caller: &Caller,
@@ -39,17 +54,43 @@ impl FileSystem {
         flags: i32,
     ) -> Result<(Attributes, OpenFile)> {
         self.detours.end(caller.thread);
+        let is_exclusive = flags & libc::O_EXCL != 0;
+        if is_exclusive && self.desk.locks.are_local {
+            let drafts = self.desk.drafts.lock().at(&place);
+            if drafts.iter().any(|draft| !draft.is_listed()) {
+                return Err(No::Exists.into());
+            }
+        }
         if flags & libc::O_ACCMODE == libc::O_RDONLY {
-            return self.create_empty(caller, place, mode, flags).await;
+            return self.create_empty(caller, place, mode, is_exclusive).await;
         }
         require_seen(caller.thread)?;
         let access = of_new_file(self.require_writable(caller, parent).await?, caller.user(), mode);
-        // Only `O_TRUNC` asks to be rid of a file that someone else saves in the meantime.
-        let replace = flags & (libc::O_TRUNC | libc::O_EXCL) == libc::O_TRUNC;
+        let shared =
+            if is_exclusive { None } else { self.shared(caller, &place, flags, None).await };
+        let draft = match shared {
+            Some(draft) => draft,
+            None => self.new_draft(caller, place, access, is_exclusive).await?,
+        };
+        draft.open(caller.thread, flags).await?;
+        let made = self.desk.inodes.lock().found_draft(&draft);
+        Ok((made, OpenFile::Writing(draft)))
+    }
+
+    async fn new_draft(
+        &self,
+        caller: &Caller,
+        place: Place,
+        access: Access,
+        is_exclusive: bool,
+    ) -> Result<Hold> {
+        let claim = match is_exclusive && !self.desk.locks.are_local {
+            true => Some(caller.client().claim(&place, access.mode).await?),
+            false => None,
+        };
         self.client.refresh_date().await;
-        let draft = Draft::new(&self.desk, Outline::new(caller, place, access, replace));
-        draft.open(caller.thread).await?;
-        Ok((self.inodes.lock().found_draft(&draft), OpenFile::Writing(draft.clone())))
+        let outline = Outline { is_exclusive, ..Outline::of_new_file(caller, place, access) };
+        Ok(Draft::begin(&self.desk, outline, None, claim))
     }
 
     /// A file that cannot be written to is finished already.
@@ -58,154 +99,132 @@ impl FileSystem {
         caller: &Caller,
         place: Place,
         mode: u16,
-        flags: i32,
+        is_exclusive: bool,
     ) -> Result<(Attributes, OpenFile)> {
         let made = match self.make_node(caller, place, None, mode).await {
-            Err(Error(libc::EEXIST)) if flags & libc::O_EXCL == 0 => Err(Error::WALK_AGAIN),
+            Err(Error(libc::EEXIST)) if !is_exclusive => Err(Error::WALK_AGAIN),
             made => made,
         }?;
-        Ok((made, self.open_saved(caller, made.ino, made.stat).await?))
+        Ok((made, OpenFile::Saved(self.open_saved(caller, made.ino).await?)))
     }
 
     pub async fn open(&self, caller: &Caller, ino: Ino, flags: i32) -> Result<OpenFile> {
-        let (inode, led_to) = (self.inode(ino)?, self.detours.end(caller.thread));
-        let (wanted, truncates) = (permissions_for(flags), flags & libc::O_TRUNC != 0);
-        // A thread that is led to a draft was checked against the file that it first found.
-        if led_to.as_ref().is_none_or(|draft| draft.ino != ino) {
-            self.access(caller, ino, wanted).await?;
-        }
+        let (wanted, detour) = (permissions_for(flags), self.detours.end(caller.thread));
+        self.access(caller, ino, wanted).await?;
+        let led_to = detour.and_then(|it| Some((it.to.filter(|to| to.ino == ino)?, it.flags)));
+        let draft = match led_to {
+            Some((draft, meant)) if meant == flags => Ok(Some(draft)),
+            // The detour was left from an open that failed.
+            Some(_) => Err(Error::WALK_AGAIN),
+            None => self.hold_draft(ino).await,
+        };
         if wanted & Access::WRITE == 0 {
-            return match inode.draft {
-                Some(draft) if draft.is_held_by(caller.thread).await => {
-                    Ok(OpenFile::ReadingDraft(draft))
-                }
-                // The detour was left from an open that failed.
-                Some(_) if led_to.is_some() => Err(Error::WALK_AGAIN),
-                Some(_) => Err(Error::UNFINISHED),
-                None => self.open_saved(caller, ino, inode.stat).await,
+            return match draft? {
+                Some(draft) => Ok(OpenFile::ReadingDraft(draft)),
+                None => Ok(OpenFile::Saved(self.open_saved(caller, ino).await?)),
             };
         }
         require_seen(caller.thread)?;
-        let draft = match &inode.draft {
-            // Writers that each mean to replace a file must not mix their bytes. But a path such as
-            // `/dev/stdout` comes back from its detour to the same draft, and means that one.
-            Some(draft) if !truncates || led_to.is_some() => draft.clone(),
-            // After `mkstemp` a program often opens its own file again by name, or has a child do so.
-            Some(draft) if !draft.replaces() && draft.is_held_by_kin_of(caller.thread).await => {
-                draft.clone()
-            }
-            _ if truncates => {
-                let replacement = self.replacement(caller, ino, &inode).await?;
-                return Err(self.detours.begin(caller.thread, replacement));
-            }
-            _ => {
-                let draft = self.draft_meant(caller, &inode).await.ok_or(Error::IMMUTABLE)?;
-                return Err(self.detours.begin(caller.thread, draft));
-            }
-        };
-        if truncates && draft.size() > 0 {
-            draft.resize(|_| 0).await.map_err(|_| Error::WALK_AGAIN)?;
+        if let Ok(Some(draft)) = draft
+            && draft.open(caller.thread, flags).await.is_ok()
+        {
+            return Ok(OpenFile::Writing(draft));
         }
-        draft.open(caller.thread).await?;
-        Ok(OpenFile::Writing(draft))
+        let inode = self.inode(ino)?;
+        let place = inode.draft.map_or(inode.place, |draft| draft.place());
+        Err(self.detours.begin(caller.thread, place, flags))
+    }
+
+    /// The draft that an inode stands for, or nothing if it stands for a saved version.
+    pub(super) async fn hold_draft(&self, ino: Ino) -> Result<Option<Hold>> {
+        let draft = || Ok::<_, Error>(self.desk.inodes.lock().get(ino)?.draft.clone());
+        let Some(found) = draft()? else { return Ok(None) };
+        match found.hold().await {
+            None if draft()?.is_some() => Err(Error::WALK_AGAIN),
+            hold => Ok(hold),
+        }
+    }
+
+    /// A draft for `caller` to write to, of the saved version at `place`.
+    pub(super) async fn draft_of(
+        &self,
+        caller: &Caller,
+        place: Place,
+        (stat, file): (Stat, &File),
+        flags: i32,
+    ) -> Hold {
+        if let Some(draft) = self.shared(caller, &place, flags, Some(file)).await {
+            return draft;
+        }
+        self.client.refresh_date().await;
+        let base = Base { version: file.version(), place: place.clone(), time: stat.as_of };
+        let outline = Outline::of_saved_file(caller, place, stat, file);
+        Draft::begin(&self.desk, outline, Some(base), None)
+    }
+
+    /// The draft at `place` that an open to write joins, if any. `file` is what the cluster has there.
+    pub(super) async fn shared(
+        &self,
+        caller: &Caller,
+        place: &Place,
+        flags: i32,
+        file: Option<&File>,
+    ) -> Option<Hold> {
+        let is_shared =
+            |it: &Arc<Draft>| it.is_shared_with(caller.thread, caller.user(), flags, file);
+        let drafts = self.desk.drafts.lock().at(place);
+        drafts.into_iter().rfind(is_shared)?.hold().await
     }
 
     pub fn keep_open(&self, ino: Ino, file: OpenFile) -> Handle {
-        self.files.insert((ino, file))
-    }
-
-    async fn open_saved(&self, caller: &Caller, ino: Ino, stat: Stat) -> Result<OpenFile> {
-        let Stat { id: Id::File(id), access, times, .. } = stat else {
-            return Err(No::IsDirectory.into());
-        };
-        let file = File {
-            id,
-            inherited: None,
-            access,
-            times,
-            contents: self.contents(caller, ino).await?,
-            tail: None,
-            xattrs: Default::default(),
-        };
-        let value = Found { since: stat.as_of, ctime: stat.ctime, entry: Entry::File(file) };
-        let reader = caller.client().open_found(Timed { time: stat.as_of, value }).await?;
-        Ok(OpenFile::Saved(Box::new(Reading::new(reader, self.is_begun(ino)).await?)))
-    }
-
-    fn is_begun(&self, ino: Ino) -> bool {
-        self.inodes.lock().get(ino).is_ok_and(|inode| inode.is_begun)
-    }
-
-    /// An empty draft to take the place of `old`, and as much of its ownership as the caller may give.
-    /// In `> f 2> f` the caller has one already, and a second would be saved over it.
-    async fn replacement(&self, caller: &Caller, ino: Ino, old: &Inode) -> Result<Arc<Draft>> {
-        let place = old.draft.as_ref().map_or_else(|| old.place.clone(), |draft| draft.place());
-        let (place, user) = (place.ok_or(Error::WALK_AGAIN)?, caller.user());
-        let drafts = self.desk.drafts.lock().at(&place);
-        let is_output =
-            |draft: &Arc<Draft>| draft.size() == 0 && prints_to(caller.thread, draft.ino);
-        if let Some(output) = drafts.into_iter().find(is_output) {
-            return Ok(output);
-        }
-        let parent = self.inodes.lock().of_directory(place.dir).first().copied();
-        let directory = self.require_writable(caller, parent.ok_or(Error::WALK_AGAIN)?).await?;
-        let old = old.attributes(ino).stat.access;
-        check_sticky(directory, old, user)?;
-        let mut access = of_new_file(directory, user, old.mode & INHERITED_MODE);
-        if user.is_root() {
-            access.uid = old.uid;
-        }
-        if user.is_root() || user.is_in(old.gid) {
-            access.gid = old.gid;
-        }
-        self.client.refresh_date().await;
-        Ok(Draft::new(&self.desk, Outline::new(caller, place, access, true)))
-    }
-
-    /// The draft that a caller means by an inode: that one, or its own that is to replace that one.
-    pub(super) async fn draft_meant(&self, caller: &Caller, inode: &Inode) -> Option<Arc<Draft>> {
-        match (&inode.draft, &inode.place) {
-            (None, Some(place)) if inode.has_name => self.hidden_drafts(caller, place).await.pop(),
-            (draft, _) => draft.clone(),
-        }
+        self.files.insert(Open { ino, file, locks: OnceLock::new() })
     }
 
     pub async fn read(&self, thread: Pid, handle: Handle, offset: u64, len: u32) -> Result<Bytes> {
-        let (ino, file) = &*self.files.get(handle)?;
-        match file {
+        let open = self.files.get(handle)?;
+        match &open.file {
             OpenFile::Saved(reading) => {
-                let is_abandoned = || self.is_cut_off.load(Ordering::Relaxed) || is_doomed(thread);
-                let bytes = reading.read(offset, len, || self.is_begun(*ino), is_abandoned).await?;
-                self.inodes.lock().get(*ino)?.is_begun |= !bytes.is_empty();
-                Ok(bytes)
+                self.read_saved(thread, (open.ino, reading), offset, len).await
             }
             OpenFile::ReadingDraft(draft) | OpenFile::Writing(draft) => {
-                draft.read(offset, len).await
+                draft.read(thread, offset, len).await
             }
         }
     }
 
     /// The draft that is being written through `handle`.
     pub fn written(&self, handle: Handle) -> Result<Arc<Draft>> {
-        match &self.files.get(handle)?.1 {
-            OpenFile::Writing(draft) => Ok(draft.clone()),
+        match &self.files.get(handle)?.file {
+            OpenFile::Writing(draft) => Ok(Arc::clone(draft)),
             _ => Err(Error(libc::EBADF)),
         }
     }
 
-    pub async fn sync(&self, handle: Handle) -> Result<()> {
-        let Ok(draft) = self.written(handle) else { return Ok(()) };
-        draft.check().await
+    pub async fn sync(&self, thread: Pid, handle: Handle) -> Result<()> {
+        match self.files.get(handle)?.draft() {
+            Some(draft) => draft.sync(thread).await,
+            None => Ok(()),
+        }
     }
 
-    pub async fn flush(&self, thread: Pid, handle: Handle) -> Result<()> {
-        let Ok(draft) = self.written(handle) else { return Ok(()) };
-        draft.flush(thread).await
+    /// `owner` is the kernel's number for the closing process's `fcntl` locks.
+    pub async fn flush(&self, thread: Pid, handle: Handle, owner: u64) -> Result<()> {
+        let open = self.files.get(handle)?;
+        let flushed = match &open.file {
+            OpenFile::Writing(draft) => draft.flush(thread).await,
+            _ => Ok(()),
+        };
+        self.unlock_at_flush(thread, &open, owner).await;
+        flushed
     }
 
     pub async fn release(&self, handle: Handle) {
-        if let Some((_, OpenFile::Writing(draft))) = self.files.remove(handle).as_deref() {
+        let Some(open) = self.files.remove(handle) else { return };
+        if let OpenFile::ReadingDraft(draft) | OpenFile::Writing(draft) = &open.file {
             draft.release().await;
+        }
+        if open.locks.get().is_some() {
+            self.unlock_at_release(handle, &open).await;
         }
     }
 }

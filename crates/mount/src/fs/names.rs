@@ -1,27 +1,21 @@
 //! Finding, making, removing and moving entries.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_client::{Found, Id, Listed, No, Special, Stat, Timed};
+use tidewater_client::{DirId, Found, Id, Kind, Listed, Name, No, Special, Stat, Timed};
 use tidewater_protocol::permissions::check_sticky;
-use tidewater_protocol::{Contents, Entry};
+use tidewater_protocol::{Contents, Entry, File};
 
 use super::FileSystem;
 use crate::attributes::Attributes;
 use crate::caller::Caller;
-use crate::draft::Draft;
+use crate::draft::{Draft, Frozen, Hold};
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Place, number_of, stat_of};
-use crate::process::Pid;
+use crate::inodes::{Ino, Place, number_of, stat_of, stat_of_found};
+use crate::procfs::Pid;
 use crate::scout::Trail;
-
-/// What a caller means by a name that it removes or moves.
-struct Meant {
-    drafts: Vec<Arc<Draft>>,
-    /// Whether it means what the cluster has under the name too.
-    saved: bool,
-}
 
 impl FileSystem {
     pub async fn lookup(
@@ -33,12 +27,12 @@ impl FileSystem {
         let (last, trail) = (self.sightings.take(caller.thread), self.scout.take(caller.thread));
         let place = place?;
         let found = self.find(caller, trail, parent, place.clone()).await;
-        let number = found.as_ref().ok().map(|found| number_of(found.stat.id));
-        if self.sightings.admit(caller.thread, last.as_ref(), (parent, place), number) {
+        let number = found.as_ref().ok().map(|found| number_of(&found.stat));
+        if self.sightings.admit(caller, last.as_ref(), (parent, place), number) {
             return found;
         }
         self.scout.take(caller.thread);
-        self.inodes.lock().forget(found?.ino, 1);
+        self.desk.inodes.lock().forget(found?.ino, 1);
         Err(Error::WALK_AGAIN)
     }
 
@@ -55,55 +49,85 @@ impl FileSystem {
         parent: Ino,
         place: Place,
     ) -> Result<Attributes> {
-        if let Some(draft) = self.detours.at(caller.thread, &place) {
-            return Ok(self.inodes.lock().found_draft(&draft));
+        // The kernel walks again only once. If that was used up, the open has failed and is over.
+        let is_opening = |_: &_| caller.window().is_none_or(|window| window.may_be_opening());
+        let detour = self.detours.at(caller.thread, &place).filter(is_opening);
+        if let Some((_, Some(draft))) = &detour {
+            return Ok(self.desk.inodes.lock().found_draft(draft));
         }
-        // A draft that is saved during the lookup is in the table now, or in the answer.
-        let draft = self.desk.drafts.lock().at(&place).pop();
-        let answer = match self.scout.answer(caller, trail, &place, &self.changes).await {
+        // A new file that is saved during the lookup is unlisted now, or is in the answer.
+        let own = self.own_drafts(caller.thread, &place);
+        let unlisted = own.iter().rfind(|draft| !draft.is_listed());
+        let answer = match self.scout.answer(caller, trail, &place, &self.desk.changes).await {
             Some(answer) => answer.map_err(Into::into),
             None => caller.client().lookup(&place).await,
         };
-        let found = match (answer, draft) {
-            (Err(error), Some(draft)) if error.is(No::NotFound) => {
-                return Ok(self.inodes.lock().found_draft(&draft));
-            }
-            (found, _) => found.inspect_err(|_| drop(self.detours.end(caller.thread)))?,
+        if let Some((flags, _)) = detour
+            && let Some(draft) = self.end_of_detour(caller, &place, &answer, flags).await
+        {
+            let found = self.desk.inodes.lock().found_draft(&draft);
+            self.detours.lead_to(caller.thread, draft);
+            return Ok(found);
+        }
+        let draft = match &answer {
+            Ok(found) => own.iter().rfind(|draft| draft.stands_in_for(&found.value.entry)),
+            Err(error) => unlisted.filter(|_| error.is(No::NotFound)),
         };
-        let (stat, contents) = unpack(found);
-        let attributes = self.inodes.lock().looked_up(parent, place, stat, contents);
+        if let Some(draft) = draft {
+            return Ok(self.desk.inodes.lock().found_draft(draft));
+        }
+        let (stat, file) = unpack(answer.inspect_err(|_| drop(self.detours.end(caller.thread)))?);
+        let attributes = self.desk.inodes.lock().looked_up(parent, place, stat, file);
         let attributes = self.introduce(attributes).await;
         let admitted = self.require_no_watch(caller, attributes).await;
-        admitted.inspect_err(|_| self.inodes.lock().forget(attributes.ino, 1))?;
+        admitted.inspect_err(|_| self.desk.inodes.lock().forget(attributes.ino, 1))?;
         Ok(attributes)
     }
 
     /// Reads a directory's attributes the first time that it is found, so that those who ask the
     /// kernel for whatever it has get true ones.
     async fn introduce(&self, found: Attributes) -> Attributes {
-        let is_new = || self.inodes.lock().get(found.ino).is_ok_and(|it| it.read_at.is_none());
+        let is_new = || self.desk.inodes.lock().get(found.ino).is_ok_and(|it| it.read_at.is_none());
         if matches!(found.stat.id, Id::Directory(_)) && is_new() {
             return self.attributes(found.ino).await.unwrap_or(found);
         }
         found
     }
 
-    /// What a file holds. A lookup brought that, unless the inode came from a draft.
-    pub(super) async fn contents(&self, caller: &Caller, ino: Ino) -> Result<Contents> {
-        let inode = self.inode(ino)?;
-        if let Some(contents) = inode.contents {
-            return Ok(contents);
-        }
-        let found = caller.client().lookup(inode.place.ok_or(Error::WALK_AGAIN)?).await?;
-        match found.value.entry {
-            Entry::File(file) if Id::File(file.id) == inode.stat.id => Ok(file.contents),
-            _ => Err(Error::WALK_AGAIN),
+    /// The draft for an open to write, unless the name has ceased to hold a regular file.
+    async fn end_of_detour(
+        &self,
+        caller: &Caller,
+        place: &Place,
+        answer: &tidewater_client::Result<Timed<Found>>,
+        flags: i32,
+    ) -> Option<Hold> {
+        match answer.clone().map(unpack) {
+            Ok((stat, Some(file))) if stat.kind == Kind::File => {
+                Some(self.draft_of(caller, place.clone(), (stat, &file), flags).await)
+            }
+            Err(error) if error.is(No::NotFound) => self.shared(caller, place, flags, None).await,
+            _ => None,
         }
     }
 
+    /// The drafts at `place` that the thread may find there, oldest first.
+    fn own_drafts(&self, thread: Pid, place: &Place) -> Vec<Arc<Draft>> {
+        let mut drafts = self.desk.drafts.lock().at(place);
+        drafts.retain(|draft| draft.is_kin(thread));
+        drafts
+    }
+
+    /// The files in a directory that the thread finds although the cluster does not list them.
+    pub(super) fn new_files_within(&self, thread: Pid, dir: DirId) -> BTreeMap<Name, Arc<Draft>> {
+        let is_own = |draft: &Arc<Draft>| !draft.is_listed() && draft.is_kin(thread);
+        let names = self.desk.drafts.lock().within(dir).into_iter();
+        names.filter_map(|(name, drafts)| Some((name, drafts.into_iter().rfind(is_own)?))).collect()
+    }
+
     pub async fn read_link(&self, caller: &Caller, ino: Ino) -> Result<Bytes> {
-        match self.contents(caller, ino).await? {
-            Contents::Symlink(target) => Ok(target),
+        match &self.saved_file(caller, ino).await?.contents {
+            Contents::Symlink(target) => Ok(target.clone()),
             _ => Err(No::Invalid.into()),
         }
     }
@@ -116,9 +140,9 @@ impl FileSystem {
         mode: u16,
     ) -> Result<Attributes> {
         let made = caller.client().make_dir(&place, mode).await?;
-        self.changes.note(&place);
+        self.desk.changes.note(&place);
         let stat = stat_of(Listed::Directory(made.value), made.time);
-        Ok(self.inodes.lock().looked_up(parent, place, stat, None))
+        Ok(self.desk.inodes.lock().looked_up(parent, place, stat, None))
     }
 
     pub async fn symlink(
@@ -151,33 +175,58 @@ impl FileSystem {
 
     /// Looks at the time of the save, since the name may lead elsewhere by now.
     async fn find_made<T>(&self, caller: &Caller, at: Place, made: Timed<T>) -> Result<Attributes> {
-        self.changes.note(&at);
-        let (stat, contents) = unpack(caller.client().at(made.time).lookup(&at).await?);
-        Ok(self.inodes.lock().found(at, stat, contents))
+        self.desk.changes.note(&at);
+        let (stat, file) = unpack(caller.client().at(made.time).lookup(&at).await?);
+        Ok(self.desk.inodes.lock().found(at, stat, file))
     }
 
     pub async fn remove(&self, caller: &Caller, parent: Ino, place: &Place) -> Result<()> {
-        let Meant { drafts, mut saved } = self.meant(caller, parent, place).await?;
-        for draft in drafts {
-            saved |= !draft.unlink().await;
+        let mut drafts = self.desk.drafts.lock().at(place);
+        let mut drafts = Draft::freeze(&mut drafts).await;
+        drafts.retain(|it| it.is_at(place));
+        let is_new = |it: &&mut Frozen| !it.draft.is_listed() && it.draft.is_kin(caller.thread);
+        if let Some(new) = drafts.iter_mut().rfind(is_new) {
+            // It has no claim on a file that another has saved under its name meanwhile.
+            self.require_removable(caller, parent, new.draft).await?;
+            if !new.unlink().await? || !self.is_listed(place, new.draft).await? {
+                return Ok(());
+            }
         }
-        if saved { self.remove_saved(caller, place).await } else { Ok(()) }
+        self.remove_saved(caller, place).await?;
+        for draft in drafts.iter_mut().filter(|it| it.draft.is_listed()) {
+            draft.unlink().await?;
+        }
+        Ok(())
+    }
+
+    /// Checks what the cluster would, if it listed the draft.
+    async fn require_removable(&self, caller: &Caller, parent: Ino, draft: &Draft) -> Result<()> {
+        let directory = self.require_writable(caller, parent).await?;
+        Ok(check_sticky(directory, draft.attributes().stat.access, caller.user())?)
+    }
+
+    async fn is_listed(&self, place: &Place, draft: &Draft) -> Result<bool> {
+        match self.client.lookup(place).await {
+            Err(error) if error.is(No::NotFound) => Ok(false),
+            found => Ok(stat_of_found(&found?).inode() == draft.attributes().stat.inode()),
+        }
     }
 
     async fn remove_saved(&self, caller: &Caller, place: &Place) -> Result<()> {
         let time = caller.client().remove(place).await?;
-        self.inodes.lock().removed(place, time, self.client.date_of(time));
+        self.desk.inodes.lock().removed(place, time, self.client.date_of(time));
         Ok(())
     }
 
     pub async fn remove_dir(&self, caller: &Caller, place: &Place) -> Result<()> {
-        self.require_no_drafts_within(place)?;
+        self.require_no_new_files_within(caller, place)?;
         let time = caller.client().remove_dir(place).await?;
-        self.inodes.lock().removed(place, time, self.client.date_of(time));
+        self.desk.inodes.lock().removed(place, time, self.client.date_of(time));
         Ok(())
     }
 
-    /// Each end is a directory's inode, and a place in it.
+    /// Each end is a directory's inode, and a place in it. The caller's own drafts of the source are saved
+    /// first, so that the target never shows less than was written. All drafts go along with their file.
     pub async fn rename(
         &self,
         caller: &Caller,
@@ -185,72 +234,38 @@ impl FileSystem {
         (target, to): (Ino, Place),
         replace: bool,
     ) -> Result<()> {
-        self.require_no_drafts_within(&to)?;
-        let moving = self.meant(caller, source, &from).await?;
-        let replaced = self.meant(caller, target, &to).await?.drafts;
-        let mut moved_a_draft = false;
-        for draft in moving.drafts {
-            self.require_writable(caller, target).await?;
-            moved_a_draft |= draft.rename(caller, &to, replace).await?;
+        self.require_no_new_files_within(caller, &to)?;
+        let mut drafts = [&from, &to].map(|place| self.desk.drafts.lock().at(place)).concat();
+        let mut drafts = Draft::freeze(&mut drafts).await;
+        for own in drafts.iter_mut().filter(|it| it.is_at(&from) && it.draft.is_kin(caller.thread))
+        {
+            if !own.draft.is_listed() {
+                self.require_removable(caller, source, own.draft).await?;
+            }
+            own.sync(caller.thread).await?;
         }
-        if !moved_a_draft {
-            let time = match replace {
-                true => caller.client().rename(&from, &to).await?,
-                false => caller.client().rename_no_replace(&from, &to).await?,
-            };
-            self.inodes.lock().moved(
-                (source, &from),
-                (target, to),
-                time,
-                self.client.date_of(time),
-            );
-        } else if moving.saved {
-            // To its writer, the draft took that file's place when it was opened.
-            self.remove_saved(caller, &from).await?;
-        }
-        for draft in replaced {
-            draft.unlink().await;
+        let time = match replace {
+            true => caller.client().rename(&from, &to).await?,
+            false => caller.client().rename_no_replace(&from, &to).await?,
+        };
+        let date = self.client.date_of(time);
+        self.desk.inodes.lock().moved((source, &from), (target, to.clone()), time, date);
+        for it in &mut drafts {
+            if it.is_at(&from) && it.draft.is_listed() {
+                it.move_to(&to);
+            } else if it.is_at(&to) && (it.draft.is_listed() || it.draft.is_kin(caller.thread)) {
+                // The rename is done, and a claim that cannot be given up runs out.
+                let _ = it.unlink().await;
+            }
         }
         Ok(())
     }
 
-    /// Also checks that the caller may take those drafts' name from them.
-    async fn meant(&self, caller: &Caller, parent: Ino, place: &Place) -> Result<Meant> {
-        let mut drafts = self.desk.drafts.lock().at(place);
-        let mut saved = drafts.is_empty()
-            || match caller.client().lookup(place).await {
-                Err(error) if error.is(No::NotFound) => false,
-                found => found.map(|_| true)?,
-            };
-        if saved {
-            drafts = self.hidden_drafts(caller, place).await;
-            // A draft that was to have a free name has no claim on the file that took it meanwhile.
-            saved = drafts.is_empty() || drafts.iter().any(|draft| draft.replaces());
-        }
-        for draft in &drafts {
-            let directory = self.require_writable(caller, parent).await?;
-            check_sticky(directory, draft.attributes().stat.access, caller.user())?;
-        }
-        Ok(Meant { drafts, saved })
-    }
-
-    /// The caller's own drafts at `place`, behind a saved file. What it does by that name it means
-    /// to do to them.
-    pub(super) async fn hidden_drafts(&self, caller: &Caller, place: &Place) -> Vec<Arc<Draft>> {
-        let (all, mut own) = (self.desk.drafts.lock().at(place), Vec::new());
-        for draft in all {
-            if draft.is_held_by(caller.thread).await {
-                own.push(draft);
-            }
-        }
-        own
-    }
-
     /// The kernel has just looked the name up, so what it leads to is known.
-    fn require_no_drafts_within(&self, place: &Place) -> Result<()> {
-        let id = self.inodes.lock().at(place).map(|inode| inode.stat.id);
+    fn require_no_new_files_within(&self, caller: &Caller, place: &Place) -> Result<()> {
+        let id = self.desk.inodes.lock().at(place).map(|inode| inode.stat.id);
         match id {
-            Some(Id::Directory(dir)) if !self.desk.drafts.lock().within(dir).is_empty() => {
+            Some(Id::Directory(dir)) if !self.new_files_within(caller.thread, dir).is_empty() => {
                 Err(No::NotEmpty.into())
             }
             _ => Ok(()),
@@ -258,11 +273,10 @@ impl FileSystem {
     }
 }
 
-fn unpack(found: Timed<Found>) -> (Stat, Option<Contents>) {
-    let listed = stat_of(Listed::from(&found.value), found.time);
-    let contents = match found.value.entry {
-        Entry::File(file) => Some(file.contents),
-        Entry::Directory(_) => None,
-    };
-    (Stat { ctime: found.value.ctime, ..listed }, contents)
+fn unpack(found: Timed<Found>) -> (Stat, Option<File>) {
+    let stat = stat_of_found(&found);
+    match found.value.entry {
+        Entry::File(file) => (stat, Some(file)),
+        Entry::Directory(_) => (stat, None),
+    }
 }

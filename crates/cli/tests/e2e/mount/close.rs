@@ -1,6 +1,6 @@
 //! When a file is saved, and when it is not. What is written through `a` is checked through `b`.
 
-use super::Machine;
+use super::{Machine, ONE_REGION};
 
 const SHELLS: [&str; 2] = ["bash", "dash"];
 
@@ -13,7 +13,6 @@ fn a_close_that_returns_has_saved_the_file() {
             file = open(f"a/{name}", "wb")
             file.write(contents)
             file.flush()
-            os.fsync(file)
             assert not exists(f"b/{name}")
             file.close()
             assert read(f"b/{name}") == contents == read(f"a/{name}")
@@ -22,18 +21,53 @@ fn a_close_that_returns_has_saved_the_file() {
 }
 
 #[test]
-fn only_its_writer_can_read_a_file_before_it_is_closed() {
+fn only_its_writer_and_their_descendants_see_what_is_unsaved() {
     Machine::new().python(
         r#"
-        file = create("a/f")
-        os.write(file, b"half")
-        assert read("a/f") == b"half"
-        other = subprocess.run(["cat", "a/f"], capture_output=True)
-        assert (other.stdout, other.returncode) == (b"", 1), other
-        os.close(file)
-        assert subprocess.check_output(["cat", "a/f"]) == b"half"
+        writer = Process()
+        for before, names in (None, []), (b"half", ["f"]):
+            writer("fd = create('a/f'); os.write(fd, b'more' if exists('b/f') else b'half')")
+            written = b"more" if before else b"half"
+            assert writer("read('a/f'), subprocess.check_output(['cat', 'a/f'])") == (written, written)
+            assert writer("os.listdir('a'), os.stat('a/f').st_size") == (["f"], 4)
+            for mount in "ab":
+                assert os.listdir(mount) == names
+                assert read(f"{mount}/f") == before if before else not exists(f"{mount}/f")
+            writer("os.close(fd)")
+            assert read("a/f") == read("b/f") == written
         "#,
     );
+}
+
+#[test]
+fn a_redirection_never_shows_an_empty_file() {
+    Machine::new().python(
+        r#"
+        def check(mount):
+            assert read(f"{mount}/f") == b"a\n"
+
+        script = "for n in $(seq 100); do echo a > a/f; env echo a > a/f; done"
+        write("a/f", b"a\n")
+        for shell in "bash", "dash":
+            during(lambda: subprocess.check_call([shell, "-c", script]), lambda: check("a"), lambda: check("b"))
+        "#,
+    );
+}
+
+#[test]
+fn a_publish_is_one_save() {
+    let mut machine = Machine::up(ONE_REGION, &[]);
+    let address = machine.mount_with_metrics("");
+    let script = r#"
+        write("local", noise(1, 100_000)), os.setxattr("local", "user.tag", b"x"), os.chmod("local", 0o640)
+        for n, publish in enumerate([
+            "echo a > a/new", "echo b > a/new", "env echo a > a/program", "cp -a local a/copy", "touch a/empty",
+        ]):
+            subprocess.check_call(["bash", "-c", publish])
+            assert metrics(address)("mount_saves_total") == n + 1, publish
+        assert os.getxattr("a/copy", "user.tag") == b"x" and os.stat("a/copy").st_mode == 0o100640
+        "#;
+    machine.python(&format!("{address}{script}"));
 }
 
 #[test]
@@ -58,8 +92,8 @@ fn redirections_end_with_the_whole_contents() {
             seq 100000 > a/long; seq 100000 | cmp - b/long
 
             exec 3> "a/$0"
-            echo 1 >&3; env echo 2 >&3; exec 4>&3 3>&-; echo 3 >&4
-            absent "b/$0"
+            echo 1 >&3; env echo 2 >&3; holds "b/$0" '1\n2'
+            exec 4>&3 3>&-; echo 3 >&4
             exec 4>&-; holds "b/$0" '1\n2\n3'
 
             "$0" -c 'exec 3> a/left-open; echo "$0" >&3'; holds b/left-open "$0"
@@ -69,31 +103,37 @@ fn redirections_end_with_the_whole_contents() {
 }
 
 #[test]
-fn children_may_hold_the_file_before_and_after_their_parent() {
+fn each_close_saves_for_its_own_process_whoever_else_holds_the_file() {
     Machine::new().python(
         r#"
         for round in range(50):
             with open(f"a/popen-{round}", "wb") as file:
                 child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
-            assert not exists(f"b/popen-{round}")
+            assert read(f"b/popen-{round}") == b""
             child.communicate(b"late")
             assert read(f"b/popen-{round}") == b"late"
 
         fd = create("a/forked")
+        os.close(os.dup(fd))
         os.write(fd, b"1")
         join(fork(lambda: None))
         join(fork(lambda: os.close(fd)))
         join(fork(lambda: os.execvp("true", ["true"])))
+        assert not exists("b/forked")
         join(fork(lambda: os.write(fd, b"2")))
-        os.close(os.dup(fd))
-        assert not exists("b/forked")
-        wait, go = os.pipe()
-        child = fork(lambda: os.read(wait, 1) and os.write(fd, b"3"))
-        os.close(fd)
-        assert not exists("b/forked")
-        os.write(go, b"!")
-        join(child)
+        assert read("b/forked") == b"12"
+        child = Process()
+        os.write(fd, b"3"), os.close(fd)
         assert read("b/forked") == b"123"
+        child(f"os.write({fd}, b'4')")
+        assert read("b/forked") == b"123"
+        child(f"os.close({fd})")
+        assert read("b/forked") == b"1234"
+
+        # The same file on another mount has the same inode number, and is not another descriptor for this one.
+        other = os.open("b/forked", os.O_WRONLY)
+        os.close(create("a/forked"))
+        assert tidewater("get", "/forked", "-") == b""
         "#,
     );
 }
@@ -102,28 +142,11 @@ fn children_may_hold_the_file_before_and_after_their_parent() {
 fn a_close_saves_though_a_pool_of_workers_has_inherited_the_file() {
     Machine::new().python(
         r#"
-        import multiprocessing
         with open("a/results", "w") as file:
             pool = multiprocessing.get_context("fork").Pool(3)
             file.write(str(pool.map(abs, [-1, -2])))
         assert read("b/results") == b"[1, 2]"
         pool.terminate()
-
-        def write_late():
-            os.read(wait, 1)
-            with raises(errno.EPERM):
-                os.write(fd, b"late")
-
-        (wait, go), fd = os.pipe(), create("a/cut-off")
-        child = fork(write_late)
-        os.write(fd, b"all"), os.close(fd), os.write(go, b"!"), join(child)
-        assert read("b/cut-off") == b"all"
-
-        # A parent that wrote nothing has opened the file for its child.
-        fd = create("a/handed-on")
-        child = fork(lambda: os.read(wait, 1) and os.write(fd, b"late"))
-        os.close(fd), os.write(go, b"!"), join(child)
-        assert read("b/handed-on") == b"late"
         "#,
     );
 }
@@ -153,7 +176,7 @@ fn a_close_saves_though_idle_children_have_inherited_what_is_not_close_on_exec()
 }
 
 #[test]
-fn a_file_that_was_begun_and_then_handed_on_waits_for_its_child() {
+fn a_file_that_was_begun_and_then_handed_on_is_saved_by_both() {
     let machine = Machine::new();
     machine.python(
         r#"
@@ -167,7 +190,7 @@ fn a_file_that_was_begun_and_then_handed_on_waits_for_its_child() {
             os.write(fd, b"head ")
             child = subprocess.Popen(stdin=subprocess.PIPE, **hand_on(fd))
             os.close(fd)
-            assert not exists(f"b/{name}")
+            assert read(f"b/{name}") == b"head "
             child.communicate(b"rest")
             assert read(f"b/{name}") == b"head rest"
         "#,
@@ -189,21 +212,44 @@ fn a_file_that_was_begun_and_then_handed_on_waits_for_its_child() {
 }
 
 #[test]
-fn a_file_that_was_opened_for_several_children_waits_for_the_last() {
+fn a_file_that_was_opened_for_several_children_is_saved_by_each() {
     Machine::new().python(
         r#"
         for name, is_inheritable in [("closing", False), ("inheritable", True)]:
-            fd = create(f"a/{name}")
+            fd, whole = create(f"a/{name}"), b""
             os.set_inheritable(fd, is_inheritable)
-            def start(part):
-                wait, go = os.pipe()
-                return go, fork(lambda: (os.read(wait, 1), os.write(fd, part), os.close(fd)))
-            workers = [start(b"one "), start(b"two")]
+            workers = [(Process(), b"one "), (Process(), b"two")]
             os.close(fd)
-            for go, worker in workers:
-                assert not exists(f"b/{name}")
-                os.write(go, b"!"), join(worker)
+            for worker, part in workers:
+                assert read(f"b/{name}") == whole
+                worker(f"os.write({fd}, {part}); os.close({fd})")
+                whole += part
             assert read(f"b/{name}") == b"one two"
+        "#,
+    );
+}
+
+#[test]
+fn a_checkpoint_outlives_its_job_though_a_descriptor_was_left_open() {
+    Machine::new().python(
+        r#"
+        import tempfile
+        def job():
+            for step, syncs in (1, True), (2, False):
+                temporary = tempfile.mkstemp(dir="a")[1]
+                with open(temporary, "wb") as file:
+                    file.write(noise(step, 100_000))
+                    syncs and (file.flush(), os.fsync(file))
+                os.replace(temporary, f"a/checkpoint-{step}")
+            os.remove("a/checkpoint-1")
+            for name, save in ("synced", os.fsync), ("moved", lambda _: os.rename("a/open", "a/moved")):
+                fd = create("a/synced" if name == "synced" else "a/open")
+                os.write(fd, b"saved"), save(fd), os.write(fd, b", and half of more")
+            os.kill(os.getpid(), signal.SIGKILL)
+
+        join(fork(job), -signal.SIGKILL)
+        assert os.listdir("b") == ["checkpoint-2", "moved", "synced"]
+        assert read("b/checkpoint-2") == noise(2, 100_000) and read("b/synced") == read("b/moved") == b"saved"
         "#,
     );
 }
@@ -287,6 +333,10 @@ fn a_killed_writer_leaves_nothing() {
                 assert os.listdir("a") == os.listdir("b") == ["old"]
                 assert read("a/old") == read("b/old") == b"old"
 
+        def die_updating():
+            os.pwrite(os.open("a/old", os.O_RDWR), b"half", 1), os.kill(os.getpid(), signal.SIGKILL)
+        join(fork(die_updating), -signal.SIGKILL)
+
         fd = create("a/old")
         subprocess.run(["sh", "-c", "echo half; kill -9 $$"], stdout=fd)
         with raises(errno.ECANCELED):
@@ -299,15 +349,52 @@ fn a_killed_writer_leaves_nothing() {
             shell,
             r#"
             for name in new old; do
-                sh -c 'echo half; kill -9 $$' > a/$name 2>&1 || true
+                sh -c 'echo half; kill -9 $$' > a/$name || true
                 sh -c 'kill -9 $$' > a/$name || true
-                { echo 1; sh -c 'echo 2; kill $$' || true; } > a/$name
+                { sh -c 'echo 1; kill $$' || true; sh -c 'echo 2; kill $$' || true; } > a/$name
                 setsid -w "$0" -c "{ echo 1; sleep 1000 & kill -9 0; } > a/$name" || true
             done
             absent b/new; holds b/old old
+            { echo 1; sh -c 'echo 2; kill $$' || true; echo 3; } > a/other; holds b/other '1\n2\n3'
             "#,
         );
     }
+}
+
+/// The kernel lets go of the half-written file only after the shell has gone on to its next command.
+#[test]
+fn the_shell_of_a_killed_writer_finds_the_last_version_at_once() {
+    Machine::new().shell(
+        "dash",
+        r#"
+        echo old > a/f
+        for round in $(seq 300); do
+            sh -c 'echo half; kill -PIPE $$' > a/f || true
+            sh -c 'echo half; kill -PIPE $$' > a/f || read line < a/f
+            [ $line = old ]
+        done
+        "#,
+    );
+}
+
+#[test]
+fn what_was_not_saved_is_logged_counted_and_kept() {
+    let mut machine = Machine::up(ONE_REGION, &["b"]);
+    let address = machine.mount_with_metrics("");
+    let script = r#"
+        import re
+        os.mkdir("a/d"), os.mkdir("a/gone")
+        subprocess.run(["sh", "-c", "exec > a/d/killed; echo half; kill -9 $$"])
+        subprocess.check_call(["bash", "-c", "{ rmdir b/gone; echo unheard; } > a/gone/f"])
+        pattern = rb'a file was not saved.*path="(.*?)".* kept=(\S+)'
+        kept = lambda: dict(re.findall(pattern, read("tw/logs/mount-1.log")))
+        eventually(lambda: len(kept()) == 2)
+        assert {name: read(path) for name, path in kept().items()} == {b"/d/killed": b"half\n", b"/gone/f": b"unheard\n"}
+        assert all(os.stat(path).st_mode == 0o100600 for path in kept().values())
+        count = metrics(address)
+        assert (count("unsaved_files"), count("failed_saves", "ENOENT"), count("mount_saves")) == (2, 1, 0)
+        "#;
+    machine.python(&format!("{address}{script}"));
 }
 
 #[test]
@@ -354,13 +441,12 @@ fn before_close_the_writer_may_do_anything() {
                 assert os.fstat(fd).st_size == os.fstat(local).st_size
             with raises(errno.ENODEV):
                 mmap.mmap(fd, 0)
-            os.fsync(fd)
             os.chmod(f"a/{dir}/f", 0o600)
             assert os.fstat(fd).st_mode == 0o100600
             os.fchmod(fd, 0o640)
             os.utime(fd, ns=(1, 2))
             os.rename(f"a/{dir}/f", f"a/elsewhere/{dir}")
-            assert dir in os.listdir("a/elsewhere") and not exists(f"b/elsewhere/{dir}")
+            assert dir in os.listdir("a/elsewhere") and read(f"b/elsewhere/{dir}") == read(dir)
             assert read(f"a/elsewhere/{dir}") == read(dir)
             os.close(fd)
             saved = os.stat(f"b/elsewhere/{dir}")
@@ -387,39 +473,6 @@ fn before_close_the_writer_may_do_anything() {
 }
 
 #[test]
-fn after_close_a_file_can_only_be_replaced() {
-    Machine::new().python(
-        r#"
-        old, new = noise(1, 9_000_000), noise(2, 5_000_000)
-        write("a/f", old)
-        os.chmod("a/f", 0o640)
-        for mount in "ab":
-            for flags in [os.O_WRONLY, os.O_RDWR, os.O_WRONLY | os.O_APPEND | os.O_CREAT]:
-                with raises(errno.EPERM):
-                    os.open(f"{mount}/f", flags)
-            with raises(errno.EPERM):
-                os.truncate(f"{mount}/f", 1)
-
-        readers = [open(f"{mount}/f", "rb") for mount in "ab"]
-        mapped = mmap.mmap(readers[0].fileno(), 0, prot=mmap.PROT_READ)
-        with open("a/f", "wb") as file:
-            file.write(new)
-            assert mapped[:9] == old[:9] and os.stat("a/f").st_size == len(old)
-            assert subprocess.check_output(["head", "-c9", "a/f"]) == old[:9]
-        assert read("a/f") == read("b/f") == new and os.stat("b/f").st_mode == 0o100640
-        assert mapped[:] == old and all(reader.read() == old for reader in readers)
-
-        for leave in [lambda: os.rename("a/f", "a/g"), lambda: os.unlink("a/f")]:
-            write("a/f", old)
-            readers = [open(f"{mount}/f", "rb") for mount in "ab"]
-            leave()
-            assert all(os.fstat(reader.fileno()).st_size == len(old) for reader in readers)
-            assert all(reader.read() == old for reader in readers)
-        "#,
-    );
-}
-
-#[test]
 fn racing_replacements_never_mix() {
     Machine::new().python(
         r#"
@@ -434,40 +487,55 @@ fn racing_replacements_never_mix() {
             assert contents == contents[:1] * 9000 != b""
 
         write("a/f", b"0" * 9000)
-        writers = [lambda m=m, b=b: replace(m, b) for m, b in [("a", b"1"), ("a", b"2"), ("b", b"3")]]
-        during(lambda: together(*writers), lambda: check("a"), lambda: check("b"))
+        writers = [fork(lambda: replace(m, b)) for m, b in [("a", b"1"), ("a", b"2"), ("b", b"3")]]
+        during(lambda: [join(it) for it in writers], lambda: check("a"), lambda: check("b"))
         "#,
     );
 }
 
 #[test]
-fn a_stranger_that_truncates_a_new_name_gets_a_draft_of_its_own() {
+fn strangers_write_apart_and_the_last_close_wins() {
     Machine::new().python(
         r#"
-        for name, mode in [("exclusive", "x"), ("appending", "a")]:
-            code = f"f = open('a/{name}', '{mode}'); f.write('first'); f.flush(); print(flush=True); input(); f.close()"
-            pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
-            holder = subprocess.Popen(["python3", "-c", code], **pipes)
-            holder.stdout.readline()
-            with open(f"a/{name}", "wb") as file:
-                file.write(b"other")
-            assert read(f"b/{name}") == b"other"
-            assert b"FileExistsError" in holder.communicate(b"\n")[1]
-            assert read(f"b/{name}") == b"other"
+        first, second = Process(), Process()
+        for mount in "ab":
+            for name in f"new-{mount}", f"new-{mount}":
+                first(f"fd = create('a/{name}'); os.write(fd, b'the first')")
+                second(f"write('{mount}/{name}', b'other')")
+                assert read(f"b/{name}") == b"other"
+                inode = os.stat(f"b/{name}").st_ino
+                first("os.close(fd)")
+                assert read(f"b/{name}") == b"the first" and os.stat(f"b/{name}").st_ino == inode
 
-        # A child that is given a temporary file's name writes to its parent's draft.
-        file = os.open("a/temporary", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+            # One that made the name with O_EXCL is told.
+            first(f"fd = create('a/only-{mount}', os.O_EXCL); os.write(fd, b'the first')")
+            second(f"write('{mount}/only-{mount}', b'other')")
+            with raises(errno.ESTALE):
+                first("os.close(fd)")
+            assert read(f"b/only-{mount}") == b"other"
+        "#,
+    );
+}
+
+#[test]
+fn a_process_and_its_descendants_write_to_one_file() {
+    Machine::new().python(
+        r#"
+        # A child that is given a temporary file's name writes to its parent's file.
+        file = create("a/temporary", os.O_EXCL)
         subprocess.run(["sh", "-c", "printf child > a/temporary"], check=True)
+        assert os.read(file, 9) == b"child"
         os.replace("a/temporary", "a/final")
         os.close(file)
         assert read("b/final") == b"child" and not exists("b/temporary")
 
-        # As with mkstemp, a writer that opens its own draft by name means that one.
-        file = os.open("a/own", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
-        with open("a/own", "wb") as again:
-            again.write(b"own")
-        os.close(file)
-        assert read("b/own") == b"own"
+        # This is how Slurm opens a job's output and its errors.
+        for run in "first", "second":
+            out = os.open("a/slurm.out", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
+            err = os.open("a/slurm.out", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+            subprocess.run(["sh", "-c", f"echo {run}; echo oh >&2; echo 42"], stdout=out, stderr=err, check=True)
+            os.close(out), os.close(err)
+            assert read("b/slurm.out").split() == [run.encode(), b"oh", b"42"]
         "#,
     );
 }

@@ -31,7 +31,7 @@ fn a_failover_is_only_a_wait() {
 }
 
 #[test]
-fn without_storage_reads_and_closes_fail() {
+fn without_storage_reads_wait_and_closes_fail() {
     Machine::up(ONE_REGION, &["a", "b --timeout 5s"]).python(
         r#"
         contents = noise(1, 3_000_000)
@@ -42,17 +42,16 @@ fn without_storage_reads_and_closes_fail() {
             if node["role"] == "storage":
                 os.kill(node["pid"], signal.SIGKILL)
 
-        def must_fail(work, number):
-            with raises(number):
-                work()
-        together(
-            lambda: must_fail(lambda: os.pread(reader, 100, 2_000_000), errno.EAGAIN),
-            lambda: must_fail(lambda: os.close(writer), errno.EROFS),
-        )
-        assert os.listdir("a") == os.listdir("b") == ["f"]
-
-        tidewater("dev", "up", "tw")
-        assert os.pread(reader, len(contents), 0) == contents
+        with ThreadPoolExecutor() as pool:
+            waiting = pool.submit(os.pread, reader, 100, 2_000_000)
+            with raises(errno.EROFS):
+                os.close(writer)
+            assert os.listdir("a") == os.listdir("b") == ["f"]
+            time.sleep(2)
+            assert not waiting.done()
+            tidewater("dev", "up", "tw")
+            assert waiting.result() == contents[2_000_000:2_000_100]
+        assert os.pread(reader, len(contents), 0) == contents and os.listdir("a") == ["f"]
         "#,
     );
 }

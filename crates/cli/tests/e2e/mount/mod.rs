@@ -5,11 +5,15 @@
 mod close;
 mod faults;
 mod lifetime;
+mod locks;
+mod logs;
 mod names;
 mod paths;
 mod programs;
 mod stalls;
 mod users;
+mod versions;
+mod xattrs;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
@@ -70,11 +74,20 @@ impl Machine {
         drop(fs::create_dir(&dir));
         let mut command = self.cluster.command(&format!("mount {arguments}"));
         let log = self.cluster.local(&format!("tw/logs/mount-{}.log", self.mounts.len()));
+        drop(fs::create_dir(self.cluster.local("unsaved")));
+        command.env("TMPDIR", self.cluster.local("unsaved"));
         command.stdout(Stdio::piped()).stderr(File::create(log).unwrap());
         let mut process = command.spawn().unwrap();
         let stdout = BufReader::new(process.stdout.take().unwrap());
         self.mounts.push(Mount { process, dir });
         assert!(stdout.lines().next().is_some(), "cannot mount {arguments}");
+    }
+
+    /// Mounts `a` with `options` and with metrics, and returns a line of Python that names their `address`.
+    fn mount_with_metrics(&mut self, options: &str) -> String {
+        let free = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        self.mount(format!("a --metrics {free} {options}").trim_end());
+        format!("\n        address = '{free}'")
     }
 
     #[track_caller]

@@ -21,10 +21,19 @@ fn of_two_exclusive_creates_one_wins() {
             results = together(*[lambda m=m: claim(f"{m}/{round}", m.encode()) for m in "aab"])
             assert sum(results, []) == [read(f"a/{round}")]
 
-        first, second = create("a/both", os.O_EXCL), create("b/both", os.O_EXCL)
-        os.close(first)
-        with raises(errno.EEXIST):
-            os.close(second)
+        # A claim lists nothing, until another has waited for it. What is then said to exist does.
+        for mount in "ab":
+            first, name = Process(), f"both-{mount}"
+            first(f"fd = create('a/{name}', os.O_EXCL); os.write(fd, b'first')")
+            assert not exists(f"{mount}/{name}")
+            with raises(errno.EEXIST):
+                create(f"{mount}/{name}", os.O_EXCL)
+            assert read(f"b/{name}") == b""
+            first("os.close(fd)")
+            assert read(f"b/{name}") == b"first"
+
+            first(f"fd = create('a/killed-{mount}', os.O_EXCL)"), first.kill()
+            assert claim(f"{mount}/killed-{mount}", b"second")
         "#,
     );
 }
@@ -127,7 +136,6 @@ fn of_two_equal_renames_one_wins_though_callers_cannot_be_told_apart() {
 fn a_rename_on_this_mount_keeps_locks_and_working_directories() {
     Machine::new().python(
         r#"
-        import fcntl
         top = os.getcwd()
         os.mkdir("a/d"), write("a/d/f", b"x")
         fcntl.flock(os.open("a/d/f", os.O_RDONLY), fcntl.LOCK_EX)
@@ -220,14 +228,24 @@ fn an_unlink_that_meets_a_failing_close_does_not_claim_to_have_removed_anything(
 
 #[test]
 fn a_writer_that_has_lost_its_name_does_not_remove_the_winner() {
-    Machine::new().python(
+    Machine::up(super::ONE_REGION, &["a", "b", "c --locks local"]).python(
         r#"
-        for name, give_up in ("f", lambda: os.unlink("b/f")), ("g", lambda: os.rename("b/g", "b/h")):
-            loser = create(f"b/{name}", os.O_EXCL)
-            write(f"a/{name}", b"winner")
-            give_up(), os.close(loser)
-            assert read(f"a/{name}") == b"winner"
-        assert sorted(os.listdir("a")) == ["f", "g", "h"]
+        for mount in "bc":
+            loser = create(f"{mount}/unlinked", os.O_EXCL)
+            os.close(create("a/next")), os.rename("a/next", "a/unlinked"), write("a/unlinked", b"winner")
+            if mount == "c":
+                os.unlink("c/unlinked"), os.close(loser)
+            else:
+                with raises(errno.ESTALE):
+                    os.close(loser)
+            assert read("a/unlinked") == b"winner"
+            os.unlink("a/unlinked")
+
+        loser = create("c/f", os.O_EXCL)
+        write("a/f", b"winner")
+        with raises(errno.EEXIST):
+            os.rename("c/f", "c/g")
+        assert os.listdir("a") == ["f"] and read("a/f") == b"winner"
         "#,
     );
 }
@@ -399,7 +417,7 @@ fn a_million_entries_are_listed_in_bounded_memory() {
     // processes at once, which compete for the directory with the mount's efforts to drop them.
     machine.python(
         r#"
-        import itertools, multiprocessing
+        import itertools
         names, entries = set(), os.scandir("a")
         with multiprocessing.get_context("fork").Pool(16) as pool:
             while batch := list(itertools.islice(entries, 4096)):

@@ -1,6 +1,6 @@
 """What every Python script in the tests of the mount begins with."""
 
-import contextlib, ctypes, errno, json, mmap, os, random, signal, subprocess, sys, threading, time
+import contextlib, ctypes, errno, fcntl, json, mmap, multiprocessing, os, random, signal, subprocess, sys, threading, time
 from concurrent.futures import ThreadPoolExecutor
 from os.path import exists
 
@@ -50,6 +50,46 @@ def join(pid, expected=0):
     assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == expected
 
 
+class Process:
+    """A child that runs the code that it is called with. Two of them are strangers to each other."""
+
+    def __init__(self):
+        def serve():
+            names = dict(globals())
+            while True:
+                *steps, last = far.recv().split("; ")
+                try:
+                    exec("; ".join(steps), names)
+                    far.send((exec if " = " in last else eval)(last, names))
+                except Exception as error:
+                    far.send(error)
+
+        self.pipe, far = multiprocessing.Pipe()
+        self.pid = fork(serve)
+
+    def __call__(self, code):
+        self.pipe.send(code)
+        answer = self.pipe.recv()
+        if isinstance(answer, Exception):
+            raise answer
+        return answer
+
+    def kill(self):
+        os.kill(self.pid, signal.SIGKILL)
+        join(self.pid, -signal.SIGKILL)
+
+
+def eventually(condition, seconds=60):
+    end = time.monotonic() + seconds
+    while not condition():
+        assert time.monotonic() < end, f"still false after {seconds} s"
+        time.sleep(0.05)
+
+
+def holds(path, contents):
+    return exists(path) and read(path) == contents
+
+
 def together(*works):
     """Runs each in a thread, and returns their results."""
     with ThreadPoolExecutor(len(works)) as pool:
@@ -80,5 +120,13 @@ def tidewater(*words):
 
 def nodes():
     return json.loads(tidewater("dev", "nodes", "tw", "--json"))
+
+
+def metrics(address):
+    import urllib.request
+
+    page = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}/metrics").read()
+    samples = [line.rsplit(" ", 1) for line in page.decode().splitlines() if line[0] != "#"]
+    return lambda *words: sum(int(value) for name, value in samples if all(word in name for word in words))
 
 

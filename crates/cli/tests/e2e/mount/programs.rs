@@ -70,7 +70,7 @@ fn fio() {
         job() { fio --minimal --name=job --verify=crc32c --verify_fatal=1 --verify_state_save=0 "$@" >/dev/null; }
         for options in '--rw=write --bs=1m --size=100m' '--rw=randwrite --bs=16k --size=8m --direct=1'; do
             rm -f a/job.*
-            job $options --numjobs=2 --directory=a --create_on_open=1 --fallocate=none --do_verify=0
+            job $options --numjobs=2 --directory=a --do_verify=0
             job ${options/write/read} --numjobs=2 --directory=b --readonly
         done
         "#,

@@ -21,13 +21,15 @@ fn with_a_file(script: &str) {
 fn python_reads_a_whole_file_across_an_outage() {
     with_a_file(
         r#"
-        write("a/g", contents)
+        write("a/g", contents), write("a/h", contents)
+        sought = open("b/h", "rb")
         begun, untouched = open("b/f", "rb"), open("b/g", "rb")
         first = begun.read(100)
         outage()
         with ThreadPoolExecutor() as pool:
             # The second gets its first bytes from the page cache, unknown to the mount.
             works = [lambda: first + begun.read(), lambda: read("b/f"), untouched.read]
+            works.append(lambda: sought.seek(1 << 20) and contents[:1 << 20] + b"".join(sought))
             reads = [pool.submit(work) for work in works]
             time.sleep(15)
             tidewater("dev", "up", "tw")

@@ -26,13 +26,41 @@ fn each_caller_has_its_own_rights() {
         chmod 600 a/team/f; fails 'Permission denied' as $bob cat b/team/f
         echo new > a/team/f; [ "$(stat -c '%u %g %a' b/team/f)" = '1001 500 600' ]
 
-        # The root is sticky, for files that are not closed yet too.
+        # The root is sticky, for files that are not saved yet too.
         exec 3> a/draft; chmod 600 a/draft
         fails 'Permission denied' as $eve cat a/draft
         for command in 'rm -f a/draft' 'mv a/draft a/stolen' 'chmod 666 a/draft'; do
             fails 'not permitted' as $eve "$command"
         done
         chown 1003 a/draft; exec 3>&-; [ "$(stat -c %u b/draft)" = 1003 ]
+
+        # Writing to a file takes the right to write to it, and leaves it its owner's.
+        chmod 2750 a/team; chmod 660 a/team/f
+        as $bob 'echo 1 > a/team/f; echo 2 >> a/team/f'; holds b/team/f '1\n2'
+        [ "$(stat -c '%u %g %a' b/team/f)" = '1001 500 660' ]
+        "#,
+    );
+}
+
+#[test]
+fn a_file_is_saved_with_its_openers_rights_whatever_root_has_done_to_it() {
+    if !is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        eve = Process()
+        eve("os.setuid(1003)")
+        for name, touch in ("mode", lambda it: os.chmod(it, 0o644)), ("times", os.utime):
+            path = f"/proc/{eve.pid}/fd/" + str(eve(f"fd = create('a/{name}'); os.write(fd, b'forged'); fd"))
+            touch(path), write(f"b/{name}", b"root's")
+            with raises(errno.EACCES, errno.EPERM):
+                eve("os.close(fd)")
+            assert read(f"b/{name}") == b"root's"
+
+        os.chown(f"/proc/{eve.pid}/fd/" + str(eve("fd = create('a/given'); os.write(fd, b'x'); fd")), 1004, 7)
+        eve("os.close(fd)")
+        assert (os.stat("b/given").st_uid, read("b/given")) == (1004, b"x")
         "#,
     );
 }

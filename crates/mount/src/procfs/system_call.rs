@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 
-use crate::process::Pid;
+use super::Pid;
 
 /// No page is smaller, and no path is longer.
 const PAGE_BYTES: usize = 4096;
@@ -64,7 +64,7 @@ pub struct SystemCall {
 }
 
 impl Window {
-    pub fn on(thread: Pid) -> Option<Window> {
+    pub(super) fn on(thread: Pid) -> Option<Window> {
         Some(Window { thread, file: File::open(format!("/proc/{thread}/syscall")).ok()? })
     }
 
@@ -74,6 +74,35 @@ impl Window {
         let path = |&position: &usize| self.text_at(argument(&registers, position)?);
         let paths = path_arguments(number(&registers)?).iter().map(path).collect::<Option<_>>()?;
         Some(SystemCall { registers, paths })
+    }
+
+    /// False only if the thread is seen to wait in some other system call.
+    pub fn may_be_renaming(&self) -> bool {
+        self.may_be_in(RENAMING_CALLS)
+    }
+
+    /// Like [`Window::may_be_renaming`].
+    pub fn may_be_opening(&self) -> bool {
+        self.may_be_in(OPENING_CALLS)
+    }
+
+    fn may_be_in(&self, calls: &[libc::c_long]) -> bool {
+        self.registers().and_then(|it| number(&it)).is_none_or(|call| calls.contains(&call))
+    }
+
+    /// Whether the thread's call may watch what its path leads to, or keep hold of it unchecked. False if
+    /// the mount may not trace the thread. Root's mount may trace any that it can see.
+    pub async fn may_lead_to_a_watch(&self) -> bool {
+        for _ in 0..MAX_SLEEP_PAUSES {
+            if let Some(registers) = self.registers() {
+                return !keeps_nothing_unchecked(&registers);
+            }
+            if self.file.read_at(&mut [0], 0).is_err() {
+                return false;
+            }
+            tokio::time::sleep(SLEEP_PAUSE).await;
+        }
+        true
     }
 
     fn registers(&self) -> Option<String> {
@@ -135,22 +164,6 @@ fn argument(registers: &str, position: usize) -> Option<usize> {
     usize::from_str_radix(registers.split(' ').nth(1 + position)?.strip_prefix("0x")?, 16).ok()
 }
 
-/// Whether the thread's call may watch what its path leads to, or keep hold of it unchecked. False if the
-/// mount may not trace the thread. Root's mount may trace any that it can see.
-pub async fn may_lead_to_a_watch(thread: Pid) -> bool {
-    let Some(window) = Window::on(thread) else { return false };
-    for _ in 0..MAX_SLEEP_PAUSES {
-        if let Some(registers) = window.registers() {
-            return !keeps_nothing_unchecked(&registers);
-        }
-        if window.file.read_at(&mut [0], 0).is_err() {
-            return false;
-        }
-        tokio::time::sleep(SLEEP_PAUSE).await;
-    }
-    true
-}
-
 /// A call that is left out is refused a directory that its user can neither read nor search.
 fn keeps_nothing_unchecked(registers: &str) -> bool {
     use libc::*;
@@ -168,21 +181,6 @@ fn keeps_nothing_unchecked(registers: &str) -> bool {
         Some(SYS_mknod | SYS_symlink | SYS_link | SYS_fchmodat2) => true,
         Some(call) => !path_arguments(call).is_empty(),
     }
-}
-
-/// False only if the thread is seen to wait in some other system call.
-pub fn may_be_renaming(thread: Pid) -> bool {
-    may_be_in(thread, RENAMING_CALLS)
-}
-
-/// Like [`may_be_renaming`].
-pub fn may_be_opening(thread: Pid) -> bool {
-    may_be_in(thread, OPENING_CALLS)
-}
-
-fn may_be_in(thread: Pid, calls: &[libc::c_long]) -> bool {
-    let call = Window::on(thread).and_then(|window| number(&window.registers()?));
-    call.is_none_or(|call| calls.contains(&call))
 }
 
 #[test]

@@ -1,0 +1,127 @@
+//! Files that are open to append, or are a writer's standard error.
+
+use super::{Machine, ONE_REGION};
+
+#[test]
+fn a_log_is_saved_while_it_grows_and_when_its_writer_is_killed() {
+    Machine::new().python(
+        r#"
+        for name, redirect in ("appended", ">> a/appended"), ("errors", "> a/errors 2>&1"):
+            job = subprocess.Popen(["bash", "-c", f"exec {redirect}; echo 1; read; echo 2; kill -9 $$"], stdin=subprocess.PIPE)
+            eventually(lambda: holds(f"b/{name}", b"1\n"))
+            job.communicate(b"\n")
+            assert read(f"b/{name}") == b"1\n2\n"
+        "#,
+    );
+}
+
+#[test]
+fn the_lines_of_all_who_append_arrive_whole_and_in_order() {
+    Machine::new().python(
+        r#"
+        def append(mount, who):
+            for n in range(100):
+                with open(f"{mount}/log", "a") as file:
+                    file.write(f"{who} {n} {'x' * (n % 3 * 700)}\n")
+
+        for writer in [fork(lambda: append(mount, who)) for who, mount in enumerate("aaabb")]:
+            join(writer)
+        lines = read("a/log").decode().splitlines()
+        assert len(lines) == 500 and read("a/log") == read("b/log")
+        for who in range(5):
+            assert [it for it in lines if it[0] == str(who)] == [f"{who} {n} {'x' * (n % 3 * 700)}" for n in range(100)]
+
+        # Strangers on one mount share the file, so their lines keep their order.
+        one, two = Process(), Process()
+        for who, line in (one, "1"), (two, "2"), (one, "3"):
+            who(f"os.write(create('a/shared', os.O_APPEND), b'{line}')")
+        two.kill(), one.kill()
+        assert read("b/shared") == b"123"
+        "#,
+    );
+}
+
+#[test]
+fn tail_follows_a_log_from_another_mount() {
+    Machine::new().python(
+        r#"
+        import select
+        log = open("a/log", "ab", buffering=0)
+        eventually(lambda: exists("b/log"))
+        tails = [subprocess.Popen(["tail", "-n+1", "-s.1", "-f", "b/log"], stdout=subprocess.PIPE) for _ in range(3)]
+        for size in 10, 1500, 3, 30_000:
+            line = b"x" * size + b"\n"
+            log.write(line)
+            for tail in tails:
+                assert select.select([tail.stdout], [], [], 10)[0], "no line within 10 s"
+                assert tail.stdout.readline() == line
+        "#,
+    );
+}
+
+#[test]
+fn readers_that_follow_a_file_never_get_bytes_that_are_not_in_it() {
+    Machine::new().python(
+        r#"
+        def follow():
+            fd, got = os.open("a/log", os.O_RDONLY), 0
+            while got < 300 * 37:
+                more = os.read(fd, 4096)
+                assert more == b"x" * len(more), more
+                got += len(more)
+
+        write("a/log", b"")
+        readers = [fork(follow) for _ in range(3)]
+        for _ in range(300):
+            with open("a/log", "ab") as file:
+                file.write(b"x" * 37)
+        [join(reader) for reader in readers]
+        "#,
+    );
+}
+
+/// The shell's loop saves once for each command, and the appender once for each line.
+#[test]
+fn growing_a_file_sends_each_byte_once() {
+    let mut machine = Machine::up(ONE_REGION, &["b"]);
+    let address = machine.mount_with_metrics("");
+    let script = r#"
+        subprocess.check_call(["bash", "-c", "for n in $(seq 200); do seq 1000; done > a/loop"])
+        for n in range(1000):
+            with open("a/lines", "a") as file:
+                file.write(f"line {n}\n")
+        assert read("b/loop") == subprocess.check_output(["seq", "1000"]) * 200
+        assert read("b/lines").decode() == "".join(f"line {n}\n" for n in range(1000))
+        count = metrics(address)
+        assert count("mount_saves") >= 1200 and count("saved_bytes") == len(read("b/loop") + read("b/lines"))
+        "#;
+    machine.python(&format!("{address}{script}"));
+}
+
+/// Saves follow each other so closely that each cut leaves the outcome of one unknown.
+#[test]
+fn a_log_goes_on_through_a_cut_and_loses_and_repeats_nothing() {
+    Machine::up("--regions 2 --storage-nodes 6 --shards 8 --rtt 60", &["a", "b --region west"])
+        .python(
+            r#"
+        def write_lines():
+            lines.append(b"%d\n" % len(lines))
+            os.write(log, lines[-1])
+            with contextlib.suppress(OSError):
+                os.fsync(log)
+
+        def cut_twice():
+            for _ in range(2):
+                time.sleep(1), tidewater("dev", "cut", "tw", "west")
+                time.sleep(4), tidewater("dev", "heal", "tw")
+                goal = len(lines)
+                eventually(lambda: exists("a/" + name) and read("a/" + name).count(b"\n") > goal)
+
+        for name, flags in ("appended", os.O_APPEND), ("written", os.O_TRUNC):
+            lines, log = [], create(f"b/{name}", flags)
+            during(cut_twice, lambda: (write_lines(), time.sleep(0.01)))
+            os.close(log)
+            assert read(f"a/{name}") == b"".join(lines)
+        "#,
+        );
+}

@@ -1,0 +1,104 @@
+//! Appending to a saved file and updating it. Each save is a new version of the same file.
+
+use super::Machine;
+
+#[test]
+fn a_saved_file_can_be_appended_to_updated_and_truncated() {
+    Machine::new().python(
+        r#"
+        for size in 0, 10, 5000, 9_000_000:
+            rng, name = random.Random(size), f"f{size}"
+            write(name, noise(0, size)), write(f"a/{name}", noise(0, size))
+            os.chmod(f"a/{name}", 0o640)
+            inode = os.stat(f"b/{name}").st_ino
+            for round in range(25):
+                path, flags = f"{rng.choice('ab')}/{name}", os.O_RDWR | rng.choice([0, 0, os.O_APPEND])
+                local, fd = os.open(name, flags), os.open(path, flags)
+                for step in range(rng.randrange(5)):
+                    now = os.fstat(local).st_size
+                    offset, data = rng.choice([now, rng.randrange(now + 3000)]), rng.randbytes(rng.choice([9, 2000, 70_000]))
+                    act = rng.choice([lambda it: os.pwrite(it, data, offset)] * 3 + [lambda it: os.ftruncate(it, offset), os.fsync])
+                    act(local), act(fd)
+                    assert os.pread(fd, 100_000, offset // 2) == os.pread(local, 100_000, offset // 2)
+                    assert os.fstat(fd).st_size == os.fstat(local).st_size and os.fstat(fd).st_ino == inode
+                os.close(local), os.close(fd)
+                if round % 6 == 5:
+                    os.truncate(name, cut := rng.choice([0, size // 2, size + 7])), os.truncate(path, cut)
+                assert read(f"a/{name}") == read(f"b/{name}") == read(name), (size, round)
+            assert (os.stat(f"b/{name}").st_ino, os.stat(f"b/{name}").st_mode) == (inode, 0o100640)
+        "#,
+    );
+}
+
+#[test]
+fn a_reader_keeps_its_version_when_the_file_is_rewritten_moved_or_removed() {
+    Machine::new().python(
+        r#"
+        old, new = noise(1, 9_000_000), noise(2, 5_000_000)
+        writer = Process()
+        for mode, result in ("wb", new), ("r+b", new + old[len(new):]):
+            write("a/f", old)
+            readers = [open(f"{mount}/f", "rb") for mount in "ab"]
+            mapped = mmap.mmap(readers[0].fileno(), 0, prot=mmap.PROT_READ)
+            writer(f"file = open('a/f', '{mode}'); file.write(new)")
+            assert mapped[:9] == old[:9] == read("a/f")[:9] and os.stat("a/f").st_size == len(old)
+            writer("file.close()")
+            assert read("a/f") == read("b/f") == result
+            time.sleep(0.6)
+            assert mapped[:] == old and all(reader.read() == old for reader in readers)
+
+        for leave in [lambda: os.rename("a/f", "a/g"), lambda: os.unlink("a/f")]:
+            write("a/f", old)
+            readers = [open(f"{mount}/f", mode) for mount in "ab" for mode in ("rb", "r+b")]
+            leave()
+            assert all(os.fstat(reader.fileno()).st_size == len(old) for reader in readers)
+            assert all(reader.read() == old for reader in readers)
+        "#,
+    );
+}
+
+#[test]
+fn a_save_never_undoes_what_another_machine_did() {
+    Machine::new().python(
+        r#"
+        for interfere, names in [
+            (lambda: write("b/f", b"theirs"), {"f": b"theirs"}),
+            (lambda: open("b/f", "ab").write(b"+"), {"f": b"saved+"}),
+            (lambda: os.rename("b/f", "b/g"), {"g": b"saved"}),
+            (lambda: os.unlink("b/f"), {}),
+        ]:
+            for offset in 0, 5:
+                fd = create("a/f")
+                os.write(fd, b"saved"), os.fsync(fd), os.pwrite(fd, b"mine", offset)
+                interfere()
+                with raises(errno.ESTALE):
+                    os.close(fd)
+                assert {name: read(f"a/{name}") for name in os.listdir("a")} == names
+                [os.unlink(f"a/{name}") for name in names]
+
+        # A move on the writer's own mount takes the writer along, and a change of mode is no new version.
+        writer = Process()
+        writer("fd = create('a/f'); os.write(fd, b'1'); os.fsync(fd); os.write(fd, b'2')")
+        os.rename("a/f", "a/g"), os.chmod("b/g", 0o600)
+        writer("os.close(fd)")
+        assert os.listdir("b") == ["g"] and read("b/g") == b"12" and os.stat("b/g").st_mode == 0o100600
+        "#,
+    );
+}
+
+#[test]
+fn programs_that_update_their_files() {
+    Machine::new().python(
+        r#"
+        import h5py, zipfile
+        for n, mount in enumerate("aba"):
+            with zipfile.ZipFile(f"{mount}/x.zip", "a") as archive:
+                archive.writestr(str(n), noise(n, 50_000))
+            with h5py.File(f"{mount}/x.h5", "r+" if n else "w") as file:
+                file[str(n)] = list(range(1000 * n + 1))
+        assert [zipfile.ZipFile("b/x.zip").read(str(n)) for n in range(3)] == [noise(n, 50_000) for n in range(3)]
+        with h5py.File("b/x.h5") as file:
+            assert [file[str(n)][-1] for n in range(3)] == [0, 1000, 2000]
+        "#,
+    );
+}

@@ -1,0 +1,105 @@
+//! A draft's bytes: the start of a saved version, which stays in the cluster, and then the spool.
+//!
+//! So opening a file copies nothing, and neither does appending to it. The first write into the saved
+//! part copies that part to the spool.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_client::{Client, Reader, Time, Version};
+use tidewater_protocol::Entry;
+use tokio::sync::OnceCell;
+
+use super::spool::{Room, Spool};
+use crate::error::{Error, Result};
+use crate::inodes::Place;
+
+/// How much is copied at a time. The client does not copy pieces of this size.
+pub const PIECE_BYTES: u64 = 4 << 20;
+
+/// A saved version, and where and when it was seen. It is opened only if its bytes are needed.
+pub struct Base {
+    pub version: Version,
+    pub place: Place,
+    pub time: Time,
+}
+
+pub struct Body {
+    /// Has the mount's own rights, since a file may be open to write but not to read.
+    client: Client,
+    room: Arc<Room>,
+    base: Option<(Base, OnceCell<Reader>)>,
+    /// How many of the base's bytes are in use. The spool has all the others.
+    pub kept: u64,
+    pub spool: Spool,
+    /// Whether saved bytes have been written over. That tends to happen again, so the spool is then
+    /// kept from one save to the next.
+    pub is_updated_in_place: bool,
+}
+
+impl Body {
+    pub fn new(client: Client, room: Arc<Room>) -> Body {
+        let spool = Spool::new(room.clone());
+        Body { client, room, base: None, kept: 0, spool, is_updated_in_place: false }
+    }
+
+    /// Makes it the whole of `base`, or empty.
+    pub fn reset(&mut self, base: Option<Base>) {
+        (self.kept, self.is_updated_in_place) =
+            (base.as_ref().map_or(0, |it| it.version.size), false);
+        (self.base, self.spool) =
+            (base.map(|it| (it, OnceCell::new())), Spool::new(self.room.clone()));
+    }
+
+    /// Reads exactly `len` bytes.
+    pub async fn read(&self, offset: u64, len: u64) -> Result<Bytes> {
+        let saved_len = self.kept.saturating_sub(offset).min(len);
+        let spooled_from = (offset + saved_len).saturating_sub(self.kept);
+        let spooled = self.spool.read(spooled_from, (len - saved_len) as usize).await?;
+        if saved_len == 0 {
+            return Ok(spooled);
+        }
+        let (base, reader) = self.base.as_ref().expect("bytes are kept only of a base");
+        let reader = reader.get_or_try_init(|| base.open(&self.client)).await?;
+        let saved = reader.read_at(offset, saved_len as usize).await?;
+        Ok(if spooled.is_empty() { saved } else { [saved, spooled].concat().into() })
+    }
+
+    /// A copy of all `size` bytes that no longer needs the base.
+    pub async fn copy(&self, size: u64) -> Result<Body> {
+        let mut copy = Body::new(self.client.clone(), self.room.clone());
+        for offset in (0..size).step_by(PIECE_BYTES as usize) {
+            copy.write(offset, self.read(offset, PIECE_BYTES.min(size - offset)).await?).await?;
+        }
+        Ok(Body { is_updated_in_place: true, ..copy })
+    }
+
+    pub async fn write(&mut self, offset: u64, bytes: Bytes) -> Result<()> {
+        assert!(offset >= self.kept, "saved bytes are copied before they are written over");
+        Ok(self.spool.write(offset - self.kept, bytes).await?)
+    }
+
+    pub async fn resize(&mut self, size: u64) -> Result<()> {
+        self.kept = self.kept.min(size);
+        Ok(self.spool.resize(size - self.kept).await?)
+    }
+}
+
+impl Base {
+    /// If the name holds something else by now, the version is still there in the past.
+    async fn open(&self, client: &Client) -> Result<Reader> {
+        for view in [client.clone(), client.at(self.time)] {
+            let found = match view.lookup(&self.place).await {
+                Err(tidewater_client::Error::No(..)) => continue,
+                found => found?,
+            };
+            if let Entry::File(file) = &found.value.entry
+                && file.version().id == self.version.id
+                && file.size() >= self.version.size
+            {
+                return Ok(client.open_found(found).await?);
+            }
+        }
+        Err(Error::GONE)
+    }
+}

@@ -1,0 +1,260 @@
+//! Saving a draft as the next version of its file, and what becomes of one that cannot be saved.
+//!
+//! A save that fails leaves the draft as it was, for the next close or `fsync` to try again. The exception
+//! is a conflict with another machine, which no retry can cure: that ends the draft.
+
+use std::sync::Arc;
+
+use tidewater_client::{Error as ClientError, No, Timed, Version, Writer};
+use tidewater_protocol::{Entry, Failure};
+
+use super::body::Base;
+use super::outline::Unsaved;
+use super::upload::Sending;
+use super::{Draft, Origin, Work};
+use crate::close::Decision;
+use crate::error::{Error, Result};
+use crate::inodes::Place;
+use crate::procfs::Pid;
+
+/// A save whose outcome is unknown. It is sent again before any other, so that an append is neither lost
+/// nor made twice.
+pub struct Unsettled {
+    writer: Writer,
+    attempt: Attempt,
+}
+
+/// What one save takes of the draft.
+struct Attempt {
+    place: Place,
+    changes: Unsaved,
+    from: u64,
+    size: u64,
+}
+
+impl Draft {
+    /// One descriptor has been closed. This is the answer to that close.
+    pub async fn flush(&self, thread: Pid) -> Result<()> {
+        let mut work = self.work.lock().await;
+        let decision = self.writers.lock().flushed_by(thread, self.is_dirty(&work));
+        tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
+        let outcome = self.act_on(decision, &mut work).await;
+        self.writers.lock().closed_by(thread, outcome.is_err());
+        outcome
+    }
+
+    /// Saves it now, for an `fsync` or an unlock.
+    pub async fn sync(&self, thread: Pid) -> Result<()> {
+        self.sync_with(thread, &mut *self.work.lock().await).await
+    }
+
+    /// The same, unless a close has just failed to save it and said so.
+    pub async fn sync_unless_failed(&self, thread: Pid) -> Result<()> {
+        let mut work = self.work.lock().await;
+        work.last_failure.map_or(Ok(()), Err)?;
+        self.sync_with(thread, &mut work).await
+    }
+
+    pub(super) async fn sync_with(&self, thread: Pid, work: &mut Work) -> Result<()> {
+        let decision = self.writers.lock().synced_by(thread);
+        self.act_on(decision, work).await
+    }
+
+    /// Saves it if it is a log, unless it is being saved already. Nobody is there to be told of a failure.
+    pub async fn save_if_log(self: Arc<Draft>) {
+        if !self.writers.lock().is_log() || self.is_ticking.swap(true, super::SeqCst) {
+            return;
+        }
+        let _ = self.act_on(Decision::Save, &mut *self.work.lock().await).await;
+        self.is_ticking.store(false, super::SeqCst);
+    }
+
+    fn is_dirty(&self, work: &Work) -> bool {
+        let outline = self.outline.lock();
+        outline.place.is_some() && (outline.unsaved.is_some() || work.unsettled.is_some())
+    }
+
+    async fn act_on(&self, decision: Decision, work: &mut Work) -> Result<()> {
+        work.require_sound()?;
+        match decision {
+            _ if !self.is_dirty(work) => Ok(()),
+            Decision::Wait => Ok(()),
+            Decision::Cancel => Err(Error::WRITER_KILLED),
+            Decision::Save => self.save(work).await,
+        }
+    }
+
+    pub(super) async fn save(&self, work: &mut Work) -> Result<()> {
+        let outcome = self.try_to_save(work).await.map_err(|error| match error {
+            // The bytes that it keeps of the last version could not be read.
+            Error::OUT_OF_REACH => Error(libc::EROFS),
+            error => error,
+        });
+        if let Err(error) = outcome {
+            self.desk.stats.count_failed_save(error);
+            // A log is tried again every few seconds.
+            if work.last_failure != Some(error) {
+                tracing::warn!(path = self.path(), %error, "a save failed");
+            }
+        }
+        work.last_failure = outcome.err();
+        outcome
+    }
+
+    async fn try_to_save(&self, work: &mut Work) -> Result<()> {
+        self.settle(work).await?;
+        loop {
+            let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };
+            let Some(place) = self.place() else { return Ok(()) };
+            let streamed = work.upload.finish(self, &work.body, from).await;
+            let was_streamed = streamed.is_some();
+            let mut sending = match streamed {
+                Some(sending) => sending,
+                None => work.upload.send_all(self, &work.body, from).await?,
+            };
+            let attempt = {
+                let mut outline = self.outline.lock();
+                outline.describe(sending.writer.set_path(&place)?, onto);
+                self.desk.locks.fence(outline.stat.inode(), &mut sending.writer);
+                let changes = outline.unsaved.take().expect("there is a plan");
+                Attempt { place, changes, from, size: outline.stat.size }
+            };
+            let error = match sending.writer.save().await {
+                Ok(version) => break self.note_saved(work, attempt, version),
+                Err(error @ ClientError::OutcomeUnknown(_)) => {
+                    let Sending { writer, .. } = sending;
+                    work.unsettled = Some(Unsettled { writer, attempt });
+                    return Err(error.into());
+                }
+                Err(error) => error,
+            };
+            self.note_not_saved(attempt);
+            let may_overwrite_claim = self.outline.lock().may_overwrite_claim();
+            match error {
+                // What was sent long ago may have been given up since.
+                ClientError::No(No::Fenced, _) if was_streamed => {}
+                ClientError::No(No::Outdated, _) if may_overwrite_claim => {
+                    (self.outline.lock().origin, work.claim) = (Origin::Free, None);
+                }
+                ClientError::No(No::Exists, _) if self.outline.lock().is_exclusive => {
+                    return Err(self.fail(work, No::Exists.into()));
+                }
+                ClientError::No(No::Outdated | No::LeaseLost | No::Exists, _) => {
+                    return Err(self.fail(work, Error::CONFLICT));
+                }
+                error => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds out what became of a save whose outcome was unknown.
+    async fn settle(&self, work: &mut Work) -> Result<()> {
+        let Some(Unsettled { writer, attempt }) = &mut work.unsettled else { return Ok(()) };
+        let saved = match writer.save().await {
+            Ok(version) => Some(version),
+            Err(ClientError::No(..)) => None,
+            // The cluster has forgotten its answer, so only a file that has not changed settles it.
+            Err(error @ ClientError::OutcomeUnknown(Failure::Expired)) => {
+                if !self.is_as_it_was(&attempt.place).await? {
+                    return Err(self.fail(work, error.into()));
+                }
+                None
+            }
+            Err(_) => return Err(Error(libc::ETIMEDOUT)),
+        };
+        let attempt = work.unsettled.take().expect("it was there a moment ago").attempt;
+        match saved {
+            Some(version) => self.note_saved(work, attempt, version),
+            None => self.note_not_saved(attempt),
+        }
+        Ok(())
+    }
+
+    async fn is_as_it_was(&self, place: &Place) -> Result<bool> {
+        self.desk.client.sync().await.map_err(|_| Error(libc::ETIMEDOUT))?;
+        let found = self.look_up(place).await?;
+        let outline = self.outline.lock();
+        Ok(match found.map(|found| found.value.entry) {
+            Some(Entry::File(file)) => outline.version() == Some(file.version()),
+            _ => !outline.is_listed(),
+        })
+    }
+
+    fn note_not_saved(&self, attempt: Attempt) {
+        let unsaved = &mut self.outline.lock().unsaved;
+        *unsaved = Some(attempt.changes.and(*unsaved));
+    }
+
+    fn note_saved(&self, work: &mut Work, attempt: Attempt, saved: Timed<Version>) {
+        let (Attempt { place, from, size, .. }, Timed { time, value: version }) = (attempt, saved);
+        self.desk.stats.count_save(size - from);
+        self.desk.changes.note(&place);
+        if let Some(claim) = work.claim.take() {
+            claim.saved();
+        }
+        let mut outline = self.outline.lock();
+        if outline.unsaved.is_some() {
+            // It has been written to while this save was unsettled, and keeps its own offsets. If another
+            // machine's appends came in between, no version has this length, and only an append can follow.
+            outline.follow(Origin::Saved(Version { size, ..version }));
+            outline.saved_len = size;
+        } else {
+            outline.follow(Origin::Saved(version));
+            (outline.stat.size, outline.saved_len) = (version.size, version.size);
+            (outline.stat.ctime, outline.stat.as_of) = (outline.client.date_of(time), time);
+            (outline.pending, outline.has_pending_xattrs, outline.is_reopened) = Default::default();
+            if !work.body.is_updated_in_place || from != 0 || version.size != size {
+                work.body.reset(Some(Base { version, place, time }));
+            }
+            work.upload.restart(version.size);
+            self.writers.lock().start_afresh();
+        }
+        outline.is_displaced = false;
+        self.writers.lock().file[1] = version.inode.number().0;
+    }
+
+    /// Ends the draft with an error, which every later call gets.
+    pub(super) fn fail(&self, work: &mut Work, error: Error) -> Error {
+        work.failure = Some(error);
+        self.leave_table();
+        error
+    }
+
+    /// Nothing holds it any more, or the mount is ending. It is saved only if `decision` says so and no
+    /// close has reported an error, since the caller of that close may have written the file anew.
+    pub(super) async fn end(&self, work: &mut Work, decision: Decision) {
+        let is_in_use = decision != Decision::Wait || work.last_failure.is_some();
+        if work.last_failure.is_none() {
+            let _ = self.act_on(decision, work).await;
+        }
+        let why = work.failure.or(work.last_failure).unwrap_or(Error::WRITER_KILLED);
+        if self.is_dirty(work) && is_in_use {
+            self.keep_unsaved(work, why).await;
+        } else if let Some(place) = self.place().filter(|_| !self.is_dirty(work)) {
+            self.desk.inodes.lock().retire(self.ino, place, self.attributes().stat);
+        }
+        self.fail(work, work.failure.unwrap_or(Error(libc::ENOTCONN)));
+        work.body.reset(None);
+        work.upload.restart(0);
+        if let Some(claim) = work.claim.take() {
+            drop(claim.release().await);
+        }
+    }
+
+    async fn keep_unsaved(&self, work: &mut Work, why: Error) {
+        self.desk.stats.count_unsaved_file();
+        let (path, from) = (self.path(), work.body.kept);
+        // A full spool has no room to spare.
+        let has_bytes = self.size() > from && work.failure != Some(Error(libc::ENOSPC));
+        let kept = if has_bytes { work.body.spool.keep().await.map(Some) } else { Ok(None) };
+        match kept {
+            Ok(Some(kept)) => {
+                let kept = kept.display();
+                tracing::warn!(path, %why, %kept, from, "a file was not saved; its bytes are kept");
+            }
+            Ok(None) => tracing::warn!(path, %why, "a file was not saved"),
+            Err(error) => tracing::warn!(path, %why, %error, "a file was neither saved nor kept"),
+        }
+    }
+}

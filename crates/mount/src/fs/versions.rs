@@ -1,0 +1,130 @@
+//! Reading a saved version, and following it as it grows.
+//!
+//! Each version that a lookup finds has a kernel inode, and so a page cache, of its own. An append only makes a
+//! version longer, so an inode that is open may grow with it. That is what `tail -f` needs. A rewrite never
+//! shows through a descriptor that was open before it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use tidewater_client::{Found, Id, Kind, Stat, Timed};
+use tidewater_protocol::{Entry, File};
+
+use super::FileSystem;
+use crate::caller::Caller;
+use crate::error::{Error, Result};
+use crate::inodes::{Ino, Inode, stat_of_found};
+use crate::procfs::Pid;
+use crate::reading::Reading;
+
+/// How long an open file's length is trusted. Most files are read and closed sooner, and cost no second request.
+const TRUST_LENGTH_FOR: Duration = Duration::from_millis(500);
+
+/// If the cluster does not answer in this time, an open file keeps the length that it has.
+const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl FileSystem {
+    /// The entry that a file's inode stands for. A lookup brought that, unless the inode came from a draft.
+    pub(super) async fn saved_file(&self, caller: &Caller, ino: Ino) -> Result<Arc<File>> {
+        let inode = self.inode(ino)?;
+        if let Some(file) = inode.file {
+            return Ok(file);
+        }
+        let found = caller.client().lookup(inode.place.as_ref().ok_or(Error::WALK_AGAIN)?).await?;
+        let stat = stat_of_found(&found);
+        match found.value.entry {
+            Entry::File(file) if inode.is(&stat, Some(&file)) => {
+                Ok(self.desk.inodes.lock().get(ino)?.file.get_or_insert(file.into()).clone())
+            }
+            _ => Err(Error::WALK_AGAIN),
+        }
+    }
+
+    pub(super) async fn open_saved(&self, caller: &Caller, ino: Ino) -> Result<Box<Reading>> {
+        let (file, inode) = (self.saved_file(caller, ino).await?, self.inode(ino)?);
+        let reader = caller.client().open_found(as_found(&inode.stat, &file)).await?;
+        Ok(Box::new(Reading::new(reader, inode.is_cached).await?))
+    }
+
+    pub(super) async fn read_saved(
+        &self,
+        thread: Pid,
+        (ino, reading): (Ino, &Reading),
+        offset: u64,
+        len: u32,
+    ) -> Result<Bytes> {
+        {
+            let mut inodes = self.desk.inodes.lock();
+            let Inode { is_cached, file, stat, .. } = inodes.get(ino)?;
+            *is_cached = true;
+            if let Some(file) = file.as_ref().filter(|file| file.size() > reading.size()) {
+                reading.grow(&as_found(stat, file));
+            }
+        }
+        self.desk.outages.ride_out(thread, || reading.read(offset, len)).await
+    }
+
+    /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.
+    pub(super) async fn follow(&self, ino: Ino) -> Result<()> {
+        let (place, old) = {
+            let mut inodes = self.desk.inodes.lock();
+            let inode = inodes.get(ino)?;
+            let is_file = inode.stat.kind == Kind::File && inode.draft.is_none() && inode.has_name;
+            let is_due = |place: &_| {
+                inode.found_at.elapsed() >= TRUST_LENGTH_FOR
+                    || self.desk.changes.may_include(place, inode.stamp)
+            };
+            let Some(place) = inode.place.clone().filter(|place| is_file && is_due(place)) else {
+                return Ok(());
+            };
+            (place, inode.stat)
+        };
+        let stamp = self.desk.changes.stamp();
+        let found = self.client.with_timeout(FOLLOW_TIMEOUT).lookup(&place).await.ok();
+        let grown = {
+            let mut inodes = self.desk.inodes.lock();
+            let inode = inodes.get(ino)?;
+            (inode.found_at, inode.stamp) = (Instant::now(), stamp);
+            found.and_then(|found| inode.take_longer(found)).map(|stat| (stat, inode.is_cached))
+        };
+        let Some((stat, is_cached)) = grown else { return Ok(()) };
+        if let Some(kernel) =
+            self.kernel.get().filter(|_| is_cached && stat.size > old.size).cloned()
+        {
+            // The last page is cached with zeros beyond the old end. The kernel would drop it only after it
+            // has taken the new length, and another reader could get those zeros in between.
+            let drop_page = move || kernel.inval_inode(INodeNo(ino), old.size.cast_signed(), 0);
+            self.client.env().blocking(drop_page).await?;
+        }
+        let mut inodes = self.desk.inodes.lock();
+        let inode = inodes.get(ino)?;
+        if stat.as_of >= inode.stat.as_of {
+            inode.stat = stat;
+        }
+        Ok(())
+    }
+}
+
+impl Inode {
+    /// Has reads go to `found` if it is this version or a longer one. Returns the attributes to show next.
+    fn take_longer(&mut self, found: Timed<Found>) -> Option<Stat> {
+        let stat = stat_of_found(&found);
+        let (Entry::File(file), Some(own)) = (found.value.entry, &self.file) else { return None };
+        let is_longer = stat.id == Id::File(own.id)
+            && file.contents == own.contents
+            && file.size() >= own.size()
+            && own.tail.is_none_or(|own| file.tail.is_some_and(|tail| tail.id == own.id));
+        is_longer.then(|| {
+            // Reads must be at a time when the longer version was there.
+            (self.file, self.stat.as_of) = (Some(file.into()), self.stat.as_of.max(stat.as_of));
+            stat
+        })
+    }
+}
+
+fn as_found(stat: &Stat, file: &File) -> Timed<Found> {
+    let value = Found { since: stat.as_of, ctime: stat.ctime, entry: Entry::File(file.clone()) };
+    Timed { time: stat.as_of, value }
+}

@@ -1,0 +1,99 @@
+//! The locks that a mount's processes hold on one file, with the meaning that Linux gives them.
+
+use crate::fs::Handle;
+use crate::procfs::Pid;
+
+/// The last byte of a lock that covers a file however it grows.
+pub const END: u64 = i64::MAX as u64;
+
+/// Who holds a lock, by the kernel's number. Locks of the two kinds never conflict.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Owner {
+    /// `fcntl`: a process, or an open file description.
+    Record(u64),
+    /// `flock`: an open file description.
+    Flock(u64),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Lock {
+    pub owner: Owner,
+    /// The open file through which it was taken. No lock outlives that.
+    pub handle: Handle,
+    pub process: Pid,
+    pub first: u64,
+    pub last: u64,
+    pub is_exclusive: bool,
+}
+
+#[derive(Default)]
+pub struct Table(Vec<Lock>);
+
+impl Lock {
+    /// Whether this is one of the locks that `request` replaces, wholly or in part.
+    pub fn is_replaced_by(&self, request: &Lock) -> bool {
+        self.owner == request.owner && self.overlaps(request)
+    }
+
+    fn overlaps(&self, other: &Lock) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+}
+
+impl Table {
+    /// Another owner's lock that stands in the way of `wanted`.
+    pub fn conflict(&self, wanted: &Lock) -> Option<Lock> {
+        self.0.iter().copied().find(|held| {
+            std::mem::discriminant(&held.owner) == std::mem::discriminant(&wanted.owner)
+                && held.owner != wanted.owner
+                && held.overlaps(wanted)
+                && (held.is_exclusive || wanted.is_exclusive)
+        })
+    }
+
+    pub fn any(&self, test: impl Fn(&Lock) -> bool) -> bool {
+        self.0.iter().any(test)
+    }
+
+    pub fn insert(&mut self, lock: Lock) {
+        assert_eq!(self.conflict(&lock), None, "two locks that conflict were granted");
+        self.remove(|held| held.is_replaced_by(&lock), (lock.first, lock.last));
+        self.0.push(lock);
+    }
+
+    /// Takes the bytes from `first` to `last` out of the chosen locks.
+    pub fn remove(&mut self, is_chosen: impl Fn(&Lock) -> bool, (first, last): (u64, u64)) {
+        let chosen: Vec<_> = self.0.extract_if(.., |held| is_chosen(held)).collect();
+        for held in chosen {
+            let before = (held.first < first).then(|| Lock { last: first - 1, ..held });
+            let after = (held.last > last).then(|| Lock { first: last + 1, ..held });
+            self.0.extend(before.into_iter().chain(after));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lock(owner: Owner, first: u64, last: u64, is_exclusive: bool) -> Lock {
+        Lock { owner, handle: 0, process: 0, first, last, is_exclusive }
+    }
+
+    #[test]
+    fn a_lock_replaces_its_owners_others_byte_by_byte() {
+        let (mut table, me) = (Table::default(), Owner::Record(1));
+        table.insert(lock(me, 0, 5, true));
+        table.insert(lock(me, 1, 2, false));
+        let freed = lock(me, 4, 4, false);
+        table.remove(|held| held.is_replaced_by(&freed), (4, 4));
+        let taken = |owner, is_exclusive| {
+            let is_taken = |&at: &u64| table.conflict(&lock(owner, at, at, is_exclusive)).is_some();
+            (0..7).filter(is_taken).collect::<Vec<_>>()
+        };
+        assert_eq!(taken(Owner::Record(2), true), [0, 1, 2, 3, 5]);
+        assert_eq!(taken(Owner::Record(2), false), [0, 3, 5]);
+        assert_eq!(taken(me, true), []);
+        assert_eq!(taken(Owner::Flock(2), true), []);
+    }
+}
