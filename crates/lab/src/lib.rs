@@ -2,7 +2,7 @@
 //!
 //! A [`workload`] draws calls, [`drive`] makes them through the real client, and a [`history`] is
 //! what was asked and answered. The checkers in [`check`] hold it against the reference file system
-//! in [`model`]. None of these knows whether the cluster is real.
+//! in [`model`]. [`sharing`] does all that for files that many write. None of these knows whether the cluster is real.
 //!
 //! [`sim`] is machines and a network that one number controls. On it runs a [`cluster`] of the real
 //! servers, which [`faults`] strike. A [`seed`] draws all of that, and a [`sweep`] runs many.
@@ -15,6 +15,7 @@ pub mod faults;
 pub mod history;
 pub mod model;
 pub mod seed;
+pub mod sharing;
 pub mod sim;
 pub mod sweep;
 pub mod workload;

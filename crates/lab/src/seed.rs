@@ -16,6 +16,7 @@ use crate::check::Violation;
 use crate::cluster::{Cluster, PATIENCE, Shape};
 use crate::faults::{Fault, Nemesis};
 use crate::history::{Data, Outcome};
+use crate::sharing;
 use crate::sim::{Detail, Report, World};
 use crate::workload::{Mix, Verb, Workload};
 
@@ -38,8 +39,14 @@ const BURST_SHARE: f64 = 0.5;
 /// times as much, and would only dilute the search for mistakes in the tree.
 pub const FIRST_WITH_STORAGE: u64 = 1_000_000_000;
 
+/// From this seed on, the clients append to, lock and claim the same files: see [`sharing`].
+pub const FIRST_SHARING: u64 = 3_000_000_000;
+
 /// Runs one seed.
 pub fn run(seed: u64, detail: Detail) -> Report {
+    if seed >= FIRST_SHARING {
+        return World::run(seed, detail, run_sharing);
+    }
     World::run(seed, detail, async |world| {
         let mut plan = Plan::draw(&world);
         if seed >= FIRST_WITH_STORAGE {
@@ -54,6 +61,18 @@ pub fn run(seed: u64, detail: Detail) -> Report {
         }
         cluster.verify().await
     })
+}
+
+async fn run_sharing(world: World) -> Result<(), Violation> {
+    let mut plan = Plan::draw(&world);
+    if world.chance(0.15) {
+        plan.add_storage(&world);
+    }
+    world.note(format_args!("{} faults of {:?}", plan.fault_count, plan.faults));
+    let cluster = Cluster::found(world, plan.shape).await?;
+    let nemesis = Nemesis::new(&cluster);
+    sharing::during(&cluster, nemesis.rage(&plan.faults, plan.fault_count, STORM)).await?;
+    cluster.verify().await
 }
 
 /// The command that runs one seed again.
