@@ -22,6 +22,8 @@ the code as it was then, and most come from a busy machine.
 - [deciding-with-all-the-facts](deciding-with-all-the-facts.md): two-phase commit in which shards report, and only the coordinator judges
 - [logging-only-decisions](logging-only-decisions.md): two log rounds for a transaction, and clearing the intents that a dead leader leaves
 - [directory-moves](directory-moves.md): why a directory's move need visit only the shards below it
+- [versions-and-tails](versions-and-tails.md): what identifies a file across versions, and appends that cost only their own bytes
+- [locks-and-claims](locks-and-claims.md): leases in a shard, which fence the saves of a holder that was paused
 - [path-misses](path-misses.md): a read by an unknown path in one request, with no replica set in the middle
 - [history-and-listings](history-and-listings.md): where ended versions go, and what a listing promises
 - [caching-state](caching-state.md): directories cached whole, outcomes in pages, and 50 million files in little memory

@@ -20,7 +20,7 @@ pub struct Reader {
     client: Client,
     /// The version that is read, and when it was found.
     file: Mutex<Timed<FileStat>>,
-    /// What the file held when it was last written whole, and how long that is.
+    /// What the file held before its tail when it was opened, and how long that is.
     body: Body,
     body_len: u64,
     tail: OnceLock<TailReader>,
@@ -47,7 +47,7 @@ impl Client {
         else {
             return Err(Error::No(No::IsDirectory, opened));
         };
-        let body_len = entry.contents.size();
+        let (body_len, tail) = (entry.contents.size(), TailReader::of(self, &entry));
         let body = match entry.contents {
             Contents::Inline { bytes, crc } => Body::inline(file.id, bytes, crc)?,
             Contents::Stored(stored) => Body::stored(self, file.id, stored, opened).await?,
@@ -55,7 +55,6 @@ impl Client {
                 return Err(Error::No(No::Invalid, opened));
             }
         };
-        let tail = entry.tail.map(|tail| TailReader::new(self.clone(), tail.id));
         Ok(Reader {
             client: self.clone(),
             file: Mutex::new(Timed { time: opened, value: file }),
@@ -96,8 +95,8 @@ impl Reader {
         };
         let is_same = value.id == file.value.id;
         if is_same && found.time > file.time && value.size >= file.value.size {
-            if let Some(tail) = entry.tail {
-                self.tail.get_or_init(|| TailReader::new(self.client.clone(), tail.id));
+            if let Some(tail) = TailReader::of(&self.client, entry) {
+                self.tail.get_or_init(|| tail);
             }
             *file = Timed { time: found.time, value };
         }
@@ -128,8 +127,7 @@ impl Reader {
         let end = start.saturating_add(len as u64).min(size);
         self.body.read_at(start.min(split)..end.min(split), &mut take).await?;
         if let Some(tail) = self.tail.get() {
-            let range = start.saturating_sub(split)..end.saturating_sub(split);
-            Box::pin(tail.read_at(range, seen, take)).await?;
+            Box::pin(tail.read_at(start.max(split)..end, seen, take)).await?;
         }
         Ok(())
     }

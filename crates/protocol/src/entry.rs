@@ -67,7 +67,7 @@ pub struct File {
     pub access: Access,
     /// Its times.
     pub times: Times,
-    /// What it held when it was last written whole.
+    /// What it holds before its tail.
     pub contents: Contents,
     /// What has been appended since.
     pub tail: Option<Tail>,

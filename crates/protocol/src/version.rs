@@ -95,7 +95,8 @@ impl Version {
     }
 }
 
-/// All that has been appended to a file since it was last written whole.
+/// All that has been appended to a file since it was last written whole. If the file was then short
+/// enough to live in its entry, those bytes are the first extent.
 ///
 /// The entry holds only this, so an append costs the same however many came before. The extents are
 /// rows at the id's home shard, and are purged together.

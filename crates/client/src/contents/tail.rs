@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::read::GetExtents;
-use tidewater_protocol::{Extent, FileId, Time};
+use tidewater_protocol::{Extent, File, FileId, Time};
 
 use super::body::Body;
 use super::download::mismatch;
@@ -24,6 +24,8 @@ type Page = Vec<(Range<u64>, Extent)>;
 pub(crate) struct TailReader {
     client: Client,
     id: FileId,
+    /// Where in the file the tail begins.
+    start: u64,
     /// The page that was fetched last.
     page: Mutex<Arc<Page>>,
     /// The extent that a read last stopped in, and where it starts. It may have been read ahead.
@@ -31,17 +33,21 @@ pub(crate) struct TailReader {
 }
 
 impl TailReader {
-    pub fn new(client: Client, id: FileId) -> TailReader {
-        TailReader { client, id, page: Mutex::default(), current: Mutex::default() }
+    /// The reader of the tail of `file`, if it has one.
+    pub fn of(client: &Client, file: &File) -> Option<TailReader> {
+        let (id, start, client) = (file.tail?.id, file.contents.size(), client.clone());
+        Some(TailReader { client, id, start, page: Mutex::default(), current: Mutex::default() })
     }
 
-    /// Reads a range of a version that was found at the time `seen`, and gives its chunks to `take`.
+    /// Reads what the tail holds of a range of a version that was found at the time `seen`, and gives its chunks to `take`.
     pub async fn read_at(
         &self,
-        mut range: Range<u64>,
+        range: Range<u64>,
         seen: Time,
         mut take: impl FnMut(Bytes),
     ) -> Result<()> {
+        let mut range =
+            range.start.saturating_sub(self.start)..range.end.saturating_sub(self.start);
         while !range.is_empty() {
             let page = self.page_at(range.start, seen).await?;
             let first = page.partition_point(|(covers, _)| covers.end <= range.start);

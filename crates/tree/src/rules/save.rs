@@ -1,5 +1,7 @@
 //! What a save means: a new file, a rewrite of the file that has the name, or an append to it.
 
+use std::mem::take;
+
 use tidewater_protocol::permissions::{after_write, of_new_file};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{NewContents, NewFile, Onto};
@@ -113,9 +115,19 @@ impl Case<'_> {
             .checked_add(extent.size())
             .and_then(|size| i64::try_from(size).ok())
             .ok_or(No::TooLarge)?;
-        tail.len += extent.size();
-        effects.push(Effect::Extend(tail, extent));
-        Ok(File { tail: Some(tail), ..self.written(old) })
+        // The history keeps the entry of every version, so bytes that lived there move to the tail.
+        let mut file = self.written(old);
+        let moved = match &mut file.contents {
+            Contents::Inline { bytes, crc } if !bytes.is_empty() => {
+                Some(Extent::Inline { bytes: take(bytes), crc: take(crc) })
+            }
+            _ => None,
+        };
+        for extent in moved.into_iter().chain([extent]) {
+            tail.len += extent.size();
+            effects.push(Effect::Extend(tail, extent));
+        }
+        Ok(File { tail: Some(tail), ..file })
     }
 
     /// `old`, with what any write does to its attributes.
