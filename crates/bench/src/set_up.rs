@@ -79,7 +79,7 @@ pub(crate) async fn set_up(
 
     progress.begin(Phase::Copying, 0);
     let client = &set_up.hands[0].client;
-    if client.map().regions.len() > 1 {
+    if client.map().region_ids().count() > 1 {
         wait_for_copies(client).await?;
     }
     Ok(())

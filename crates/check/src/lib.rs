@@ -11,6 +11,7 @@ mod pass;
 mod problem;
 mod rows;
 mod sieve;
+mod sole_copies;
 mod tails;
 mod tree;
 
@@ -21,6 +22,7 @@ use tidewater_client::{Client, FileId, Result};
 use tokio::time::sleep;
 
 pub use problem::{Damage, Problem};
+pub use sole_copies::whole_in_none;
 
 /// Long enough for a transaction to settle, and for a change to reach another region.
 const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(1);

@@ -15,7 +15,7 @@ use crate::sieve::{Sieve, Suspects};
 use crate::tree::Tree;
 use crate::{Depth, Findings, Problem};
 
-const GROUPS_AT_ONCE: usize = 16;
+pub const GROUPS_AT_ONCE: usize = 16;
 
 /// No more blocks are visited once so many are wrong. A dead node has one of nearly every file.
 const MAX_DAMAGED_BLOCKS: usize = 100_000;

@@ -34,8 +34,9 @@ impl Df {
     pub async fn run(self, options: &Options) -> Result<()> {
         let client = options.reader().await?;
         let (map, health) = (client.map(), client.call_replica(GroupId::Registry, &Health).await?);
-        let spaces = map.regions.iter().zip(health).map(|(region, health)| Space {
-            region: &region.name,
+        let regions = map.region_ids().filter_map(|id| Some((id, health.get(usize::from(id.0))?)));
+        let spaces = regions.map(|(id, health)| Space {
+            region: map.region_name(id),
             capacity_bytes: health.capacity_bytes,
             used_bytes: health.used_bytes,
             available_bytes: health.available_bytes,

@@ -85,8 +85,9 @@ pub async fn file(client: &Client, path: &[u8], from: usize) -> Result<File> {
 async fn spans(client: &Client, file: FileId, layout: &Layout, from: usize) -> Result<Spans> {
     let numbers = (from..layout.spans.len()).take(SPANS_ON_A_PAGE);
     let page = try_join_all(numbers.map(|number| span(client, file, layout, number))).await?;
-    let regions: Vec<_> = client.map().regions.iter().map(|region| region.name.clone()).collect();
-    let origin = regions.get(usize::from(layout.origin.0)).cloned();
+    let map = client.map();
+    let regions = map.region_ids().map(|region| map.region_name(region).into()).collect();
+    let origin = map.regions.get(usize::from(layout.origin.0)).map(|region| region.name.clone());
     Ok(Spans { origin, regions, count: layout.spans.len(), page })
 }
 

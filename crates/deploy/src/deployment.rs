@@ -169,11 +169,11 @@ impl Deployment {
 }
 
 fn entries(map: &ClusterMap) -> Vec<RegionEntry> {
-    let entry = |(id, region): (_, &tidewater_protocol::Region)| RegionEntry {
-        name: region.name.clone(),
+    let entry = |id| RegionEntry {
+        name: map.region_name(id).into(),
         metadata: map.nodes_in(id, NodeKind::Meta).map(|(_, node)| node.address.clone()).collect(),
     };
-    map.region_ids().zip(&map.regions).map(entry).collect()
+    map.region_ids().map(entry).collect()
 }
 
 /// Makes a directory that only its owner can enter, and likewise any above it that are missing.

@@ -114,7 +114,7 @@ impl Hosts {
         for (index, region) in self.regions.iter().enumerate() {
             let meta = map.nodes_in(RegionId(index as u8), NodeKind::Meta).map(|(id, _)| id);
             let sets = self.sets(&region.name, &meta.collect::<Vec<_>>())?;
-            map.regions.push(Region { name: region.name.clone(), sets });
+            map.regions.push(Region::new(&region.name, sets));
         }
         map.validate().map_err(|problem| ConfigError::key("regions", problem))?;
         Ok(map)

@@ -32,7 +32,9 @@ impl Node {
 
     async fn newer_map(&self) -> Option<ClusterMap> {
         let map = self.map();
-        let is_newer = |other: &ClusterMap| other.version > map.version;
+        // A region that is retired keeps its last map, and so behaves as if it were cut off.
+        let is_newer =
+            |other: &ClusterMap| other.version > map.version && !other.sets(self.region).is_empty();
         let own =
             self.read(TheRegistry, |it, _, _| Ok(is_newer(it.map()).then(|| it.map().clone())));
         if let Ok(Some(newer)) = own {

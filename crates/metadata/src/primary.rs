@@ -16,10 +16,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
 use tidewater_net::{Context, Peer, Router};
-use tidewater_protocol::{Call, Failure, GroupId, NodeId, RegionId, Time, call};
+use tidewater_protocol::{Call, Failure, GroupId, NodeId, RegionId, RegionState, Time, call};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
-use crate::node::Node;
+use crate::node::{Node, permit};
 
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 
@@ -159,6 +159,8 @@ impl Node {
     }
 
     async fn region_mark(self: Arc<Self>, _: Context, call: RegionMark) -> Result<News, Failure> {
+        // Without this reply, a retired region that is still running forwards nothing.
+        permit(self.map().region_state(call.0) != RegionState::Retired)?;
         self.regions.raise(call.0, call.1);
         let led = |seats: &Seats| -> Vec<_> {
             seats.iter().filter_map(|(&group, seat)| seat.leader.and(Some(group))).collect()

@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidewater_protocol::upkeep::{Task, Upkeep};
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{Failure, FileId, GroupId, ShardId, Time};
+use tidewater_protocol::{Failure, FileId, GroupId, RegionState, ShardId, Time};
 use tidewater_tree::{coordinator, shard};
 use tokio::time::sleep;
 
@@ -88,8 +88,15 @@ impl Node {
     /// A sweep takes the place of an erasure that expires, and a sweep leaves alone the blocks of
     /// files that are young enough to be open.
     async fn expire_chores(&self, id: ShardId) -> Result<(), Failure> {
-        let care = self.map().care;
-        let overdue = self.now() - care.region_grace.max(care.abandon_after);
+        let map = self.map();
+        for region in
+            map.all_region_ids().filter(|&it| map.region_state(it) == RegionState::Retired)
+        {
+            if !self.read(id, |shard, _, _| Ok(shard.files().is_retired(region)))? {
+                self.propose(id, &shard::Command::RetireRegion(region)).await?;
+            }
+        }
+        let overdue = self.now() - map.care.region_grace.max(map.care.abandon_after);
         for _ in 0..MAX_BATCHES {
             if !self.read(id, |shard, state, _| shard.files().any_chore_due(state, overdue))? {
                 break;

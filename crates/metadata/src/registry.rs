@@ -32,7 +32,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         survey.opening(&call, node.env.random())
     });
     answer(node, router, |node, survey, Health| {
-        node.map().region_ids().map(|region| survey.health(region, node.region)).collect()
+        node.map().all_region_ids().map(|region| survey.health(region, node.region)).collect()
     });
     let node = node.clone();
     router.on_notice(move |context, heartbeat: Heartbeat| {

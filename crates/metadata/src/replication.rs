@@ -8,7 +8,7 @@ use tidewater_net::{Context, Router};
 use tidewater_protocol::read::GetExtents;
 use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{Call, Failure, FileId, RegionId, ShardId, Tail, Time};
+use tidewater_protocol::{Call, Failure, FileId, RegionId, RegionState, ShardId, Tail, Time};
 use tidewater_tree::shard::{Command, HeldVersion};
 
 use crate::node::Node;
@@ -33,8 +33,12 @@ impl Node {
         let is_final = |now| (now >= saved_by).then_some(());
         self.read_until(shard, PATIENCE, |it, _, now| Ok(is_final(it.safe_time(now)))).await?;
 
-        let (marks, wanted) = (self.marks(), self.map().region_ids().count().min(2));
-        let shows_them = |region: &&RegionId| marks[usize::from(region.0)] >= saved_by;
+        let (map, marks) = (self.map(), self.marks());
+        let wanted = map.region_ids().count().min(2);
+        let shows_them = |&&region: &&RegionId| {
+            map.region_state(region) != RegionState::Retired
+                && marks[usize::from(region.0)] >= saved_by
+        };
         let mut replies = Vec::new();
         for file in files {
             let holders = self.read_or_fetch(shard, |it, state, _| it.files().holders(state, file));

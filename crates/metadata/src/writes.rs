@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_net::{Context, Router};
 use tidewater_protocol::write::{HORIZON, Mutate, Op, Outcome};
-use tidewater_protocol::{Failure, GroupId, Role, ShardId, Timed};
+use tidewater_protocol::{Failure, GroupId, RegionState, Role, ShardId, Timed};
 use tidewater_tree::shard::{Command, Output};
 
 use crate::node::{Node, authorize, permit};
@@ -37,6 +37,7 @@ impl Node {
             return self.with_primary(self.mutate_from_afar(group, &request)).await;
         }
 
+        self.require_active_region(&context)?;
         // An outcome is kept until the horizon has passed its request's date, so a date far ahead
         // would have it kept for as long as the client cared to say. An honest client gets here
         // only if it heard of a leap of the clock that was never logged. It then needs a new date,
@@ -55,6 +56,16 @@ impl Node {
             self.seals.want(outcome.time);
         }
         Ok(outcome)
+    }
+
+    /// Refuses what a region that is being retired forwards, so that it gains no more files.
+    fn require_active_region(&self, context: &Context) -> Result<(), Failure> {
+        let Role::Meta(from) = *context.role else { return Ok(()) };
+        let map = self.map.read();
+        match map.nodes.get(&from).map(|node| map.region_state(node.region)) {
+            Some(RegionState::Retiring) => Err(Failure::PrimaryUnreachable),
+            _ => Ok(()),
+        }
     }
 
     /// From another region. The answer is held until every client here will see the write.

@@ -61,7 +61,7 @@ pub use ids::{
     ClientId, ClusterId, DirId, DiskId, FileId, GroupId, LeaseId, NodeId, RegionId, Reign, Serial,
     ShardCount, ShardId, TxnId, VolumeId,
 };
-pub use map::{ClusterMap, Node, NodeKind, Region};
+pub use map::{ClusterMap, Node, NodeKind, Region, RegionState};
 pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};
 pub use role::Role;
 pub use time::{Time, Timed};

@@ -36,6 +36,28 @@ pub struct Region {
     pub name: String,
     /// Its metadata nodes, in replica sets. The members of a set all hold the same groups.
     pub sets: Vec<Vec<NodeId>>,
+    /// Whether it is still part of the cluster.
+    pub state: RegionState,
+}
+
+/// How far a region is on its way out of the cluster.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RegionState {
+    /// It is not.
+    #[default]
+    Active,
+    /// It takes no more writes, so that the others can copy all that it has. This can be undone.
+    Retiring,
+    /// It has no nodes, and nothing waits for it. It stays in the map because files name their
+    /// origin by its position.
+    Retired,
+}
+
+impl Region {
+    /// An active region.
+    pub fn new(name: impl Into<String>, sets: Vec<Vec<NodeId>>) -> Region {
+        Region { name: name.into(), sets, state: RegionState::Active }
+    }
 }
 
 /// One server process.
@@ -78,9 +100,20 @@ impl ClusterMap {
     /// The most credentials that can be revoked. Every client is sent them all.
     const MAX_REVOKED: usize = 16_384;
 
-    /// Every region's id.
+    /// The id of every region that is not retired.
     pub fn region_ids(&self) -> impl Iterator<Item = RegionId> + Clone + use<> {
+        let ids = self.all_region_ids().filter(|&id| self.region_state(id) != RegionState::Retired);
+        ids.collect::<Vec<_>>().into_iter()
+    }
+
+    /// The id of every region that the cluster has ever had.
+    pub fn all_region_ids(&self) -> impl Iterator<Item = RegionId> + use<> {
         (0..self.regions.len()).map(|index| RegionId(index as u8))
+    }
+
+    /// How a region stands. One that never was counts as retired.
+    pub fn region_state(&self, region: RegionId) -> RegionState {
+        self.regions.get(usize::from(region.0)).map_or(RegionState::Retired, |region| region.state)
     }
 
     /// The name of one of its regions.
@@ -139,16 +172,19 @@ impl ClusterMap {
         if names.collect::<crate::HashSet<_>>().len() != self.nodes.len() {
             return Err("two nodes have the same name".into());
         }
-        let lost = |node: &&Node| usize::from(node.region.0) >= self.regions.len();
+        if self.region_state(RegionId::PRIMARY) != RegionState::Active {
+            return Err("the primary region cannot be retired".into());
+        }
+        let lost = |node: &&Node| self.region_state(node.region) == RegionState::Retired;
         if let Some(node) = self.nodes.values().find(lost) {
             return Err(format!("node {} is in no region", node.name));
         }
-        self.region_ids().try_for_each(|region| self.validate_sets(region))
+        self.all_region_ids().try_for_each(|region| self.validate_sets(region))
     }
 
     fn validate_sets(&self, id: RegionId) -> Result<(), String> {
-        let Region { name, sets } = &self.regions[usize::from(id.0)];
-        if sets.is_empty() || sets.iter().any(Vec::is_empty) {
+        let Region { name, sets, state } = &self.regions[usize::from(id.0)];
+        if (sets.is_empty() && *state != RegionState::Retired) || sets.iter().any(Vec::is_empty) {
             return Err(format!("region {name} needs metadata nodes in each replica set"));
         }
         if sets.len() > self.shards.all().len() {

@@ -180,10 +180,11 @@ fn load(page: &mut Page, id: NodeId, meta: &MetaReading, reads: &[u64]) {
 
 fn regions(page: &mut Page, id: NodeId, meta: &MetaReading) {
     let status = &meta.status;
-    let names = || meta.map.regions.iter().map(|region| &region.name);
-    let lags = meta.map.region_ids().map_while(|region| Some(status.lag(region)?.as_secs_f64()));
+    let name = |region| meta.map.region_name(region);
+    let lags =
+        meta.map.region_ids().map_while(|it| Some((name(it), status.lag(it)?.as_secs_f64())));
     page.gauge("region_lag_seconds", "How old a region's tide mark is, as last heard here.")
-        .by("of_region", names().zip(lags).skip(1));
+        .by("of_region", lags.skip(1));
     if let Some(own) = meta.region_of(id).filter(|&own| own != RegionId::PRIMARY) {
         page.gauge("tide_mark_seconds", "The cluster time at which this node serves reads.").is(
             status
@@ -196,7 +197,7 @@ fn regions(page: &mut Page, id: NodeId, meta: &MetaReading) {
         led(id, meta).filter_map(|replica| replica.backlog_bytes.get(region)).sum()
     };
     page.gauge("backlog_bytes", "Bytes yet to be copied to a region, of the shards that it leads.")
-        .by("of_region", names().enumerate().map(|(index, name)| (name, backlog(index))));
+        .by("of_region", meta.map.region_ids().map(|it| (name(it), backlog(it.0.into()))));
 }
 
 /// A replica of the registry speaks only for its own region, whose disks it hears best.

@@ -75,8 +75,8 @@ fn troubles_in(status: &ClusterStatus, down: &[NodeId], goals: &mut Goals) -> Ve
     let of_nodes = meta.filter_map(|(&id, node)| {
         Some(format!("{} {}", node.name, node_trouble(status, id, goals)?))
     });
-    let of_regions = map.region_ids().zip(&map.regions).filter_map(|(id, region)| {
-        Some(format!("{} {}", region.name, region_trouble(status, id, down)?))
+    let of_regions = map.region_ids().filter_map(|id| {
+        Some(format!("{} {}", map.region_name(id), region_trouble(status, id, down)?))
     });
     of_nodes.chain(of_regions).collect()
 }

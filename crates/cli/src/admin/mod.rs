@@ -4,6 +4,7 @@ mod credentials;
 mod disks;
 mod health;
 mod nodes;
+mod regions;
 mod settings;
 
 use std::collections::BTreeSet;
@@ -28,7 +29,7 @@ const CALL_PATIENCE: Duration = Duration::from_secs(3);
 /// How often a command starts, if each time the map is changed under it.
 const MAX_STARTS: usize = 5;
 
-/// Add, drain, replace and remove nodes and disks, revoke credentials, and change settings
+/// Add, drain, replace and remove nodes and disks, retire regions, revoke credentials, and change settings
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin drain east-storage-3")]
 pub struct Admin {
@@ -45,6 +46,7 @@ enum Command {
     Replace(nodes::Replace),
     Place(nodes::Place),
     Remove(nodes::Remove),
+    RetireRegion(regions::RetireRegion),
     Vouch(nodes::Vouch),
     Set(settings::Set),
     WaitHealthy(health::WaitHealthy),
@@ -78,6 +80,7 @@ impl Command {
             Command::Replace(command) => command.run(&cluster().await?).await,
             Command::Place(command) => command.run(&cluster().await?).await,
             Command::Remove(command) => command.run(&cluster().await?).await,
+            Command::RetireRegion(command) => command.run(&cluster().await?).await,
             Command::Vouch(command) => command.run(&cluster().await?).await,
             Command::Set(command) => command.run(&cluster().await?).await,
             Command::WaitHealthy(command) => command.run(options).await,

@@ -203,7 +203,7 @@ impl Cluster<'_> {
         .await
     }
 
-    fn update_files(&self, map: &ClusterMap) -> Result<()> {
+    pub(super) fn update_files(&self, map: &ClusterMap) -> Result<()> {
         Ok(self.options.deployment().map_or(Ok(()), |deployment| deployment.follow(map))?)
     }
 

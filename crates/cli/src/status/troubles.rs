@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_client::ClusterStatus;
 use tidewater_protocol::volume::Geometry;
-use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
+use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId, RegionState};
 
 use self::Verdict::{Degraded, Failing};
 use super::storage::Storage;
@@ -53,6 +53,7 @@ struct Doctor<'a> {
 pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
     let mut doctor = Doctor { status, troubles: Vec::new() };
     for (region, storage) in status.map.region_ids().zip(storage) {
+        doctor.retiring(region);
         if doctor.is_lost(region) {
             doctor.lost_region(region);
             continue;
@@ -133,7 +134,20 @@ impl Doctor<'_> {
             2 => format!(", and replaced files until {name} is back"),
             _ => String::new(),
         };
-        format!(" Meanwhile removed files keep their room for {grace} at least{replaced}.")
+        format!(
+            " Meanwhile removed files keep their room for {grace} at least{replaced}. If it is gone for good, run `tidewater admin retire-region {name}`."
+        )
+    }
+
+    fn retiring(&mut self, region: RegionId) {
+        if self.status.map.region_state(region) == RegionState::Retiring {
+            let name = self.name(region);
+            let what = format!("{name} is being retired, and takes no writes.");
+            let remedy = format!(
+                "If that was interrupted, run `tidewater admin retire-region {name}` again, or with --cancel."
+            );
+            self.note(Degraded, "retiring-a-region", what, remedy);
+        }
     }
 
     fn lost_files(&mut self, region: RegionId) {
@@ -141,7 +155,7 @@ impl Doctor<'_> {
             let (name, files) = (self.name(region), count(lost as usize, "file"));
             let what = format!("{name} cannot copy {files} that no region has the blocks of.");
             let remedy = "Bring back the disks of the region that wrote them. If those are gone, `tidewater check` names the files: restore what they replaced, or remove them.";
-            self.note(Degraded, "another-region-is-lost", what, remedy);
+            self.note(Degraded, "a-lost-replacement", what, remedy);
         }
     }
 

@@ -98,7 +98,8 @@ fn follow(title: &str) {
     } else {
         all()
     }
-    for region in regions {
+    // One part retires regions.
+    for region in cluster.dev.cluster_file().unwrap().regions {
         assert!(cluster.get(&format!("--region {} /runs/model.bin", region.name)) == model);
     }
 }
@@ -149,6 +150,9 @@ parts! {
     a_dead_storage_node: "A dead storage node",
     a_dead_metadata_node: "A dead metadata node",
     another_region_is_lost: "Another region is lost",
+    a_region_that_stays_away: "A region that stays away",
+    a_lost_replacement: "A lost replacement",
+    retiring_a_region: "Retiring a region",
     the_primary_region_is_lost: "The primary region is lost",
     a_full_cluster: "A full cluster",
     a_stuck_shard: "A stuck shard",

@@ -79,7 +79,7 @@ impl StoredFile {
             here = self.read_here(io, &moved, span, range.clone()).await;
         }
         Ok(match here {
-            Err(miss) if self.client.map().regions.len() > 1 && span.is_valid() => {
+            Err(miss) if self.client.map().region_ids().count() > 1 && span.is_valid() => {
                 let fetched = self.fetch(io, span, range).await;
                 fetched.map_err(|abroad| if abroad == Miss::Lost { miss } else { abroad })
             }

@@ -101,7 +101,7 @@ impl Shape {
 
     /// The map that such a cluster is founded with.
     pub fn map(&self) -> ClusterMap {
-        let region = |name: &&str| Region { name: name.to_string(), sets: Vec::new() };
+        let region = |name: &&str| Region::new(*name, Vec::new());
         let mut map = ClusterMap {
             cluster: ClusterId(1),
             version: 1,

@@ -6,7 +6,7 @@ use tidewater_client::Error;
 use tidewater_lab::cluster::Shape;
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::registry::Care;
-use tidewater_protocol::{NodeKind, RegionId};
+use tidewater_protocol::{NodeKind, RegionId, RegionState};
 
 use crate::copying::{cut_off, hold_copying};
 use crate::shelf::violation;
@@ -130,4 +130,40 @@ fn regions_keep_their_cut_while_a_set_of_the_primary_is_down_for_longer_than_the
         }
         Ok(())
     });
+}
+
+#[test]
+fn a_retired_region_that_goes_on_running_writes_and_erases_nothing_and_nobody_waits_for_it() {
+    let shape = Shape { retention: Duration::from_secs(1), ..shape(3, 6) };
+    check(
+        0..3,
+        Shape { care: Care { abandon_after: Duration::from_secs(8), ..Care::DEV }, ..shape },
+        async |shelf| {
+            shelf.add(WEST, 6).await?;
+            shelf.verify().await?;
+            let (blocks, west) = (shelf.blocks(WEST), shelf.client(WEST));
+            let disks: Vec<_> = shelf.nodes(WEST).iter().map(|node| shelf.disk(node)).collect();
+            for state in [RegionState::Retiring, RegionState::Retired] {
+                let mut map = shelf.cluster.map();
+                map.regions[1].state = state;
+                if state == RegionState::Retired {
+                    map.regions[1].sets.clear();
+                    map.nodes.retain(|_, node| node.region != WEST);
+                }
+                shelf.cluster.set_map(map).await?;
+                pass_s(3).await;
+                let made = west.make_dir("/late", 0o777).await;
+                assert!(matches!(made, Err(Error::Refused(_))), "{made:?}");
+                shelf.add(NORTH, 6).await?;
+            }
+            assert_eq!(shelf.backlog_bytes(WEST).await?, 0);
+            remove_all(shelf).await?;
+            until_empty(shelf, EAST).await?;
+            until_empty(shelf, NORTH).await?;
+            pass_s(30).await;
+            let left: Vec<_> = disks.iter().flat_map(|disk| disk.blocks()).collect();
+            assert!(blocks.iter().all(|block| left.contains(block)));
+            Ok(())
+        },
+    );
 }

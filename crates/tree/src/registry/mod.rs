@@ -15,6 +15,7 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::ClusterMap;
+use tidewater_protocol::RegionState;
 use tidewater_protocol::calendar::{Calendar, Era};
 use tidewater_protocol::node::BadMap;
 use tidewater_store::{Fault, State};
@@ -118,6 +119,9 @@ fn check_successor(old: &ClusterMap, new: &ClusterMap) -> Result<(), String> {
     if (new.cluster, new.shards, new.regions.len()) != (old.cluster, old.shards, old.regions.len())
     {
         return Err("a cluster keeps its id, its shards and its regions".into());
+    }
+    if new.region_ids().any(|id| old.region_state(id) == RegionState::Retired) {
+        return Err("a region that was retired stays so".into());
     }
     if !new.revoked.is_superset(&old.revoked) {
         return Err("a credential that was revoked stays so".into());

@@ -33,7 +33,7 @@ struct World {
 impl World {
     /// Regions with these numbers of machines, none of which has been heard yet.
     fn new(machines: &[u32], disks_each: usize) -> World {
-        let region = |_| Region { name: String::new(), sets: Vec::new() };
+        let region = |_| Region::new("", Vec::new());
         let map = ClusterMap {
             cluster: ClusterId(1),
             version: 1,

@@ -59,6 +59,8 @@ pub enum Command {
     Release(Vec<Removed>),
     /// Drops a batch of the erasures that were queued by this time, and are still not done.
     ExpireChores(Time),
+    /// The map says that this region is retired.
+    RetireRegion(RegionId),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -127,6 +129,10 @@ impl Shard {
             Command::Release(versions) => {
                 self.release(state, *now, versions).map(|()| Output::Done)?
             }
+            Command::RetireRegion(region) => {
+                self.files.retire(state, region);
+                Output::Done
+            }
             Command::ExpireChores(time) => {
                 self.files.expire_chores(state, *now, time).map(|()| Output::Done)?
             }
@@ -192,7 +198,7 @@ impl Shard {
         self.outcomes.prune(state, now)?;
         self.leases.prune(state, now);
         self.files.prune_fences(state, now)?;
-        let has_other_regions = self.files.regions().count() > 1;
+        let has_other_regions = self.files.all_regions().count() > 1;
         for entry in history::prune(state, self.prunable(now, until), has_other_regions)? {
             if let Entry::File(file) = entry {
                 self.files.let_go(state, now, &file)?;

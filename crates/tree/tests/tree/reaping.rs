@@ -140,6 +140,13 @@ fn the_queue_of_a_region_that_is_away_shrinks_to_one_copy_for_each_file() {
     }
     assert_eq!(chores(&world, WEST), [(ChoreKind::Copy, file(0)), (ChoreKind::Erase, file(600))]);
     assert!(world.shard(0).files().erasures_dropped(WEST) > overdue);
+
+    world.on_shard(0, Command::RetireRegion(WEST));
+    world.run(save(at(A, "f"), file(601))).unwrap();
+    world.on_shard(0, Command::Upkeep(Task::Done(WEST, vec![0])));
+    world.on_shard(0, Command::ExpireChores(Time::ZERO));
+    assert_eq!(chores(&world, WEST), []);
+    assert_eq!(world.shard(0).files().backlog_bytes(), [0, 0]);
 }
 
 #[test]

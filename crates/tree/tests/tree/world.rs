@@ -85,7 +85,7 @@ impl Leader {
 
 impl World {
     pub fn new() -> World {
-        let region = |name: &str| Region { name: name.into(), sets: Vec::new() };
+        let region = |name: &str| Region::new(name, Vec::new());
         let map = ClusterMap {
             cluster: ClusterId(1),
             version: 1,

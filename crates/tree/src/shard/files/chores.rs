@@ -2,7 +2,8 @@
 //!
 //! There is at most one copy for each record, since a purge drops it. So copies are never given up:
 //! they are also the only note of which regions lack a file. Erasures could pile up without limit,
-//! so the old ones *expire*, and the region is told to sweep its disks instead.
+//! so the old ones *expire*, and the region is told to sweep its disks instead. A region that is
+//! retired gets no more chores, and all that it has expire.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -41,6 +42,7 @@ struct Stored {
     erasures_dropped: Time,
     /// How many chores are [`ChoreKind::CopyLost`].
     lost_files: u64,
+    is_retired: bool,
 }
 
 pub fn load_queues(state: &dyn State, regions: usize) -> Result<Vec<Queue>, Fault> {
@@ -105,11 +107,11 @@ impl Files {
 
     /// Whether expiry has any chore to look at that was queued by `time`.
     pub fn any_chore_due(&self, state: &dyn State, time: Time) -> Result<bool, Fault> {
-        for region in self.regions() {
+        for region in self.all_regions() {
             let first = self.unexpired(state, region).next().transpose()?;
             let number = first.as_ref().map_or(self.counts.next_chore, |chore| chore.number);
             self.queue(region).first_unexpired.fetch_max(number, Relaxed);
-            if first.is_some_and(|chore| chore.since <= time) {
+            if first.is_some_and(|chore| self.is_due(region, &chore, time)) {
                 return Ok(true);
             }
         }
@@ -123,13 +125,14 @@ impl Files {
         now: Time,
         time: Time,
     ) -> Result<(), Fault> {
-        for region in self.regions() {
-            let is_due = |chore: &Result<Chore, _>| !matches!(chore, Ok(it) if it.since > time);
+        for region in self.all_regions() {
+            let is_due =
+                |it: &Result<_, _>| it.as_ref().map_or(true, |it| self.is_due(region, it, time));
             let due = self.unexpired(state, region).take(MAX_SCANNED).take_while(is_due);
             let mut due: Vec<_> =
                 due.map(|it| it.map(|it| (it.number, it.kind))).collect::<Result<_, _>>()?;
             let Some(&(last, _)) = due.last() else { continue };
-            due.retain(|&(_, kind)| kind == ChoreKind::Erase);
+            due.retain(|&(_, kind)| kind == ChoreKind::Erase || self.is_retired(region));
             due.iter().for_each(|&(number, _)| CHORES.delete(state, &(region, number)));
             self.change_queue(state, region, |queue| {
                 queue.expired_below = last + 1;
@@ -139,6 +142,24 @@ impl Files {
             });
         }
         Ok(())
+    }
+
+    fn is_due(&self, region: RegionId, chore: &Chore, time: Time) -> bool {
+        chore.since <= time || self.is_retired(region)
+    }
+
+    /// Whether this shard has logged that `region` is retired.
+    pub fn is_retired(&self, region: RegionId) -> bool {
+        self.queues.get(usize::from(region.0)).is_none_or(|queue| queue.stored.is_retired)
+    }
+
+    pub(in crate::shard) fn retire(&mut self, state: &mut dyn State, region: RegionId) {
+        if !self.is_retired(region) {
+            self.queues[usize::from(region.0)] = Queue::default();
+            self.change_queue(state, region, |queue| queue.is_retired = true);
+            self.counts.backlog_bytes[usize::from(region.0)] = 0;
+            COUNTS.put(state, &(), &self.counts);
+        }
     }
 
     fn unexpired<'a>(
@@ -161,8 +182,8 @@ impl Files {
     ) -> u64 {
         let number = self.counts.next_chore;
         let chore = Chore { number, since, file, kind, layout: layout.clone() };
-        for region in self.regions() {
-            if kind == ChoreKind::Erase || region != layout.origin {
+        for region in self.all_regions() {
+            if !self.is_retired(region) && (kind == ChoreKind::Erase || region != layout.origin) {
                 CHORES.insert(state, &(region, number), &chore);
                 self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(&chore);
             }
@@ -178,7 +199,7 @@ impl Files {
         region: RegionId,
         number: u64,
     ) -> Result<(), Fault> {
-        if let Some(chore) = CHORES.get(state, &(region, number))? {
+        if let Some(chore) = self.counted_chore(state, region, number)? {
             CHORES.delete(state, &(region, number));
             self.leave_backlog(state, region, &chore);
             if chore.kind == ChoreKind::CopyLost {
@@ -194,7 +215,7 @@ impl Files {
         region: RegionId,
         number: u64,
     ) -> Result<(), Fault> {
-        let chore = CHORES.get(state, &(region, number))?;
+        let chore = self.counted_chore(state, region, number)?;
         if let Some(chore) = chore.filter(|chore| chore.kind == ChoreKind::Copy) {
             self.leave_backlog(state, region, &chore);
             self.change_queue(state, region, |queue| queue.lost_files += 1);
@@ -203,13 +224,23 @@ impl Files {
         Ok(())
     }
 
+    /// A retired region's chores are in no count, and only wait to expire.
+    fn counted_chore(
+        &self,
+        state: &dyn State,
+        region: RegionId,
+        number: u64,
+    ) -> Result<Option<Chore>, Fault> {
+        if self.is_retired(region) { Ok(None) } else { CHORES.get(state, &(region, number)) }
+    }
+
     fn leave_backlog(&mut self, state: &mut dyn State, region: RegionId, chore: &Chore) {
         self.counts.backlog_bytes[usize::from(region.0)] -= bytes_to_copy(chore);
         COUNTS.put(state, &(), &self.counts);
     }
 
-    /// The regions that get chores.
-    pub(in crate::shard) fn regions(&self) -> impl Iterator<Item = RegionId> + use<> {
+    /// Every region that the cluster has ever had.
+    pub(in crate::shard) fn all_regions(&self) -> impl Iterator<Item = RegionId> + use<> {
         (0..self.queues.len()).map(|index| RegionId(index as u8))
     }
 

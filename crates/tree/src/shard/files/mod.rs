@@ -96,7 +96,7 @@ impl Files {
     pub fn holders(&self, state: &dyn State, file: FileId) -> Result<Option<Vec<RegionId>>, Fault> {
         let Some(record) = RECORDS.get(state, &file)? else { return Ok(None) };
         let mut holders = Vec::new();
-        for region in self.regions() {
+        for region in self.all_regions().filter(|&region| !self.is_retired(region)) {
             if !chores::is_queued(state, region, record.chore)? {
                 holders.push(region);
             }
@@ -236,7 +236,7 @@ impl Files {
             return Ok(());
         };
         RECORDS.delete(state, &file);
-        for region in self.regions() {
+        for region in self.all_regions() {
             self.drop_chore(state, region, record.chore)?;
         }
         self.add_chores(state, now, file, ChoreKind::Erase, &record.layout);

@@ -1,0 +1,61 @@
+//! Finding the files that would be lost if only some regions were left.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_client::{Client, Error, Result};
+use tidewater_protocol::inspect::Row;
+use tidewater_protocol::{Failure, FileId, GroupId, Time};
+
+use crate::pass::{self, GROUPS_AT_ONCE};
+use crate::rows::{Page, Pages};
+use crate::sieve::Suspects;
+use crate::{Depth, Problem};
+
+/// The files that are whole in none of the regions of `clients`, each with its path unless it has
+/// been removed. Without visiting blocks, this goes only by what each region has copied.
+pub async fn whole_in_none(
+    clients: &[Client],
+    depth: Depth,
+) -> Result<BTreeMap<FileId, Option<String>>> {
+    let lacking = try_join_all(clients.iter().map(|client| lacking(client, depth))).await?;
+    let files = lacking.into_iter().reduce(|all, here| &all & &here).unwrap_or_default();
+    let Some(client) = clients.first().filter(|_| !files.is_empty()) else {
+        return Ok(BTreeMap::new());
+    };
+    let mut paths = pass::run(client, Depth::Tree, Some(&files)).await?.0.paths;
+    Ok(files.into_iter().map(|file| (file, paths.remove(&file))).collect())
+}
+
+/// The files that the client's region has not copied, or has not every block of.
+async fn lacking(client: &Client, depth: Depth) -> Result<Suspects> {
+    let time = client.sync().await?;
+    // This comes first. A file that is copied meanwhile is then in this list, or has its blocks visited.
+    let shards = stream::iter(client.map().shards.all());
+    let uncopied = shards.map(|shard| uncopied(client, shard.into(), time));
+    let mut files: Suspects = uncopied.buffer_unordered(GROUPS_AT_ONCE).try_concat().await?;
+    if depth != Depth::Tree {
+        let problems = crate::check(client, depth).await?.problems;
+        if problems.iter().any(|it| matches!(it, Problem::TooMany | Problem::StrandedIntent { .. }))
+        {
+            return Err(Error::RetryLater(Failure::Unreadable));
+        }
+        files.extend(problems.iter().filter_map(Problem::damaged_file));
+    }
+    Ok(files)
+}
+
+async fn uncopied(client: &Client, group: GroupId, time: Time) -> Result<Suspects> {
+    let (mut pages, mut files) = (Pages::of(client, group, time), Suspects::default());
+    loop {
+        match pages.next().await? {
+            Page::Rows(rows) => files.extend(rows.into_iter().filter_map(|row| match row {
+                Row::Record { file, is_here: false, .. } => Some(file),
+                _ => None,
+            })),
+            Page::Stranded => return Err(Error::RetryLater(Failure::Behind)),
+            Page::End => return Ok(files),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! `admin retire-region`.
+//!
+//! The region first stops taking writes. The others then copy what only it has, and are checked for
+//! every block. Only then does it leave the map. Nothing on its own disks is erased.
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use tidewater_check::{Depth, whole_in_none};
+use tidewater_client::Client;
+use tidewater_protocol::{ClusterMap, RegionId, RegionState};
+
+use super::{Cluster, wait};
+use crate::exit::Exit;
+use crate::output::{self, count};
+
+/// Take a region, dead or alive, out of the cluster for good, with all of its nodes
+///
+/// It is refused, and the files are listed, if any file is whole in no other region. That takes a
+/// visit to every block of the others, like `check`.
+#[derive(Clone, clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin retire-region north")]
+pub struct RetireRegion {
+    /// The region. It cannot be the primary
+    name: String,
+    /// Go on even so, and give up the files that are listed
+    #[arg(long)]
+    lose_files: bool,
+    /// Instead, let a region whose retirement was interrupted take writes again
+    #[arg(long, conflicts_with = "lose_files")]
+    cancel: bool,
+}
+
+impl RetireRegion {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let (map, name) = (cluster.next_map().await?, &self.name);
+        let region = map.all_region_ids().find(|&id| map.region_name(id) == name);
+        let region = region.ok_or_else(|| Exit::no(format!("there is no region {name}")))?;
+        if self.cancel {
+            return cluster.set_state(region, RegionState::Active).await;
+        }
+        if region != RegionId::PRIMARY && region == cluster.client.region() {
+            bail!(Exit::usage("run this with the --region of one that stays"));
+        }
+        if map.region_state(region) != RegionState::Retired {
+            cluster.set_state(region, RegionState::Retiring).await?;
+            if let Err(refusal) = self.hand_over_files(cluster, region).await {
+                cluster.set_state(region, RegionState::Active).await?;
+                return Err(refusal.context(format!("{name} stays in the cluster")));
+            }
+            cluster.set_state(region, RegionState::Retired).await?;
+        }
+        cluster.update_files(&cluster.client.map())?;
+        // A save that was under way when writes were stopped may have got past the first look.
+        let others = cluster.other_regions(region).await?;
+        if !self.lose_files && list_lacking(&others, Depth::Tree).await? > 0 {
+            bail!(Exit::no(format!("{name} is retired, but only its disks have these files")));
+        }
+        output::lines([format!(
+            "{name} is no longer part of the cluster, and can be switched off."
+        )])
+    }
+
+    async fn hand_over_files(&self, cluster: &Cluster<'_>, region: RegionId) -> Result<()> {
+        let others = cluster.other_regions(region).await?;
+        // One region with each file is enough, and the check says if there is one.
+        join_all(others.iter().map(Client::sync_contents)).await;
+        match list_lacking(&others, Depth::Presence).await? {
+            lacking @ 1.. if !self.lose_files => bail!(Exit::no(format!(
+                "no other region has all of {}. Bring it back, or give them up with --lose-files",
+                count(lacking, "file")
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Prints the files that are whole in none of these regions, and returns how many there are.
+async fn list_lacking(regions: &[Client], depth: Depth) -> Result<usize> {
+    let files = whole_in_none(regions, depth).await.context("cannot check the other regions")?;
+    let named = files.iter().map(|(file, path)| match path {
+        Some(path) => path.clone(),
+        None => format!("file {file}, which has been removed or replaced"),
+    });
+    output::lines(named).map(|()| files.len())
+}
+
+impl Cluster<'_> {
+    /// Returns once every node of the primary that answers goes by the new state.
+    async fn set_state(&self, region: RegionId, state: RegionState) -> Result<()> {
+        let mut map = self.next_map().await?;
+        map.regions[usize::from(region.0)].state = state;
+        if state == RegionState::Retired {
+            map.regions[usize::from(region.0)].sets.clear();
+            map.nodes.retain(|_, node| node.region != region);
+        }
+        let version = map.version;
+        self.set_map(map).await?;
+        wait(async || {
+            let status = self.client.status().await?;
+            let voters = status.map.sets(RegionId::PRIMARY).concat();
+            let mut answers = voters.iter().filter_map(|node| status.nodes.get(node));
+            let is_known = answers.all(|node| node.map_version >= version);
+            Ok((!is_known).then(|| "waiting for the primary's nodes to hear of it".into()))
+        })
+        .await
+    }
+
+    /// A client of the primary, and of each other region but `leaving` that has caught up with it.
+    async fn other_regions(&self, leaving: RegionId) -> Result<Vec<Client>> {
+        let (map, file) = (self.client.map(), self.options.cluster_file()?);
+        let connect = async |map: &ClusterMap, region| {
+            let name = Some(map.region_name(region));
+            let client = Client::from_file(&file, name, self.options.timeout).await?;
+            client.sync().await.map(|_| client)
+        };
+        let primary = connect(&map, RegionId::PRIMARY).await?;
+        let others = map.region_ids().filter(|&it| it != RegionId::PRIMARY && it != leaving);
+        let others = join_all(others.map(|region| connect(&map, region))).await;
+        Ok([primary].into_iter().chain(others.into_iter().flatten()).collect())
+    }
+}
