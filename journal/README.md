@@ -29,6 +29,7 @@ the code as it was then, and most come from a busy machine.
 - [caching-state](caching-state.md): directories cached whole, outcomes in pages, and 50 million files in little memory
 - [little-memory](little-memory.md): what a capped node held, and a target that is still missed
 - [fjall-or-rocksdb](fjall-or-rocksdb.md): the two stores, beyond memory and under power cuts
+- [pinned-formats](pinned-formats.md): samples of every byte that is sent, logged or stored, and why none is written by hand
 - [tide-mark](tide-mark.md): the time at which other regions read, recomputed and leased
 - [gossip](gossip.md): the tide mark in a region of many nodes, without messages between all pairs
 

@@ -10,7 +10,7 @@ use tidewater_protocol::{ClusterId, DiskId};
 use crate::{FileSystem, block_files, epochs, packs};
 
 /// The version of everything on a disk: its names, its checksums and its erasure code.
-pub(crate) const FORMAT: u32 = 4;
+pub(crate) const FORMAT: u32 = tidewater_protocol::format::DISK_FORMAT;
 
 /// A file that the node may keep on a disk, which is none of the disk's business.
 pub const REVOKED_FILE: &str = "revoked";

@@ -13,6 +13,8 @@ mod disk;
 mod epochs;
 mod file_system;
 mod fingerprint;
+#[cfg(test)]
+mod formats;
 mod identity;
 pub mod name;
 mod packs;

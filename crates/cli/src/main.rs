@@ -32,6 +32,7 @@ mod status;
 mod sync;
 mod times;
 mod transfer;
+mod version;
 
 use std::process::ExitCode;
 
@@ -60,6 +61,7 @@ Exit codes:
 /// A write-once file system across regions.
 #[derive(Parser)]
 #[command(name = "tidewater", version, after_help = AFTER_HELP, max_term_width = 100)]
+#[command(long_version = version::LONG.as_str())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

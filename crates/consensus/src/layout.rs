@@ -180,6 +180,15 @@ pub fn generations(store: &dyn Store) -> Result<Vec<(GroupId, u32)>, Fault> {
     Ok(found)
 }
 
+#[cfg(test)]
+tidewater_formats::pin!(Metadata: |samples| {
+    samples.of::<Header>().of::<Record>();
+    for group in [GroupId::Coordinator, GroupId::Registry, tidewater_formats::example()] {
+        samples.after::<Checkpoint>(&format!("checkpoint of {group}"), &checkpoint_key(group));
+        samples.bytes(&format!("state of {group}"), state_prefix(group, 7));
+    }
+});
+
 #[test]
 fn what_decodes_but_makes_no_sense_is_a_fault() {
     let at = |term, index| Position { term, index };

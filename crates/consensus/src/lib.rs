@@ -64,3 +64,6 @@ pub use machine::Machine;
 pub use members::Placement;
 pub use real::{FileLog, OpenError, Ring, forget_high_water, is_damaged, open};
 pub use status::{Seat, Seats, Status};
+
+#[cfg(test)]
+tidewater_formats::test!();

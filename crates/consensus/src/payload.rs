@@ -32,3 +32,6 @@ impl Payload {
         }
     }
 }
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire, Metadata: |samples| _ = samples.of::<Payload>());

@@ -34,3 +34,6 @@ mod repair;
 mod scrub;
 
 pub use node::StorageNode;
+
+#[cfg(test)]
+tidewater_formats::test!();

@@ -151,3 +151,6 @@ impl MetadataServer {
         self.node.failed().await
     }
 }
+
+#[cfg(test)]
+tidewater_formats::test!();

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct Format;
 
 impl Format {
-    const VERSION: u32 = 1;
+    const VERSION: u32 = tidewater_protocol::format::CONFIG_FORMAT;
 }
 
 impl From<Format> for u32 {

@@ -39,3 +39,6 @@ pub use platform::{
 pub use revocations::Revocations;
 pub use server::{Context, Router, Server, Traffic, serve};
 pub use tls::{Authority, WIRE_VERSION, frames_over};
+
+#[cfg(test)]
+tidewater_formats::test!(except cluster_file, config);

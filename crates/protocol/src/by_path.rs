@@ -50,6 +50,8 @@ impl<R: PathRead> Call for ByPath<R> {
     const METHOD: Method = R::BY_PATH;
     type Reply = Walked<R::Found>;
 }
+crate::pin_call!(ByPath<Lookup>);
+crate::pin_call!(ByPath<List>);
 
 /// The reply to [`ByPath`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,3 +78,6 @@ pub fn follow(links: &[Link], user: &User, time: Time) -> Timed<Vec<DirId>> {
     let is_open = |link: &&Link| link.since <= time && link.gate.allows(user, Access::SEARCH);
     Timed { time, value: links.iter().take_while(is_open).map(|link| link.id).collect() }
 }
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire: |samples| _ = samples.of::<Link>());

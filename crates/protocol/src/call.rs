@@ -21,6 +21,20 @@ macro_rules! call {
             const METHOD: $crate::Method = $crate::Method::$request;
             type Reply = $reply;
         }
+        $crate::pin_call!($request);
+    };
+}
+
+/// Puts a [`Call`] and its reply among the samples of the wire's format.
+#[macro_export]
+macro_rules! pin_call {
+    ($call:ty) => {
+        #[cfg(test)]
+        tidewater_formats::pin!(Wire: |samples| {
+            let method = <$call as $crate::Call>::METHOD;
+            samples.after::<$call>(&format!("{method:?}"), &[method as u8]);
+            samples.after::<<$call as $crate::Call>::Reply>(&format!("{method:?} reply"), &[method as u8]);
+        });
     };
 }
 

@@ -109,3 +109,6 @@ impl Failure {
         )
     }
 }
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire: |samples| _ = samples.of::<Failure>());

@@ -247,3 +247,9 @@ impl fmt::Debug for FileId {
         write!(f, "FileId({self})")
     }
 }
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire, Metadata, Disk: |samples| {
+    let born = Time::ZERO + Duration::from_secs(0x0102);
+    samples.bytes("new file id", FileId::new(ShardId(0x0304), born, 0x0506).0);
+});

@@ -27,6 +27,7 @@ mod date;
 mod entry;
 mod error;
 pub mod fetch;
+pub mod format;
 mod ids;
 pub mod inspect;
 pub mod lease;
@@ -74,3 +75,6 @@ pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedSt
 
 /// A hash set that iterates in the same order on every run.
 pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+
+#[cfg(test)]
+tidewater_formats::test!();

@@ -28,6 +28,13 @@ impl DirId {
 }
 
 #[cfg(test)]
+tidewater_formats::pin!(Wire, Metadata: |samples| {
+    use tidewater_formats::example;
+    let child = example::<DirId>().child(example(), b"name", example());
+    samples.bytes("child", child.0.to_be_bytes()).bytes("lineage", child.lineage().to_be_bytes());
+});
+
+#[cfg(test)]
 mod tests {
     use super::*;
     use crate::ShardCount;

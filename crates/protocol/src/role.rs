@@ -110,3 +110,14 @@ impl FromStr for Role {
         }
     }
 }
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire: |samples| {
+    use tidewater_formats::example;
+    samples.of::<Role>();
+    let (node, user) = (NodeId(1), example::<User>());
+    let (writer, reader) = (Role::User(user.clone()), Role::ReadOnly(user));
+    for role in [Role::Meta(node), Role::Storage(node, example()), Role::Admin, Role::Host, writer, reader] {
+        samples.text("in a certificate", &role.to_string());
+    }
+});

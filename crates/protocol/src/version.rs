@@ -197,6 +197,9 @@ impl File {
     }
 }
 
+#[cfg(test)]
+tidewater_formats::pin!(Wire: |samples| _ = samples.of::<Records>());
+
 #[test]
 fn a_key_an_id_and_a_veiled_id_give_the_same_inode_number() {
     let key = WriteKey([7, 11]);

@@ -12,3 +12,6 @@ mod suspects;
 
 pub use node::{DiskConfig, StartError, Storage, Urgency};
 pub use tidewater_blocks::REVOKED_FILE;
+
+#[cfg(test)]
+tidewater_formats::test!();

@@ -37,3 +37,6 @@ pub use run::IN_RUN;
 pub use state::{Fault, MemoryState, Scan, State, Write};
 pub use store::{Batch, Source, Store};
 pub use stored::successor;
+
+#[cfg(test)]
+tidewater_formats::test!();

@@ -79,6 +79,7 @@ impl Key for Name {
 }
 
 /// A name that other parts follow. It ends in a NUL, which no name has and which sorts first.
+#[cfg_attr(test, derive(serde::Serialize, serde::Deserialize))]
 pub struct InnerName(pub Name);
 
 impl Key for InnerName {

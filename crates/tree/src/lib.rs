@@ -29,6 +29,9 @@
 //! `outcomes` is why a repeated request is not run twice. `table` and `key` lay all of this out in
 //! the store.
 
+#[macro_use]
+mod table;
+
 pub mod coordinator;
 mod inspection;
 mod key;
@@ -37,10 +40,12 @@ mod outcomes;
 pub mod registry;
 mod rules;
 pub mod shard;
-mod table;
 
 pub use coordinator::Coordinator;
 pub use inspection::Inspection;
 pub use registry::Registry;
 pub use rules::validate;
 pub use shard::Shard;
+
+#[cfg(test)]
+tidewater_formats::test!();

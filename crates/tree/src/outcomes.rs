@@ -199,6 +199,17 @@ fn is_past_horizon(id: &RequestId, now: Time) -> bool {
     id.first_sent + HORIZON < now
 }
 
+pin_tables!(PRUNED);
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire, Metadata: |samples| {
+    use tidewater_formats::example;
+    let mut page = Page::default();
+    page.push(&example(), &example());
+    samples.bytes("PAGES", [&PAGES.example_key()[..], &page.to_stored()].concat()).of::<Outcome>();
+    samples.bytes("last bound", LAST_BOUND.to_bytes());
+});
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;

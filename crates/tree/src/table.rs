@@ -140,6 +140,28 @@ impl<V: Value + Default> Cell<V> {
     }
 }
 
+/// Puts tables among the samples of the formats. Rows are on the wire too, in snapshots.
+macro_rules! pin_tables {
+    ($($table:ident),+) => {
+        #[cfg(test)]
+        tidewater_formats::pin!(Wire, Metadata: |samples| { $($table.pin(samples, stringify!($table));)+ });
+    };
+}
+
+#[cfg(test)]
+impl<K: Key + Serialize + DeserializeOwned, V: Value> Table<K, V> {
+    pub fn pin(&self, samples: &mut tidewater_formats::Samples, name: &str)
+    where
+        V: Serialize + DeserializeOwned,
+    {
+        samples.after::<V>(name, &self.example_key());
+    }
+
+    pub fn example_key(&self) -> Vec<u8> {
+        self.encode(&tidewater_formats::example::<K>())
+    }
+}
+
 pub fn decode<V: DeserializeOwned>(bytes: &[u8]) -> Result<V, Fault> {
     codec::decode(bytes).map_err(|error| Fault(error.to_string()))
 }

@@ -114,15 +114,10 @@ fn what_a_later_release_wrote_is_refused_and_left_alone() {
         refused(line, file);
         fs::write(&path, text).unwrap();
     };
+    let own = &format!("format = {}", tidewater_protocol::format::CONFIG_FORMAT);
     let (meta, later) = ("node tw/nodes/east-meta-1.toml", "a_new_key = 1\nformat = 99");
-    while_edited(
-        "tw/cluster.toml",
-        "format = 1",
-        later,
-        "--cluster tw/cluster.toml ls /",
-        "cluster.toml",
-    );
-    while_edited("tw/nodes/east-meta-1.toml", "format = 1", later, meta, "east-meta-1.toml");
+    while_edited("tw/cluster.toml", own, later, "--cluster tw/cluster.toml ls /", "cluster.toml");
+    while_edited("tw/nodes/east-meta-1.toml", own, later, meta, "east-meta-1.toml");
     while_edited("tw/data/east-meta-1/identity", "format ", "format 9", meta, "data/east-meta-1");
 
     let disk = cluster.local("tw/data/east-storage-1/disk-1");

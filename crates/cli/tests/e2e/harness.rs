@@ -44,7 +44,17 @@ impl Cluster {
 
     /// A cluster made by `dev up` with those options.
     pub fn up(options: &str) -> Cluster {
+        Cluster::prepare_and_start(options, |_| {})
+    }
+
+    /// A stopped cluster, which `unpack` puts in the given directory as `tw`.
+    pub fn resume(unpack: impl FnOnce(&Path)) -> Cluster {
+        Cluster::prepare_and_start("", unpack)
+    }
+
+    fn prepare_and_start(options: &str, prepare: impl FnOnce(&Path)) -> Cluster {
         let (_turn, scratch) = (Turn::wait(), TempDir::new().unwrap());
+        prepare(scratch.path());
         let up = run(command(scratch.path(), &format!("dev up tw {options}")), &[]);
         let dev = DevCluster::open(&scratch.path().join("tw"), PROGRAM.as_ref());
         let dev = dev.unwrap_or_else(|_| panic!("dev up {options}: {}", up.stderr));

@@ -12,6 +12,7 @@ mod contents;
 mod demo;
 mod deployment;
 mod dev;
+mod formats;
 mod harness;
 mod keeping;
 mod library;

@@ -74,3 +74,11 @@ impl HighWater for SharedMemory {
         self.write(TIME_OFFSET, &time.0.to_be_bytes())
     }
 }
+
+#[cfg(test)]
+tidewater_formats::pin!(Metadata: |samples| {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let memory = SharedMemory(file.reopen().ok());
+    memory.raise(tidewater_formats::example()).and_then(|()| memory.raise_time(Time(3))).unwrap();
+    samples.bytes("mark", std::fs::read(file).unwrap());
+});

@@ -12,7 +12,7 @@ use tidewater_store::Trouble;
 use super::{OpenError, at, wards};
 
 /// The version of all that a data directory holds.
-pub const FORMAT: u32 = 9;
+pub const FORMAT: u32 = tidewater_protocol::format::METADATA_FORMAT;
 
 /// Checks that the directory is `owner`'s, and writes the file if it is missing or damaged.
 pub fn check_identity(directory: &Path, owner: &str) -> Result<(), OpenError> {
@@ -58,3 +58,10 @@ fn replace(path: &Path, text: &str) -> io::Result<()> {
     file.sync_all()?;
     fs::rename(draft, path)
 }
+
+#[cfg(test)]
+tidewater_formats::pin!(Metadata: |samples| {
+    let directory = tempfile::tempdir().unwrap();
+    check_identity(directory.path(), "owner").unwrap();
+    samples.text("identity", &fs::read_to_string(directory.path().join("identity")).unwrap());
+});

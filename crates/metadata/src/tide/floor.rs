@@ -39,3 +39,6 @@ impl Node {
         }
     }
 }
+
+#[cfg(test)]
+tidewater_formats::pin!(Metadata: |samples| _ = samples.after::<Time>("floor", SERVER_KEY));

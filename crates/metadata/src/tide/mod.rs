@@ -49,6 +49,7 @@ impl Call for Gossip {
     const METHOD: Method = Method::Tide;
     type Reply = ();
 }
+tidewater_protocol::pin_call!(Gossip);
 
 /// One node's knowledge of the mark.
 #[derive(Debug)]

@@ -248,6 +248,18 @@ fn check_open(read_bytes: usize) -> io::Result<()> {
     if read_bytes == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
 }
 
+#[cfg(test)]
+tidewater_formats::pin!(Wire: |samples| {
+    use FrameKind::*;
+    for kind in [Call, Reply, Notice, Failure, Ping, Pong] {
+        let (message, payload, mut header) = ("abc".into(), "defg".into(), Vec::new());
+        Header::write(&Frame { kind, method: 1, id: 2, message, payload }, &mut header);
+        samples.bytes(&format!("header of {kind:?}"), header);
+    }
+    samples.after::<Duration>("ping", &[]);
+    samples.after::<tidewater_protocol::ClusterMap>("news", &[]);
+});
+
 #[tokio::test(start_paused = true)]
 async fn a_reader_may_take_minutes_over_a_frame_but_may_not_stop() {
     let (near, mut far) = tokio::io::duplex(SHORT_BYTES);

@@ -22,7 +22,7 @@ use crate::{ClusterFile, ConfigError, Revocations};
 
 /// The version of the frames and of the messages in them, agreed by ALPN.
 /// Messages do not describe themselves, so any change to the encoding of one must raise it.
-pub const WIRE_VERSION: &str = "tidewater/3";
+pub const WIRE_VERSION: &str = tidewater_protocol::format::WIRE;
 
 /// In TLS 1.3 a dialer finishes before the server has judged its certificate. It waits for this
 /// byte, so that a refused credential is not mistaken for a call lost on the way.

@@ -158,3 +158,6 @@ impl Source for Frozen {
         self.tree.pairs(self.snapshot.range(&self.tree.keys, from..to.max(from)))
     }
 }
+
+#[cfg(test)]
+tidewater_formats::pin!(Metadata: |samples| _ = samples.bytes("serial key", serial_key(1)));

@@ -120,3 +120,5 @@ fn judge(
     let (new_dir, fits_in_tree) = (Some(txn.new_dir), Some(fits_in_tree));
     Ok(Case { op, user, now, date, facts: &vote.facts, dirs: &known, new_dir, fits_in_tree }.plan())
 }
+
+pin_tables!(UNSETTLED);

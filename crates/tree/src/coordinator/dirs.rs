@@ -185,3 +185,5 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
         Ok(dir.map(|dir| Row::Link { id, parent, name, access: dir.access, since: dir.changed }))
     })
 }
+
+pin_tables!(DIRS, CHILDREN);

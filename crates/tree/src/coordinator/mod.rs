@@ -145,3 +145,8 @@ impl Coordinator {
         self.outcomes.any_expired(state, now)
     }
 }
+
+pin_tables!(REIGN);
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire, Metadata: |samples| _ = samples.of::<Command>());

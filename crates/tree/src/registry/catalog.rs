@@ -36,7 +36,7 @@ pub enum Amendment {
 }
 
 /// What applying an [`Amendment`] came to.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Amended {
     /// It took effect.
     Done,
@@ -358,3 +358,5 @@ fn set_member<T: Ord>(set: &mut BTreeSet<T>, value: T, member: bool) {
         set.remove(&value);
     }
 }
+
+pin_tables!(DISKS, VOLUMES);

@@ -133,3 +133,8 @@ fn check_successor(old: &ClusterMap, new: &ClusterMap) -> Result<(), String> {
     }
     Ok(())
 }
+
+pin_tables!(MAP, CALENDAR);
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire, Metadata: |samples| _ = samples.of::<Command>());

@@ -83,3 +83,5 @@ impl Breaks {
         }
     }
 }
+
+pin_tables!(BREAKS, FORGOTTEN);

@@ -261,3 +261,5 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
     ENTRIES
         .inspect(state, page, |(dir, name), found| Ok(Some(Row::Entry { dir, name, found, until })))
 }
+
+pin_tables!(DIRS, ENTRIES);

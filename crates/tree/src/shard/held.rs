@@ -104,3 +104,5 @@ impl Shard {
         Ok(())
     }
 }
+
+pin_tables!(HELD);

@@ -338,3 +338,5 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
         Ok(Some(Row::Entry { dir, name, found: past.found, until }))
     })
 }
+
+pin_tables!(PAST_ENTRIES, BY_TIME, PAST_DIRS, PAST_PARENTS, REMOVED_DIRS, ENDED, PRUNED);

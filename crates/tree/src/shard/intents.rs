@@ -134,3 +134,5 @@ impl Intents {
         self.open.insert(txn, (held, locks));
     }
 }
+
+pin_tables!(OPEN, LATEST);

@@ -79,3 +79,5 @@ impl Leases {
         oldest.take_while(move |(renewed, _)| now.since(*renewed) > KEPT_FOR).map(|(_, on)| on)
     }
 }
+
+pin_tables!(GRANTS);

@@ -217,3 +217,6 @@ impl Shard {
         until.min(self.safe_time(now)).min(Time(wanted.0.saturating_sub(1)))
     }
 }
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire, Metadata: |samples| _ = samples.of::<Command>());

@@ -92,3 +92,5 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
         .inspect(state, page, |(tail, end), extent| Ok(Some(Row::Extent { tail, end, extent })))?;
     PURGING.inspect(state, page, |(_, tail), _| Ok(Some(Row::Unrelayed(tail))))
 }
+
+pin_tables!(EXTENTS, PURGING);

@@ -137,3 +137,10 @@ impl Place {
         })
     }
 }
+
+#[cfg(test)]
+tidewater_formats::pin!(Metadata: |samples| {
+    let (entry, mut buffer) = (Entry { index: 1, term: 2, data: "data".into() }, Vec::new());
+    let frame = Frame::encode(&mut buffer, 3, 4, tidewater_formats::example(), [&entry].into_iter());
+    samples.bytes("frame", frame.bytes).of::<Summary>();
+});

@@ -263,3 +263,5 @@ impl Files {
 fn bytes_to_copy(chore: &Chore) -> u64 {
     if chore.kind == ChoreKind::Copy { chore.layout.size() } else { 0 }
 }
+
+pin_tables!(CHORES, QUEUES);

@@ -255,3 +255,5 @@ pub fn inspect(state: &dyn State, region: RegionId, page: &mut Inspection) -> Re
         Ok(Some(Row::Record { file, layout, is_here }))
     })
 }
+
+pin_tables!(RECORDS, FENCES, COUNTS, FENCED_UP_TO, UNRELAYED);

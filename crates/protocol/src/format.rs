@@ -1,0 +1,15 @@
+//! The versions of all that is sent, logged or stored. A program refuses every version but its own.
+//!
+//! The repository's `formats/` has samples of each, and says when to raise one.
+
+/// All that nodes and clients send. The two ends agree on it in the TLS handshake, by ALPN.
+pub const WIRE: &str = "tidewater/4";
+
+/// All that a metadata node's directory holds.
+pub const METADATA_FORMAT: u32 = 10;
+
+/// Everything on a storage node's disk: its names, its checksums and its erasure code.
+pub const DISK_FORMAT: u32 = 4;
+
+/// A cluster file or a node's file, with the founding map in it.
+pub const CONFIG_FORMAT: u32 = 2;
