@@ -14,6 +14,7 @@ use flate2::write::GzEncoder;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_lab::history::Record;
+use tidewater_lab::sharing::Step;
 
 /// One line of a record. All of its times count from the header's, on one monotonic clock.
 #[derive(Serialize, Deserialize)]
@@ -21,6 +22,11 @@ pub enum Line {
     /// The first.
     Header(Header),
     Round(Round),
+    /// A round on files that several clients write.
+    Sharing {
+        dir: String,
+        steps: Vec<Step>,
+    },
     /// The main job checks each answer as it comes, so only its report is kept.
     MainJob {
         began: Duration,

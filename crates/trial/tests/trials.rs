@@ -41,6 +41,8 @@ fn two_minutes_of_faults_break_no_promise() {
         let examined = report["promises"][promise]["examined"].as_object().expect(promise);
         assert!(examined.values().any(|count| count.as_u64() > Some(0)), "{promise}");
     }
+    let shared = &report["promises"]["P1"]["examined"]["appends, locks, updates and claims"];
+    assert!(shared.as_u64() > Some(0));
     assert!(report["faults"].as_array().unwrap().len() >= 2);
 }
 

@@ -8,6 +8,7 @@ mod hand;
 mod ledger;
 mod mount;
 mod race;
+mod sharing;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -43,6 +44,7 @@ const CLIENTS_PER_REGION: usize = 3;
 /// How often each of these starts, at a pace of 1.
 const RACE_INTERVAL: Duration = Duration::from_secs(2);
 const CLAIM_INTERVAL: Duration = Duration::from_secs(2);
+const SHARING_INTERVAL: Duration = Duration::from_secs(2);
 const LEDGER_INTERVAL: Duration = Duration::from_secs(1);
 const REREAD_INTERVAL: Duration = Duration::from_millis(50);
 const VISIT_INTERVAL: Duration = Duration::from_secs(1);
@@ -101,6 +103,7 @@ pub struct Amount {
 
 /// What all rounds share.
 struct Table {
+    file: ClusterFile,
     hands: Vec<Hand>,
     recorder: Recorder,
     shelf: Shelf,
@@ -116,6 +119,7 @@ impl Load {
         let file = ClusterFile::load(&self.cluster)?;
         let (origin, began_unix_s) = (Instant::now(), unix_s());
         let table = Arc::new(Table {
+            file: file.clone(),
             hands: self.hire(&file, origin).await?,
             recorder: Recorder::create(&self.record)?,
             shelf: Shelf::default(),
@@ -181,6 +185,7 @@ impl Table {
         tokio::try_join!(
             self.keep_starting(race::play, RACE_INTERVAL.div_f64(pace), end),
             self.keep_starting(claim::play, CLAIM_INTERVAL.div_f64(pace), end),
+            self.keep_starting(sharing::play, SHARING_INTERVAL.div_f64(pace), end),
             self.keep_starting(ledger::play, LEDGER_INTERVAL.div_f64(pace), end),
             self.keep_starting(ledger::reread, REREAD_INTERVAL.div_f64(pace), end),
             self.keep_starting(ledger::visit, VISIT_INTERVAL.div_f64(pace), end),

@@ -18,6 +18,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use parking_lot::Mutex;
 use rayon::iter::{ParallelBridge, ParallelIterator};
+use tidewater_lab::sharing;
 
 pub use self::findings::{Findings, Promise};
 pub use self::report::{AFTERMATH_S, Report};
@@ -95,6 +96,15 @@ fn survey(
                 timeline
                     .enter_main_job(header.began_unix_s + began.as_secs_f64(), &report.timeline);
                 judge_main_job(&report, findings);
+            }
+            Line::Sharing { dir, steps } => {
+                let verdict = sharing::check(&steps).map_err(|why| format!("{dir}: {why}"));
+                findings.judge(
+                    Promise::P1,
+                    "appends, locks, updates and claims",
+                    steps.len(),
+                    verdict,
+                );
             }
             Line::Header(_) => {}
             Line::End => end = Ok(()),
