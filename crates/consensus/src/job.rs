@@ -18,8 +18,8 @@ pub const APPEND_BYTES: usize = 256 << 10;
 const ERASE_KEYS: usize = 4096;
 
 pub enum Job {
-    /// Writes and syncs the log, then raises the high-water mark.
-    WriteLog(LogWrite, Mark),
+    /// Writes and syncs the log, then raises the high-water mark, if it is given one.
+    WriteLog(LogWrite, Option<Mark>),
     /// Reclaims the log's space.
     TidyLog,
     /// Reads old entries for followers that are behind.
@@ -68,7 +68,7 @@ impl Job {
         match self {
             Job::WriteLog(write, mark) => {
                 log.write(write)?;
-                high_water.raise(mark).map(|()| Done::LogWritten)
+                mark.map_or(Ok(()), |mark| high_water.raise(mark)).map(|()| Done::LogWritten)
             }
             Job::TidyLog => log.tidy().map(Done::LogTidied),
             Job::Fetch(fetches) => {

@@ -33,6 +33,8 @@ const MAX_GENERATION: u32 = 1 << 31;
 pub struct Header {
     /// Names the write that it came with.
     pub mark: Mark,
+    /// The high-water mark that the writing process found at its start.
+    pub found_mark: Option<Mark>,
     /// The nonce of the last process that could not be sure of this log. A proof lasts for one
     /// lineage, so starting a new one makes every replica unproven.
     pub lineage: u64,

@@ -37,17 +37,18 @@ impl<M: Machine> Node<M> {
         let loss = if has_lost { boot } else { old.as_ref().map_or(0, |old| old.loss) };
         let (clock, seals) = old.map(|old| (old.clock, old.seals)).unwrap_or_default();
         shared.clock.observe(clock);
-        let (mark, lineage) = (Mark { boot, writes: 0 }, lineage.unwrap_or(boot));
-        let mut header = Header { mark, lineage, loss, clock, seals };
+        let (mark, found_mark) = (Mark { boot, writes: 0 }, disks.high_water.get());
+        let lineage = lineage.unwrap_or(boot);
+        let mut header = Header { mark, found_mark, lineage, loss, clock, seals };
+        let mut cx = Context::new(config, &header, disks.store.clone(), shared, load);
         // This also syncs what a killed process wrote last, which is about to be relied on.
         let write = LogWrite { header: codec::encode(&header).into(), groups: Vec::new() };
-        Job::WriteLog(write, header.mark).run(disks)?;
+        Job::WriteLog(write, cx.is_relied_on.then_some(mark)).run(disks)?;
 
         let mut groups = remains_in_store(config, disks)?;
         for (group, record) in recovered.records {
             groups.entry(group).or_default().record = Record::decode(&record)?;
         }
-        let mut cx = Context::new(config, &header, disks.store.clone(), shared, load);
         let mut replicas = HashMap::default();
         for (group, remains) in groups {
             if !cx.shared.has_place_for(group) {
@@ -78,11 +79,11 @@ fn is_whole(header: &Header, disks: &Disks) -> bool {
     disks.high_water.get().is_some_and(|mark| reaches(header, mark))
 }
 
-/// Whether the log is known to lack a write. There is one innocent way to miss the mark: a process
-/// that died between its first write and raising the mark has left that of the process before.
+/// Whether the log is known to lack a write. There is one innocent way to miss the mark: the last
+/// process never raised it. That process has stored what it made of the same mark.
 fn is_rolled_back(header: &Header, disks: &Disks) -> bool {
-    let may_be_later = |mark: Mark| header.mark.boot != mark.boot && header.mark.writes == 0;
-    disks.high_water.get().is_some_and(|mark| !reaches(header, mark) && !may_be_later(mark))
+    let is_missed = |mark| !reaches(header, mark) && header.found_mark != Some(mark);
+    disks.high_water.get().is_some_and(is_missed)
 }
 
 fn reaches(header: &Header, mark: Mark) -> bool {

@@ -251,8 +251,8 @@ impl<M: Machine> Node<M> {
         (schedule.write_pulses, schedule.admitted_bytes) = (0, 0);
         schedule.header.mark.writes += 1;
         let header = codec::encode(&schedule.header).into();
-        let job =
-            Job::WriteLog(LogWrite { header, groups: writes.collect() }, schedule.header.mark);
+        let mark = cx.is_relied_on.then_some(schedule.header.mark);
+        let job = Job::WriteLog(LogWrite { header, groups: writes.collect() }, mark);
         if planted::is(Bug::AnswerBeforeFsync) {
             groups.iter().for_each(|&group| self.finish(group, Replica::handle_written));
         }

@@ -1,10 +1,16 @@
 //! The high-water mark, in a file that lives in memory and so is gone after a reboot.
+//!
+//! Every local user can make files in `/dev/shm`. A planted mark could pass an old disk off as
+//! current, and a planted time stops a region's reads, so only a file that nobody else can have
+//! written is used.
 
-use std::fs::{File, OpenOptions};
-use std::io::ErrorKind;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::fs::{self, File, Metadata, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 
+use rustix::fs::OFlags;
+use rustix::process::geteuid;
 use tidewater_protocol::{ClusterId, NodeId, Time};
 use tidewater_store::Fault;
 
@@ -25,21 +31,48 @@ pub fn path(cluster: ClusterId, node: NodeId) -> PathBuf {
     PathBuf::from(DIRECTORY).join(format!("tidewater-{cluster}-{node}.mark"))
 }
 
+/// Whether only this process's user can have written the file. One with a second name may have been
+/// linked here by anybody.
+fn is_private(file: &Metadata) -> bool {
+    file.is_file()
+        && file.uid() == geteuid().as_raw()
+        && file.mode() & 0o022 == 0
+        && file.nlink() == 1
+}
+
+/// Opens the file if it is private, and otherwise puts a new one in its place.
+fn open_private(path: &Path) -> io::Result<File> {
+    let mut options = OpenOptions::new();
+    let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
+    options.read(true).write(true).mode(0o600).custom_flags(flags.bits() as i32);
+    match path.symlink_metadata() {
+        // The directory is sticky, so nobody else can swap a private file after this look at it.
+        Ok(found) if is_private(&found) => return options.open(path),
+        Ok(found) => {
+            tracing::warn!(path = %path.display(), owner = found.uid(), "ignoring a planted mark");
+            fs::remove_file(path)?;
+        }
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        Err(error) => return Err(error),
+    }
+    options.create_new(true).open(path)
+}
+
 impl SharedMemory {
     pub fn open(cluster: ClusterId, node: NodeId) -> Result<SharedMemory, OpenError> {
         let path = path(cluster, node);
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).mode(0o600).custom_flags(libc::O_NOFOLLOW);
-        match options.open(&path) {
+        // Doing without is safe only if no old mark is left that a later process would believe. That
+        // process may run as root.
+        let may_be_believed = |file: Metadata| is_private(&file) || file.uid() == 0;
+        match open_private(&path) {
             Ok(file) => Ok(SharedMemory(Some(file))),
-            // Doing without is safe only if no old mark is there to be believed later.
-            Err(error)
-                if path.symlink_metadata().is_err_and(|e| e.kind() == ErrorKind::NotFound) =>
-            {
-                tracing::warn!(%error, "no high-water mark: every start will have to be proven");
+            Err(error) if path.symlink_metadata().is_ok_and(may_be_believed) => {
+                Err(at(&path)(error))
+            }
+            Err(error) => {
+                tracing::warn!(%error, "no high-water mark: every restart will count as a reboot");
                 Ok(SharedMemory(None))
             }
-            Err(error) => Err(at(&path)(error)),
         }
     }
 
@@ -58,7 +91,8 @@ impl SharedMemory {
 
 impl HighWater for SharedMemory {
     fn get(&self) -> Option<Mark> {
-        let both = u128::from_be_bytes(self.read(MARK_OFFSET)?);
+        // A file that has been given only a time has a hole here.
+        let both = Some(u128::from_be_bytes(self.read(MARK_OFFSET)?)).filter(|&it| it != 0)?;
         Some(Mark { boot: (both >> 64) as u64, writes: both as u64 })
     }
 

@@ -26,6 +26,10 @@ pub struct Context<M> {
     /// These two are as in the [`Header`] of the log.
     pub lineage: u64,
     pub loss: u64,
+    /// Whether others may rely on this log, since it is whole or a replica has been proven. Until
+    /// then the high-water mark is left as it was found, so a node that was started on the wrong
+    /// disk still recognises the right one.
+    pub is_relied_on: bool,
     pub limits: Limits,
     pub may_found: bool,
     pub shared: Arc<Shared<M>>,
@@ -81,6 +85,7 @@ impl<M> Context<M> {
             boot,
             lineage: header.lineage,
             loss: header.loss,
+            is_relied_on: header.lineage != boot,
             limits: config.limits,
             may_found: config.may_found,
             shared,

@@ -204,6 +204,7 @@ impl<M: Machine> Replica<M> {
         let proof = Some(Proof { lineage: cx.lineage, floor });
         let old = std::mem::replace(&mut self.proof, proof);
         self.durability.is_record_stale |= old != proof;
+        cx.is_relied_on = true;
         if old.is_none() {
             self.tell_leader(cx);
         }

@@ -42,6 +42,8 @@ pub struct Cluster {
     pub now_ms: u64,
     pub groups: Vec<GroupId>,
     pub limits: Limits,
+    /// Whether the nodes that are started may bootstrap their groups.
+    pub may_found: bool,
     pub witness: Witness,
     pub rng: StdRng,
     pub servers: BTreeMap<u32, Server>,
@@ -132,6 +134,7 @@ impl Cluster {
             now_ms: 0,
             groups: (0..groups).map(|shard| ShardId(shard).into()).collect(),
             limits: Limits::default(),
+            may_found: true,
             witness: Witness::default(),
             rng: StdRng::seed_from_u64(seed),
             servers: founders.nodes().map(|node| (node.0, Server::default())).collect(),
@@ -164,7 +167,7 @@ impl Cluster {
             node: NodeId(id),
             addresses: BTreeMap::new(),
             founding,
-            may_found: true,
+            may_found: self.may_found,
             limits: self.limits,
         };
         let (disks, shared) = (self.server(id).disks.open(), Arc::new(Shared::new()));

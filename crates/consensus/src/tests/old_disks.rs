@@ -363,3 +363,41 @@ fn stores_that_were_set_aside_can_be_put_back_with_nothing_lost() {
     cluster.catch_up(away);
     assert_eq!(cluster.held(away, FIRST).unwrap().last().unwrap(), "only in the logs");
 }
+
+#[test]
+fn a_set_that_has_started_on_empty_disks_serves_again_once_the_right_ones_are_back() {
+    for (emptied, reboots) in [(2, false), (2, true), (3, false), (3, true)] {
+        println!("{emptied} emptied, rebooted first: {reboots}");
+        let mut cluster = Cluster::of(3);
+        cluster.may_found = false;
+        cluster.write("precious");
+        (1..=3).for_each(|id| if reboots { cluster.cut_power(id) } else { cluster.kill(id) });
+        let right: Vec<_> = (1..=emptied).map(|id| cluster.server(id).disks.image()).collect();
+        (1..=emptied).for_each(|id| cluster.server(id).disks.restore(Image::default()));
+        // Twice, since a service manager may well restart them.
+        for _ in 0..2 {
+            (1..=3).for_each(|id| cluster.start(id));
+            cluster.expect_no_service(&cluster.ids());
+        }
+        for (id, image) in (1..).zip(right) {
+            cluster.server(id).disks.restore(image);
+            cluster.start(id);
+        }
+        cluster.expect(1, &["precious"]);
+    }
+}
+
+#[test]
+fn a_disk_is_known_to_be_old_once_its_node_has_been_counted_on_another() {
+    let mut cluster = Cluster::of(3);
+    cluster.write("before");
+    cluster.kill(3);
+    let old = cluster.server(3).disks.image();
+    cluster.server(3).disks.restore(Image::default());
+    cluster.start(3);
+    cluster.wait(|cluster| cluster.status(3).caught_up);
+    cluster.server(3).disks.restore(old);
+    cluster.start(3);
+    let status = cluster.status(3);
+    assert!(!status.proven && status.seat.has_lost);
+}

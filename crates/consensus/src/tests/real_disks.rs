@@ -1,6 +1,8 @@
 //! The real data directory.
 
 use std::fs;
+use std::io;
+use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -129,6 +131,39 @@ fn the_high_water_mark_outlives_the_process_and_the_directory() {
     assert_eq!(site.open().unwrap().high_water.time(), Some(Time(5)));
     assert_eq!(site.open().unwrap().high_water.get(), Some(mark));
     assert_eq!(Site::new(NodeId(1)).open().unwrap().high_water.get(), None);
+}
+
+/// Anybody can make a file in `/dev/shm`, and the name of a node's mark is no secret.
+#[test]
+fn a_high_water_mark_that_another_user_could_have_written_is_not_believed() {
+    const NOBODY: u32 = 65_534;
+    let exposures: [fn(&Path) -> io::Result<()>; 4] = [
+        |path| chown(path, Some(NOBODY), None),
+        |path| fs::set_permissions(path, fs::Permissions::from_mode(0o622)),
+        |path| fs::hard_link(path, path.with_extension("other")),
+        |path| {
+            fs::rename(path, path.with_extension("other"))?;
+            symlink(path.with_extension("other"), path)
+        },
+    ];
+    for expose in exposures {
+        let site = Site::new(NodeId(1));
+        let path = PathBuf::from(format!("/dev/shm/tidewater-{}-1.mark", site.cluster));
+        let planted = site.open().unwrap().high_water;
+        planted.raise(Mark { boot: 7, writes: 9 }).and(planted.raise_time(Time::MAX)).unwrap();
+        if let Err(error) = expose(&path) {
+            eprintln!("not tested: only root can give a file away: {error}");
+            continue;
+        }
+        let own = site.open().unwrap().high_water;
+        drop(fs::remove_file(path.with_extension("other")));
+        assert_eq!((own.get(), own.time()), (None, None));
+
+        // Whoever still has the planted file open has no hold on the node's new one.
+        own.raise_time(Time(5)).and(planted.raise_time(Time::MAX)).unwrap();
+        let own = site.open().unwrap().high_water;
+        assert_eq!((own.get(), own.time()), (None, Some(Time(5))));
+    }
 }
 
 #[test]
