@@ -64,7 +64,7 @@ fn run(dice: &mut Dice, site: &Path) -> Option<()> {
                 let counts = [front, back, added].map(|count| usize::from(count % 4));
                 history.write(&log, ShardId((shard % 3).into()).into(), counts)?;
             }
-            Event::Tidy => _ = log.tidy().unwrap(),
+            Event::Tidy => _ = log.tidy(0).unwrap(),
             Event::Restart(harms) => {
                 drop(log);
                 for harm in harms {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use rustix::fs::Mode;
 use tidewater_consensus::{Limits, OpenError};
-use tidewater_deploy::{Disk, NodeConfig, Work, cache_within, memory};
+use tidewater_deploy::{Disk, NodeConfig, Work, cache_within, log_size_for, memory};
 use tidewater_keeper::StorageNode;
 use tidewater_metadata::MetadataServer;
 use tidewater_net::{Env, Task};
@@ -109,7 +109,9 @@ async fn serve_metadata(
     // A ninth is for the store, six for what the machines have read from it, and the rest for paths.
     let store_bytes = cache / 9;
     let limits = Limits { cache_bytes: cache / 9 * 6, ..Limits::default() };
-    let disks = match tidewater_consensus::open(data_dir, config.cluster.id, node, store_bytes) {
+    let log_bytes = config.log_size.unwrap_or_else(|| log_size_for(ByteSize(cache))).as_u64();
+    let cluster = config.cluster.id;
+    let disks = match tidewater_consensus::open(data_dir, cluster, node, store_bytes, log_bytes) {
         Ok(disks) => disks,
         Err(error @ OpenError::Fault(_)) => Err(error)?,
         Err(error @ OpenError::Io { .. }) => {

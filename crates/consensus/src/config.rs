@@ -28,7 +28,8 @@ pub struct Config {
 pub struct Limits {
     /// Entries kept although every member has them, for one that returns with a slightly old disk.
     pub min_log_entries: u64,
-    /// Entries kept for a member that is away. If it misses more, it gets a snapshot.
+    /// Entries kept for a member that is away. If it misses more, it gets a snapshot. Unless a test
+    /// sets this, the size of the node's log is the limit that is met first.
     pub max_log_entries: u64,
     /// States are flushed to the store when their changes reach this size, and twice a second.
     pub flush_bytes: usize,
@@ -44,7 +45,7 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             min_log_entries: 256,
-            max_log_entries: 10_000,
+            max_log_entries: 1 << 24,
             flush_bytes: 4 << 20,
             chunk_bytes: 2 << 20,
             cache_bytes: 64 << 20,

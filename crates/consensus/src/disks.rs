@@ -84,8 +84,9 @@ pub trait Log: Send + Sync {
     /// runs at a time.
     fn write(&self, write: LogWrite) -> Result<(), Fault>;
 
-    /// Reclaims space, and names the last entry of each group that is in the way of that.
-    fn tidy(&self) -> Result<Vec<(GroupId, u64)>, Fault>;
+    /// Reclaims space. If the log is more than `extra_bytes` over its size, it names the last entry
+    /// of each group that has to go.
+    fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, Fault>;
 }
 
 /// Names one write to a node's log, among all that it ever makes.

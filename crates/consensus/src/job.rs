@@ -20,8 +20,8 @@ const ERASE_KEYS: usize = 4096;
 pub enum Job {
     /// Writes and syncs the log, then raises the high-water mark, if it is given one.
     WriteLog(LogWrite, Option<Mark>),
-    /// Reclaims the log's space.
-    TidyLog,
+    /// Reclaims the log's space, of which it may have so many bytes more than usual.
+    TidyLog(u64),
     /// Reads old entries for followers that are behind.
     Fetch(Vec<Fetch>),
     /// Writes and syncs checkpoints, each with the changes since the group's last one.
@@ -70,7 +70,7 @@ impl Job {
                 log.write(write)?;
                 mark.map_or(Ok(()), |mark| high_water.raise(mark)).map(|()| Done::LogWritten)
             }
-            Job::TidyLog => log.tidy().map(Done::LogTidied),
+            Job::TidyLog(extra_bytes) => log.tidy(extra_bytes).map(Done::LogTidied),
             Job::Fetch(fetches) => {
                 let read = |fetch: Fetch| {
                     let entries = log.read(fetch.group, fetch.indexes.clone(), APPEND_BYTES)?;

@@ -95,6 +95,17 @@ impl Links {
         link.is_some_and(|link| link.queued_bytes - link.delivered_bytes < WINDOW_BYTES)
     }
 
+    /// How much has been queued for the process that runs at `node`, in all.
+    pub fn queued_bytes(&self, node: NodeId) -> u64 {
+        self.links.get(&node).map_or(0, |link| link.queued_bytes)
+    }
+
+    /// Whether the message that brought [`Links::queued_bytes`] to `until` may still arrive.
+    pub fn is_in_flight(&self, node: NodeId, until: u64) -> bool {
+        let link = self.links.get(&node);
+        link.is_some_and(|link| link.delivered_bytes < until && until <= link.queued_bytes)
+    }
+
     pub fn boot_of(&self, node: NodeId) -> Option<u64> {
         self.links.get(&node)?.boot
     }

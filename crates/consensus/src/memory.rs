@@ -21,7 +21,9 @@ pub struct MemoryDisks(Arc<Mutex<Hardware>>);
 #[derive(Clone, Default)]
 pub struct Image {
     header: Option<Bytes>,
-    logs: BTreeMap<GroupId, (Bytes, BTreeMap<u64, Entry>)>,
+    logs: BTreeMap<GroupId, (Bytes, BTreeMap<u64, Logged>)>,
+    /// The bytes of all entries that have ever been written.
+    written_bytes: u64,
     store: MemoryState,
     /// Takes back, in reverse, the changes to the store since it was last synced.
     undo: Batch,
@@ -29,9 +31,17 @@ pub struct Image {
 
 type OnRead = dyn Fn(&[u8]) -> Result<(), Fault> + Send;
 
+#[derive(Clone)]
+struct Logged {
+    entry: Entry,
+    /// What `written_bytes` was before it.
+    offset: u64,
+}
+
 #[derive(Default)]
 struct Hardware {
     image: Image,
+    log_size: Option<u64>,
     mark: Option<Mark>,
     time: Option<Time>,
     full: bool,
@@ -69,15 +79,25 @@ impl MemoryDisks {
     }
 
     /// Replaces only the log, as damage to it does.
-    pub fn restore_log(&self, Image { header, logs, .. }: Image) {
+    pub fn restore_log(&self, Image { header, logs, written_bytes, .. }: Image) {
         let image = &mut self.evict().image;
-        (image.header, image.logs) = (header, logs);
+        (image.header, image.logs, image.written_bytes) = (header, logs, written_bytes);
     }
 
     /// Replaces only the store, as damage to it does.
     pub fn restore_store(&self, Image { store, undo, .. }: Image) {
         let image = &mut self.evict().image;
         (image.store, image.undo) = (store, undo);
+    }
+
+    /// Makes the log a ring of that size, which overflows as the real one does.
+    pub fn set_log_bytes(&self, size_bytes: u64) {
+        self.0.lock().log_size = Some(size_bytes);
+    }
+
+    /// How much of the ring is in use: the oldest entry, and all that was written after it.
+    pub fn used_log_bytes(&self) -> u64 {
+        self.0.lock().image.used_log_bytes()
     }
 
     /// While the disk is full, every write fails.
@@ -104,6 +124,13 @@ impl MemoryDisks {
         let mut machine = self.0.lock();
         machine.tenancy += 1;
         machine
+    }
+}
+
+impl Image {
+    fn used_log_bytes(&self) -> u64 {
+        let firsts = self.logs.values().filter_map(|(_, entries)| entries.values().next());
+        firsts.map(|first| self.written_bytes - first.offset).max().unwrap_or(0)
     }
 }
 
@@ -149,7 +176,8 @@ impl Log for Tenant {
         let machine = self.lock();
         let mut bytes = 0;
         let entries = indexes.map_while(|index| {
-            let entry = machine.image.logs.get(&group)?.1.get(&index).filter(|_| bytes < max)?;
+            let logged = machine.image.logs.get(&group)?.1.get(&index);
+            let Logged { entry, .. } = logged.filter(|_| bytes < max)?;
             bytes += entry.data.len();
             Some(entry.clone())
         });
@@ -169,15 +197,29 @@ impl Log for Tenant {
                 let last = entries.last_key_value().map(|(&index, _)| index);
                 assert!(last.is_none_or(|last| last + 1 == first.index), "a hole in the log");
             }
-            entries.extend(write.entries.into_iter().map(|entry| (entry.index, entry)));
+            for entry in write.entries {
+                let offset = image.written_bytes;
+                image.written_bytes += entry.data.len() as u64;
+                entries.insert(entry.index, Logged { entry, offset });
+            }
             *entries = entries.split_off(&write.first_index);
             *record = write.record;
         }
         Ok(())
     }
 
-    fn tidy(&self) -> Result<Vec<(GroupId, u64)>, Fault> {
-        Ok(Vec::new())
+    fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, Fault> {
+        let Hardware { image, log_size, .. } = &*self.lock();
+        let is_exceeded = |&size: &u64| image.used_log_bytes() > size + extra_bytes;
+        let Some(size) = log_size.filter(is_exceeded) else { return Ok(Vec::new()) };
+        let kept_from = image.written_bytes - (size - size / 4 + extra_bytes);
+        let crowding = image.logs.iter().filter_map(|(&group, (_, entries))| {
+            Some((
+                group,
+                entries.values().take_while(|it| it.offset < kept_from).last()?.entry.index,
+            ))
+        });
+        Ok(crowding.collect())
     }
 }
 

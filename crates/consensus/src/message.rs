@@ -57,8 +57,8 @@ pub enum Message {
     Accepted { term: u64, index: u64, unproven_at: Option<u64> },
     /// The sender's log does not match at `index`, and at best does at `hint`.
     Rejected { term: u64, index: u64, hint: Position },
-    /// From the leader, at each commit and each beat. All members' logs reach `everywhere`.
-    Lead { term: u64, commit: u64, everywhere: u64 },
+    /// From the leader, at each commit and each beat. No follower needs its log up to `needed_after`.
+    Lead { term: u64, commit: u64, needed_after: u64 },
 
     /// Asks for a vote. With `trial` it is Raft's pre-vote, which asks whether the sender would win.
     Canvass { term: u64, trial: bool, last: Position, commit: Position },

@@ -14,5 +14,5 @@ pub use deployment::{Deployment, create_private_dir, write_toml};
 pub use duration::{MIN_SETTING, parse_duration};
 pub use hosts::{Host, Hosts, RegionHosts};
 pub use issued::Issued;
-pub use memory::{cache_within, memory};
+pub use memory::{cache_within, log_size_for, memory};
 pub use node_config::{Disk, NodeConfig, Work};

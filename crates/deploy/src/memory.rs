@@ -13,6 +13,15 @@ const OVERHEAD: ByteSize = ByteSize::mib(256);
 
 const MIN_CACHE: ByteSize = ByteSize::mib(16);
 
+/// Eight minutes of the 8 MB/s that a busy node logs, which outlasts the reboot of a server.
+const USUAL_LOG: ByteSize = ByteSize::gib(4);
+
+/// The `log_size` of a node with that `cache`. The index of a full log takes 16 bytes of memory for
+/// each entry of about 200, so a small node keeps less.
+pub fn log_size_for(cache: ByteSize) -> ByteSize {
+    ByteSize(cache.as_u64().saturating_mul(4)).clamp(ByteSize::mib(256), USUAL_LOG)
+}
+
 /// The `cache` of a node that has `memory` to itself. A page of the kernel's cache holds ninety
 /// files, but is there for one of them. So that needs only room for the directories.
 pub fn cache_within(memory: ByteSize) -> ByteSize {

@@ -13,6 +13,9 @@ use crate::Host;
 /// A smaller size is a number whose unit was forgotten.
 const MIN_DISK_SIZE: ByteSize = ByteSize::mib(1);
 
+/// Four of the log's files, so that a cut can free one.
+const MIN_LOG_SIZE: ByteSize = ByteSize::mib(32);
+
 /// A node's configuration. It holds a private key, so it is a secret.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,6 +36,9 @@ pub struct NodeConfig {
     pub data_dir: Option<PathBuf>,
     /// How much memory a metadata node may use to cache them. The default follows from what it has.
     pub cache: Option<ByteSize>,
+    /// How much log a metadata node keeps for followers that are behind. The default follows from
+    /// its `cache`.
+    pub log_size: Option<ByteSize>,
     /// The map that the cluster was founded with, or that this node joined with. It must never be edited.
     #[serde(with = "as_json")]
     pub founding: ClusterMap,
@@ -120,6 +126,7 @@ impl NodeConfig {
             threads: None,
             data_dir: host.data_dir.clone(),
             cache: None,
+            log_size: None,
             founding: map.clone(),
             disks: host.disks.clone(),
             cluster,
@@ -158,8 +165,14 @@ impl NodeConfig {
         self.cluster.check()?;
         self.cluster.region(Some(&self.region))?;
         self.id()?;
-        if matches!(self.work()?, Work::Storage(_)) && self.cache.is_some() {
-            return Err(ConfigError::key("cache", "only a metadata node has one; remove it"));
+        let is_storage = matches!(self.work()?, Work::Storage(_));
+        for (key, size) in [("cache", self.cache), ("log_size", self.log_size)] {
+            if is_storage && size.is_some() {
+                return Err(ConfigError::key(key, "only a metadata node has one; remove it"));
+            }
+        }
+        if self.log_size.is_some_and(|size| size < MIN_LOG_SIZE) {
+            return Err(ConfigError::key("log_size", format!("give {MIN_LOG_SIZE} at least")));
         }
         if self.founding.cluster != self.cluster.id {
             return Err(ConfigError::key(

@@ -287,7 +287,8 @@ impl<M: Machine> Node<M> {
         }
         if schedule.tidy_pulses >= TIDY_PULSES && !replace(&mut schedule.is_tidying, true) {
             schedule.tidy_pulses = 0;
-            return Some(Job::TidyLog);
+            let extra_bytes = self.replicas.values().map(|replica| replica.extra_log_bytes());
+            return Some(Job::TidyLog(extra_bytes.sum()));
         }
         None
     }

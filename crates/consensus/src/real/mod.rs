@@ -44,12 +44,14 @@ pub enum OpenError {
 }
 
 /// Opens a node's data directory, or makes it. A damaged log or store is set aside, and the node
-/// then catches up like one with an empty disk. The store gets `store_bytes` of memory.
+/// then catches up like one with an empty disk. The store gets `store_bytes` of memory, and the log
+/// up to `log_bytes` of the disk.
 pub fn open(
     directory: &Path,
     cluster: ClusterId,
     node: NodeId,
     store_bytes: u64,
+    log_bytes: u64,
 ) -> Result<Disks, OpenError> {
     fs::create_dir_all(directory).map_err(at(directory))?;
     check_unoccupied(directory)?;
@@ -58,7 +60,7 @@ pub fn open(
     let [log, store] = wards(directory);
     let disks = Disks {
         store: Arc::new(DiskStore::open(store, store_bytes)?),
-        log: Arc::new(FileLog::open(log, lock, Ring::default())?),
+        log: Arc::new(FileLog::open(log, lock, Ring::of(log_bytes))?),
         high_water: Arc::new(high_water::SharedMemory::open(cluster, node)?),
     };
     File::open(directory).and_then(|entries| entries.sync_all()).map_err(at(directory))?;

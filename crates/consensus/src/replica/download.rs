@@ -22,7 +22,8 @@ use crate::message::{Chunk, Message, Position};
 /// How many snapshots a node pulls at once. They share one window.
 pub const MAX_DOWNLOADS: usize = 64;
 
-/// A pull is repeated this often, and given up after this long without an answer.
+/// A pull is repeated this often, and given up after this long without an answer. Only the time
+/// counts in which the source is in touch.
 const REPEAT_PULSES: u64 = 8;
 const PATIENCE_PULSES: u64 = 200;
 
@@ -126,14 +127,21 @@ impl<M: Machine> Replica<M> {
     }
 
     pub(super) fn retry_download(&mut self, cx: &mut Context<M>) {
-        if let Some(Download { stage: Stage::Pulling { source, since, .. }, .. }) = self.download {
-            let waited = cx.pulse - since;
-            let has_moved_on = self.leader() != Some(source) && !cx.links.is_in_touch(source);
-            if waited >= PATIENCE_PULSES || has_moved_on {
+        let (leader, is_voter) = (self.leader(), self.is_voter());
+        let Some(Download { stage: Stage::Pulling { source, since, .. }, .. }) = &mut self.download
+        else {
+            return;
+        };
+        if !cx.links.is_in_touch(*source) {
+            *since += 1;
+            // A learner waits for the link to mend. A voter cannot stand for election while it waits.
+            if leader != Some(*source) && (leader.is_some() || is_voter) {
                 self.abandon_download(cx);
-            } else if waited.is_multiple_of(REPEAT_PULSES) {
-                self.pull(cx);
             }
+        } else if cx.pulse - *since >= PATIENCE_PULSES {
+            self.abandon_download(cx);
+        } else if (cx.pulse - *since).is_multiple_of(REPEAT_PULSES) {
+            self.pull(cx);
         }
     }
 

@@ -73,7 +73,7 @@ impl<M: Machine> Replica<M> {
         from: NodeId,
         term: u64,
         commit: u64,
-        everywhere: u64,
+        needed_after: u64,
     ) {
         if term < self.raft.term {
             // This tells a deposed leader of the later term.
@@ -89,7 +89,7 @@ impl<M: Machine> Replica<M> {
         }
         // This does nothing unless the entry at `commit` is of that term, and so is the leader's own.
         self.raft.raft_log.maybe_commit(commit, term);
-        self.everywhere = everywhere;
+        self.needed_after = needed_after;
         self.notice_lag(cx, commit);
     }
 

@@ -55,27 +55,8 @@ impl<M: Machine> Replica<M> {
         Ok(())
     }
 
-    /// Cuts the entries that every member has, and the excess of those kept for one that is away.
-    /// A follower that is in touch and catching up by the log is never cut off from it.
-    fn trim_log(&mut self, cx: &Context<M>) {
-        let (flushed, limits) = (self.flushes.synced_index, cx.limits);
-        let needless = self.everywhere.min(flushed).saturating_sub(limits.min_log_entries);
-        let excess = flushed.saturating_sub(limits.max_log_entries).min(self.replicated_index(cx));
-        let index = needless.max(excess);
-        // A cut costs a write, so it waits until it is worth one.
-        if index > self.tail().cut().index + limits.min_log_entries / 4 {
-            self.cut_log(index);
-        }
-    }
-
-    /// Cuts the log, but only behind a synced state, and not past a snapshot that is being sent.
-    pub fn cut_log(&mut self, index: u64) {
-        let sent = self.uploads.values().map(|upload| upload.index());
-        let done = self.flushes.synced_index.min(self.done_index());
-        let index = sent.fold(index.min(done), Ord::min);
-        if index > self.tail().cut().index {
-            self.raft.mut_store().cut_to(index);
-            self.durability.is_record_stale = true;
-        }
+    /// How far the store has synced the state. The log is never cut beyond this.
+    pub(super) fn flushed_index(&self) -> u64 {
+        self.flushes.synced_index
     }
 }

@@ -8,7 +8,8 @@
 //! * The way of a command: `proposals`, `replication`, `durability`, `gathering`, `apply`, `flush`.
 //! * What others see of it: `showing`, and `seal`, which moves the time of an idle group.
 //! * Who leads and who belongs: `election`, `steering`.
-//! * Coming back: `recovery`, `proof`, and snapshots in `download` and `upload`.
+//! * Coming back: `recovery`, `proof`, the log's `retention`, and snapshots in `download` and
+//!   `upload`.
 
 mod apply;
 mod bridge;
@@ -22,6 +23,7 @@ mod proof;
 mod proposals;
 mod recovery;
 mod replication;
+mod retention;
 mod seal;
 mod showing;
 mod steering;
@@ -75,8 +77,8 @@ pub struct Replica<M: Machine> {
     timers: election::Timers,
     /// Present exactly while it leads.
     reign: Option<replication::Reign>,
-    /// How far all members' logs reach, by the leader's word.
-    everywhere: u64,
+    /// No follower needs the log up to here, by the leader's word.
+    needed_after: u64,
     proposals: proposals::Proposals<M>,
     seals: seal::Seals,
     download: Option<download::Download>,
@@ -92,8 +94,8 @@ impl<M: Machine> Replica<M> {
             Message::Accepted { term, index, unproven_at } => {
                 self.handle_accepted(cx, from, term, index, unproven_at);
             }
-            Message::Lead { term, commit, everywhere } => {
-                self.handle_lead(cx, from, term, commit, everywhere);
+            Message::Lead { term, commit, needed_after } => {
+                self.handle_lead(cx, from, term, commit, needed_after);
             }
             Message::Canvass { .. } | Message::Vote { .. } | Message::Succeed { .. } => {
                 self.handle_ballot(cx, from, message);
@@ -135,7 +137,7 @@ impl<M: Machine> Replica<M> {
         self.pursue_seal(cx);
         // Entries stay in memory even for followers that are away. Reading them back from the disk,
         // group by group, would keep a region behind for many seconds after a partition.
-        let (done, replicated) = (self.done_index(), self.lowest_held(|_| true));
+        let (done, replicated) = (self.done_index(), self.lowest_held());
         self.raft.mut_store().evict(done, replicated);
         self.show_standing();
         self.show_seat(cx);

@@ -97,7 +97,7 @@ impl<M: Machine> Replica<M> {
             has_lost: cx.loss != 0,
             reports: BTreeMap::new(),
             reign: None,
-            everywhere: 0,
+            needed_after: 0,
             proposals: Default::default(),
             seals: Default::default(),
             download: None,

@@ -11,6 +11,7 @@ use super::steering::HandOver;
 use super::tail::fitting;
 use super::{Context, Replica, node_id, raft_id};
 use crate::job::{APPEND_BYTES, Fetch};
+use crate::links::WINDOW_BYTES;
 use crate::members::Part;
 use crate::message::{Message, Position};
 use crate::payload::Payload;
@@ -23,8 +24,9 @@ const NUDGE_PULSES: u64 = 4;
 /// A leader that cannot commit and sync anything for this long steps down, and so fails its callers.
 const STUCK_PULSES: u64 = 60;
 
-/// A follower that is catching up from the disk has this many appends on their way.
-const FETCHES_IN_FLIGHT: usize = 4;
+/// A follower that is catching up from the disk has this many appends on their way. One busy group
+/// may need the whole link.
+const FETCHES_IN_FLIGHT: usize = WINDOW_BYTES as usize / APPEND_BYTES;
 
 /// What a replica keeps only while it leads, for one term.
 pub struct Reign {
@@ -47,11 +49,18 @@ pub struct Reign {
 pub struct Follower {
     /// How far its log is known to match, whether or not that counts toward a commit.
     pub holds: u64,
+    /// It needs the log after this index: where its own ends, or the snapshot that it is pulling.
+    /// That is a guess until it has answered, and is not forgotten when it restarts.
+    pub needs_after: u64,
+    /// How much of its last snapshot it has been sent, until it has caught up.
+    pub snapshot_bytes: u64,
     pub is_proven: bool,
     /// Where the last entry that would prove it is.
     proof_index: Option<u64>,
     /// The pulse at which it is nudged, if it owes an answer by then.
     nudge_at: u64,
+    /// Where the last entries that it was sent end, among all that has been queued for its node.
+    queued_until: u64,
     is_fetching: bool,
 }
 
@@ -79,10 +88,11 @@ impl<M: Machine> Replica<M> {
 
     pub(super) fn enrol_followers(&mut self) {
         let (me, members) = (self.me(), &self.state.applied.members.placement);
+        let needs_after = self.needed_after.max(self.tail().cut().index);
         let Some(Reign { followers, .. }) = &mut self.reign else { return };
         followers.retain(|&node, _| members.part(node) != Part::Outsider);
         for node in members.nodes().filter(|&node| node != me) {
-            followers.entry(node).or_default();
+            followers.entry(node).or_insert(Follower { needs_after, ..Follower::default() });
         }
     }
 
@@ -90,7 +100,9 @@ impl<M: Machine> Replica<M> {
     pub(super) fn forget_progress(&mut self, node: NodeId) {
         let last = self.tail().last().index;
         if let Some((follower, progress)) = self.follower(node) {
-            *follower = Follower { is_fetching: follower.is_fetching, ..Follower::default() };
+            let Follower { needs_after, snapshot_bytes, is_fetching, .. } = *follower;
+            *follower =
+                Follower { needs_after, snapshot_bytes, is_fetching, ..Follower::default() };
             progress.matched = 0;
             progress.become_probe();
             progress.next_idx = last + 1;
@@ -113,9 +125,18 @@ impl<M: Machine> Replica<M> {
             return;
         }
         let is_voter = self.members().part(from) == Part::Voter;
+        let is_caught_up = index >= self.committed_index();
+        self.release_upload(from, index);
+        let is_pulling = self.uploads.contains_key(&from);
         let Some((follower, progress)) = self.follower(from) else { return };
         if index > follower.holds {
             (follower.holds, follower.nudge_at) = (index, cx.pulse + NUDGE_PULSES);
+            if !is_pulling {
+                follower.needs_after = index;
+            }
+        }
+        if is_caught_up {
+            follower.snapshot_bytes = 0;
         }
         follower.is_proven = unproven_at.is_none();
         if unproven_at.is_none() || !is_voter {
@@ -126,7 +147,6 @@ impl<M: Machine> Replica<M> {
             progress.next_idx = index + 1;
             progress.resume();
         }
-        self.release_upload(from, index);
         if let Some(applied) = unproven_at {
             self.log_proof(cx, from, applied);
         }
@@ -163,16 +183,16 @@ impl<M: Machine> Replica<M> {
 
     /// Tells the followers who leads and what is committed.
     pub fn announce(&mut self, cx: &mut Context<M>) {
-        let commit = self.committed_index();
+        let (commit, needed_after) = (self.committed_index(), self.needed_by_followers());
         let Some(reign) = &mut self.reign else { return };
-        let everywhere = reign.followers.values().map(|f| f.holds).fold(commit, Ord::min);
-        (reign.announced_commit, self.everywhere) = (commit, everywhere);
+        (reign.announced_commit, self.needed_after) = (commit, needed_after);
+        let term = reign.term;
         for &node in reign.followers.keys() {
-            cx.links.send(node, self.group, Message::Lead { term: reign.term, commit, everywhere });
+            cx.links.send(node, self.group, Message::Lead { term, commit, needed_after });
         }
     }
 
-    /// Repeats what may have been lost.
+    /// Repeats what may have been lost, but not what is only queued behind others on a narrow link.
     pub(super) fn nudge_followers(&mut self, cx: &mut Context<M>) {
         let last = self.tail().last().index;
         let followers = self.reign.iter().flat_map(|reign| reign.followers.keys());
@@ -180,7 +200,10 @@ impl<M: Machine> Replica<M> {
             let Some((follower, progress)) = self.follower(node) else { continue };
             if progress.matched == last && follower.is_proven {
                 follower.nudge_at = cx.pulse + NUDGE_PULSES + 1;
-            } else if cx.pulse >= follower.nudge_at && cx.links.has_room(node) {
+            } else if cx.pulse >= follower.nudge_at
+                && cx.links.has_room(node)
+                && !cx.links.is_in_flight(node, follower.queued_until)
+            {
                 follower.nudge_at = cx.pulse + NUDGE_PULSES;
                 progress.resume();
                 self.probe(cx, node);
@@ -209,11 +232,14 @@ impl<M: Machine> Replica<M> {
         let (after, commit) = (Position { term, index }, self.committed_index());
         let message = Message::Append { term: self.raft.term, after, entries, commit };
         self.send_when_synced(cx, node, message);
+        if let Some((follower, _)) = self.follower(node) {
+            follower.queued_until = cx.links.queued_bytes(node);
+        }
     }
 
     /// Sends from memory, or has entries fetched, or offers a snapshot.
     fn send_next(&mut self, cx: &mut Context<M>, node: NodeId) {
-        let (group, term) = (self.group, self.raft.term);
+        let (group, term, persisted) = (self.group, self.raft.term, self.raft.raft_log.persisted);
         let (cut, first_recent) = (self.tail().cut(), self.tail().first_recent());
         let Some((follower, progress)) = self.follower(node) else { return };
         if progress.is_paused() || !cx.links.has_room(node) {
@@ -231,10 +257,12 @@ impl<M: Machine> Replica<M> {
             self.send_entries(cx, node, entries);
         } else if progress.ins.count() < FETCHES_IN_FLIGHT && !follower.is_fetching {
             follower.is_fetching = true;
+            // It goes on into the entries that are in memory. Under load the oldest of those are evicted
+            // meanwhile, so a fetch that stopped short of them would never be the last.
             cx.fetches.push_back(Fetch {
                 group,
                 to: node,
-                indexes: progress.next_idx..first_recent,
+                indexes: progress.next_idx..persisted + 1,
             });
         }
     }
@@ -260,16 +288,11 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// How far the logs reach of all followers that are in touch and can be served from this log.
-    pub(super) fn replicated_index(&self, cx: &Context<M>) -> u64 {
-        self.lowest_held(|node| cx.links.is_in_touch(node))
-    }
-
-    /// How far the logs reach of the followers that `counts` picks, if this log can serve them.
-    pub(super) fn lowest_held(&self, counts: impl Fn(NodeId) -> bool) -> u64 {
+    /// How far the logs reach of all followers that this log can serve.
+    pub(super) fn lowest_held(&self) -> u64 {
         let (cut, followers) = (self.tail().cut(), self.reign.iter().flat_map(|r| &r.followers));
-        let served = followers.filter(|(node, f)| f.holds >= cut.index && counts(**node));
-        served.map(|(_, follower)| follower.holds).min().unwrap_or(u64::MAX)
+        let held = followers.map(|(_, follower)| follower.holds);
+        held.filter(|&holds| holds >= cut.index).min().unwrap_or(u64::MAX)
     }
 
     pub(super) fn is_stuck(&mut self, cx: &Context<M>) -> bool {

@@ -60,12 +60,10 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// Only a leader keeps its log for those who are catching up, so its successor would have to
+    /// Only a leader lets its log grow for those who are catching up, so its successor might have to
     /// send them a whole snapshot. An even spread of leaders can wait. A change of members cannot.
     fn should_stay(&self, cx: &Context<M>) -> bool {
-        let kept_by_all = self.applied_index().saturating_sub(cx.limits.max_log_entries);
-        let is_needed = !self.uploads.is_empty() || self.replicated_index(cx) < kept_by_all;
-        is_needed && self.wanted(cx).part(cx.me) == Part::Voter
+        self.is_feeding_a_laggard(cx) && self.wanted(cx).part(cx.me) == Part::Voter
     }
 
     /// A node that is far behind in one group is too busy to be handed others, however well it

@@ -98,6 +98,9 @@ pub struct Server {
     /// Added to each envelope to or from it, and to each job.
     pub distance_ms: u64,
     pub disk_delay_ms: u64,
+    /// If present, envelopes reach it through one queue at this rate, which is busy until then.
+    pub bytes_per_ms: Option<u64>,
+    busy_until_us: u64,
     /// Added to the time until the node hears what a batch did.
     pub batch_delay_ms: u64,
     /// Holds back the writes to its log, and no other job.
@@ -227,12 +230,22 @@ impl Cluster {
         }
         let delay_ms =
             1 + self.server(parcel.from).distance_ms + self.server(parcel.to).distance_ms;
+        let delay_ms = delay_ms + self.queue(&parcel);
         if self.rng.random_bool(self.repeats) {
             self.put_on_wire(parcel.clone(), delay_ms..=delay_ms + 1000);
         }
         if !self.rng.random_bool(self.loss) {
             self.put_on_wire(parcel, delay_ms..=delay_ms);
         }
+    }
+
+    /// How many milliseconds the parcel takes to get through a narrow link.
+    fn queue(&mut self, parcel: &Parcel) -> u64 {
+        let (now_ms, to) = (self.now_ms, self.server(parcel.to));
+        let Some(bytes_per_ms) = to.bytes_per_ms else { return 0 };
+        let bytes: usize = parcel.messages().iter().map(|(_, it)| it.size_bytes()).sum();
+        to.busy_until_us = to.busy_until_us.max(now_ms * 1000) + bytes as u64 * 1000 / bytes_per_ms;
+        to.busy_until_us / 1000 - now_ms
     }
 
     fn put_on_wire(&mut self, parcel: Parcel, delay_ms: RangeInclusive<u64>) {

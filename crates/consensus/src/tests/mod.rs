@@ -1,5 +1,6 @@
 //! Scenarios for whole nodes: in virtual time, except for those about real disks and sockets.
 
+mod catching_up;
 mod clocks;
 mod cluster;
 mod leaders;

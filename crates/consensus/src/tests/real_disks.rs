@@ -18,6 +18,8 @@ use crate::{
     Disks, Entry, GroupWrite, LogWrite, Mark, OpenError, forget_high_water, is_damaged, open,
 };
 
+pub const LOG_BYTES: u64 = 256 << 20;
+
 /// A data directory of a node in a cluster of its own.
 pub struct Site {
     directory: TempDir,
@@ -36,7 +38,7 @@ impl Site {
 
     /// With so little memory that the store soon has tables as well as a journal.
     pub fn open(&self) -> Result<Disks, OpenError> {
-        open(self.path(), self.cluster, self.node, 2048)
+        open(self.path(), self.cluster, self.node, 2048, LOG_BYTES)
     }
 
     /// Flips a bit in some file under `part`, and not in the zeros that are kept ready at its end.
@@ -171,7 +173,8 @@ fn a_directory_is_refused_to_a_second_process_to_others_and_in_another_format() 
     let site = Site::new(NodeId(1));
     let disks = site.open().unwrap();
     write(&disks, true, &[entry(2, 1)], 2);
-    let refusal = |cluster, node| open(site.path(), cluster, node, 0).err().unwrap().to_string();
+    let refusal =
+        |cluster, node| open(site.path(), cluster, node, 0, LOG_BYTES).err().unwrap().to_string();
     assert!(refusal(site.cluster, site.node).contains("is in use by another process"));
     drop(disks);
 
@@ -196,7 +199,7 @@ fn a_directory_is_free_at_once_though_another_thread_starts_programs() {
     let start = || (0..100).for_each(|_| drop(std::process::Command::new("true").status()));
     let starter = std::thread::spawn(start);
     while !starter.is_finished() {
-        let refusal = open(site.path(), site.cluster, NodeId(2), 0).err().unwrap();
+        let refusal = open(site.path(), site.cluster, NodeId(2), 0, LOG_BYTES).err().unwrap();
         assert!(matches!(refusal, OpenError::NotOurs { .. }), "{refusal}");
     }
 }

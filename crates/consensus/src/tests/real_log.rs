@@ -13,7 +13,7 @@ use tidewater_store::Ward;
 
 use super::cluster::{TINY, placement};
 use super::ledger::Witness;
-use super::real_disks::{Site, files_under};
+use super::real_disks::{LOG_BYTES, Site, files_under};
 use super::script::{FIRST, seeds};
 use crate::group::Shared;
 use crate::memory::MemoryDisks;
@@ -82,7 +82,7 @@ impl Pair {
 
     /// Makes the cuts that the real log asks for, except in a group that is `stuck`.
     fn tidy(&mut self, stuck: Option<GroupId>) {
-        for (group, last) in self.real.tidy().unwrap().into_iter().filter(|it| Some(it.0) != stuck)
+        for (group, last) in self.real.tidy(0).unwrap().into_iter().filter(|it| Some(it.0) != stuck)
         {
             let next = self.bounds[&group].1;
             self.write(group, false, last + 1, next..next);
@@ -142,6 +142,20 @@ fn a_group_that_cannot_cut_keeps_only_its_own_segments() {
     }
     assert!(pair.files().len() <= 3 * RING.segments);
     assert_eq!(open(&pair.site).read(stuck, 1..3, usize::MAX).unwrap().len(), 2);
+}
+
+#[test]
+fn it_outgrows_its_ring_by_what_it_is_allowed_and_then_gives_the_files_back() {
+    let (mut pair, extra_bytes) = (Pair::new(0), 40 * RING.segment_bytes);
+    let mut next = 1;
+    while pair.real.tidy(extra_bytes).unwrap().is_empty() {
+        pair.write(FIRST, false, 1, next..next + 4);
+        next += 4;
+    }
+    assert!((RING.segments + 41..=2 * RING.segments + 41).contains(&pair.files().len()));
+    pair.tidy(None);
+    pair.tidy(None);
+    assert!(pair.files().len() <= 2 * RING.segments);
 }
 
 /// No group may go back under a header that has not, since the high-water mark would vouch for it.
@@ -292,7 +306,8 @@ fn a_disk_that_fills_under_the_log_loses_no_write_and_is_no_damage() {
         return assert!(said.contains("ok. 1 passed"), "{said}");
     }
     let (site, mut written) = (Site::new(NodeId(1)), Vec::new());
-    let open = || FileLog::open(Ward::new(site.path().join("log")), (), Ring::default()).unwrap();
+    let open =
+        || FileLog::open(Ward::new(site.path().join("log")), (), Ring::of(LOG_BYTES)).unwrap();
     for round in 1..=3 {
         let log = open();
         let write = |index| {
@@ -304,7 +319,7 @@ fn a_disk_that_fills_under_the_log_loses_no_write_and_is_no_damage() {
         let next = written.len() as u64 + 1;
         written.extend((next..next + 100).map_while(write));
         assert!((next..next + 99).contains(&(written.len() as u64)), "some fit, and then none");
-        assert!(log.tidy().is_err() && !is_damaged(site.path()));
+        assert!(log.tidy(0).is_err() && !is_damaged(site.path()));
 
         let log = open();
         assert_eq!(log.read(FIRST, 1..999, usize::MAX).unwrap(), written);

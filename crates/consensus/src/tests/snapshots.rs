@@ -149,8 +149,23 @@ fn a_snapshot_that_the_next_leaders_log_does_not_reach_is_not_finished() {
     let mut cluster = with_laggard(1);
     begin_slow_snapshot(&mut cluster);
     let ([leader], lines) = (cluster.cast(), cluster.witness.lines(FIRST).len());
+    cluster.fill(3 * TINY.max_log_entries as usize);
+    let snapshot_index = cluster.status(leader).applied - 3 * TINY.max_log_entries;
+    for id in (1..=3).filter(|&id| id != leader) {
+        cluster.wait(|cluster| cluster.status(id).log.terms[0].1 > snapshot_index);
+    }
     cluster.ask(leader, Request::HandOver(oneshot::channel().0));
     assert!(write_until_caught_up(&mut cluster) > lines);
+}
+
+#[test]
+fn a_snapshot_that_the_next_leaders_log_reaches_is_the_only_one() {
+    let mut cluster = with_laggard(1);
+    begin_slow_snapshot(&mut cluster);
+    let ([leader], lines) = (cluster.cast(), cluster.witness.lines(FIRST).len());
+    cluster.ask(leader, Request::HandOver(oneshot::channel().0));
+    assert_eq!(write_until_caught_up(&mut cluster), lines);
+    assert_eq!(snapshots_for(4, &cluster), 1);
 }
 
 #[test]

@@ -72,7 +72,13 @@ fn last_in_store(store: &dyn Store) -> u64 {
 }
 
 fn open(directory: &Path, cluster: ClusterId) -> Disks {
-    let disks = tidewater_consensus::open(&directory.join("data"), cluster, NodeId(1), CACHE_BYTES);
+    let disks = tidewater_consensus::open(
+        &directory.join("data"),
+        cluster,
+        NodeId(1),
+        CACHE_BYTES,
+        256 << 20,
+    );
     tidewater_consensus::forget_high_water(cluster, NodeId(1)).unwrap();
     disks.unwrap()
 }
@@ -145,7 +151,7 @@ fn a_log_keeps_all_that_was_synced_though_its_writer_is_killed_again_and_again()
     let ring = Ring { segment_bytes: 8000, segments: 8 };
     let write = |log: &FileLog, index: u64| {
         if index.is_multiple_of(8) {
-            log.tidy()?;
+            log.tidy(0)?;
         }
         append(log, index)
     };

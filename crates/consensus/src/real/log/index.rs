@@ -12,6 +12,9 @@ use crate::{GroupWrite, LogWrite, Recovered};
 /// No group's log comes near this length.
 const MAX_ENTRIES: u64 = 1 << 26;
 
+/// Room for this many places is kept, however short a group's log has become.
+const IDLE_CAPACITY: usize = 4096;
+
 #[derive(Default)]
 pub struct Index {
     header: Option<Bytes>,
@@ -112,6 +115,9 @@ impl Group {
         let cut = indexes.start.checked_sub(self.first_index).unwrap_or(u64::MAX);
         self.places.drain(..self.places.len().min(cut as usize));
         self.places.resize(length as usize, None);
+        if self.places.capacity() > IDLE_CAPACITY.max(4 * self.places.len()) {
+            self.places.shrink_to(2 * self.places.len());
+        }
         self.first_index = indexes.start;
         Some(())
     }

@@ -41,11 +41,18 @@ pub struct Ring {
     pub segments: usize,
 }
 
-impl Default for Ring {
-    fn default() -> Ring {
-        Ring { segment_bytes: 8 << 20, segments: 32 }
+impl Ring {
+    /// A ring of about that size.
+    pub fn of(size_bytes: u64) -> Ring {
+        Ring { segment_bytes: SEGMENT_BYTES, segments: size_bytes.div_ceil(SEGMENT_BYTES) as usize }
     }
 }
+
+const SEGMENT_BYTES: u64 = 8 << 20;
+
+/// A ring keeps this many segments for use again, and may have as many however full the disk is. That
+/// is half a minute of the busiest log, and more than all followers need while they keep up.
+const STANDING_SEGMENTS: usize = 32;
 
 /// The most segments that are filled with zeros at once.
 const MAX_SPARES: u64 = 8;
@@ -133,13 +140,14 @@ impl FileLog {
         Segment::create(path, zero_bytes).map(Arc::new)
     }
 
-    /// Has enough free segments for writing at twice the recent pace, and no more than fit the ring.
+    /// Has enough free segments for writing at twice the recent pace, and gives back those that
+    /// only an outage needed.
     fn stock_up(&self) -> io::Result<()> {
         let mut state = self.state.lock();
         state.release();
         let recent_bytes = std::mem::take(&mut state.written_bytes);
         let wanted = MAX_SPARES.min((2 * recent_bytes).div_ceil(self.ring.segment_bytes)) as usize;
-        let room = wanted.max(self.ring.segments.saturating_sub(state.used.len()));
+        let room = wanted.max(self.standing_segments().saturating_sub(state.used.len()));
         let free = state.free.len();
         let surplus = state.free.split_off(free.min(room + MAX_SPARES as usize));
         drop(state);
@@ -149,6 +157,20 @@ impl FileLog {
             self.state.lock().free.push(spare);
         }
         Ok(())
+    }
+
+    fn standing_segments(&self) -> usize {
+        self.ring.segments.min(STANDING_SEGMENTS)
+    }
+
+    /// How many segments may be in use. A follower must not cost this node its disk, so the log takes
+    /// no more than it leaves free.
+    fn allowed_segments(&self, extra_bytes: u64) -> io::Result<usize> {
+        let in_segments = |bytes: u64| (bytes / self.ring.segment_bytes) as usize;
+        let disk = rustix::fs::statvfs(&self.directory)?;
+        let room = self.state.lock().used.len() + in_segments(disk.f_bavail * disk.f_frsize);
+        let wanted = self.ring.segments + in_segments(extra_bytes);
+        Ok(wanted.min(room / 2).max(self.standing_segments()))
     }
 }
 
@@ -248,12 +270,12 @@ impl Log for FileLog {
         self.append(write).map_err(|error| self.fault(error))
     }
 
-    fn tidy(&self) -> Result<Vec<(GroupId, u64)>, Fault> {
-        self.stock_up().map_err(|error| self.fault(error))?;
-        let state = self.state.lock();
-        // A quarter goes at once, since every cut costs a write.
-        let (used, kept) = (state.used.len(), self.ring.segments - self.ring.segments / 4);
-        let last_to_go = state.used.keys().rev().nth(kept).filter(|_| used > self.ring.segments);
+    fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, Fault> {
+        let allowed = self.stock_up().and_then(|()| self.allowed_segments(extra_bytes));
+        let (allowed, state) = (allowed.map_err(|error| self.fault(error))?, self.state.lock());
+        // Several segments go at once, since every cut costs a write.
+        let kept = allowed - self.standing_segments() / 4;
+        let last_to_go = state.used.keys().rev().nth(kept).filter(|_| state.used.len() > allowed);
         Ok(last_to_go
             .map(|&sequence| state.index.last_entries_through(sequence))
             .unwrap_or_default())
