@@ -73,7 +73,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
 fn start(node: NodeId, machine: &sim::Machine, disks: Disks) {
     let voters = [1, 2, 3].map(NodeId);
-    let placement = Placement { version: 1, voters: voters.into(), learners: Default::default() };
+    let placement = Placement { version: 1, voters: voters.into(), ..Placement::default() };
     let addresses = BTreeMap::from(voters.map(|id| (id, id.to_string())));
     let limits = Shape::default().limits;
     let founding = [(GROUP, placement)].into();

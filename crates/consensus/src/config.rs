@@ -1,6 +1,7 @@
 //! What a host is started with.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidewater_protocol::{GroupId, NodeId};
 
@@ -39,6 +40,8 @@ pub struct Limits {
     pub cache_bytes: u64,
     /// The driver applies this many entries itself, since waking another thread would cost more.
     pub inline_entries: usize,
+    /// A voter that has been out of touch for this long is suspended.
+    pub suspend_after: Duration,
 }
 
 impl Default for Limits {
@@ -50,6 +53,8 @@ impl Default for Limits {
             chunk_bytes: 2 << 20,
             cache_bytes: 64 << 20,
             inline_entries: 8,
+            // Longer than the restart of a process, and soon enough to be in force within a minute.
+            suspend_after: Duration::from_secs(40),
         }
     }
 }

@@ -41,6 +41,8 @@ struct Link {
     heard_for: u64,
     /// For how many pulses it has been in touch and willing.
     steady_pulses: u64,
+    /// For how many pulses it has been out of touch.
+    silent_pulses: u32,
     hears_me: bool,
     willing: bool,
     /// Its wall clock, less its cluster time. Both are read as an envelope leaves, so a delay on the
@@ -81,6 +83,11 @@ impl Links {
     /// Whether messages pass both ways. This node is in touch with itself.
     pub fn is_in_touch(&self, node: NodeId) -> bool {
         node == self.me || self.links.get(&node).is_some_and(Link::is_in_touch)
+    }
+
+    /// How long a partner has been out of touch, while this node was running.
+    pub fn silence(&self, node: NodeId) -> Duration {
+        PULSE * self.links.get(&node).map_or(0, |link| link.silent_pulses)
     }
 
     /// Whether the peer would take on more leaderships, and has been saying so for that long.
@@ -154,6 +161,8 @@ impl Links {
     pub fn handle_pulse(&mut self) {
         for link in self.links.values_mut() {
             link.heard_for = link.heard_for.saturating_sub(1);
+            link.silent_pulses =
+                if link.is_in_touch() { 0 } else { link.silent_pulses.saturating_add(1) };
             link.steady_pulses =
                 if link.is_in_touch() && link.willing { link.steady_pulses + 1 } else { 0 };
         }

@@ -15,6 +15,9 @@ pub struct Placement {
     pub voters: BTreeSet<NodeId>,
     /// Those that only follow.
     pub learners: BTreeSet<NodeId>,
+    /// A voter that has long been dead, and is in no quorum until it is back. Only the group's
+    /// leader sets this (see `replica/suspension.rs`).
+    pub suspended: Option<NodeId>,
 }
 
 /// The placement that is in force, and the entry that made it so.
@@ -49,11 +52,22 @@ impl Placement {
         !self.voters.is_empty()
             && self.voters.is_disjoint(&self.learners)
             && self.part(NodeId(0)) == Part::Outsider
+            && self.suspended.is_none_or(|node| self.voters.contains(&node))
     }
 
     /// Whether most voters pass the test.
     pub(crate) fn has_majority(&self, test: impl Fn(NodeId) -> bool) -> bool {
         self.voters.iter().filter(|&&voter| test(voter)).count() > self.voters.len() / 2
+    }
+
+    /// Whether most voters pass the test, and the suspended one is not needed for that.
+    pub(crate) fn has_quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        self.has_majority(|voter| Some(voter) != self.suspended && test(voter))
+    }
+
+    /// The voters that can be in a quorum.
+    pub(crate) fn active_voters(&self) -> impl Iterator<Item = NodeId> {
+        self.voters.iter().copied().filter(|&voter| Some(voter) != self.suspended)
     }
 
     /// The next placement on the way to `wanted`. It differs in one node, and most of its voters
@@ -75,13 +89,14 @@ impl Placement {
             };
             Some(Placement { version: wanted.version, ..self.with(node, part) })
         });
-        steps.find(|next| next.has_majority(&ready))
+        steps.find(|next| next.has_quorum(&ready))
     }
 
     fn with(&self, node: NodeId, part: Part) -> Placement {
         let mut next = self.clone();
         next.voters.remove(&node);
         next.learners.remove(&node);
+        next.suspended.take_if(|suspended| *suspended == node);
         match part {
             Part::Voter => next.voters.insert(node),
             Part::Learner => next.learners.insert(node),

@@ -58,7 +58,8 @@ pub enum Message {
     /// The sender's log does not match at `index`, and at best does at `hint`.
     Rejected { term: u64, index: u64, hint: Position },
     /// From the leader, at each commit and each beat. No follower needs its log up to `needed_after`.
-    Lead { term: u64, commit: u64, needed_after: u64 },
+    /// It names the suspended voter, which may be too far behind to know of that.
+    Lead { term: u64, commit: u64, needed_after: u64, suspended: Option<NodeId> },
 
     /// Asks for a vote. With `trial` it is Raft's pre-vote, which asks whether the sender would win.
     Canvass { term: u64, trial: bool, last: Position, commit: Position },
@@ -91,7 +92,7 @@ pub struct Report {
     pub term: u64,
     pub last: Position,
     pub members: Members,
-    /// The voters of a change in its log that it does not know to be committed.
+    /// The active voters of a change in its log that it does not know to be committed.
     pub proposed_voters: Vec<NodeId>,
     pub leading: bool,
     /// Whether it knows that its log lacks what it once held.

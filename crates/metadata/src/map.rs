@@ -85,6 +85,7 @@ fn placement(map: &ClusterMap, group: GroupId) -> Placement {
         version: map.version,
         voters: map.replicas(group, RegionId::PRIMARY).iter().copied().collect(),
         learners: others.flat_map(|region| map.replicas(group, region)).copied().collect(),
+        suspended: None,
     }
 }
 

@@ -63,6 +63,7 @@ impl Node {
                 leader: status.seat.leader,
                 term: status.seat.term,
                 voters: status.members.voters.into_iter().collect(),
+                suspended: status.suspended,
                 proven: status.caught_up,
                 time: status.time,
                 log: status.log,

@@ -115,6 +115,8 @@ pub struct ReplicaStatus {
     pub term: u64,
     /// The voters that it knows of.
     pub voters: Vec<NodeId>,
+    /// The voter that has long been dead, and is in no quorum until it has caught up.
+    pub suspended: Option<NodeId>,
     /// Whether it is known to have forgotten nothing, or has got back all that it may have forgotten.
     pub proven: bool,
     /// Its log time.

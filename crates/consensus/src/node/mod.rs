@@ -81,7 +81,7 @@ impl<M: Machine> Node<M> {
             return;
         }
         if self.cx.links.handle_envelope(from, &envelope, &self.cx.shared.clock) {
-            self.wake_all(|replica, _| replica.handle_restart(from));
+            self.wake_all(|replica, cx| replica.handle_restart(cx, from));
         }
         if envelope.to_boot != Some(self.cx.boot) {
             return;

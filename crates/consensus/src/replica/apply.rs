@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use tidewater_protocol::NodeId;
 use tidewater_store::{Fault, Overlay};
 
 use super::{Context, Replica, raft_id};
@@ -110,20 +111,18 @@ impl<M: Machine> Replica<M> {
         let old = self.members();
         let changed =
             placement.nodes().chain(old.nodes()).find(|&n| old.part(n) != placement.part(n));
+        let suspended = old.suspended.xor(placement.suspended);
         let refused = |reason: &str| Fault(format!("entry {index} of {}: {reason}", self.group));
-        let node = changed.ok_or_else(|| refused("it changes no member"))?;
-        let change_type = match placement.part(node) {
-            Part::Voter => ConfChangeType::AddNode,
-            Part::Learner => ConfChangeType::AddLearnerNode,
-            Part::Outsider => ConfChangeType::RemoveNode,
-        };
-        let change = ConfChangeSingle { change_type, node_id: raft_id(node), ..Default::default() };
-        let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
+        let node = changed.or(suspended).ok_or_else(|| refused("it changes no member"))?;
         // A learner's acknowledgements are taken even while it is unproven. A voter's are not.
         self.forget_progress(node);
-        if let Err(error) = self.raft.apply_conf_change(&change) {
-            return Err(Fault(format!("entry {index} of {}: {error}", self.group)));
+        if changed.is_some() {
+            let change = conf_change(node, placement.part(node));
+            if let Err(error) = self.raft.apply_conf_change(&change) {
+                return Err(Fault(format!("entry {index} of {}: {error}", self.group)));
+            }
         }
+        self.overrides_suspension &= placement.suspended.is_some();
         tracing::debug!(group = %self.group, ?placement, "members changed");
         let former =
             std::mem::replace(&mut self.state.applied.members, Members { index, placement });
@@ -139,4 +138,14 @@ impl<M: Machine> Replica<M> {
         self.collect(cx);
         Ok(())
     }
+}
+
+fn conf_change(node: NodeId, part: Part) -> ConfChangeV2 {
+    let change_type = match part {
+        Part::Voter => ConfChangeType::AddNode,
+        Part::Learner => ConfChangeType::AddLearnerNode,
+        Part::Outsider => ConfChangeType::RemoveNode,
+    };
+    let change = ConfChangeSingle { change_type, node_id: raft_id(node), ..Default::default() };
+    ConfChangeV2 { changes: vec![change].into(), ..Default::default() }
 }

@@ -74,7 +74,13 @@ impl Durability {
 
 impl<M: Machine> Replica<M> {
     /// Sends a message once all that it may promise is on the disk.
-    pub(super) fn send_when_synced(&mut self, cx: &mut Context<M>, to: NodeId, message: Message) {
+    pub(super) fn send_when_synced(
+        &mut self,
+        cx: &mut Context<M>,
+        to: NodeId,
+        mut message: Message,
+    ) {
+        self.withhold_uncommitted(to, &mut message);
         let promises_nothing = match message {
             // A leader writes its entries while its followers do, but never under a term that it
             // could forget and then lead again.

@@ -89,7 +89,7 @@ impl<M: Machine> Replica<M> {
         }
         // This does nothing unless the entry at `commit` is of that term, and so is the leader's own.
         self.raft.raft_log.maybe_commit(commit, term);
-        self.needed_after = needed_after;
+        (self.needed_after, self.overrides_suspension) = (needed_after, false);
         self.notice_lag(cx, commit);
     }
 
@@ -109,6 +109,7 @@ impl<M: Machine> Replica<M> {
                 }
                 true
             }
+            Message::Vote { granted: true, .. } if self.suspended() == Some(from) => false,
             _ => self.may_stand(),
         };
         if takes_part {
@@ -137,6 +138,7 @@ impl<M: Machine> Replica<M> {
 
     fn may_stand(&self) -> bool {
         self.is_voter()
+            && self.suspended() != Some(self.me())
             && self.may_vote_for(self.tail().last())
             && self.is_log_synced()
             && self.download.is_none()
@@ -147,12 +149,13 @@ impl<M: Machine> Replica<M> {
             || (self.leader().is_some() && self.timers.silent_pulses < LOYAL_PULSES)
     }
 
-    /// Voters that are willing to lead go first, and those that are out of touch take no turn.
+    /// Voters that are willing to lead go first, and those that cannot stand take no turn.
     fn is_my_turn(&self, cx: &Context<M>) -> bool {
         let is_willing =
             |voter| if voter == cx.me { cx.willing } else { cx.links.is_willing(voter, 0) };
         let mut order: Vec<_> = self.members().succession(self.group).collect();
-        order.retain(|&voter| cx.links.is_in_touch(voter));
+        let suspended = self.suspended();
+        order.retain(|&voter| cx.links.is_in_touch(voter) && Some(voter) != suspended);
         order.sort_by_key(|&voter| !is_willing(voter));
         let turns = order.iter().take_while(|&&voter| voter != cx.me).count() as u64;
         self.timers.silent_pulses >= SILENCE_PULSES + turns * TURN_PULSES

@@ -7,7 +7,7 @@
 //! * The wrapping: `bridge`, `tail`, and the `context` that a node's replicas share.
 //! * The way of a command: `proposals`, `replication`, `durability`, `gathering`, `apply`, `flush`.
 //! * What others see of it: `showing`, and `seal`, which moves the time of an idle group.
-//! * Who leads and who belongs: `election`, `steering`.
+//! * Who leads and who belongs: `election`, `steering`, `suspension`.
 //! * Coming back: `recovery`, `proof`, the log's `retention`, and snapshots in `download` and
 //!   `upload`.
 
@@ -27,6 +27,7 @@ mod retention;
 mod seal;
 mod showing;
 mod steering;
+mod suspension;
 mod tail;
 mod upload;
 
@@ -74,6 +75,11 @@ pub struct Replica<M: Machine> {
     /// What others have said of their logs, while it is unproven or behind its floor.
     reports: BTreeMap<NodeId, Report>,
 
+    /// Whether an operator has said to count the suspended voter.
+    overrides_suspension: bool,
+    /// The suspended voter by the last leader's word, which is only for showing to operators.
+    heard_suspended: Option<NodeId>,
+
     timers: election::Timers,
     /// Present exactly while it leads.
     reign: Option<replication::Reign>,
@@ -94,7 +100,8 @@ impl<M: Machine> Replica<M> {
             Message::Accepted { term, index, unproven_at } => {
                 self.handle_accepted(cx, from, term, index, unproven_at);
             }
-            Message::Lead { term, commit, needed_after } => {
+            Message::Lead { term, commit, needed_after, suspended } => {
+                self.heard_suspended = suspended;
                 self.handle_lead(cx, from, term, commit, needed_after);
             }
             Message::Canvass { .. } | Message::Vote { .. } | Message::Succeed { .. } => {
@@ -114,9 +121,11 @@ impl<M: Machine> Replica<M> {
 
     /// Another process runs at `node` now, and may have another disk. Nothing that was meant for
     /// the last one may reach it, and nothing that the last one acknowledged is known of it.
-    pub fn handle_restart(&mut self, node: NodeId) {
+    pub fn handle_restart(&mut self, cx: &mut Context<M>, node: NodeId) {
         self.durability.withdraw(node);
         self.forget_progress(node);
+        // If it is suspended, that is the first thing that it should hear.
+        self.announce(cx);
     }
 
     pub fn handle_pulse(&mut self, cx: &mut Context<M>) {

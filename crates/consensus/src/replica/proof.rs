@@ -6,7 +6,7 @@
 //! * the high-water mark, at start, if that shows that the log is whole;
 //! * an entry with its boot nonce. That was committed without it, so the leader was current after the
 //!   boot, and the log up to there has all that the replica can have acknowledged;
-//! * a *survey* of every other voter. It then sits out the highest term heard, and helps to elect no
+//! * a *survey* of every other voter, but for one that is suspended. It then sits out the highest term heard, and helps to elect no
 //!   log that is behind the best heard. That is the best there ever was only if every majority has
 //!   a voter that has lost nothing, so the survey waits while a majority *know* that they have.
 //!   Founding a group is a survey among empty logs, which takes the server's leave, since voters
@@ -84,6 +84,7 @@ impl<M: Machine> Replica<M> {
     }
 
     pub fn vouch(&mut self, cx: &mut Context<M>) {
+        self.override_suspension(cx);
         if self.is_unsure() {
             tracing::warn!(group = %self.group, "proven on the operator's word");
             self.reports.retain(|&node, _| cx.links.is_in_touch(node));
@@ -121,7 +122,7 @@ impl<M: Machine> Replica<M> {
             if entry.index <= self.committed_index() {
                 return None;
             }
-            proposed_voters.extend(placement.voters);
+            proposed_voters.extend(placement.active_voters());
         }
         let (term, last, members) =
             (self.raft.term, self.tail().last(), self.state.applied.members.clone());
@@ -137,19 +138,13 @@ impl<M: Machine> Replica<M> {
         heard.fold(&self.state.applied.members, |a, b| if b.index > a.index { b } else { a })
     }
 
-    /// The other nodes that are voters, or may be.
+    /// The other nodes that are active voters, or may be.
     fn witnesses(&self) -> BTreeSet<NodeId> {
         let (newest, own) = (self.newest_members(), self.report());
         let current = self.reports.values().chain(&own).filter(|r| r.members.index == newest.index);
         let proposed = current.flat_map(|report| &report.proposed_voters);
-        newest
-            .placement
-            .voters
-            .iter()
-            .chain(proposed)
-            .copied()
-            .filter(|&n| n != self.me())
-            .collect()
+        let voters = newest.placement.active_voters().chain(proposed.copied());
+        voters.filter(|&node| node != self.me()).collect()
     }
 
     fn conclude_survey(&mut self, cx: &mut Context<M>) {
@@ -167,9 +162,14 @@ impl<M: Machine> Replica<M> {
 
     /// Whether an entry may have been committed by voters that have all lost it.
     fn most_have_lost(&self) -> bool {
-        self.newest_members().placement.has_majority(|voter| match voter == self.me() {
-            true => self.has_lost,
-            false => self.reports.get(&voter).is_some_and(|report| report.has_lost),
+        let (placement, witnesses) = (&self.newest_members().placement, self.witnesses());
+        let may_be_reinstated =
+            self.reports.values().any(|it| it.proposed_voters.contains(&self.me()));
+        placement.has_majority(|voter| match voter == self.me() {
+            true => self.has_lost && (placement.suspended != Some(voter) || may_be_reinstated),
+            false => {
+                witnesses.contains(&voter) && self.reports.get(&voter).is_some_and(|it| it.has_lost)
+            }
         })
     }
 

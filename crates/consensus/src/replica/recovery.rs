@@ -96,6 +96,8 @@ impl<M: Machine> Replica<M> {
             proof: None,
             has_lost: cx.loss != 0,
             reports: BTreeMap::new(),
+            overrides_suspension: false,
+            heard_suspended: None,
             reign: None,
             needed_after: 0,
             proposals: Default::default(),

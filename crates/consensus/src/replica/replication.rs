@@ -125,6 +125,7 @@ impl<M: Machine> Replica<M> {
             return;
         }
         let is_voter = self.members().part(from) == Part::Voter;
+        let is_counted = unproven_at.is_none() && self.suspended() != Some(from);
         let is_caught_up = index >= self.committed_index();
         self.release_upload(from, index);
         let is_pulling = self.uploads.contains_key(&from);
@@ -139,11 +140,11 @@ impl<M: Machine> Replica<M> {
             follower.snapshot_bytes = 0;
         }
         follower.is_proven = unproven_at.is_none();
-        if unproven_at.is_none() || !is_voter {
+        if is_counted || !is_voter {
             self.step(cx, from, message);
         } else if progress.state == ProgressState::Probe && index >= progress.next_idx {
-            // Raft would count this unproven voter toward a commit. So Raft is not told, and the
-            // voter is fed one append at a time.
+            // Raft would count this unproven or suspended voter toward a commit. So Raft is not told,
+            // and the voter is fed one append at a time.
             progress.next_idx = index + 1;
             progress.resume();
         }
@@ -169,11 +170,12 @@ impl<M: Machine> Replica<M> {
     /// Sends each follower what is new.
     pub(super) fn replicate(&mut self, cx: &mut Context<M>) {
         let Some(reign) = &self.reign else { return };
-        let (last, has_news) =
-            (self.tail().last().index, reign.announced_commit < self.committed_index());
-        let lacking = self.raft.prs().iter().filter(|(_, progress)| progress.next_idx <= last);
-        let mut lacking: Vec<_> =
-            lacking.map(|(&id, _)| node_id(id)).filter(|&it| it != cx.me).collect();
+        let (last, committed) = (self.tail().last().index, self.committed_index());
+        let (has_news, suspended) = (reign.announced_commit < committed, self.suspended());
+        let goal = |node| if Some(node) == suspended { committed } else { last };
+        let next = self.raft.prs().iter().map(|(&id, progress)| (node_id(id), progress.next_idx));
+        let lacking = next.filter(|&(node, next)| node != cx.me && next <= goal(node));
+        let mut lacking: Vec<_> = lacking.map(|(node, _)| node).collect();
         lacking.sort_unstable();
         lacking.into_iter().for_each(|node| self.send_next(cx, node));
         if has_news {
@@ -183,12 +185,20 @@ impl<M: Machine> Replica<M> {
 
     /// Tells the followers who leads and what is committed.
     pub fn announce(&mut self, cx: &mut Context<M>) {
-        let (commit, needed_after) = (self.committed_index(), self.needed_by_followers());
-        let Some(reign) = &mut self.reign else { return };
-        (reign.announced_commit, self.needed_after) = (commit, needed_after);
-        let term = reign.term;
+        if self.reign.is_none() {
+            return;
+        }
+        (self.needed_after, self.heard_suspended) = (self.needed_by_followers(), self.suspended());
+        let (term, commit) = (self.raft.term, self.committed_index());
+        let (needed_after, suspended) = (self.needed_after, self.heard_suspended);
+        let reign = self.reign.as_mut().expect("it leads");
+        reign.announced_commit = commit;
         for &node in reign.followers.keys() {
-            cx.links.send(node, self.group, Message::Lead { term, commit, needed_after });
+            cx.links.send(
+                node,
+                self.group,
+                Message::Lead { term, commit, needed_after, suspended },
+            );
         }
     }
 

@@ -12,12 +12,15 @@ use crate::{Machine, Seat, Status};
 
 impl<M: Machine> Replica<M> {
     pub fn status(&self) -> Option<Status> {
+        let suspended = self.suspended().or(self.heard_suspended);
+        let is_whole = !self.is_unsure() && !self.has_lost && self.download.is_none();
         Some(Status {
             group: self.group,
             seat: self.seat()?,
             members: self.durable_members().clone(),
             proven: self.proof.is_some(),
-            caught_up: !self.is_unsure() && !self.has_lost && self.download.is_none(),
+            caught_up: is_whole && suspended != Some(self.me()),
+            suspended,
             applied: self.applied_index(),
             time: self.state.applied.time,
             log: self.outline(),

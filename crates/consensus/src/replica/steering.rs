@@ -52,7 +52,8 @@ impl<M: Machine> Replica<M> {
             return;
         }
         let is_ready = |node| node == cx.me || self.is_ready(cx, node);
-        if let Some(next) = self.members().step_toward(self.wanted(cx), cx.me, is_ready) {
+        let toward_wanted = || self.members().step_toward(self.wanted(cx), cx.me, is_ready);
+        if let Some(next) = self.suspension_step(cx, is_ready).or_else(toward_wanted) {
             self.raft.pending_conf_index = self.append(&Payload::Members(next));
         } else if is_free && let Some(to) = self.successor(cx) {
             let hand_over = HandOver { to, started_at: cx.pulse, is_sent: false };

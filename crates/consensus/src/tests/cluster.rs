@@ -35,6 +35,7 @@ pub const TINY: Limits = Limits {
     chunk_bytes: 256,
     cache_bytes: 2048,
     inline_entries: 0,
+    suspend_after: Duration::from_secs(40),
 };
 
 /// Nodes are named by plain numbers here, which keeps the scenarios short.
@@ -127,7 +128,7 @@ pub struct Process {
 pub fn placement(version: u64, voters: &[u32], learners: &[u32]) -> Placement {
     let [voters, learners] =
         [voters, learners].map(|ids| ids.iter().copied().map(NodeId).collect());
-    Placement { version, voters, learners }
+    Placement { version, voters, learners, suspended: None }
 }
 
 impl Cluster {

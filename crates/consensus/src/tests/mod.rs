@@ -16,3 +16,4 @@ mod script;
 mod seals;
 mod slow_disks;
 mod snapshots;
+mod suspension;

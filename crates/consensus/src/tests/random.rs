@@ -1,6 +1,7 @@
 //! Every kind of fault at random, under load. The ledgers check that no replica ever forks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -20,6 +21,18 @@ fn no_answer_is_wrong_and_service_returns() {
     for seed in seeds("CONSENSUS_SEEDS", 0..60) {
         println!("seed {seed}");
         Run::new(seed).finish();
+    }
+}
+
+/// Nearly every outage then suspends a voter, so the faults also strike while that is done and undone.
+#[test]
+fn nor_when_voters_are_suspended_at_once() {
+    for seed in seeds("CONSENSUS_SEEDS", 0..60) {
+        println!("seed {seed}");
+        let mut run = Run::new(seed);
+        run.cluster.limits.suspend_after = Duration::from_millis(50);
+        (1..=NODES).for_each(|id| run.start(id));
+        run.finish();
     }
 }
 
@@ -227,5 +240,5 @@ impl Run {
 }
 
 fn cluster_time(now_ms: u64) -> Time {
-    Time::ZERO + std::time::Duration::from_millis(now_ms)
+    Time::ZERO + Duration::from_millis(now_ms)
 }

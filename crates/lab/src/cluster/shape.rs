@@ -68,6 +68,7 @@ impl Default for Shape {
                 chunk_bytes: 1024,
                 cache_bytes: 4096,
                 inline_entries: 2,
+                ..Limits::default()
             },
         }
     }
@@ -93,6 +94,7 @@ impl Shape {
                 // From room for a few rows to room for all.
                 cache_bytes: 1024 * min_log_entries.pow(2),
                 inline_entries: min_log_entries as usize / 4,
+                ..Limits::default()
             },
             slow_reads: world.pick(&[false, false, true]),
             ..Shape::default()
