@@ -1,5 +1,6 @@
 //! The real store, on fjall. The other files here each make up for something that fjall lacks.
 
+mod frozen;
 mod latency;
 mod manifest;
 mod memtables;
@@ -10,10 +11,11 @@ mod torn;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fjall::{Database, Keyspace, PersistMode, Readable};
+use fjall::{Database, Keyspace, PersistMode};
 use parking_lot::Mutex;
 
 use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward};
+use frozen::Frozen;
 use latency::Latency;
 use memtables::Memtables;
 use read_ahead::ReadAhead;
@@ -140,22 +142,7 @@ impl Store for DiskStore {
     }
 
     fn freeze(&self) -> Arc<dyn Source> {
-        Arc::new(Frozen { tree: self.tree.clone(), snapshot: self.database.snapshot() })
-    }
-}
-
-struct Frozen {
-    tree: Tree,
-    snapshot: fjall::Snapshot,
-}
-
-impl Source for Frozen {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        self.tree.value(self.snapshot.get(&self.tree.keys, key))
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
-        self.tree.pairs(self.snapshot.range(&self.tree.keys, from..to.max(from)))
+        Arc::new(Frozen::new(&self.database, self.tree.clone()))
     }
 }
 
