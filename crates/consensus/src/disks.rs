@@ -87,6 +87,10 @@ pub trait Log: Send + Sync {
     /// Reclaims space. If the log is more than `extra_bytes` over its size, it names the last entry
     /// of each group that has to go.
     fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, Fault>;
+
+    /// The last entry of each group that keeps the log above the small size that it should have while
+    /// no follower is behind.
+    fn old_entries(&self) -> Vec<(GroupId, u64)>;
 }
 
 /// Names one write to a node's log, among all that it ever makes.

@@ -39,8 +39,11 @@ pub enum Job {
 /// The result of a [`Job`]. The variants are in the same order.
 pub enum Done {
     LogWritten,
-    /// These groups should cut their logs that far.
-    LogTidied(Vec<(GroupId, u64)>),
+    /// How far groups must cut their logs, and how far they should unless a follower needs them.
+    LogTidied {
+        excess: Vec<(GroupId, u64)>,
+        old: Vec<(GroupId, u64)>,
+    },
     Fetched(Vec<(Fetch, Vec<Entry>)>),
     Flushed(Vec<Changes>),
     Discarded,
@@ -70,7 +73,9 @@ impl Job {
                 log.write(write)?;
                 mark.map_or(Ok(()), |mark| high_water.raise(mark)).map(|()| Done::LogWritten)
             }
-            Job::TidyLog(extra_bytes) => log.tidy(extra_bytes).map(Done::LogTidied),
+            Job::TidyLog(extra_bytes) => {
+                Ok(Done::LogTidied { excess: log.tidy(extra_bytes)?, old: log.old_entries() })
+            }
             Job::Fetch(fetches) => {
                 let read = |fetch: Fetch| {
                     let entries = log.read(fetch.group, fetch.indexes.clone(), APPEND_BYTES)?;

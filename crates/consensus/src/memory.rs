@@ -128,6 +128,15 @@ impl MemoryDisks {
 }
 
 impl Image {
+    /// Each group's last entry among those after which more than `bytes` have been written.
+    fn entries_beyond(&self, bytes: u64) -> Vec<(GroupId, u64)> {
+        let is_old = |logged: &&Logged| self.written_bytes - logged.offset > bytes;
+        let lasts = self.logs.iter().filter_map(|(&group, (_, entries))| {
+            Some((group, entries.values().take_while(is_old).last()?.entry.index))
+        });
+        lasts.collect()
+    }
+
     fn used_log_bytes(&self) -> u64 {
         let firsts = self.logs.values().filter_map(|(_, entries)| entries.values().next());
         firsts.map(|first| self.written_bytes - first.offset).max().unwrap_or(0)
@@ -210,16 +219,12 @@ impl Log for Tenant {
 
     fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, Fault> {
         let Hardware { image, log_size, .. } = &*self.lock();
-        let is_exceeded = |&size: &u64| image.used_log_bytes() > size + extra_bytes;
-        let Some(size) = log_size.filter(is_exceeded) else { return Ok(Vec::new()) };
-        let kept_from = image.written_bytes - (size - size / 4 + extra_bytes);
-        let crowding = image.logs.iter().filter_map(|(&group, (_, entries))| {
-            Some((
-                group,
-                entries.values().take_while(|it| it.offset < kept_from).last()?.entry.index,
-            ))
-        });
-        Ok(crowding.collect())
+        Ok(log_size.map(|size| image.entries_beyond(size + extra_bytes)).unwrap_or_default())
+    }
+
+    fn old_entries(&self) -> Vec<(GroupId, u64)> {
+        let Hardware { image, log_size, .. } = &*self.lock();
+        log_size.map(|size| image.entries_beyond(size / 4)).unwrap_or_default()
     }
 }
 

@@ -181,12 +181,13 @@ impl<M: Machine> Node<M> {
                 self.cx.ready_jobs.push_back(Job::Discard(changes));
             }
             Done::Discarded => {}
-            Done::LogTidied(crowding) => {
+            Done::LogTidied { excess, old } => {
                 self.schedule.is_tidying = false;
-                for (group, index) in crowding {
-                    if let Some((replica, _)) = self.wake(group) {
-                        replica.cut_log(index);
-                    }
+                for (group, index) in excess {
+                    self.finish(group, |replica, _| replica.cut_log(index));
+                }
+                for (group, index) in old {
+                    self.finish(group, |replica, _| replica.cut_unneeded(index));
                 }
             }
             Done::Fetched(fetched) => {

@@ -48,10 +48,9 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Cuts the entries that nobody needs, and the excess of those kept for a follower that is away.
-    /// A learner never leads, so it keeps nothing for others.
     pub(super) fn trim_log(&mut self, cx: &Context<M>) {
         let (flushed, limits) = (self.flushed_index(), cx.limits);
-        let needed_after = if self.is_voter() { self.needed_after.min(flushed) } else { flushed };
+        let needed_after = self.kept_after().min(flushed);
         let is_present = |node| cx.links.is_in_touch(node) || self.uploads.contains_key(&node);
         let excess = flushed.saturating_sub(limits.max_log_entries);
         let index = needed_after
@@ -64,6 +63,11 @@ impl<M: Machine> Replica<M> {
         }
     }
 
+    /// Cuts the log up to `index`, as far as no follower needs it.
+    pub fn cut_unneeded(&mut self, index: u64) {
+        self.cut_log(index.min(self.kept_after()));
+    }
+
     /// Cuts the log, whoever needs it, but only behind a synced state.
     pub fn cut_log(&mut self, index: u64) {
         let index = index.min(self.flushed_index()).min(self.done_index());
@@ -71,6 +75,11 @@ impl<M: Machine> Replica<M> {
             self.raft.mut_store().cut_to(index);
             self.durability.is_record_stale = true;
         }
+    }
+
+    /// A learner never leads, so it keeps nothing for others.
+    fn kept_after(&self) -> u64 {
+        if self.is_voter() { self.needed_after } else { u64::MAX }
     }
 
     fn lowest_need(&self, counts: impl Fn(NodeId) -> bool) -> u64 {

@@ -166,3 +166,13 @@ fn a_new_leader_still_has_the_log_for_a_follower_that_is_away_and_a_learner_does
     let mut sent = cluster.tape.iter().flatten().flat_map(|parcel| parcel.messages());
     assert!(!sent.any(|it| matches!(it, (FIRST, Message::Chunk(_)))));
 }
+
+/// A ring is freed from its oldest end, and a quiet group's last few entries can be very old.
+#[test]
+fn a_quiet_group_does_not_keep_the_log_full_while_all_keep_up() {
+    let mut region = Region::new(2, 16 * KB, 4000 * KB, KB, 100 * KB);
+    let quiet = region.cluster.groups.pop().unwrap();
+    region.cluster.write_to(quiet, "old");
+    region.write_for(40);
+    assert!(region.peak_log_bytes < 1500 * KB, "{} bytes", region.peak_log_bytes);
+}

@@ -163,6 +163,15 @@ impl FileLog {
         self.ring.segments.min(STANDING_SEGMENTS)
     }
 
+    /// If more than `allowed` segments are in use, each group's last entry in the oldest ones.
+    fn entries_beyond(&self, allowed: usize) -> Vec<(GroupId, u64)> {
+        let state = self.state.lock();
+        // Several segments go at once, since every cut costs a write.
+        let kept = allowed - self.standing_segments() / 4;
+        let last_to_go = state.used.keys().rev().nth(kept).filter(|_| state.used.len() > allowed);
+        last_to_go.map(|&sequence| state.index.last_entries_through(sequence)).unwrap_or_default()
+    }
+
     /// How many segments may be in use. A follower must not cost this node its disk, so the log takes
     /// no more than it leaves free.
     fn allowed_segments(&self, extra_bytes: u64) -> io::Result<usize> {
@@ -272,12 +281,10 @@ impl Log for FileLog {
 
     fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, Fault> {
         let allowed = self.stock_up().and_then(|()| self.allowed_segments(extra_bytes));
-        let (allowed, state) = (allowed.map_err(|error| self.fault(error))?, self.state.lock());
-        // Several segments go at once, since every cut costs a write.
-        let kept = allowed - self.standing_segments() / 4;
-        let last_to_go = state.used.keys().rev().nth(kept).filter(|_| state.used.len() > allowed);
-        Ok(last_to_go
-            .map(|&sequence| state.index.last_entries_through(sequence))
-            .unwrap_or_default())
+        Ok(self.entries_beyond(allowed.map_err(|error| self.fault(error))?))
+    }
+
+    fn old_entries(&self) -> Vec<(GroupId, u64)> {
+        self.entries_beyond(self.standing_segments())
     }
 }
