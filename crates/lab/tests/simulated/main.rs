@@ -28,6 +28,7 @@ mod seeds;
 mod spreading;
 mod status;
 mod subtrees;
+mod suspension;
 mod versions;
 
 use std::ops::{ControlFlow, Range};
