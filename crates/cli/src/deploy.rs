@@ -41,6 +41,7 @@ impl Init {
             format!("Copy {} to each node,", deployment.node_config("NAME").display()),
             "and run `tidewater node NAME.toml` there.".into(),
             format!("The admin's cluster file is {}.", deployment.cluster_file().display()),
+            "Once all nodes are running, use it to run `tidewater admin bootstrap`.".into(),
         ])
     }
 }

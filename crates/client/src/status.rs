@@ -131,6 +131,12 @@ impl ClusterStatus {
         self.replicas(group).map(|replica| (replica.term, replica.leader)).max()?.1
     }
 
+    /// Whether each replica set of the region has a node that can read at the tide mark.
+    pub fn serves_reads(&self, region: RegionId) -> bool {
+        let serves = |node| self.nodes.get(node).is_some_and(|it| it.serves_reads);
+        self.map.sets(region).iter().all(|set| set.iter().any(serves))
+    }
+
     /// How far the region's tide mark is behind the present, by the node that has heard of it last.
     pub fn lag(&self, region: RegionId) -> Option<Duration> {
         self.nodes.values().filter_map(|node| node.lag(region)).min()

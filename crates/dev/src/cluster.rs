@@ -19,6 +19,8 @@ use crate::relay::Cuts;
 use crate::{REGIONS, Shape, Signal, ready, relay};
 
 const PLAN_FILE: &str = "dev.toml";
+/// This file is there until the cluster has served for the first time.
+const NEW_FILE: &str = "new";
 const RELAY: &str = "relay";
 
 /// How long a cluster or a node may take to start, on a machine that may be small and busy.
@@ -69,7 +71,9 @@ impl DevCluster {
     /// Like [`DevCluster::open`], but first writes a cluster of that shape if `dir` holds none.
     pub fn open_or_found(dir: &Path, program: &Path, shape: &Shape) -> Result<DevCluster> {
         if !dir.join(PLAN_FILE).exists() {
-            write_toml(&dir.join(PLAN_FILE), &shape.found(&Deployment::at(dir))?)?;
+            let plan = shape.found(&Deployment::at(dir))?;
+            std::fs::write(dir.join(NEW_FILE), "")?;
+            write_toml(&dir.join(PLAN_FILE), &plan)?;
         }
         DevCluster::open(dir, program)
     }
@@ -114,14 +118,22 @@ impl DevCluster {
             node.region == REGIONS[0] || !(cut.contains(&node.region) || cut.contains(REGIONS[0]))
         };
         let joined: Vec<_> = nodes.iter().filter(is_joined).collect();
+        let is_new = self.dir.join(NEW_FILE).exists();
         let serves = until(START_PATIENCE, async || {
             if let Some(node) = joined.iter().find(|node| self.process(&node.name).pid().is_none())
             {
                 return Ok(Err(self.has_ended(&node.name)));
             }
+            if is_new {
+                ready::bootstrap(&peers, &joined).await?;
+            }
             ready::serves(&peers, &joined).await.map(Ok)
         });
-        serves.await.context("the cluster does not serve")?
+        serves.await.context("the cluster does not serve; `tidewater status` says why")??;
+        if is_new {
+            std::fs::remove_file(self.dir.join(NEW_FILE))?;
+        }
+        Ok(())
     }
 
     /// Starts one node unless it is running, and waits until it answers. It may still be behind.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tidewater_net::Peers;
-use tidewater_protocol::node::{CatchUp, Hello, Status};
+use tidewater_protocol::node::{Bootstrap, CatchUp, Hello, Status};
 use tidewater_protocol::volume::{Geometry, Health};
 use tidewater_protocol::{Call, Failure, NodeKind};
 
@@ -22,6 +22,13 @@ pub async fn answers(peers: &Peers, node: &PlannedNode) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Tells the primary's metadata nodes that the cluster is new.
+pub async fn bootstrap(peers: &Peers, nodes: &[&PlannedNode]) -> Result<()> {
+    let voters = nodes.iter().filter(|it| it.kind == NodeKind::Meta && it.region == REGIONS[0]);
+    try_join_all(voters.map(|node| ask(peers, node, &Bootstrap))).await?;
+    Ok(())
 }
 
 /// Succeeds if all these nodes take their full part, so that any of them can be killed at once.

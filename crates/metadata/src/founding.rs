@@ -1,15 +1,16 @@
 //! Telling a new cluster from a replica set that has lost all of its disks.
 //!
 //! The voters of such a set cannot: their logs are empty either way. If they began again, they would deny
-//! their files and fence them, and the blocks would be erased. But every other node is a witness, so a
-//! group is founded only once all nodes have said that they hold nothing, or on an operator's word.
+//! their files and fence them, and the blocks would be erased. Nor need any other node know better, since
+//! every disk may have been emptied. So a cluster is bootstrapped only on an operator's command. As a
+//! guard against giving that by mistake, all nodes must also have said that they hold nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tidewater_net::{Context, Router};
-use tidewater_protocol::node::{AskPast, FoundEmpty, Past};
+use tidewater_protocol::node::{AskPast, Bootstrap, FoundEmpty, Past};
 use tidewater_protocol::{Failure, NodeId, RegionId, Time};
 use tokio::time::sleep;
 
@@ -21,11 +22,12 @@ const ASK_PERIOD: Duration = Duration::from_millis(50);
 const ROUNDS_PER_WARNING: u64 = 100;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, Node::tell_past).on(node, Node::found_empty);
+    router.on(node, Node::tell_past).on(node, Node::bootstrap).on(node, Node::found_empty);
 }
 
 impl Node {
-    /// Lets this node's groups be founded, unless some node has seen the cluster in use.
+    /// Lets this node's groups be founded once an operator has said that the cluster is new, unless
+    /// some node has seen it in use.
     pub async fn found_if_new(self: Arc<Self>) {
         let map = self.map();
         if self.holds_a_past().await {
@@ -41,6 +43,13 @@ impl Node {
         *self.past.write() = Past::UnusedEverywhere;
         // No set may begin while another is still asking, or that one would find the cluster in use.
         self.hear_all(map.sets(RegionId::PRIMARY).concat(), Past::UnusedEverywhere).await;
+        if !*self.may_bootstrap.borrow() {
+            tracing::warn!(
+                "every node's disk is empty. If the cluster is new, run `tidewater admin bootstrap`. \
+                 If not, put the right disks back"
+            );
+        }
+        drop(self.may_bootstrap.subscribe().wait_for(|&may| may).await);
         self.host.allow_founding().await;
     }
 
@@ -70,6 +79,11 @@ impl Node {
 
     async fn tell_past(self: Arc<Self>, _: Context, _: AskPast) -> Result<Past, Failure> {
         Ok(if self.holds_a_past().await { Past::Used } else { *self.past.read() })
+    }
+
+    async fn bootstrap(self: Arc<Self>, _: Context, _: Bootstrap) -> Result<(), Failure> {
+        self.may_bootstrap.send_replace(true);
+        Ok(())
     }
 
     async fn found_empty(self: Arc<Self>, _: Context, _: FoundEmpty) -> Result<(), Failure> {

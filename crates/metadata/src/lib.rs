@@ -141,6 +141,11 @@ impl MetadataServer {
         Ok(MetadataServer { node, _server: server, _tasks: tasks })
     }
 
+    /// Does what [`Bootstrap`](tidewater_protocol::node::Bootstrap) does.
+    pub fn allow_bootstrap(&self) {
+        self.node.may_bootstrap.send_replace(true);
+    }
+
     /// Gives away this node's leaderships, so that stopping it keeps nobody waiting.
     pub async fn hand_over(&self) {
         self.node.host.hand_over().await;

@@ -53,6 +53,8 @@ pub struct Node {
     pub reads: ShardCounts,
     /// What it has found out about the cluster's past, for as long as it holds none itself.
     pub past: RwLock<Past>,
+    /// Whether an operator has told this process that the cluster is new.
+    pub may_bootstrap: watch::Sender<bool>,
     pub map: RwLock<Arc<ClusterMap>>,
     /// Each new map, encoded, on its way to the clients that are connected.
     pub news: watch::Sender<Bytes>,
@@ -90,6 +92,7 @@ impl Node {
             tide: watch::Sender::new(tide),
             requests: Requests::default(),
             reads: ShardCounts::new(map.shards),
+            may_bootstrap: watch::Sender::new(false),
             past: RwLock::new(Past::UnusedHere),
             map: RwLock::new(map),
             news: watch::Sender::default(),

@@ -43,6 +43,7 @@ impl Node {
     }
 
     async fn status(self: Arc<Self>, _: Context, _: Status) -> Result<NodeStatus, Failure> {
+        let serves_reads = self.is_primary() || self.can_read_at_mark().await;
         let replicas = self.host.status().await.into_iter().filter_map(|status| {
             let (mut oldest_intent, mut lost_files) = (None, 0);
             let work = self.host.read(status.group, |machine, state, _| match machine {
@@ -82,6 +83,7 @@ impl Node {
             delay: self.regions.delay(),
             map_version: self.map().version,
             marks,
+            serves_reads,
             replicas,
         })
     }

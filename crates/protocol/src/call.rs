@@ -127,6 +127,7 @@ methods! {
     // Consensus: 30 to 39.
     30 Envelope: Meta,
     31 Ask: Meta,
+    32 Bootstrap: Admin,
 
     // Background work: 40 to 59.
     40 Chores: Meta | Storage,

@@ -83,6 +83,9 @@ pub struct NodeStatus {
     pub map_version: u64,
     /// Each region's tide mark, as far as the node has heard. The primary's is the clock.
     pub marks: Vec<Time>,
+    /// Outside the primary, whether it knows the tide mark and all its shards have reached that. A
+    /// node of the primary always says yes, since its reads depend on a quorum instead.
+    pub serves_reads: bool,
     /// Its replicas.
     pub replicas: Vec<ReplicaStatus>,
 }
@@ -148,6 +151,11 @@ pub struct Outline {
 }
 
 impl Outline {
+    /// Whether nothing has been logged since the group began.
+    pub fn is_empty(&self) -> bool {
+        self.last <= (1, 1)
+    }
+
     /// Whether the log has that entry, or may have had it before it was cut.
     pub fn may_hold(&self, (term, index): (u64, u64)) -> bool {
         match self.terms.iter().rfind(|&&(_, first)| first <= index) {
@@ -179,6 +187,12 @@ pub enum BadMap {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vouch;
 call!(Vouch => ());
+
+/// The operator's word that the cluster is new. The node then helps to bootstrap its groups, once every
+/// other node has said that it holds nothing. It forgets the word when it restarts.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bootstrap;
+call!(Bootstrap => ());
 
 /// The operator's word that this node may help to found its groups empty, whatever the other nodes say
 /// or fail to say. If the groups had a past, their files are gone, and their blocks will be erased.

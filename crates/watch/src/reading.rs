@@ -76,6 +76,7 @@ impl MetaReading {
         match (self.region_of(node), self.leaderless()) {
             (None, _) => Some("the node is no longer in the cluster's map".into()),
             _ if unproven > 0 => Some(format!("{unproven} replicas have yet to catch up")),
+            _ if !self.status.serves_reads => Some("the node cannot read at the tide mark".into()),
             (Some(RegionId::PRIMARY), count @ 1..) => {
                 Some(format!("{count} groups have no leader"))
             }

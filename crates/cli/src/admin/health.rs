@@ -101,6 +101,9 @@ fn region_trouble(status: &ClusterStatus, id: RegionId, down: &[NodeId]) -> Opti
     if status.map.sets(id).iter().any(is_short) {
         return Some("has a replica set that cannot spare another node".into());
     }
+    if !status.serves_reads(id) {
+        return Some("cannot serve reads".into());
+    }
     if status.map.nodes_in(id, NodeKind::Storage).count() < Geometry::Copies.width() {
         return None;
     }

@@ -1,5 +1,6 @@
 //! `admin`: changing what a running cluster is made of.
 
+mod bootstrap;
 mod credentials;
 mod disks;
 mod health;
@@ -39,6 +40,7 @@ pub struct Admin {
 
 #[derive(Clone, clap::Subcommand)]
 enum Command {
+    Bootstrap(bootstrap::Bootstrap),
     Disks(disks::Disks),
     Add(nodes::Add),
     AddDisk(disks::AddDisk),
@@ -73,6 +75,7 @@ impl Command {
     async fn run(self, options: &Options) -> Result<()> {
         let cluster = async || Cluster::connect(options).await;
         match self {
+            Command::Bootstrap(command) => command.run(&cluster().await?).await,
             Command::Disks(command) => command.run(&cluster().await?).await,
             Command::Add(command) => command.run(&cluster().await?).await,
             Command::AddDisk(command) => command.run(&deployment(options)?),

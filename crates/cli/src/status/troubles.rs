@@ -176,31 +176,50 @@ impl Doctor<'_> {
         let mut by_set = BTreeMap::<_, Vec<_>>::new();
         for group in self.leaderless() {
             let set = self.status.map.replicas(group, RegionId::PRIMARY);
-            by_set.entry(set).or_default().push(group.to_string());
+            by_set.entry(set).or_default().push(group);
         }
         for (set, groups) in by_set {
-            let (present, absent): (Vec<_>, Vec<_>) =
-                set.iter().partition(|node| self.answers(node));
-            let waiting = self.names(present.into_iter().filter(|&node| self.is_catching_up(node)));
-            let absent = self.names(absent).join(", ");
-            let remedy = if !self.most_answer(set) {
-                format!(
-                    "Most of their replica set is down. Start {absent}, with the disks that they have."
-                )
-            } else if 2 * waiting.len() < set.len() && absent.is_empty() || waiting.is_empty() {
-                "An election takes a second. If this lasts, look at the network between their nodes, and at their logs.".into()
-            } else {
-                let first = match absent.as_str() {
-                    "" => "If this lasts, they know that they have lost writes: put the right disks back.".into(),
-                    _ => format!("They wait to hear from {absent}: start that."),
-                };
-                format!(
-                    "Their nodes cannot tell that their disks are current. {first} If you cannot, read the page, and then run `tidewater admin vouch {}`.",
-                    waiting.join(" ")
-                )
+            let names: Vec<_> = groups.iter().map(GroupId::to_string).collect();
+            let what = format!("There is no leader for {}.", some_of(&names));
+            self.note(Failing, "a-stuck-shard", what, self.remedy_for_leaderless(set, &groups));
+        }
+    }
+
+    fn remedy_for_leaderless(&self, set: &[NodeId], groups: &[GroupId]) -> String {
+        let (present, absent): (Vec<_>, Vec<_>) = set.iter().partition(|node| self.answers(node));
+        let waiting = self.names(present.iter().copied().filter(|&it| self.is_catching_up(it)));
+        let absent = self.names(absent).join(", ");
+        let replicas = || {
+            let all = present.iter().flat_map(|node| &self.status.nodes[node].replicas);
+            all.filter(|replica| groups.contains(&replica.group))
+        };
+        let suspended = replicas().filter_map(|it| it.suspended).find(|it| present.contains(it));
+        if !self.most_answer(set) {
+            format!(
+                "Most of their replica set is down. Start {absent}, with the disks that they have."
+            )
+        } else if replicas().all(|replica| replica.log.is_empty()) {
+            "Their nodes' disks are empty. If the cluster has been in use, put the right disks back and restart the nodes. Only if it is new, start every node and run `tidewater admin bootstrap`.".into()
+        } else if suspended.is_some() && present.len() == set.len() / 2 + 1 {
+            format!(
+                "{} was away for long, and cannot count until a majority without it has said so. Start {absent}. If you cannot, read the page, and then run `tidewater admin vouch {}`.",
+                self.names(suspended).concat(),
+                self.names(present).join(" ")
+            )
+        } else if 2 * waiting.len() < set.len() && absent.is_empty() || waiting.is_empty() {
+            "An election takes a second. If this lasts, look at the network between their nodes, and at their logs.".into()
+        } else {
+            let first = match absent.as_str() {
+                "" => {
+                    "If this lasts, they know that they have lost writes: put the right disks back."
+                        .into()
+                }
+                _ => format!("They wait to hear from {absent}: start that."),
             };
-            let what = format!("There is no leader for {}.", some_of(&groups));
-            self.note(Failing, "a-stuck-shard", what, remedy);
+            format!(
+                "Their nodes cannot tell that their disks are current. {first} If you cannot, read the page, and then run `tidewater admin vouch {}`.",
+                waiting.join(" ")
+            )
         }
     }
 
@@ -227,6 +246,15 @@ impl Doctor<'_> {
             let what = format!("Most of a replica set in {name} is down, so calls there may fail.");
             let remedy = "Start those nodes. Until then, use another region.";
             return self.note(Failing, "a-dead-metadata-node", what, remedy);
+        }
+        if !self.status.serves_reads(region) {
+            let what = format!(
+                "{name} cannot serve reads: its nodes do not know the tide mark, or have not reached it."
+            );
+            let remedy = format!(
+                "After a reboot that ends once they reach the primary, or all of their set. If it lasts, see the page. Until then, use another region than {name}."
+            );
+            return self.note(Failing, "a-region-that-cannot-read", what, remedy);
         }
         // Without the primary no region moves on, and that has been said.
         let lag = self.status.lag(region).filter(|&lag| lag >= WORRYING_LAG);

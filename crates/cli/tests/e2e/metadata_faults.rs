@@ -1,6 +1,7 @@
 //! Metadata nodes that die, and come back with whatever is left of their disks.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -142,6 +143,111 @@ fn a_node_with_an_old_disk_does_not_help_to_forget() {
     cluster.start(C);
     cluster.fails("ls / --timeout 5s", 75, "retry later");
     rely_on(&cluster, B, &["before", "precious"]);
+}
+
+/// Stops a node as a power cut of its machine would.
+fn reboot(cluster: &Cluster, node: &str) {
+    cluster.kill(node);
+    cluster.dev.forget_high_water(node).unwrap();
+}
+
+#[test]
+fn with_one_node_long_dead_the_others_reboot_without_an_operator() {
+    let cluster = Cluster::small();
+    cluster.kill(C);
+    write(&cluster, "before");
+    let client = cluster.client("east");
+    eventually("it is suspended in every group", || {
+        let status = cluster.block_on(client.status()).unwrap();
+        let mut replicas = status.nodes.values().flat_map(|node| &node.replicas);
+        replicas.all(|it| it.suspended.is_some() && it.log.applied == it.log.last)
+    });
+    for (round, nodes) in [("one", &[A][..]), ("both", &[A, B])] {
+        nodes.iter().for_each(|node| reboot(&cluster, node));
+        nodes.iter().for_each(|node| cluster.start(node));
+        write(&cluster, round);
+    }
+
+    // It cannot stand in for another that fails first, and `status` says what to do about that.
+    cluster.kill(A);
+    cluster.start(C);
+    let advice = format!("{C} was away for long");
+    eventually("status says so", || cluster.ok("status").contains(&advice));
+    cluster.fails("mkdir /refused --timeout 2s", 69, "");
+    cluster.ok(&format!("admin vouch {B} {C}"));
+    write(&cluster, "after");
+    check(&cluster, &["before", "one", "both", "after"]);
+}
+
+#[test]
+fn with_every_disk_emptied_it_refuses_to_begin_again_and_serves_once_they_are_back() {
+    let cluster = Cluster::small();
+    write(&cluster, "before");
+    for node in [A, B, C] {
+        reboot(&cluster, node);
+        copy_dir(&cluster.node(node).data_dir, &cluster.local(node));
+        replace_disk(&cluster, node, None);
+    }
+    [A, B, C].into_iter().for_each(|node| cluster.start(node));
+    cluster.fails("ls / --timeout 5s", 75, "retry later");
+    assert!(cluster.ok("status").contains("disks are empty"));
+
+    [A, B, C].into_iter().for_each(|node| cluster.kill(node));
+    for node in [A, B, C] {
+        replace_disk(&cluster, node, Some(&cluster.local(node)));
+        cluster.start(node);
+    }
+    check(&cluster, &["before"]);
+}
+
+#[test]
+fn bootstrap_starts_only_a_cluster_whose_nodes_are_all_up_and_empty() {
+    let cluster = Cluster::up("--regions 2 --meta-nodes 1 --storage-nodes 0 --shards 2");
+    cluster.put("/old", "old");
+    cluster.ok("--region west sync");
+    cluster.ok("admin bootstrap");
+    assert_eq!(cluster.paths("/"), ["/old"]);
+
+    let empty = |node| {
+        reboot(&cluster, node);
+        replace_disk(&cluster, node, None);
+    };
+    empty(A);
+    cluster.start(A);
+    cluster.fails("admin bootstrap --timeout 3s", 1, "seen this cluster in use");
+    empty("west-meta-1");
+    empty(A);
+    cluster.start(A);
+    cluster.fails("admin bootstrap --timeout 3s", 75, "start west-meta-1");
+    cluster.start("west-meta-1");
+    cluster.ok("admin bootstrap --timeout 2m");
+    assert!(cluster.paths("/").is_empty());
+}
+
+#[test]
+fn a_planted_mark_is_ignored_and_status_tells_of_a_region_that_cannot_read() {
+    const WEST: [&str; 3] = ["west-meta-1", "west-meta-2", "west-meta-3"];
+    let cluster = Cluster::up("--regions 2 --storage-nodes 0 --shards 2");
+    cluster.put("/file", "saved");
+    cluster.ok("--region west sync");
+    let map = cluster.client("east").map();
+    let (id, _) = map.nodes.iter().find(|(_, node)| node.name == WEST[0]).unwrap();
+    let plant = |mode| {
+        reboot(&cluster, WEST[0]);
+        let path = format!("/dev/shm/tidewater-{}-{id}.mark", map.cluster);
+        fs::write(&path, [[0; 8], [0; 8], (u64::MAX / 4).to_be_bytes()].concat()).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+        cluster.start(WEST[0]);
+    };
+    plant(0o666);
+    cluster.settle();
+    cluster.put("--region west /later", "later");
+    assert_eq!(cluster.get("--region west /file"), b"saved");
+
+    // The node's own user can still do it.
+    plant(0o600);
+    eventually("status says so", || cluster.ok("status").contains("west cannot serve reads"));
+    cluster.fails("admin wait-healthy --timeout 1s", 75, "west cannot serve reads");
 }
 
 #[test]

@@ -17,7 +17,11 @@ impl Program for MetaServer {
         let (config, disks) = (self.config.clone(), self.disks.open());
         Box::pin(async move {
             match MetadataServer::start(&env, config, disks).await {
-                Ok(server) => server.failed().await.to_string(),
+                Ok(server) => {
+                    // The most careless operator, so that only the other nodes prevent a second bootstrap.
+                    server.allow_bootstrap();
+                    server.failed().await.to_string()
+                }
                 Err(error) => error.to_string(),
             }
         })

@@ -33,6 +33,9 @@ const IDLE_PERIOD: Duration = Duration::from_millis(80);
 /// How long the answer to a write is held. The client then asks again.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// A node that is well may be behind the mark, or without a lease, for a few rounds of gossip.
+const PROBE_ROUNDS: usize = 3;
+
 /// What each metadata node tells its `audience`.
 #[derive(Serialize, Deserialize)]
 struct Gossip {
@@ -102,6 +105,21 @@ impl Node {
         let mut tide = self.tide.subscribe();
         let visible = async { tide.wait_for(|tide| tide.mark.visible() >= time).await.map(drop) };
         within(PATIENCE, Failure::Lost, async { visible.await.map_err(|_| Failure::Lost) }).await
+    }
+
+    /// Whether a read of any shard that is held here would be answered, now or in a moment.
+    pub async fn can_read_at_mark(&self) -> bool {
+        let mut mark = None;
+        for round in 0..=PROBE_ROUNDS {
+            if round > 0 {
+                sleep(IDLE_PERIOD).await;
+            }
+            mark = mark.or(self.tide.borrow().mark_for_reads());
+            if mark.is_some_and(|mark| self.safe_time() >= mark) {
+                return true;
+            }
+        }
+        false
     }
 
     pub async fn follow_tide(self: Arc<Self>, high_water: Arc<dyn HighWater>) {
