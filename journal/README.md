@@ -18,6 +18,8 @@ the code as it was then, and most come from a busy machine.
 - [the-log-on-disk](the-log-on-disk.md): raft-engine against a ring of our own files, and real disks
 - [failover](failover.md): what a call waits for when a leader dies under load
 - [old-disks](old-disks.md): how a voter that may have forgotten something is proven before it counts
+- [suspension](suspension.md): leaving one long-dead voter out of quorums, why that is safe, and what it costs
+- [bootstrap](bootstrap.md): why a new cluster takes a command, and whose high-water mark is believed
 - [damaged-disks](damaged-disks.md): turning a damaged log or store into an old or empty one
 - [deciding-with-all-the-facts](deciding-with-all-the-facts.md): two-phase commit in which shards report, and only the coordinator judges
 - [logging-only-decisions](logging-only-decisions.md): two log rounds for a transaction, and clearing the intents that a dead leader leaves

@@ -47,7 +47,7 @@ The receiver asks for the chunk after a key, from a frozen view of the store. It
 is taking and how fast its disk is, and the sender needs no timers but an expiry. One chunk is in flight for each
 group, so a single large group gets 2 MiB a round trip. In virtual time 256 small groups cross a 150 ms link in
 under 3 s. The log is not cut past a snapshot in progress, or past a live follower that is catching up from it:
-otherwise a busy group would need snapshots for ever.
+otherwise a busy group would need snapshots for ever. (A full ring broke that rule: see [catching-up](catching-up.md), which replaces it.)
 
 Only the leader keeps its log like that. We had overlooked that leaderships move back to a restarted node at just the
 time when others are taking snapshots (`simulator-bugs.md`, 15). So a leader now stays while anyone depends on its log,

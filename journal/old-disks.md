@@ -74,7 +74,7 @@ A power cut of all between a group's founding and its first entry left that grou
 found it. But its voters have stored that they lack nothing, which an emptied disk cannot say, so a majority of those now go on by themselves.
 
 The price: a first founding needs the storage nodes and the other regions up too, and a set that is restarted before it has stored even that, while another has begun,
-needs the operator's word. A cluster of one set and one region that has never stored a block has no witness, and still begins again.
+needs the operator's word. A cluster of one set and one region that has never stored a block has no witness, and still began again, so there is [a command](bootstrap.md) after all.
 
 ## A survey among those who know that they have lost something
 

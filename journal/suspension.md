@@ -1,0 +1,54 @@
+# One voter dead, and another rebooted
+
+The rules are in `crates/consensus/src/replica/suspension.rs`.
+
+## The problem
+
+Of voters A, B and C, C is dead and B reboots. B [cannot tell its disk from an old one](old-disks.md), and may have forgotten an entry that only it and C had. So it waited for C, however long that had been dead,
+and the primary stopped with a majority running. A machine is often dead for days, and the others are rebooted for ordinary reasons.
+
+A knows that C has been silent. But silence proves nothing: B and C may have gone on without A. It takes a decision, made while A and B both work, that C is in no quorum.
+
+| Option | Against it |
+|---|---|
+| Make C a learner | Raft's quorum then follows the smaller set. That is no majority of an even set. If A is then lost, B can never be elected without editing the configuration by force. And a change takes effect only when the leader applies it, so it takes a second entry to know that it has. |
+| Replace C automatically | There is usually no spare machine. |
+| **Keep C a voter, and do not count it** | Our own rules beside Raft's. But they only ever refuse a quorum that Raft would take, so they cannot break its guarantees. |
+
+## Why it is safe
+
+A leader logs *suspend C* once C has been out of touch for 40 s and a majority without it is ready, and *reinstate C* once C has caught up and is proven. The placement has room for one suspended node.
+A replica stops counting C when the first entry is in its log, and counts it again when it has applied the second.
+
+A survey leaves C out if some voter has applied the suspension, and none of the voters that it asks has a reinstatement in its log. It asks all the others. As ever, it assumes that each quorum has a voter that has lost nothing.
+
+1. **The reinstatement is not committed.** Whoever commits it has not applied it, and so uses a majority without C. One of those has lost nothing, is asked, and would have shown it.
+2. **Every committed entry is on a majority without C.** Committed entries form one log. Whoever committed the suspension or a later entry had the suspension in its log, and by 1 had not applied a reinstatement.
+   Those majorities hold all earlier entries too. So the best log that the survey hears has them all.
+3. **No term was won that the survey does not hear of.** A candidate without the suspension needs the vote of a voter that committed it, and can have had that only before, in no later term. A candidate
+   with it is not C and does not count C, so its majority has a voter that is asked. B therefore cannot vote or lead twice in a term.
+4. **No seal is forgotten.** C's support does not count either, so a majority without it has the sealed time in its clocks.
+
+Reads need no rule. Any majority meets a majority without C, so C and one other voter go on answering them.
+
+C cannot stand for election. If its log were the best, it would be a floor that no candidate reaches. So it is sent only committed entries.
+
+## What it costs
+
+Suppose A fails while C is suspended, and then C returns. B and C are a majority, and B has everything, but they do not write. Before, they did.
+
+No rule can allow both. If B and C went on, then C went away, B came back with a disk from before, and A returned, A and B would see exactly what they see after an innocent reboot. One old disk would lose writes,
+which P6 forbids. We chose the case that takes two failures in a certain order over the one that takes a reboot. `vouch` makes B count C, and then reinstate it at once.
+
+A node that is only cut off from the leader is suspended too. A node that is back says that it has caught up only once it is reinstated, so a rolling restart waits for that.
+
+Two voters of three that are both rolled back to a time of suspension, and rebooted, now serve that past. Before, they would have waited for the third. That is beyond P1.
+
+## How we know
+
+- `consensus`: the scenarios in `tests/suspension.rs`, and the random faults with suspension after 50 ms.
+- The simulator: `simulated/suspension.rs`, with the real 40 s and with 100 ms under random faults.
+- Real processes: `metadata_faults.rs` kills one node, waits for the suspension, reboots one and then both of the others, and goes through the case above.
+
+We first gave the simulator's ordinary seeds a delay of 0.5 to 16 s. Seeds 343, 558 and 1545 then stopped for good: each destroys a voter just after another has been away for longer than that. That is the cost above, and the
+simulator has no operator, so those seeds keep the real 40 s.
