@@ -29,6 +29,6 @@ its log's header. The next process can then tell "the last one never raised this
 
 We were told that a mark planted by a local user, dated a year ahead, stopped a region's reads. The file was opened with `O_CREAT`, whoever owned it. Now it must be a plain file of the node's own user,
 with one name, that nobody else may write. Anything else is removed. If it cannot be, the node runs without a mark, which is safe and makes each restart count as a reboot. Refusing to start would let any user stop a node.
-It refuses only if the file is root's, since a later process that runs as root would believe that stale mark. No other file of ours has a fixed name in a shared directory: the mount's spool files have none.
+It refuses only if the file is root's, since a later process that runs as root would believe that stale mark. No other file of ours has a fixed name in a shared directory: the mount's spool files have random names or none, and it reads none back.
 
 `status` had said OK because it measured lag, and a mark in the future has none. Each node outside the primary now says whether it could answer a read, and a region fails if some set has no such node.
