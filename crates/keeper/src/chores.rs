@@ -41,7 +41,7 @@ const CLAIM_PERIOD: Duration = Duration::from_millis(500);
 const REPORT_PAUSE: Pause = Pause { least_ms: 250, for_each_ms: 50, most_ms: 3000 };
 
 /// The most chores in one such entry.
-const MAX_REPORTED: usize = 4096;
+const MAX_REPORTED: usize = Task::MAX_ITEMS;
 
 /// The most finished chores remembered for one shard. Any more are found to be done a second time.
 const MAX_UNREPORTED: usize = 65_536;
@@ -330,7 +330,8 @@ impl Follower {
             let calls: Vec<_> = (self.queues.lock().iter_mut())
                 .filter(|(_, queue)| !queue.lost.is_empty())
                 .map(|(&shard, queue)| {
-                    let numbers = std::mem::take(&mut queue.lost).into_iter().collect();
+                    let numbers =
+                        std::mem::take(&mut queue.lost).into_iter().take(MAX_REPORTED).collect();
                     Upkeep { shard, task: Task::Lost(*region, numbers) }
                 })
                 .collect();

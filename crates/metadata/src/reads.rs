@@ -11,8 +11,7 @@ use tidewater_net::{Context, Router};
 use tidewater_protocol::read::{Answer, GetExtents, GetLayout, List, Lookup, StatDir, When};
 use tidewater_protocol::{Extent, Failure, Layout, No, Resolved, ShardId, Time, Timed, Veil};
 use tidewater_store::{Fault, State};
-use tidewater_tree::Shard;
-use tidewater_tree::shard::{Files, Polled, Query, Reading};
+use tidewater_tree::shard::{Detached, Files, Polled, Query, Reading};
 use tokio::time::Instant;
 
 use crate::node::{Node, authorize};
@@ -66,13 +65,11 @@ impl Node {
             When::At(_) => {}
         }
         let mut reading = Reading::new(when);
-        let mut poll = |it: &_, state: &dyn State, now| reading.poll(query, it, state, now);
-        let mut answer = match self.read_or_fetch(shard, &mut poll).await? {
+        let poll = |it: &_, state: &dyn State, now| reading.poll(query, it, state, now);
+        let mut answer = match self.read_or_fetch(shard, poll).await? {
             Polled::Ready(answer) => answer,
-            // Few reads wait here, and the others should not have to carry a timer around.
-            Polled::Blocked | Polled::Paused => {
-                Box::pin(self.finish_read(shard, when, poll)).await?
-            }
+            // Few reads go on from here, and the others should not have to carry a timer around.
+            polled => Box::pin(self.finish_read(query, when, reading, polled)).await?,
         };
         if let (Some(user), Ok(value)) = (context.role.user(), &mut answer.value) {
             value.veil(user);
@@ -87,23 +84,44 @@ impl Node {
     }
 
     /// Polls a read until it is ready. The shard's lock and the thread are free between its steps.
-    async fn finish_read<T>(
+    async fn finish_read<Q: Query>(
         &self,
-        shard: ShardId,
+        query: &Q,
         when: When,
-        mut poll: impl FnMut(&Shard, &dyn State, Time) -> Result<Polled<T>, Fault>,
-    ) -> Result<T, Failure> {
-        let deadline = Instant::now() + LONGEST_READ;
-        while Instant::now() < deadline {
-            let step = self.read_until(shard, self.patience(shard, when), |it, state, now| {
-                Ok(Some(poll(it, state, now)?).filter(|it| !matches!(it, Polled::Blocked)))
-            });
-            match step.await? {
+        mut reading: Reading<Q>,
+        mut polled: Polled<Answer<Q::Value>>,
+    ) -> Result<Answer<Q::Value>, Failure> {
+        let (shard, deadline) =
+            (self.shards.of(query.scope().dir.id), Instant::now() + LONGEST_READ);
+        loop {
+            match polled {
                 Polled::Ready(answer) => return Ok(answer),
-                _ => tokio::task::yield_now().await,
+                _ if Instant::now() >= deadline => return Err(Failure::Behind),
+                Polled::Detached(copy) => {
+                    (reading, polled) = self.step_detached(query.clone(), reading, copy).await?;
+                    continue;
+                }
+                Polled::Paused => tokio::task::yield_now().await,
+                Polled::Blocked => {}
             }
+            let step = self.read_until(shard, self.patience(shard, when), |it, state, now| {
+                let polled = reading.poll(query, it, state, now)?;
+                Ok(Some(polled).filter(|it| !matches!(it, Polled::Blocked)))
+            });
+            polled = step.await?;
         }
-        Err(Failure::Behind)
+    }
+
+    /// Takes one step of a read on a thread that may block. Reads take those threads in turn.
+    async fn step_detached<Q: Query>(
+        &self,
+        query: Q,
+        mut reading: Reading<Q>,
+        copy: Detached,
+    ) -> Result<(Reading<Q>, Polled<Answer<Q::Value>>), Failure> {
+        let _turn = self.detached_steps.acquire().await.expect("it is never closed");
+        let step = move || reading.step_detached(&query, copy).map(|polled| (reading, polled));
+        self.env.blocking(step).await.map_err(|fault| self.stop(fault))
     }
 
     /// A client whose path is stale has to start over anyway, so it need not wait for a

@@ -35,6 +35,9 @@ impl Node {
             Task::Fence(_) => true,
             Task::Purge(_) => matches!(*context.role, Role::Meta(_)),
         })?;
+        if call.task.items() > Task::MAX_ITEMS {
+            return Err(Failure::Malformed("the task is too long for one log entry".into()));
+        }
         if !self.is_primary() {
             let fenced = self.forward(call.shard.into(), &call).await?;
             // A purged file can be fenced too, and this region lists it until its mark has caught up.

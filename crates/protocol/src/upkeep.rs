@@ -80,6 +80,19 @@ pub enum Task {
     Lost(RegionId, Vec<u64>),
 }
 
+impl Task {
+    /// The most chores or files in one task, so that applying it does not hold up the shard for long.
+    pub const MAX_ITEMS: usize = 4096;
+
+    /// How many chores or files it names.
+    pub fn items(&self) -> usize {
+        match self {
+            Task::Done(_, chores) | Task::Lost(_, chores) => chores.len(),
+            Task::Fence(files) | Task::Purge(files) => files.len(),
+        }
+    }
+}
+
 /// Reads the records of files of one home shard, as far as the answering replica has got.
 /// A missing record never allows erasing anything: only [`Task::Fence`] does.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -94,6 +94,20 @@ impl Layer {
         self.slots.range::<[u8], _>(bounds).map(|(key, slot)| (&key[..], self.value(slot)))
     }
 
+    /// A copy of the changes to keys that have `id` after their first byte.
+    pub fn of_id(&self, id: [u8; 8]) -> Layer {
+        let mut copy = Layer::default();
+        let mut next = self.range(&[0], None).next();
+        while let Some(tag) = next.map(|(key, _)| key[0]) {
+            let head = [&[tag][..], &id].concat();
+            for (key, value) in self.range(&head, None).take_while(|it| it.0.starts_with(&head)) {
+                copy.write(key, value.map_or(Write::Delete, Write::Put));
+            }
+            next = tag.checked_add(1).and_then(|tag| self.range(&[tag], None).next());
+        }
+        copy
+    }
+
     fn value(&self, slot: &Slot) -> Option<&[u8]> {
         slot.value_bytes.map(|bytes| &self.values[slot.start..][..bytes])
     }

@@ -14,10 +14,12 @@
 //! 2. `overlay` and `layer`: the writes that are still in memory, and how they are flushed.
 //! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row` and
 //!    `run` are what it holds, and `resident` lets a reader avoid waiting for a slow disk.
+//!    `detached` lets it scan without holding up the writer.
 //! 4. `disk`: the real store, on fjall. `damage` says what becomes of files that are wrong.
 
 mod cache;
 mod damage;
+mod detached;
 mod disk;
 mod layer;
 mod overlay;

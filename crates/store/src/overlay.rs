@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 
+use crate::detached::Detached;
 use crate::layer::{Change, Layer};
 use crate::stored::{Stored, Wanted};
 use crate::{Batch, Cache, Fault, Scan, Source, State, Write};
@@ -81,15 +82,7 @@ impl Overlay {
     }
 
     fn range(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
-        let stored = self.below.scan(from, to);
-        let mut scan = stored.unwrap_or_else(|fault| Box::new(std::iter::once(Err(fault))));
-        for layer in [&*self.flushing, &self.dirty] {
-            let mut changes = layer.range(from, to).peekable();
-            if changes.peek().is_some() {
-                scan = cover(scan, changes);
-            }
-        }
-        scan
+        covered(self.below.scan(from, to), [&self.flushing, &self.dirty], from, to)
     }
 
     /// The value at `key`, or what must be fetched to know it.
@@ -113,6 +106,33 @@ impl State for Overlay {
     fn write(&mut self, key: &[u8], write: Write) {
         self.dirty.write(key, write);
     }
+
+    fn has_run(&self, key: &[u8]) -> bool {
+        self.below.has_run(key)
+    }
+
+    fn detach(&self, id: [u8; 8]) -> Option<Box<dyn State + Send>> {
+        let (snapshot, stored) = (self.below.snapshot_to_scan()?, self.below.clone());
+        let (dirty, flushing) = (self.dirty.of_id(id), self.flushing.clone());
+        Some(Box::new(Detached { id, dirty, flushing, snapshot, stored }))
+    }
+}
+
+/// The `stored` rows from `from` up to `to`, as `layers` change them. The last layer is the newest.
+pub(crate) fn covered<'a>(
+    stored: Result<Scan<'a>, Fault>,
+    layers: [&'a Layer; 2],
+    from: &[u8],
+    to: Option<&[u8]>,
+) -> Scan<'a> {
+    let mut scan = stored.unwrap_or_else(|fault| Box::new(std::iter::once(Err(fault))));
+    for layer in layers {
+        let mut changes = layer.range(from, to).peekable();
+        if changes.peek().is_some() {
+            scan = cover(scan, changes);
+        }
+    }
+    scan
 }
 
 /// Merges two ordered streams. Where both have a key, the change wins.

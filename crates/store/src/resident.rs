@@ -69,6 +69,14 @@ impl State for Resident<'_> {
         }
     }
 
+    fn has_run(&self, key: &[u8]) -> bool {
+        self.overlay.has_run(key)
+    }
+
+    fn detach(&self, id: [u8; 8]) -> Option<Box<dyn State + Send>> {
+        self.overlay.detach(id)
+    }
+
     fn write(&mut self, _: &[u8], _: crate::Write) {
         unreachable!("a reader is only lent the state");
     }

@@ -24,6 +24,17 @@ pub trait State {
 
     /// Changes what is at `key`.
     fn write(&mut self, key: &[u8], write: Write);
+
+    /// Whether the run of `key` is known to be wholly in memory.
+    fn has_run(&self, _key: &[u8]) -> bool {
+        false
+    }
+
+    /// A copy, for reading on another thread, of the rows whose keys have `id` after their first
+    /// byte. There is none if scans here cost no more than the rows that they return.
+    fn detach(&self, _id: [u8; 8]) -> Option<Box<dyn State + Send>> {
+        None
+    }
 }
 
 /// A change to one key.

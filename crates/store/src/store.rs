@@ -21,6 +21,11 @@ pub trait Source: Send + Sync {
     fn is_slow(&self) -> bool {
         false
     }
+
+    /// The contents as they are now, if a scan here can take long enough to be worth a snapshot.
+    fn snapshot_to_scan(&self) -> Option<Arc<dyn Source>> {
+        None
+    }
 }
 
 /// Keys and values that outlive the process. Keys that start with 0xff are the store's own.

@@ -40,12 +40,21 @@ impl Stored {
     }
 
     /// The key as the store has it.
-    fn whole_key(&self, key: &[u8]) -> Vec<u8> {
+    pub fn whole_key(&self, key: &[u8]) -> Vec<u8> {
         [&self.prefix, key].concat()
     }
 
     pub fn is_slow(&self) -> bool {
         self.source.is_slow()
+    }
+
+    pub fn snapshot_to_scan(&self) -> Option<Arc<dyn Source>> {
+        self.source.snapshot_to_scan()
+    }
+
+    pub fn has_run(&self, key: &[u8]) -> bool {
+        let known = head_of(key).and_then(|head| self.cache.runs.peek(&(self.owner, head)));
+        matches!(known, Some(Known::Whole(_)))
     }
 
     /// The value at `key`, or what to read for it.
@@ -94,7 +103,7 @@ impl Stored {
             let rows = run.seek(from)..run.seek(to);
             return Ok(Box::new(rows.map(move |number| Ok(run.row(number)))));
         }
-        Ok(self.scan_source(from, to))
+        Ok(self.scan_in(&*self.source, from, to))
     }
 
     /// Brings the cache up to date with changes that the store has taken.
@@ -130,7 +139,7 @@ impl Stored {
     fn load_run(&self, head: Head) -> Result<Known, Fault> {
         let read = || {
             let mut run = Packer::default();
-            for row in self.scan_source(&head, Some(&successor(&head))) {
+            for row in self.scan_in(&*self.source, &head, Some(&successor(&head))) {
                 let (key, value) = row?;
                 run.push(&key, &value);
                 if self.cache.is_too_wide(&run) {
@@ -160,10 +169,16 @@ impl Stored {
         Ok(found)
     }
 
-    fn scan_source(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+    /// Scans this prefix of `source`, past the cache.
+    pub fn scan_in<'a>(
+        &'a self,
+        source: &'a dyn Source,
+        from: &[u8],
+        to: Option<&[u8]>,
+    ) -> Scan<'a> {
         let end = to.map_or_else(|| successor(&self.prefix), |to| self.whole_key(to));
         let strip = |(key, value): (Bytes, Bytes)| (key.slice(self.prefix.len()..), value);
-        Box::new(self.source.scan(&self.whole_key(from), &end).map(move |row| row.map(strip)))
+        Box::new(source.scan(&self.whole_key(from), &end).map(move |row| row.map(strip)))
     }
 }
 

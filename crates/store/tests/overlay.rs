@@ -9,7 +9,7 @@ use proptest::prelude::*;
 use tempfile::TempDir;
 use tidewater_store::{
     Batch, Cache, Changes, DiskStore, Fault, IN_RUN, MemoryState, Overlay, Scan, Source, State,
-    Store, Ward, Write,
+    Store, Ward, Write, successor,
 };
 
 /// It ends in 0xff, and has neighbours on both sides that must never show.
@@ -24,6 +24,8 @@ enum Step {
     /// Takes the next of a flush's four steps: begin, write, tell the cache and end.
     Flush,
     Freeze,
+    /// Copies one of the two runs, which is read at the end.
+    Detach(u8),
 }
 
 fn key() -> impl Strategy<Value = Bytes> {
@@ -40,6 +42,7 @@ fn step() -> impl Strategy<Value = Step> {
         4 => (key(), key()).prop_map(|(from, to)| Step::Read(from, to)),
         3 => Just(Step::Flush),
         1 => Just(Step::Freeze),
+        1 => (0xfe..=0xffu8).prop_map(Step::Detach),
     ]
 }
 
@@ -57,7 +60,7 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
     let store = open(&directory);
     store.write(NEIGHBOURS.map(|key| (key.into(), Some("foreign".into()))).into(), false).unwrap();
     let (mut state, mut model) = (overlay(store.clone()), MemoryState::default());
-    let (mut flushes, mut changes, mut frozen) = (0, None, Vec::new());
+    let (mut flushes, mut changes, mut frozen, mut detached) = (0, None, Vec::new(), Vec::new());
     for step in steps.into_iter().chain(vec![Step::Flush; 7]) {
         match step {
             Step::Put(key, value) => {
@@ -88,7 +91,20 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
                 flushes += 1;
             }
             Step::Freeze => frozen.push((state.freeze(store.freeze()), model.clone())),
+            Step::Detach(run) => {
+                let id = u64::from(run).to_be_bytes();
+                detached.push((
+                    [&[IN_RUN][..], &id].concat(),
+                    state.detach(id).unwrap(),
+                    model.clone(),
+                ));
+            }
         }
+    }
+    for (head, copy, model) in detached {
+        assert_eq!(copy.get(&head).unwrap(), model.get(&head).unwrap());
+        let end = successor(&head);
+        assert_eq!(all(copy.scan(&head, &end)), all(model.scan(&head, &end)));
     }
     let everything = |model: &MemoryState| all(model.scan(&[], &[0xff; 3]));
     for (overlay, model) in frozen {

@@ -68,6 +68,11 @@ impl<K: Key, V: Value> Table<K, V> {
         state.write(&self.encode(key), Write::Delete);
     }
 
+    /// Whether the run that begins with `id` is known to be wholly in memory.
+    pub fn has_run(&self, state: &dyn State, id: &impl Key) -> bool {
+        state.has_run(&self.encode(id))
+    }
+
     /// Every row, in order.
     pub fn all<'a>(
         &self,

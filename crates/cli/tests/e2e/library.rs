@@ -186,6 +186,32 @@ fn the_pages_of_a_listing_are_one_snapshot() {
 }
 
 #[test]
+fn a_listing_of_the_past_finds_its_few_entries_among_thousands_from_later() {
+    with_two_clients(async |client, _| {
+        let dir = client.make_dir("/busy", 0o755).await?.value;
+        client.put("/busy/1500-old", "").await?;
+        let then = client.at(client.put("/busy/kept", "").await?.time);
+        client.remove("/busy/1500-old").await?;
+        let paths: Vec<_> = (0..3000).map(|number| format!("/busy/{number:04}")).collect();
+        try_join_all(paths.iter().map(|path| client.put(path, ""))).await?;
+        try_join_all(paths[500..].iter().map(|path| client.remove(path))).await?;
+
+        let listed = then.list("/busy").await?.entries;
+        assert!(listed.iter().map(|(name, _)| name.to_string()).eq(["1500-old", "kept"]));
+        let (mut removed, mut after) = (0, None);
+        loop {
+            let page = client.list_removed(dir, after).await?;
+            (removed, after) = (removed + page.entries.len(), page.next());
+            if after.is_none() {
+                break;
+            }
+        }
+        assert_eq!(removed, 2501);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_view_of_the_past_follows_the_paths_of_its_time() {
     with_two_clients(async |client, _| {
         client.make_dir_all("/a/b", 0o755).await?;

@@ -130,6 +130,10 @@ impl Source for DiskStore {
     fn is_slow(&self) -> bool {
         self.latency.is_slow()
     }
+
+    fn snapshot_to_scan(&self) -> Option<Arc<dyn Source>> {
+        Some(self.freeze())
+    }
 }
 
 impl Store for DiskStore {

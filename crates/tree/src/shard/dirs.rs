@@ -25,6 +25,8 @@ pub struct Live {
     pub version: Timed<Directory>,
     /// How many entries it has. A scan for the first would step over all that were ever removed.
     pub entries: u64,
+    /// How many names it has lost. The store may still have a tombstone for each.
+    pub names_lost: u64,
     /// The directory that it is in, and since when. The root is its own.
     pub parent: Timed<DirId>,
 }
@@ -61,6 +63,10 @@ pub fn entries<'a>(
     rows.filter(move |row| !matches!((row, after), (Ok((name, _)), Some(after)) if name == after))
 }
 
+pub fn are_entries_cached(state: &dyn State, dir: DirId) -> bool {
+    ENTRIES.has_run(state, &dir)
+}
+
 pub fn is_empty(state: &dyn State, dir: DirId) -> Result<bool, Fault> {
     Ok(get(state, dir)?.is_none_or(|live| live.entries == 0))
 }
@@ -81,7 +87,7 @@ pub fn set(
     let (added, gained) = counts(entry.as_ref());
     let (removed, lost) = counts(swap(state, time, offset, dir, name, entry, ending)?.as_ref());
 
-    let Live { mut version, entries, parent } = existing(state, dir)?;
+    let Live { mut version, entries, names_lost, parent } = existing(state, dir)?;
     keep_mtime_until(state, time, dir, &mut version)?;
     let directory = &mut version.value;
     // A transaction can settle after a later change to another name. The mtime must move even so.
@@ -89,7 +95,9 @@ pub fn set(
     directory.ctime = offset.date_of(directory.changed);
     directory.times.mtime_ns = times_at(directory.ctime).mtime_ns;
     directory.subdirectories = directory.subdirectories.map(|count| count + gained - lost);
-    DIRS.put(state, &dir, &Live { version, entries: entries + added - removed, parent });
+    let (entries, names_lost) =
+        (entries + added - removed, names_lost + u64::from(added < removed));
+    DIRS.put(state, &dir, &Live { version, entries, names_lost, parent });
     Ok(())
 }
 
@@ -221,11 +229,11 @@ fn next_version(
     dir: DirId,
     change: impl FnOnce(Directory) -> Directory,
 ) -> Result<(), Fault> {
-    let Live { version: old, entries, parent } = existing(state, dir)?;
+    let Live { version: old, entries, names_lost, parent } = existing(state, dir)?;
     history::add_dir(state, dir, time, &old);
     let changed = time.max(old.value.changed);
     let value = Directory { changed, ctime: offset.date_of(changed), ..change(old.value) };
-    DIRS.put(state, &dir, &Live { version: Timed { time, value }, entries, parent });
+    DIRS.put(state, &dir, &Live { version: Timed { time, value }, entries, names_lost, parent });
     Ok(())
 }
 
@@ -250,7 +258,12 @@ fn empty(time: Time, ctime: Date, parent: DirId, access: Access) -> Live {
         subdirectories: Some(0),
         xattrs: Xattrs::default(),
     };
-    Live { version: Timed { time, value }, entries: 0, parent: Timed { time, value: parent } }
+    Live {
+        version: Timed { time, value },
+        entries: 0,
+        names_lost: 0,
+        parent: Timed { time, value: parent },
+    }
 }
 
 pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {

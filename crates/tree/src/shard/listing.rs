@@ -12,6 +12,9 @@
 //! * By name, the scan stops at the end of the page, but passes over the names of all other times.
 //!
 //! So the two scans take turns, and the page costs at most twice what the better one does.
+//!
+//! A scan by name also steps over the store's tombstones, which no count of rows bounds. A step that may
+//! meet many of them reads a copy of the directory, and does not hold the shard at all.
 
 use tidewater_protocol::read::{List, ListRemoved, Listed, Page, RemovedPage, Scope};
 use tidewater_protocol::{Access, Name, No, Time};
@@ -25,9 +28,15 @@ use super::{dirs, history};
 /// holds the shard for about as long as any listing does.
 const STEP_ROWS: usize = List::MAX_LIMIT as usize + 1;
 
+/// How many tombstones a step may meet while it holds the shard. Each was measured at 30 ns, so these
+/// take about as long as the rows of a page.
+const MAX_TOMBSTONES: u64 = 16_384;
+
 /// How far the search for one page has got.
 #[derive(Debug, Default)]
 pub struct ListProgress {
+    /// Whether it has taken a step. The first reads no history by name, so that it need not be a copy.
+    is_begun: bool,
     /// The first entries among those found so far. One beyond the page shows that there are more.
     found: Vec<(Name, Listed)>,
     /// Whether an entry may have ended since the listing's time.
@@ -47,6 +56,11 @@ impl Query for List {
 
     fn scope(&self) -> &Scope {
         &self.scope
+    }
+
+    fn may_be_slow(&self, view: &View, progress: &ListProgress) -> bool {
+        progress.is_begun
+            || (view.names_lost > MAX_TOMBSTONES && !dirs::are_entries_cached(view.state, view.id))
     }
 
     fn read(
@@ -86,7 +100,7 @@ impl Step<'_> {
         if self.progress.is_live_done && (!self.progress.is_past || self.scan_ended_by_time()?) {
             return Ok(true);
         }
-        self.scan_ended_by_name()
+        Ok(std::mem::replace(&mut self.progress.is_begun, true) && self.scan_ended_by_name()?)
     }
 
     fn scan_live(&mut self) -> Result<(), Fault> {
@@ -195,6 +209,10 @@ impl Query for ListRemoved {
 
     fn name(&self) -> Option<&Name> {
         self.only.as_ref()
+    }
+
+    fn may_be_slow(&self, _: &View, _: &Self::Progress) -> bool {
+        true
     }
 
     fn read(

@@ -40,7 +40,7 @@ use intents::Intents;
 use leases::Leases;
 pub use position::Position;
 pub use queries::Query;
-pub use read::{Polled, Reading};
+pub use read::{Detached, Polled, Reading};
 
 /// An entry in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +112,7 @@ impl Shard {
         offset: DateOffset,
         command: Command,
     ) -> Result<Output, Fault> {
+        self.files.begin_command();
         Ok(match command {
             Command::Mutate(request) => self.mutate(state, *now, offset, &request)?,
             Command::Steps(steps) => Output::Votes(self.take_steps(state, now, steps)?),
@@ -178,6 +179,7 @@ impl Shard {
             || history::any_ended_by(state, self.prunable(now, until))?
             || self.leases.any_abandoned(now)
             || tails::any_purging(state)?
+            || self.files.any_deferred(state)?
             || self.files.any_stale_fence(state, now)?)
     }
 
@@ -198,6 +200,7 @@ impl Shard {
         self.outcomes.prune(state, now)?;
         self.leases.prune(state, now);
         self.files.prune_fences(state, now)?;
+        self.files.purge_deferred(state, now)?;
         let has_other_regions = self.files.all_regions().count() > 1;
         for entry in history::prune(state, self.prunable(now, until), has_other_regions)? {
             if let Entry::File(file) = entry {

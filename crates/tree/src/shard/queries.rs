@@ -7,15 +7,15 @@ use tidewater_protocol::read::{Answer, Found, Lookup, Scope, StatDir};
 use tidewater_protocol::{Access, Call, DirId, Directory, Name, No, Time, Timed, Veil};
 use tidewater_store::{Fault, State};
 
-use super::{Polled, Shard, dirs, history};
+use super::{Detached, Polled, dirs, history};
 use crate::rules::times_at;
 
 /// A read of one directory.
-pub trait Query: Call<Reply = Answer<Self::Value>> {
+pub trait Query: Call<Reply = Answer<Self::Value>> + Clone {
     /// What it finds.
-    type Value: Veil;
+    type Value: Veil + Send + 'static;
     /// What it remembers from one step to the next, if it can take several.
-    type Progress: Default + Send;
+    type Progress: Default + Send + 'static;
     /// The permissions that it needs on the directory.
     const NEEDS: u16;
     /// Whether it can read a directory that has been removed, by its handle.
@@ -27,6 +27,11 @@ pub trait Query: Call<Reply = Answer<Self::Value>> {
     /// The one name that it looks at, unless it looks at all of them.
     fn name(&self) -> Option<&Name> {
         None
+    }
+
+    /// Whether its next step may meet so many of the store's tombstones that it must not hold the shard.
+    fn may_be_slow(&self, _view: &View, _progress: &Self::Progress) -> bool {
+        false
     }
 
     /// Reads, once nothing is in the way. `None` means that it has done one step, and needs another.
@@ -44,6 +49,7 @@ pub struct View<'a> {
     directory: Directory,
     /// A guess at how many entries it has.
     pub(super) entries: usize,
+    pub(super) names_lost: u64,
     /// [`Time::MAX`] for the newest state.
     pub(super) time: Time,
     /// Whether its entries may have changed since.
@@ -55,15 +61,11 @@ pub struct View<'a> {
 pub(super) fn answer<Q: Query>(
     query: &Q,
     progress: &mut Q::Progress,
-    shard: &Shard,
     state: &dyn State,
     read_at: Time,
     time: Time,
 ) -> Result<Polled<Answer<Q::Value>>, Fault> {
     let Scope { user, dir, .. } = query.scope();
-    if read_at < shard.history_begins {
-        return Ok(Polled::Ready(Timed { time, value: Err(No::Pruned) }));
-    }
     // The path to a removed directory may lead to another one by now.
     let even_removed = Q::READS_REMOVED && dir.via.is_empty();
     let view = View::of(state, dir.id, read_at, even_removed).inspect_err(|_| {
@@ -73,6 +75,11 @@ pub(super) fn answer<Q: Query>(
     });
     let value = match view? {
         Some(view) if view.directory.access.allows(user, Q::NEEDS) => {
+            if query.may_be_slow(&view, progress)
+                && let Some(state) = state.detach(dir.id.0.to_be_bytes())
+            {
+                return Ok(Polled::Detached(Detached { state, read_at, time }));
+            }
             query.read(&view, progress)?
         }
         Some(_) => Some(Err(No::AccessDenied)),
@@ -93,8 +100,16 @@ impl<'a> View<'a> {
         let Some(last) = last else { return Ok(None) };
         let is_past = last.version.time > time || last.version.value.changed > time;
         let version = history::dir_at(state, id, last.version, time)?;
-        let entries = last.entries as usize;
-        Ok(version.map(|it| View { state, id, directory: it.value, entries, time, is_past }))
+        let (entries, names_lost) = (last.entries as usize, last.names_lost);
+        Ok(version.map(|it| View {
+            state,
+            id,
+            directory: it.value,
+            entries,
+            names_lost,
+            time,
+            is_past,
+        }))
     }
 }
 

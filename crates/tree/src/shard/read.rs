@@ -27,7 +27,6 @@ pub struct Reading<Q: Query> {
 }
 
 /// What came of polling a [`Reading`].
-#[derive(Debug)]
 pub enum Polled<T> {
     /// The answer.
     Ready(T),
@@ -35,6 +34,15 @@ pub enum Polled<T> {
     Blocked,
     /// It has done as much as a read may do at once. Let others at the shard, and poll it again.
     Paused,
+    /// Its next step may be slow. Let go of the shard, and pass this to [`Reading::step_detached`].
+    Detached(Detached),
+}
+
+/// A copy of the directory that a read is of.
+pub struct Detached {
+    pub(super) state: Box<dyn State + Send>,
+    pub(super) read_at: Time,
+    pub(super) time: Time,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -59,6 +67,15 @@ impl<Q: Query> Reading<Q> {
             When::At(time) => Stage::At(time),
         };
         Reading { stage, progress: Q::Progress::default() }
+    }
+
+    /// Takes one step on a copy, which may block. The read is then ready or paused.
+    pub fn step_detached(
+        &mut self,
+        query: &Q,
+        Detached { state, read_at, time }: Detached,
+    ) -> Result<Polled<Answer<Q::Value>>, Fault> {
+        answer(query, &mut self.progress, &*state, read_at, time)
     }
 
     /// Takes the read as far as it can go for now. `now` is the shard's log time.
@@ -86,7 +103,10 @@ impl<Q: Query> Reading<Q> {
             false => it.since,
         };
         let stale = |time| Ok(Polled::Ready(Timed { time, value: Err(No::StalePath) }));
-        let mut answer = |at, time| answer(query, &mut self.progress, shard, state, at, time);
+        let mut answer = |read_at, time| match read_at < shard.history_begins {
+            true => Ok(Polled::Ready(Timed { time, value: Err(No::Pruned) })),
+            false => answer(query, &mut self.progress, state, read_at, time),
+        };
         loop {
             self.stage = match self.stage {
                 Stage::Latest | Stage::LatestSince(_) if on_path.is_some() => {

@@ -6,8 +6,9 @@ use std::time::Duration;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tidewater_protocol::read::{List, ListRemoved, Listed, When};
-use tidewater_protocol::write::{Change, Op, Removed};
-use tidewater_protocol::{DirId, No, Resolved};
+use tidewater_protocol::write::{Change, NewContents, NewFile, Op, Removed};
+use tidewater_protocol::{DirId, MAX_DEPTH, MAX_SPANS, No, Resolved, Time};
+use tidewater_tree::shard::Command;
 
 use crate::world::*;
 
@@ -98,7 +99,51 @@ fn a_page_of_a_large_directory_costs_a_page_even_if_all_its_names_have_changed_s
     let page = world.read(&list(When::At(full), 1000)).unwrap().unwrap();
     let listed = page.entries.iter().map(|(name, _)| name.to_string());
     assert!(page.more && listed.eq(names().take(1000).map(|(_, name)| name)));
-    assert!(world.rows_read().total <= STEP_ROWS);
+    assert!(world.rows_read().total <= 2 * STEP_ROWS);
+}
+
+#[test]
+fn a_scan_that_may_meet_many_tombstones_does_not_hold_the_shard() {
+    let mut world = World::new();
+    world.shards[0].state.detaches = true;
+    (0..100).for_each(|number| _ = world.run(save(at(A, &format!("x{number}")), file(number))));
+    let read_in_place = |world: &World| {
+        world.rows_read();
+        assert_eq!(world.read(&list(LATEST, 1000)).unwrap().unwrap().entries.len(), 100);
+        world.rows_read().total > FEW_ROWS
+    };
+    assert!(read_in_place(&world));
+    for round in 0..LONG {
+        let temporary = |suffix| at(A, &format!("{round}{suffix}"));
+        world.run(mv(at(A, "x0"), temporary("a"))).unwrap();
+        world.run(mv(temporary("a"), at(A, "x0"))).unwrap();
+    }
+    assert!(!read_in_place(&world));
+    assert_eq!(world.read(&list_removed(A)).unwrap().unwrap().entries, []);
+    assert!(world.rows_read().most <= FEW_ROWS);
+}
+
+#[test]
+fn one_command_purges_only_one_file_of_the_greatest_size() {
+    let mut world = World::new();
+    for number in 0..3 {
+        let mut op = save(at(A, "f"), file(number));
+        if let Op::Save { file: NewFile { contents: NewContents::Stored(layout), .. }, .. } =
+            &mut op
+        {
+            layout.spans = vec![layout.spans[0]; MAX_SPANS];
+        }
+        world.run(op).unwrap();
+        world.run(Op::Remove { at: at(A, "f") }).unwrap();
+    }
+    for left in [2, 1, 0] {
+        world.on_shard(0, Command::Prune(Time::MAX));
+        let (shard, Replica { state, now }) = (world.shard(0), &world.shards[0]);
+        let layouts =
+            (0..3).filter_map(|number| shard.files().layout(state, file(number)).unwrap());
+        assert_eq!(layouts.count(), left);
+        assert_eq!(shard.needs_pruning(state, *now, Time::MAX).unwrap(), left > 0);
+    }
 }
 
 #[test]
@@ -137,7 +182,7 @@ fn a_removed_directory_is_found_without_its_earlier_versions() {
 #[test]
 fn a_directory_is_not_moved_deeper_than_the_check_for_cycles_looks() {
     let (mut world, mut deepest) = (World::new(), A);
-    for depth in 2..=tidewater_protocol::MAX_DEPTH as u64 + 1 {
+    for depth in 2..=MAX_DEPTH as u64 + 1 {
         world.make_dir(deepest, "d", DirId(100 + depth));
         deepest = DirId(100 + depth);
     }

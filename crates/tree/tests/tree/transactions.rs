@@ -86,6 +86,24 @@ fn a_shard_notices_a_new_directory_whose_id_is_in_use() {
 }
 
 #[test]
+fn a_directorys_removal_cannot_overtake_its_move() {
+    let mut world = World::new();
+    let moved = world.request(mv(at(DirId::ROOT, "b"), at(A, "b")));
+    world.begin(&moved);
+    world.advance();
+    // The settle for the directory's own shard is held up, and the other arrives.
+    world.steps();
+    let late = world.leader.under_way.pop().unwrap();
+    assert_eq!(late.shard.0, 1);
+    let removal = world.request(Op::RemoveDir { at: at(A, "b") });
+    world.begin(&removal);
+    (0..4).for_each(|_| world.advance());
+    world.leader.under_way.push(late);
+    world.finish();
+    assert_eq!(world.send(&removal).unwrap().value.map(drop), Ok(()));
+}
+
+#[test]
 fn safe_time_stays_below_the_commit_time_until_the_settle() {
     let mut world = moving();
     world.advance();

@@ -36,6 +36,8 @@ pub struct Replica {
 pub struct CountingState {
     rows: MemoryState,
     read: Cell<usize>,
+    /// Whether it gives copies to read, as a store with tombstones does. Their rows are not counted.
+    pub detaches: bool,
 }
 
 impl State for CountingState {
@@ -51,6 +53,10 @@ impl State for CountingState {
 
     fn write(&mut self, key: &[u8], write: Write) {
         self.rows.write(key, write);
+    }
+
+    fn detach(&self, _: [u8; 8]) -> Option<Box<dyn State + Send>> {
+        self.detaches.then(|| Box::new(self.rows.clone()) as _)
     }
 }
 
@@ -241,7 +247,7 @@ impl World {
             match self.step(reading, query) {
                 Polled::Ready(answer) => return Some(answer),
                 Polled::Blocked => return None,
-                Polled::Paused => {}
+                _ => {}
             }
         }
     }
@@ -257,7 +263,7 @@ impl World {
             match self.step(&mut reading, query) {
                 Polled::Ready(answer) => return answer.value.unwrap(),
                 Polled::Blocked => panic!("an intent is in the way"),
-                Polled::Paused => meanwhile(self),
+                _ => meanwhile(self),
             }
         }
     }
@@ -268,7 +274,10 @@ impl World {
         state.read.take();
         let polled = reading.poll(query, &shard, state, *now).unwrap();
         self.count_rows(id);
-        polled
+        match polled {
+            Polled::Detached(copy) => reading.step_detached(query, copy).unwrap(),
+            polled => polled,
+        }
     }
 
     /// The answer to a read that starts now, or `None` if it has to wait.

@@ -13,7 +13,7 @@ use tidewater_protocol::upkeep::{Chore, ChoreKind};
 use tidewater_protocol::{FileId, Layout, RegionId, Time};
 use tidewater_store::{Fault, State};
 
-use super::{COUNTS, Files};
+use super::{COUNTS, Files, SPANS_PER_COMMAND};
 use crate::table::Table;
 
 /// The most chores that one read steps over, or one command expires. A guess, lower than other
@@ -95,7 +95,7 @@ impl Files {
             first_copy.store(end, Relaxed);
             return Ok(end..end);
         }
-        for chore in self.chores(state, region, first_copy.load(Relaxed)).take(MAX_SCANNED) {
+        for chore in batch(self.chores(state, region, first_copy.load(Relaxed))) {
             let chore = chore?;
             first_copy.fetch_max(chore.number, Relaxed);
             if chore.kind == ChoreKind::Copy {
@@ -128,7 +128,7 @@ impl Files {
         for region in self.all_regions() {
             let is_due =
                 |it: &Result<_, _>| it.as_ref().map_or(true, |it| self.is_due(region, it, time));
-            let due = self.unexpired(state, region).take(MAX_SCANNED).take_while(is_due);
+            let due = batch(self.unexpired(state, region)).take_while(is_due);
             let mut due: Vec<_> =
                 due.map(|it| it.map(|it| (it.number, it.kind))).collect::<Result<_, _>>()?;
             let Some(&(last, _)) = due.last() else { continue };
@@ -258,6 +258,18 @@ impl Files {
         change(stored);
         QUEUES.put(state, &region, stored);
     }
+}
+
+/// As many of `chores` as one read or command should look at. It is at least two, so that one who
+/// begins at the last of the batch before gets further.
+fn batch(
+    chores: impl Iterator<Item = Result<Chore, Fault>>,
+) -> impl Iterator<Item = Result<Chore, Fault>> {
+    chores.take(MAX_SCANNED).scan(0, |spans, chore| {
+        let has_room = *spans <= SPANS_PER_COMMAND;
+        *spans += chore.as_ref().map_or(0, |chore| chore.layout.spans.len());
+        has_room.then_some(chore)
+    })
 }
 
 fn bytes_to_copy(chore: &Chore) -> u64 {

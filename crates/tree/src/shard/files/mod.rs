@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::upkeep::{ChoreKind, Task};
-use tidewater_protocol::{Extent, File, FileId, Layout, RegionId, ShardId, Time};
+use tidewater_protocol::{Extent, File, FileId, Layout, MAX_SPANS, RegionId, ShardId, Time};
 use tidewater_store::{Fault, State};
 
 use self::chores::Queue;
@@ -40,6 +40,13 @@ const FENCED_UP_TO: Cell<Option<FileId>> = Table::new(b'F');
 const UNRELAYED: Table<(u64, FileId), ()> = Table::in_runs(b'u');
 const ONE_RUN: u64 = 0;
 
+/// Files of this home whose purge has been put off, because the command had done enough.
+const DEFERRED: Table<(u64, FileId), ()> = Table::in_runs(b'v');
+
+/// A command stops at about this many spans, which is one file of the greatest size. Counting files
+/// is not enough: a purge copies the file's layout once for each region.
+const SPANS_PER_COMMAND: usize = MAX_SPANS;
+
 #[derive(Serialize, Deserialize)]
 struct Record {
     layout: Layout,
@@ -66,6 +73,8 @@ pub struct Files {
     youngest: Youngest,
     /// One for each region.
     queues: Vec<Queue>,
+    /// How many spans the command that is being applied has purged.
+    spans_purged: usize,
 }
 
 impl Files {
@@ -73,7 +82,13 @@ impl Files {
         let mut counts = COUNTS.load(state)?;
         counts.backlog_bytes.resize(regions, 0);
         let queues = chores::load_queues(state, regions)?;
-        Ok(Files { shard, youngest: Youngest::above(counts.last_recorded), counts, queues })
+        Ok(Files {
+            shard,
+            youngest: Youngest::above(counts.last_recorded),
+            counts,
+            queues,
+            spans_purged: 0,
+        })
     }
 
     /// The layout of a file that is saved and not purged.
@@ -111,7 +126,7 @@ impl Files {
 
     /// A batch of the files whose purge must be relayed to their homes.
     pub fn unrelayed(&self, state: &dyn State) -> Result<Vec<FileId>, Fault> {
-        due_keys(UNRELAYED.scan(state, &ONE_RUN, &()), |_| true).map(|key| Ok(key?.1)).collect()
+        batch_of(&UNRELAYED, state).collect()
     }
 
     /// Whether `file` can no longer be saved.
@@ -156,6 +171,23 @@ impl Files {
                 true => self.purge(state, now, id)?,
                 false => UNRELAYED.put(state, &(ONE_RUN, id), &()),
             }
+        }
+        Ok(())
+    }
+
+    pub(super) fn begin_command(&mut self) {
+        self.spans_purged = 0;
+    }
+
+    pub(super) fn any_deferred(&self, state: &dyn State) -> Result<bool, Fault> {
+        Ok(batch_of(&DEFERRED, state).next().transpose()?.is_some())
+    }
+
+    /// Goes on with the purges that were put off.
+    pub(super) fn purge_deferred(&mut self, state: &mut dyn State, now: Time) -> Result<(), Fault> {
+        for file in batch_of(&DEFERRED, state).collect::<Result<Vec<_>, _>>()? {
+            DEFERRED.delete(state, &(ONE_RUN, file));
+            self.purge(state, now, file)?;
         }
         Ok(())
     }
@@ -229,6 +261,10 @@ impl Files {
 
     /// Purges the record or the tail that has this id.
     fn purge(&mut self, state: &mut dyn State, now: Time, file: FileId) -> Result<(), Fault> {
+        if self.spans_purged >= SPANS_PER_COMMAND {
+            DEFERRED.put(state, &(ONE_RUN, file), &());
+            return Ok(());
+        }
         self.counts.last_purge = now;
         let Some(record) = RECORDS.get(state, &file)? else {
             COUNTS.put(state, &(), &self.counts);
@@ -236,6 +272,7 @@ impl Files {
             return Ok(());
         };
         RECORDS.delete(state, &file);
+        self.spans_purged += record.layout.spans.len();
         for region in self.all_regions() {
             self.drop_chore(state, region, record.chore)?;
         }
@@ -244,16 +281,25 @@ impl Files {
     }
 }
 
+fn batch_of<'a>(
+    files: &Table<(u64, FileId), ()>,
+    state: &'a dyn State,
+) -> impl Iterator<Item = Result<FileId, Fault>> + use<'a> {
+    due_keys(files.scan(state, &ONE_RUN, &()), |_| true).map(|key| Ok(key?.1))
+}
+
 fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<FileId, Fault>> {
     due_keys(FENCES.all(state), move |file| file.born() + FENCE_KEPT_FOR < now)
 }
 
 pub fn inspect(state: &dyn State, region: RegionId, page: &mut Inspection) -> Result<(), Fault> {
-    UNRELAYED.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
+    for files in [UNRELAYED, DEFERRED] {
+        files.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
+    }
     RECORDS.inspect(state, page, |file, Record { layout, chore }| {
         let is_here = !chores::is_queued(state, region, chore)?;
         Ok(Some(Row::Record { file, layout, is_here }))
     })
 }
 
-pin_tables!(RECORDS, FENCES, COUNTS, FENCED_UP_TO, UNRELAYED);
+pin_tables!(RECORDS, FENCES, COUNTS, FENCED_UP_TO, UNRELAYED, DEFERRED);
