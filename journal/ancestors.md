@@ -32,6 +32,9 @@ The node caches a directory's ancestors with their permissions and a time. The d
 permissions above it, for clients' cached paths, so the same test keeps this cache true with no message. On a miss, a shard that is idle answers as of its own time,
 and the shard below extends that by the same test. Only if the parts do not fit are the shards brought to the exact time, which costs log entries.
 
+Our first version checked a write only at its first node, as of whatever that had applied. Its test failed 2 times in 7: a write got through just after the
+`chmod` had returned. The node now adds the ancestors to the request's path, and the log checks them in the same step as the write.
+
 A write cannot simply be refused, since it may be the repeat of one that was applied while the way was open. So the node puts an id that does not exist in
 its place. The log then gives the stored outcome, or "not found", or "stale path" to a client that came by a path and so goes on to find the closed directory.
 
@@ -41,6 +44,6 @@ the lock on the paths through a directory now excludes the lock on the whole of 
 ## What it costs
 
 - A user whose working directory is below one that gets closed loses it. POSIX would let them stay. Root's mount keeps the POSIX rule.
-- A write may get through for up to a second after an ancestor was closed, or for as long as its node's replica lags.
+- A user's write by id is sent again if an ancestor moves meanwhile, as one by path always was.
 - A user's request by id needs some replica of each ancestor's shard, unless the node has them cached. It cannot be more than 2,048 levels deep.
 - A version that is held beyond its retention is hidden from users if its path has changed since, because the old path has been pruned. An operator can restore it.

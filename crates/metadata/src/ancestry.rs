@@ -10,7 +10,6 @@
 //! stays true until the directory's own shard logs a break in that path.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use quick_cache::Weighter;
@@ -18,17 +17,13 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::read::{Answer, ListRemoved, RemovedPage, When};
-use tidewater_protocol::write::{Mutate, Op};
+use tidewater_protocol::write::Op;
 use tidewater_protocol::{
     Access, DirId, Failure, MAX_DEPTH, No, Resolved, Time, Timed, User, call,
 };
 use tidewater_tree::shard::{Position, Query};
 
 use crate::node::Node;
-
-/// How old the permissions may be that let a write through, unless its client has seen later ones.
-/// Any replica that keeps up has reached that time, so the check need not wait. The value is a guess.
-const WRITE_CHECK_AGE: Duration = Duration::from_secs(1);
 
 /// What the cache takes for one directory, and for each that is above it.
 const ENTRY_BYTES: u64 = 200;
@@ -93,6 +88,16 @@ impl Chain {
     fn allows(&self, user: &User, wanted: u16) -> bool {
         let last = self.permissions.split_last();
         last.is_some_and(|(own, above)| may_search(user, above) && own.allows(user, wanted))
+    }
+
+    /// Has `dir` rely on this chain, as well as on whatever its client says that it relied on.
+    fn bind(self, dir: &mut Resolved) {
+        let mut via = self.ids[1..].to_vec();
+        dir.at = if dir.via.is_empty() { self.time } else { self.time.min(dir.at) };
+        if !via.ends_with(&dir.via) {
+            via.append(&mut dir.via);
+        }
+        dir.via = via;
     }
 }
 
@@ -193,22 +198,21 @@ impl Node {
         }
     }
 
-    /// Has a write name a directory that does not exist, in place of each that its user cannot reach.
+    /// Makes a write depend on the whole path to each of its directories, so that the log checks
+    /// that the way which was open here still is.
     ///
-    /// To refuse the write here would be wrong if it is a repeat of one that was applied while the way
-    /// was open. As it is, the log gives that one's outcome, and otherwise finds no such directory.
-    pub async fn hide_unreachable(
-        &self,
-        context: &Context,
-        Mutate { op, seen, .. }: &mut Mutate,
-    ) -> Result<(), Failure> {
+    /// If the way is closed, the write is made to name a directory that does not exist. To refuse it
+    /// here would be wrong if it is a repeat of one that was applied while the way was open. As it
+    /// is, the log gives that one's outcome, and otherwise finds no such directory.
+    pub async fn bind_to_ancestors(&self, context: &Context, op: &mut Op) -> Result<(), Failure> {
         let Some(user) = checked_user(context) else { return Ok(()) };
         if !self.is_primary() {
             self.require_primary()?;
         }
         for dir in op.dirs_mut().filter(|dir| dir.id != DirId::ROOT) {
-            if !Box::pin(self.can_reach(user, dir.id, *seen)).await? {
-                dir.id = dir.id.nonexistent_twin();
+            match Box::pin(self.open_chain(user, dir.id)).await? {
+                Some(chain) => chain.bind(dir),
+                None => dir.id = dir.id.nonexistent_twin(),
             }
         }
         if let Op::Restore { from, .. } = op {
@@ -220,13 +224,15 @@ impl Node {
         Ok(())
     }
 
-    /// A yes may be a little out of date, but a no is checked against all that has been decided.
-    async fn can_reach(&self, user: &User, dir: DirId, seen: Time) -> Result<bool, Failure> {
-        let is_open = |chain: Result<Chain, No>| chain.is_ok_and(|chain| chain.allows(user, 0));
-        let time = seen.max(self.now() - WRITE_CHECK_AGE);
-        let lately = GetChain { dir, time, may_be_earlier: true, depth: 0 };
-        Ok(is_open(self.climb(lately).await?)
-            || is_open(self.chain_at(dir, self.caught_up().await?).await?))
+    /// The chain down to `dir`, if `user` can follow it. A yes may be out of date, but a no is checked
+    /// against all that has been decided.
+    async fn open_chain(&self, user: &User, dir: DirId) -> Result<Option<Chain>, Failure> {
+        let if_open = |chain: Result<Chain, No>| chain.ok().filter(|chain| chain.allows(user, 0));
+        let latest = GetChain { dir, time: Time::MAX, may_be_earlier: true, depth: 0 };
+        match if_open(self.climb(latest).await?) {
+            Some(chain) => Ok(Some(chain)),
+            None => Ok(if_open(self.chain_at(dir, self.caught_up().await?).await?)),
+        }
     }
 
     /// Whether the path along `chain` has broken since its time, or is about to.

@@ -32,7 +32,7 @@ impl Node {
             return Ok(Timed { time: request.seen, value: Err(no) });
         }
         let group = request.op.group(self.shards);
-        self.hide_unreachable(&context, &mut request).await?;
+        self.bind_to_ancestors(&context, &mut request.op).await?;
         if !self.is_primary() {
             return self.with_primary(self.mutate_from_afar(group, &request)).await;
         }

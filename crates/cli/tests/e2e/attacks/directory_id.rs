@@ -2,7 +2,7 @@
 
 use tidewater_protocol::No;
 use tidewater_protocol::read::{List, ListRemoved, Listed, Lookup, Scope, StatDir, When};
-use tidewater_protocol::write::{Change, Removed};
+use tidewater_protocol::write::{Change, Outcome, Removed};
 
 use super::user::{ALICE, Mallory, put};
 use super::*;
@@ -29,6 +29,17 @@ impl Mallory {
             list.unwrap().value.map(drop),
             stat.unwrap().value.map(drop),
         ]
+    }
+
+    /// Sends `op` anew while its path is stale, as a client does. Returns the last request too.
+    async fn write(&self, op: Op) -> (Mutate, Outcome) {
+        loop {
+            let request = self.request(op.clone());
+            let outcome = self.ask(&request).await.unwrap();
+            if outcome.value != Err(No::StalePath) {
+                return (request, outcome);
+            }
+        }
     }
 
     async fn removed(&self, dir: DirId) -> Vec<(Time, Name, Listed)> {
@@ -123,18 +134,17 @@ fn an_id_gets_past_no_closed_ancestor_but_a_repeated_write_keeps_its_outcome() {
     for (mallory, own) in Mallory::in_each_region(&cluster).into_iter().zip(["e", "w"]) {
         cluster.block_on(async {
             let seen = alice.change("/closed", chmod(0o711)).await.unwrap();
-            let make = mallory.request(Op::MakeDir { at: place(dir, own), mode: 0o755 });
-            let made = mallory.ask(&make).await.unwrap();
+            let (make, made) =
+                mallory.write(Op::MakeDir { at: place(dir, own), mode: 0o755 }).await;
             assert!(made.value.is_ok(), "{made:?}");
             assert_eq!(mallory.reads(dir, When::Latest { seen }).await, [Ok(()); 3]);
 
             let seen = alice.change("/closed", chmod(0o700)).await.unwrap();
-            assert_eq!(mallory.ask(&Mutate { seen, ..make }).await, Ok(made));
+            assert_eq!(mallory.ask(&make).await, Ok(made));
             let (from, to) = (place(dir, "f"), place(DirId::ROOT, "loot"));
             let steal = Op::Move { from, to, replace: false, maybe_directory: true };
             for op in [steal, Op::Remove { at: place(dir, "g") }] {
-                let outcome = mallory.ask(&Mutate { seen, ..mallory.request(op) }).await;
-                assert_eq!(outcome.unwrap().value, Err(No::NotFound));
+                assert_eq!(mallory.write(op).await.1.value, Err(No::NotFound));
             }
             let denied = [Err(No::AccessDenied); 3];
             assert_eq!(mallory.reads(dir, When::Latest { seen }).await, denied);
