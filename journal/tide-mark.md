@@ -81,6 +81,9 @@ A cut can leave one learner behind the mark for as long as it lasts. That learne
 client on. It now does so only while it hears the shard's leader. We saw this once the scenario that cuts during a move had been given
 slow disks, because by chance alone its 16 seeds had stopped catching `MarkPastIntent`. Now 4 of them do.
 
+That left the first moments of a cut, in which the learner still knows its leader. A change elsewhere shifted a seed's timing, and a read took 64 ms. A read that the mark
+covers is now kept for 5 ms, since most of the set can answer it.
+
 ## Intents are postdated
 
 An intent held the mark at the time when it was logged, so a write from another region waited until every older transaction had voted, been decided

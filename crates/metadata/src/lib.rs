@@ -10,7 +10,7 @@
 //! 2. `writes`. One that touches several shards goes on to `transactions`, whose batches `steps`
 //!    takes to the shards, at the pace of a `window`. `routing` finds their leaders.
 //! 3. `reads`, and `paths` for a client that lacks the directory's id. `fetcher` waits for the
-//!    disk. `ancestry` checks the directories above one that a user names by its id.
+//!    disk, and `detached` for slow scans. `ancestry` checks the directories above one that a user names by its id.
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
 //! 5. In the background: `pruning`, which waits for `replication`, the `upkeep` of blocks, the
@@ -19,6 +19,7 @@
 
 mod ancestry;
 mod dates;
+mod detached;
 mod fetcher;
 mod founding;
 mod inspect;

@@ -14,11 +14,12 @@ use tidewater_protocol::{
 };
 use tidewater_store::{Fault, Miss, State};
 use tidewater_tree::registry::Census;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::ancestry::AncestorCache;
 use crate::dates::Dates;
+use crate::detached::DetachedSteps;
 use crate::fetcher::{Admission, Fetcher};
 use crate::machine::{Group, Machine};
 use crate::paths::KnownPaths;
@@ -36,9 +37,6 @@ const MAX_CLOCK_WAIT: Duration = Duration::from_millis(250);
 /// Enough for a path of ordinary depth. After that a read waits for the disk where it is.
 const MAX_FETCHES_PER_READ: usize = 12;
 
-/// How many slow steps of listings run at once. A guess that leaves most of a server's cores to the rest.
-const MAX_DETACHED_STEPS: usize = 4;
-
 pub struct Node {
     pub env: Env,
     pub id: NodeId,
@@ -48,7 +46,7 @@ pub struct Node {
     pub leaders: Leaders,
     pub paths: KnownPaths,
     pub ancestors: AncestorCache,
-    pub detached_steps: Semaphore,
+    pub detached_steps: DetachedSteps,
     pub regions: Regions,
     pub dates: Dates,
     pub seals: Seals,
@@ -90,7 +88,7 @@ impl Node {
             leaders: Leaders::default(),
             paths: KnownPaths::new(config.limits.cache_bytes / 3),
             ancestors: AncestorCache::new(config.limits.cache_bytes / 8),
-            detached_steps: Semaphore::new(MAX_DETACHED_STEPS),
+            detached_steps: DetachedSteps::default(),
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),
             seals: Seals::default(),

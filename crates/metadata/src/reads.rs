@@ -11,7 +11,7 @@ use tidewater_net::{Context, Router};
 use tidewater_protocol::read::{Answer, GetExtents, GetLayout, List, Lookup, StatDir, When};
 use tidewater_protocol::{Extent, Failure, Layout, No, Resolved, ShardId, Time, Timed, Veil};
 use tidewater_store::{Fault, State};
-use tidewater_tree::shard::{Detached, Files, Polled, Query, Reading};
+use tidewater_tree::shard::{Files, Polled, Query, Reading};
 use tokio::time::Instant;
 
 use crate::node::{Node, authorize};
@@ -110,18 +110,6 @@ impl Node {
             });
             polled = step.await?;
         }
-    }
-
-    /// Takes one step of a read on a thread that may block. Reads take those threads in turn.
-    async fn step_detached<Q: Query>(
-        &self,
-        query: Q,
-        mut reading: Reading<Q>,
-        copy: Detached,
-    ) -> Result<(Reading<Q>, Polled<Answer<Q::Value>>), Failure> {
-        let _turn = self.detached_steps.acquire().await.expect("it is never closed");
-        let step = move || reading.step_detached(&query, copy).map(|polled| (reading, polled));
-        self.env.blocking(step).await.map_err(|fault| self.stop(fault))
     }
 
     /// A client whose path is stale has to start over anyway, so it need not wait for a

@@ -99,6 +99,10 @@ impl State for Overlay {
         self.in_memory(key).or_else(|wanted| self.below.load_value(key, &wanted))
     }
 
+    fn get_alone(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.in_memory(key).or_else(|_| self.below.load_row(key))
+    }
+
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
         self.range(from, Some(to))
     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::cache::Key;
 use crate::stored::{Stored, Wanted};
 use crate::{Fault, Overlay, Scan, State};
 
@@ -60,6 +61,10 @@ impl Resident<'_> {
 impl State for Resident<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
         self.overlay.in_memory(key).map_err(|wanted| self.give_up(wanted))
+    }
+
+    fn get_alone(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.overlay.in_memory(key).map_err(|_| self.give_up(Wanted::Row(Key::from_slice(key))))
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {

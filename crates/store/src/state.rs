@@ -19,6 +19,11 @@ pub trait State {
     /// The value at `key`.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault>;
 
+    /// The same, without the scan that may bring the key's whole run into memory.
+    fn get_alone(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.get(key)
+    }
+
     /// Every key from `from` up to, but not including, `to`. Empty unless `from < to`.
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_>;
 

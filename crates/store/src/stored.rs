@@ -128,7 +128,7 @@ impl Stored {
         }
     }
 
-    fn load_row(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+    pub fn load_row(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
         let cache = |value: &Option<Bytes>| {
             let row = Row::new(self.owner, key, value.as_deref());
             self.cache.rows.insert(place_of(self.owner, key), row);

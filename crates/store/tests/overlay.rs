@@ -178,6 +178,14 @@ fn a_fetch_fills_the_cache_unless_a_flush_overtakes_it() {
 }
 
 #[test]
+fn a_row_can_be_read_without_its_run() {
+    let (directory, key) = (TempDir::new().unwrap(), b"\x80 a row of a run");
+    let state = Overlay::new(open(&directory), Arc::new(Cache::new(1 << 20)), PREFIX.into());
+    assert!(state.get_alone(key).unwrap().is_none() && !state.has_run(key));
+    assert!(state.get(b"\x80 a row of the same").unwrap().is_none() && state.has_run(key));
+}
+
+#[test]
 fn one_fetch_brings_all_that_a_read_has_missed() {
     let directory = TempDir::new().unwrap();
     let slow = Arc::new(Slow { store: open(&directory), overtaking: Mutex::default() });

@@ -55,6 +55,11 @@ impl<K: Key, V: Value> Table<K, V> {
         state.get(&self.encode(key))?.map(V::from_stored).transpose()
     }
 
+    /// Like [`Table::get`], but it never scans the row's run.
+    pub fn get_alone(&self, state: &dyn State, key: &K) -> Result<Option<V>, Fault> {
+        state.get_alone(&self.encode(key))?.map(V::from_stored).transpose()
+    }
+
     pub fn put(&self, state: &mut dyn State, key: &K, value: &V) {
         state.write(&self.encode(key), Write::Put(&value.to_stored()));
     }

@@ -18,6 +18,10 @@ use crate::table::Table;
 const DIRS: Table<DirId, Live> = Table::new(b'd');
 const ENTRIES: Table<(DirId, Name), Found> = Table::in_runs(b'e');
 
+/// How many of the store's tombstones a scan may meet while it holds the shard. A name that had been
+/// removed was measured to cost up to 0.45 µs, so these take about as long as the rows of a page.
+const MAX_TOMBSTONES: u64 = 2048;
+
 /// A directory that exists.
 #[derive(Serialize, Deserialize)]
 pub struct Live {
@@ -29,6 +33,13 @@ pub struct Live {
     pub names_lost: u64,
     /// The directory that it is in, and since when. The root is its own.
     pub parent: Timed<DirId>,
+}
+
+impl Live {
+    /// Whether a scan of its entries in the store may be too slow to hold the shard for.
+    pub fn has_many_tombstones(&self) -> bool {
+        self.names_lost > MAX_TOMBSTONES
+    }
 }
 
 pub fn get(state: &dyn State, dir: DirId) -> Result<Option<Live>, Fault> {
@@ -50,7 +61,19 @@ pub fn last_unless_removed_by(
 }
 
 pub fn entry(state: &dyn State, dir: DirId, name: &Name) -> Result<Option<Found>, Fault> {
-    ENTRIES.get(state, &(dir, name.clone()))
+    let live = get(state, dir)?;
+    entry_in(state, dir, name, live.is_some_and(|live| live.has_many_tombstones()))
+}
+
+/// Like [`entry`], for a caller who has read the directory's own row.
+pub fn entry_in(
+    state: &dyn State,
+    dir: DirId,
+    name: &Name,
+    has_many_tombstones: bool,
+) -> Result<Option<Found>, Fault> {
+    let key = (dir, name.clone());
+    if has_many_tombstones { ENTRIES.get_alone(state, &key) } else { ENTRIES.get(state, &key) }
 }
 
 /// The entries of `dir` whose names come after `after`.
@@ -149,7 +172,7 @@ fn swap(
     ending: Ending,
 ) -> Result<Option<Entry>, Fault> {
     let key = (dir, name);
-    let old = ENTRIES.get(state, &key)?;
+    let old = ENTRIES.get_alone(state, &key)?;
     let replaced_by = match (&old, &entry, ending) {
         (Some(_), Some(Entry::File(new)), Ending::Removed) => new.records(),
         _ => Records::default(),

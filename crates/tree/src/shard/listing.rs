@@ -28,10 +28,6 @@ use super::{dirs, history};
 /// holds the shard for about as long as any listing does.
 const STEP_ROWS: usize = List::MAX_LIMIT as usize + 1;
 
-/// How many tombstones a step may meet while it holds the shard. Each was measured at 30 ns, so these
-/// take about as long as the rows of a page.
-const MAX_TOMBSTONES: u64 = 16_384;
-
 /// How far the search for one page has got.
 #[derive(Debug, Default)]
 pub struct ListProgress {
@@ -60,7 +56,7 @@ impl Query for List {
 
     fn may_be_slow(&self, view: &View, progress: &ListProgress) -> bool {
         progress.is_begun
-            || (view.names_lost > MAX_TOMBSTONES && !dirs::are_entries_cached(view.state, view.id))
+            || (view.has_many_tombstones && !dirs::are_entries_cached(view.state, view.id))
     }
 
     fn read(

@@ -49,7 +49,7 @@ pub struct View<'a> {
     directory: Directory,
     /// A guess at how many entries it has.
     pub(super) entries: usize,
-    pub(super) names_lost: u64,
+    pub(super) has_many_tombstones: bool,
     /// [`Time::MAX`] for the newest state.
     pub(super) time: Time,
     /// Whether its entries may have changed since.
@@ -71,7 +71,7 @@ pub(super) fn answer<Q: Query>(
     let view = View::of(state, dir.id, read_at, even_removed).inspect_err(|_| {
         // The error may only mean that the directory's row is not in memory. Asking for the entry
         // as well has both fetched from the disk at once, before the read is tried again.
-        query.name().map(|name| dirs::entry(state, dir.id, name));
+        query.name().map(|name| dirs::entry_in(state, dir.id, name, false));
     });
     let value = match view? {
         Some(view) if view.directory.access.allows(user, Q::NEEDS) => {
@@ -99,14 +99,14 @@ impl<'a> View<'a> {
         let last = dirs::last_unless_removed_by(state, id, removed_by)?;
         let Some(last) = last else { return Ok(None) };
         let is_past = last.version.time > time || last.version.value.changed > time;
+        let (entries, has_many_tombstones) = (last.entries as usize, last.has_many_tombstones());
         let version = history::dir_at(state, id, last.version, time)?;
-        let (entries, names_lost) = (last.entries as usize, last.names_lost);
         Ok(version.map(|it| View {
             state,
             id,
             directory: it.value,
             entries,
-            names_lost,
+            has_many_tombstones,
             time,
             is_past,
         }))
@@ -127,7 +127,8 @@ impl Query for Lookup {
     }
 
     fn read(&self, view: &View, (): &mut ()) -> Result<Option<Result<Found, No>>, Fault> {
-        let found = match dirs::entry(view.state, view.id, &self.name)? {
+        let found = match dirs::entry_in(view.state, view.id, &self.name, view.has_many_tombstones)?
+        {
             Some(live) if live.since <= view.time => Some(live),
             None if !view.is_past => None,
             _ => history::entry_at(view.state, view.id, &self.name, view.time)?,
