@@ -88,6 +88,18 @@ def test_a_region_that_is_cut_off_reads_and_refuses_writes(cluster, home, path):
         cluster.dev("heal")
 
 
+def test_a_job_waits_until_its_files_are_in_a_second_region(cluster, fs, home, path):
+    west = fsspec.filesystem("tidewater", region="west", timeout=3)
+    data = os.urandom(100_000)
+    until_served(lambda: (west.sync(), west.pipe(f"{home}/early", data), west.sync_replicated(home)))
+    with cluster.paused("storage"):
+        until_served(lambda: west.pipe(path, data))
+        assert errno_of(lambda: west.sync_replicated(home)) == errno.EAGAIN
+        until_served(lambda: west.sync_replicated(f"{home}/early"))
+    until_served(lambda: west.sync_replicated(home))
+    assert errno_of(lambda: fs.sync_replicated(f"{home}/none")) == errno.ENOENT
+
+
 def test_a_failed_read_loses_no_bytes_and_a_failed_write_saves_none(
     cluster, hasty, long_file, path
 ):

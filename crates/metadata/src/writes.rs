@@ -58,14 +58,17 @@ impl Node {
         Ok(outcome)
     }
 
-    /// Refuses what a region that is being retired forwards, so that it gains no more files.
+    /// Refuses what a region forwards once it is being retired, so that it gains no more files.
     fn require_active_region(&self, context: &Context) -> Result<(), Failure> {
         let Role::Meta(from) = *context.role else { return Ok(()) };
         let map = self.map.read();
-        match map.nodes.get(&from).map(|node| map.region_state(node.region)) {
-            Some(RegionState::Retiring) => Err(Failure::PrimaryUnreachable),
-            _ => Ok(()),
-        }
+        let is_active = |region| map.region_state(region) == RegionState::Active;
+        let may_write = match map.nodes.get(&from) {
+            Some(node) => is_active(node.region),
+            // A retired region's nodes have left the map, and may not have heard of that.
+            None => map.all_region_ids().all(is_active),
+        };
+        may_write.then_some(()).ok_or(Failure::PrimaryUnreachable)
     }
 
     /// From another region. The answer is held until every client here will see the write.

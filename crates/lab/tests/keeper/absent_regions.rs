@@ -8,6 +8,7 @@ use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::{NodeKind, RegionId, RegionState};
 
+use crate::appending::append;
 use crate::copying::{cut_off, hold_copying};
 use crate::shelf::violation;
 use crate::{EAST, NORTH, Outcome, Shelf, WEST, check, pass_s, shape};
@@ -88,6 +89,17 @@ fn a_region_erases_nothing_that_it_lists_at_its_own_mark() {
     check(0..3, impatient(Shape { learner_sets: 2, ..shape(2, 6) }), async |shelf| {
         shelf.add(EAST, 24).await?;
         shelf.verify().await?;
+        // A tail is read from its home, which may be ahead of the shard that lists the file.
+        for number in 100..100 + Shelf::DIRS.pow(2) {
+            let dirs = [number / Shelf::DIRS, number].map(|dir| dir % Shelf::DIRS);
+            let [from, to] = dirs.map(|dir| format!("/{dir}/{number}"));
+            for _ in 0..2 {
+                append(shelf, EAST, &from, b"line").await;
+            }
+            shelf.client(EAST).rename(from.as_str(), to.as_str()).await.map_err(violation)?;
+            shelf.files.borrow_mut().insert(number, to);
+        }
+        shelf.client(WEST).sync().await.map_err(violation)?;
         let (blocks, learners) = (shelf.blocks(WEST), shelf.cluster.nodes(WEST, NodeKind::Meta));
         let route = Route::one_way(Side::Region(EAST), Side::of([&learners[1].machine]));
         let lag = shelf.world.afflict(route, Trouble::Cut);
@@ -134,36 +146,36 @@ fn regions_keep_their_cut_while_a_set_of_the_primary_is_down_for_longer_than_the
 
 #[test]
 fn a_retired_region_that_goes_on_running_writes_and_erases_nothing_and_nobody_waits_for_it() {
-    let shape = Shape { retention: Duration::from_secs(1), ..shape(3, 6) };
-    check(
-        0..3,
-        Shape { care: Care { abandon_after: Duration::from_secs(8), ..Care::DEV }, ..shape },
-        async |shelf| {
-            shelf.add(WEST, 6).await?;
-            shelf.verify().await?;
-            let (blocks, west) = (shelf.blocks(WEST), shelf.client(WEST));
-            let disks: Vec<_> = shelf.nodes(WEST).iter().map(|node| shelf.disk(node)).collect();
-            for state in [RegionState::Retiring, RegionState::Retired] {
-                let mut map = shelf.cluster.map();
-                map.regions[1].state = state;
-                if state == RegionState::Retired {
-                    map.regions[1].sets.clear();
-                    map.nodes.retain(|_, node| node.region != WEST);
-                }
-                shelf.cluster.set_map(map).await?;
-                pass_s(3).await;
+    let care = Care { abandon_after: Duration::from_secs(8), ..Care::DEV };
+    check(0..3, Shape { care, retention: Duration::from_secs(1), ..shape(3, 6) }, async |shelf| {
+        shelf.add(WEST, 6).await?;
+        shelf.verify().await?;
+        let (blocks, west) = (shelf.blocks(WEST), shelf.client(WEST));
+        let disks: Vec<_> = shelf.nodes(WEST).iter().map(|node| shelf.disk(node)).collect();
+        for state in [RegionState::Retiring, RegionState::Retired] {
+            let mut map = shelf.cluster.map();
+            map.regions[1].state = state;
+            if state == RegionState::Retired {
+                map.regions[1].sets.clear();
+                map.nodes.retain(|_, node| node.region != WEST);
+            }
+            shelf.cluster.set_map(map).await?;
+            // The command waits for the primary to hear of the first step, and for nothing after the second.
+            pass_s((state == RegionState::Retiring).into()).await;
+            for _ in 0..100 {
                 let made = west.make_dir("/late", 0o777).await;
                 assert!(matches!(made, Err(Error::Refused(_))), "{made:?}");
-                shelf.add(NORTH, 6).await?;
+                tokio::time::sleep(Duration::from_millis(30)).await;
             }
-            assert_eq!(shelf.backlog_bytes(WEST).await?, 0);
-            remove_all(shelf).await?;
-            until_empty(shelf, EAST).await?;
-            until_empty(shelf, NORTH).await?;
-            pass_s(30).await;
-            let left: Vec<_> = disks.iter().flat_map(|disk| disk.blocks()).collect();
-            assert!(blocks.iter().all(|block| left.contains(block)));
-            Ok(())
-        },
-    );
+            shelf.add(NORTH, 6).await?;
+        }
+        assert_eq!(shelf.backlog_bytes(WEST).await?, 0);
+        remove_all(shelf).await?;
+        until_empty(shelf, EAST).await?;
+        until_empty(shelf, NORTH).await?;
+        pass_s(30).await;
+        let left: Vec<_> = disks.iter().flat_map(|disk| disk.blocks()).collect();
+        assert!(blocks.iter().all(|block| left.contains(block)));
+        Ok(())
+    });
 }
