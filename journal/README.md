@@ -44,6 +44,8 @@ the code as it was then, and most come from a busy machine.
 - [volumes](volumes.md): placing blocks, and judging which disks are dead
 - [slow-and-dead-disks](slow-and-dead-disks.md): when a reader hedges, and when a writer leaves a volume
 - [chores](chores.md): a queue for each region of what to copy and to purge
+- [absent-regions](absent-regions.md): freeing space while a region is away, its return, and retiring it
+- [held-versions](held-versions.md): keeping a replaced version until its replacement is in two regions
 - [copying](copying.md): couriers, which bring a span across a link once
 - [healing](healing.md): repair, scrub and reaping, and how they yield to users
 

@@ -7,7 +7,8 @@
 //! *release* once the replacement is in two regions or has itself been purged.
 //!
 //! The replacement is known by the ids of its records, so it may be moved. If it is replaced in its
-//! turn, it is held in its turn, and so a chain of versions waits for the newest.
+//! turn, it is held in its turn, and so a chain of versions waits for the newest. See
+//! journal/held-versions.md.
 
 use std::collections::BTreeSet;
 
