@@ -98,6 +98,14 @@ tests:
       - { series: 'tidewater_volumes_endangered{region="west", node="cut-off"}', values: "9x80" }
       - { series: 'tidewater_volumes_unreadable{region="east"}', values: "1x80" }
       - { series: 'tidewater_volumes_unreadable{region="west"}', values: "0x80" }
+      - { series: 'tidewater_spans_lost{region="east"}', values: "2x80" }
+      - { series: 'tidewater_spans_lost{region="west"}', values: "0x80" }
+      - { series: 'tidewater_volumes_suspect{region="east"}', values: "3x80" }
+      - { series: 'tidewater_volumes_suspect{region="west"}', values: "0x75 3x4" }
+      - { series: 'tidewater_oldest_scrub_age_seconds{region="east"}', values: "201x80" }
+      - { series: 'tidewater_oldest_scrub_age_seconds{region="west"}', values: "199x80" }
+      - { series: 'tidewater_scrub_period_seconds{region="east"}', values: "100x80" }
+      - { series: 'tidewater_scrub_period_seconds{region="west"}', values: "100x80" }
       - { series: 'tidewater_disks_failed{node="bad"}', values: "1x80" }
       - { series: 'tidewater_disks_failed{node="good"}', values: "0x80" }
       - { series: 'tidewater_blocks_damaged_total{node="bad"}', values: "0x40 1x39" }
@@ -117,6 +125,9 @@ tests:
           - { value: 1, labels: '{alertname="TidewaterVolumesDegraded", region="east"}' }
           - { value: 1, labels: '{alertname="TidewaterVolumesEndangered", region="east"}' }
           - { value: 1, labels: '{alertname="TidewaterVolumesUnreadable", region="east"}' }
+          - { value: 1, labels: '{alertname="TidewaterSpansLost", region="east"}' }
+          - { value: 1, labels: '{alertname="TidewaterVolumesSuspect", region="east"}' }
+          - { value: 1, labels: '{alertname="TidewaterScrubOverdue", region="east"}' }
           - { value: 1, labels: '{alertname="TidewaterDiskFailed", node="bad"}' }
           - { value: 1, labels: '{alertname="TidewaterDamageFound", node="bad"}' }
           - { value: 1, labels: '{alertname="TidewaterRepairFailing", node="bad"}' }

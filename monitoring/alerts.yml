@@ -122,6 +122,24 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} volumes in {{ $labels.region }} have too few disks to be read there. Bring disks back, and wipe none."
+      - alert: TidewaterSpansLost
+        expr: max by (cluster, region) (tidewater_spans_lost) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.region }} has lost {{ $value }} spans of files. Bring disks back, wipe none, and run `tidewater check --contents`."
+      - alert: TidewaterVolumesSuspect
+        expr: max by (cluster, region) (tidewater_volumes_suspect) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} volumes in {{ $labels.region }} may have lost files, and are still being checked. Wipe no disk."
+      - alert: TidewaterScrubOverdue
+        expr: max by (cluster, region) (tidewater_oldest_scrub_age_seconds / tidewater_scrub_period_seconds) > 2
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Some blocks in {{ $labels.region }} have not been read for {{ $value | humanize }} scrub periods. Damage there would go unnoticed."
       - alert: TidewaterDiskFailed
         expr: tidewater_disks_failed > 0
         for: 2m

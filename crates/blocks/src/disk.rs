@@ -18,7 +18,7 @@ use crate::file_system::forgive;
 use crate::pages::Extent;
 use crate::space::Space;
 use crate::store::{MAX_PACKED_BLOCKS, Store, cost_bytes};
-use crate::{Block, FileSystem, OpenError, Usage, Wait, identity};
+use crate::{Block, FileSystem, OpenError, ScrubTimes, Usage, Wait, identity, scrub_times};
 
 /// Changes to one block take turns. Blocks share this many locks, so that few others wait with them.
 const LOCKS: usize = 4096;
@@ -248,6 +248,16 @@ impl Disk {
     /// Every volume that it holds blocks of, and perhaps some that it did, in order.
     pub fn volumes(&self) -> Result<Vec<VolumeId>, Refusal> {
         self.attempt(|| self.store.volumes())
+    }
+
+    /// What was last given to [`Disk::set_scrub_times`], unless that cannot be read.
+    pub fn scrub_times(&self) -> Option<ScrubTimes> {
+        scrub_times::load(&*self.files)
+    }
+
+    /// Durably notes when each volume was last scrubbed. Calls must take turns.
+    pub fn set_scrub_times(&self, times: &ScrubTimes) -> Result<(), Refusal> {
+        self.attempt(|| scrub_times::save(&*self.files, times))
     }
 
     /// Locks are taken in the order of their numbers, so those who take several cannot deadlock.

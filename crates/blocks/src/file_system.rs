@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use rustix::fs::{CWD, FallocateFlags, Mode, OFlags, ResolveFlags, SeekFrom};
+use rustix::fs::{AtFlags, Dir, FallocateFlags, Mode, OFlags, ResolveFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
 use tidewater_buffers::Spares;
 
@@ -88,8 +88,11 @@ pub(crate) fn forgive<T: Default>(error: io::ErrorKind, result: io::Result<T>) -
 }
 
 /// A real directory, which no other process can use for as long as this exists.
+///
+/// Files are reached through the open directory, never by its path. An operator may mount the real disk
+/// over a node's empty directory while the node runs, and the node must not write into that disk as
+/// though it were the other.
 pub struct LocalDirectory {
-    root: PathBuf,
     locked: File,
     is_in_memory: bool,
     spares: Spares,
@@ -110,53 +113,64 @@ impl LocalDirectory {
         let locked = File::open(&root)?;
         locked.try_lock()?;
         let is_in_memory = rustix::fs::fstatfs(&locked)?.f_type as u64 == TMPFS;
-        Ok(LocalDirectory { root, locked, is_in_memory, spares: Spares::new(MAX_SPARE_BYTES) })
+        Ok(LocalDirectory { locked, is_in_memory, spares: Spares::new(MAX_SPARE_BYTES) })
+    }
+
+    fn open_as(&self, path: &str, flags: OFlags) -> io::Result<File> {
+        let mode = Mode::from_raw_mode(0o666);
+        Ok(rustix::fs::openat(&self.locked, path, flags | OFlags::CLOEXEC, mode)?.into())
     }
 }
 
 impl FileSystem for LocalDirectory {
     fn create(&self, path: &str) -> io::Result<Box<dyn WrittenFile>> {
-        Ok(Box::new(File::create(self.root.join(path))?))
+        Ok(Box::new(self.open_as(path, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?))
     }
 
     fn edit(&self, path: &str) -> io::Result<Box<dyn WrittenFile>> {
-        Ok(Box::new(File::options().write(true).open(self.root.join(path))?))
+        Ok(Box::new(self.open_as(path, OFlags::WRONLY)?))
     }
 
     fn open(&self, path: &str, wait: Wait) -> io::Result<Box<dyn OpenFile>> {
-        let (path, spares) = (self.root.join(path), self.spares.clone());
+        let spares = self.spares.clone();
         if wait == Wait::AsNeeded || self.is_in_memory {
-            return Ok(Box::new(Reading(File::open(path)?, ReadWriteFlags::empty(), spares)));
+            let file = self.open_as(path, OFlags::RDONLY)?;
+            return Ok(Box::new(Reading(file, ReadWriteFlags::empty(), spares)));
         }
         // Keeping the time of access up to date could wait for the journal.
         let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME;
-        let file = rustix::fs::openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED)?;
+        let file =
+            rustix::fs::openat2(&self.locked, path, flags, Mode::empty(), ResolveFlags::CACHED)?;
         Ok(Box::new(Reading(file.into(), ReadWriteFlags::NOWAIT, spares)))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        Ok(rustix::fs::renameat(&self.locked, from, &self.locked, to)?)
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        fs::remove_file(self.root.join(path))
+        Ok(rustix::fs::unlinkat(&self.locked, path, AtFlags::empty())?)
     }
 
     fn make_dir(&self, path: &str) -> io::Result<()> {
-        fs::create_dir(self.root.join(path))
+        Ok(rustix::fs::mkdirat(&self.locked, path, Mode::from_raw_mode(0o777))?)
     }
 
     fn remove_dir(&self, path: &str) -> io::Result<()> {
-        fs::remove_dir(self.root.join(path))
+        Ok(rustix::fs::unlinkat(&self.locked, path, AtFlags::REMOVEDIR)?)
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(self.root.join(path))?;
-        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        let mut names = Vec::new();
+        for entry in Dir::new(self.open_as(path, OFlags::RDONLY | OFlags::DIRECTORY)?)? {
+            names.push(entry?.file_name().to_string_lossy().into_owned());
+        }
+        names.retain(|name| name != "." && name != "..");
+        Ok(names)
     }
 
     fn sync_dir(&self, path: &str) -> io::Result<()> {
-        File::open(self.root.join(path))?.sync_all()
+        self.open_as(path, OFlags::RDONLY)?.sync_all()
     }
 
     fn available_bytes(&self) -> io::Result<u64> {

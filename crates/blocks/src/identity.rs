@@ -7,7 +7,7 @@ use std::io;
 
 use tidewater_protocol::{ClusterId, DiskId};
 
-use crate::{FileSystem, block_files, epochs, packs};
+use crate::{FileSystem, block_files, epochs, packs, scrub_times};
 
 /// The version of everything on a disk: its names, its checksums and its erasure code.
 pub(crate) const FORMAT: u32 = tidewater_protocol::format::DISK_FORMAT;
@@ -51,7 +51,9 @@ pub(crate) fn establish(
     let names = files.list(".")?;
     let mut marks = names.iter().filter(|name| name.starts_with(PREFIX));
     let is_stray = |name: &&String| {
-        ![block_files::DIR, packs::DIR, epochs::DIR, REVOKED_FILE, "lost+found"].contains(&&***name)
+        let dirs = [block_files::DIR, packs::DIR, epochs::DIR, "lost+found"];
+        let files = [scrub_times::FILE, scrub_times::UNFINISHED, REVOKED_FILE];
+        !dirs.contains(&name.as_str()) && !files.contains(&name.as_str())
     };
     let disk = match (marks.next(), marks.next(), names.iter().find(is_stray)) {
         (Some(mark), None, _) => Some(parse(mark, cluster)?),

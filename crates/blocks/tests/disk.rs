@@ -65,6 +65,22 @@ fn a_disk_keeps_its_identity_until_it_is_emptied() {
 }
 
 #[test]
+fn a_disk_that_is_put_at_the_path_of_an_open_one_is_left_alone() {
+    let dir = tempdir().unwrap();
+    let [path, unmounted, hidden] = ["disk", "unmounted", "hidden"].map(|it| dir.path().join(it));
+    open_as(&path, 1, 10, CAP_BYTES).unwrap().write(&block(0), FIRST).unwrap();
+    fs::rename(&path, &unmounted).unwrap();
+    let stand_in = open_as(&path, 1, 11, CAP_BYTES).unwrap();
+    fs::rename(&path, &hidden).unwrap();
+    fs::rename(&unmounted, &path).unwrap();
+    stand_in.write(&block(1), FIRST).unwrap();
+
+    let real = open_as(&path, 1, 12, CAP_BYTES).unwrap();
+    assert_eq!(real.list(VOLUME, None).unwrap().blocks, [block(0).id()]);
+    assert_eq!(real.read_block(block(0).id()), Ok(block(0)));
+}
+
+#[test]
 fn a_directory_that_is_not_ours_to_use_is_refused() {
     let dir = tempdir().unwrap();
     let refusal = |cluster| open_as(dir.path(), cluster, 1, 0).err().unwrap();

@@ -43,7 +43,13 @@ enum Action {
     },
     /// Start one node again. Its data may be old, damaged or gone
     #[command(after_help = "Example:\n  tidewater dev start /tmp/tw east-meta-1")]
-    Start { dir: PathBuf, node: String },
+    Start {
+        dir: PathBuf,
+        node: String,
+        /// Start it as a boot would: a storage node's empty disks wait for `admin accept-disks`
+        #[arg(long)]
+        unattended: bool,
+    },
     /// Stop one node
     #[command(after_help = "Example:\n  tidewater dev stop /tmp/tw east-meta-1 --kill")]
     Stop {
@@ -166,7 +172,10 @@ impl Dev {
                 let head = ["NAME", "REGION", "ROLE", "PID", "ADDRESS", "HTTP", "DATA"];
                 output::table(head, open(&dir)?.nodes().into_iter().map(row))
             }
-            Action::Start { dir, node } => open(&dir)?.start(&node).await,
+            Action::Start { dir, node, unattended: false } => open(&dir)?.start(&node).await,
+            Action::Start { dir, node, unattended: true } => {
+                open(&dir)?.start_unattended(&node).await
+            }
             Action::Stop { dir, node, kill } => {
                 open(&dir)?.stop(&node, if kill { Signal::KILL } else { Signal::TERM }).await
             }

@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use rustix::fs::Mode;
 use tidewater_consensus::{Limits, OpenError};
 use tidewater_deploy::{Disk, NodeConfig, Work, cache_within, log_size_for, memory};
-use tidewater_keeper::StorageNode;
+use tidewater_keeper::{NewDisks, StorageNode};
 use tidewater_metadata::MetadataServer;
 use tidewater_net::{Env, Task};
 use tidewater_protocol::Role;
@@ -42,6 +42,10 @@ type Monitoring = Result<Option<Task>>;
 pub struct Node {
     /// The node's configuration, as written by `init`
     config: PathBuf,
+    /// Put empty disks into service, as `admin accept-disks` does. Not for a start at boot, when an empty
+    /// directory may be a disk that is not mounted
+    #[arg(long)]
+    accept_new_disks: bool,
 }
 
 impl Node {
@@ -53,12 +57,15 @@ impl Node {
         if matches!(work, Work::Meta(_)) && is_tight(cache_of(&config)) {
             spare_memory();
         }
+        let new_disks = if self.accept_new_disks { NewDisks::Accepted } else { NewDisks::Wait };
         let ended = block_on_threads(config.threads, async {
             let env = Env::real(&config.cluster)?;
             let monitor = start_monitor(&env, &config).await;
             match work {
                 Work::Meta(data_dir) => serve_metadata(&env, &config, data_dir, monitor).await,
-                Work::Storage(disks) => serve_storage(&env, &config, disks, monitor).await,
+                Work::Storage(disks) => {
+                    serve_storage(&env, &config, disks, new_disks, monitor).await
+                }
             }
         });
         match (ended, work) {
@@ -145,6 +152,7 @@ async fn serve_storage(
     env: &Env,
     config: &NodeConfig,
     disks: &[Disk],
+    new_disks: NewDisks,
     monitor: Monitoring,
 ) -> Result<()> {
     let Role::Storage(id, region) = config.cluster.role()? else {
@@ -158,7 +166,7 @@ async fn serve_storage(
     let _writing = revoked::recall(env, config).await?;
     let listen = &config.listen;
     let metadata = config.cluster.region(Some(&config.region))?.metadata.clone();
-    let _node = StorageNode::start(env, id, listen, storage, &config.region, metadata)
+    let _node = StorageNode::start(env, id, listen, storage, &config.region, metadata, new_disks)
         .with_context(|| cannot_listen(listen))?;
     let _monitor = monitor?;
     announce(config)?.await;

@@ -85,7 +85,11 @@ impl Region {
             backlog_bytes: status.backlog_bytes(id),
             sets: status.map.sets(id).iter().map(members).collect(),
             storage: status.storage.get(index).filter(|_| is_heard).cloned(),
-            disks: disks.into_iter().map(|disk| Disk::new(now, disk)).collect(),
+            disks: disks
+                .into_iter()
+                .filter(|disk| !disk.is_unaccepted)
+                .map(|disk| Disk::new(now, disk))
+                .collect(),
             silent_nodes: silent.iter().map(|(_, node)| node.name.clone()).collect(),
             restored_bytes_per_second: restored.sum(),
             calls: traffic::calls(window, id),

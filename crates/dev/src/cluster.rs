@@ -23,6 +23,9 @@ const PLAN_FILE: &str = "dev.toml";
 const NEW_FILE: &str = "new";
 const RELAY: &str = "relay";
 
+/// The options of a node that an operator starts by hand.
+const AS_OPERATOR: &[&str] = &["--accept-new-disks"];
+
 /// How long a cluster or a node may take to start, on a machine that may be small and busy.
 const START_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -110,7 +113,7 @@ impl DevCluster {
             command.args(["dev", "relay"]).arg(&self.dir);
             self.keep_starting(RELAY, command, async || relay::refresh(config).await).await?;
         }
-        try_join_all(nodes.iter().map(|node| self.start_node(&peers, node))).await?;
+        try_join_all(nodes.iter().map(|node| self.start_node(&peers, node, AS_OPERATOR))).await?;
 
         // Whatever is cut off from the primary serves what it has, which is all it can do.
         let cut = Cuts::load(&self.dir).regions;
@@ -137,8 +140,14 @@ impl DevCluster {
     }
 
     /// Starts one node unless it is running, and waits until it answers. It may still be behind.
+    /// This acts as its operator, and accepts a storage node's empty disks.
     pub async fn start(&self, name: &str) -> Result<()> {
-        self.start_node(&self.peers()?, &self.node(name)?).await
+        self.start_node(&self.peers()?, &self.node(name)?, AS_OPERATOR).await
+    }
+
+    /// Like [`DevCluster::start`], but as a boot would: empty disks wait for an operator.
+    pub async fn start_unattended(&self, name: &str) -> Result<()> {
+        self.start_node(&self.peers()?, &self.node(name)?, &[]).await
     }
 
     /// Sends a signal to one node, if it is running.
@@ -243,10 +252,10 @@ impl DevCluster {
         Ok(write_toml(&path, &config)?)
     }
 
-    async fn start_node(&self, peers: &Peers, node: &PlannedNode) -> Result<()> {
+    async fn start_node(&self, peers: &Peers, node: &PlannedNode, options: &[&str]) -> Result<()> {
         self.adopt(node)?;
         let mut command = Command::new(&self.program);
-        command.arg("node").arg(self.deployment().node_config(&node.name));
+        command.arg("node").arg(self.deployment().node_config(&node.name)).args(options);
         self.keep_starting(&node.name, command, async || ready::answers(peers, node).await).await
     }
 

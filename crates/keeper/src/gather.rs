@@ -95,5 +95,5 @@ pub fn decode(id: SpanId, mut known: Vec<Option<Bytes>>) -> Result<CodedSpan, Se
         lost.into_iter().zip(rebuilt).for_each(|(index, data)| known[index] = Some(data));
     }
     let padded: Vec<_> = known.into_iter().take(id.geometry.data()).flatten().collect();
-    Ok(CodedSpan::from_data_blocks(id, &padded)?)
+    CodedSpan::from_data_blocks(id, &padded).map_err(|_| Setback::BeyondRepair)
 }

@@ -31,6 +31,15 @@ impl Holding {
         self.lacking.is_empty() && self.unable == 0
     }
 
+    /// Whether the disks that answer hold enough blocks to give the span.
+    pub fn is_readable(&self, id: SpanId) -> bool {
+        self.present >= id.geometry.data()
+    }
+
+    pub fn has_heard_all(&self) -> bool {
+        self.unable == 0
+    }
+
     /// Blocks that are too few to be read are not worth it: they would have to cross the link again.
     pub fn is_worth_filling(&self, id: SpanId) -> bool {
         !self.lacking.is_empty() && self.present + self.lacking.len() >= id.geometry.data()

@@ -1,20 +1,21 @@
 //! What all of a keeper's work shares, and the heartbeat that tells the registry of its disks.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_blocks::Disk;
+use tidewater_blocks::{Disk, Usage};
 use tidewater_client::Client;
 use tidewater_client::contents::BlockIo;
 use tidewater_net::Peers;
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
 use tidewater_protocol::vitals::Mending;
-use tidewater_protocol::{DiskId, Failure, GroupId, NodeId, RegionId, VolumeId};
+use tidewater_protocol::{DiskId, Failure, GroupId, NodeId, RegionId, Time, VolumeId};
 use tidewater_storage::{Storage, Urgency};
 use tokio::time::sleep;
 
@@ -22,6 +23,7 @@ use crate::ages::Postdated;
 use crate::courier::Courier;
 use crate::lending::Lending;
 use crate::mirror::Mirror;
+use crate::node::NewDisks;
 use crate::pace::Pace;
 
 /// The connections to each node that carry what readers wait for. Lane 0 is left to small calls.
@@ -48,8 +50,26 @@ pub enum Setback {
     TooFewDisks,
     #[error("too few of the span's blocks can be read")]
     TooFewBlocks,
-    #[error("all of the span's disks have answered, and too few of its blocks are whole")]
+    #[error("too few of the span's blocks are whole, or they do not match its checksum")]
     BeyondRepair,
+}
+
+impl Setback {
+    /// Whether it is the span that cannot be read, and not this node that cannot do its part.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, Setback::TooFewBlocks | Setback::BeyondRepair)
+    }
+}
+
+/// How far the keeper's work on one disk has got.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct DiskProgress {
+    /// Whether the disk has been compared with its peers since the boot.
+    pub checked: bool,
+    /// When the volume that has waited longest for its scrub had its last one.
+    pub oldest_scrub: Option<Time>,
+    /// How many strays the disk has been unable to hand back.
+    pub owed_blocks: u32,
 }
 
 /// One of this node's disks, in its place in one volume.
@@ -74,8 +94,7 @@ pub struct Keeper {
     pub postdated: Postdated,
     /// The disks that worked at the last heartbeat.
     working: Mutex<Vec<DiskId>>,
-    /// The disks that have been compared with their peers since the boot.
-    pub checked: Mutex<BTreeSet<DiskId>>,
+    pub progress: Mutex<BTreeMap<DiskId, DiskProgress>>,
     pub mending: Mutex<Mending>,
     volume_locks: Vec<tokio::sync::Mutex<()>>,
 }
@@ -94,7 +113,7 @@ impl Keeper {
             pace: Pace::new(&storage.disks()),
             postdated: Postdated::default(),
             working: Mutex::default(),
-            checked: Mutex::default(),
+            progress: Mutex::default(),
             mending: Mutex::default(),
             volume_locks: (0..VOLUME_LOCKS).map(|_| Default::default()).collect(),
             client,
@@ -103,10 +122,10 @@ impl Keeper {
     }
 
     /// Does all of the keeper's work, for good.
-    pub async fn run(self: &Arc<Self>) {
+    pub async fn run(self: &Arc<Self>, new_disks: NewDisks) {
         let keeper = || self.clone();
         let loops = [
-            keeper().beat().boxed(),
+            keeper().beat(new_disks).boxed(),
             keeper().follow_registry().boxed(),
             keeper().follow_chores().boxed(),
             keeper().repair().boxed(),
@@ -114,15 +133,18 @@ impl Keeper {
             keeper().erase_leftovers().boxed(),
             keeper().scrub().boxed(),
             keeper().sweep().boxed(),
+            keeper().settle_strays().boxed(),
+            keeper().follow_losses().boxed(),
         ];
         join_all(loops.map(|work| self.client.env().spawn_owned(work))).await;
     }
 
-    async fn beat(self: Arc<Self>) {
+    async fn beat(self: Arc<Self>, new_disks: NewDisks) {
+        let accepts_new_disks = new_disks == NewDisks::Accepted;
         loop {
             let disks = disk_reports(&self.storage, Some(&self)).await;
             *self.working.lock() = disks.iter().map(|disk| disk.id).collect();
-            let heartbeat = Heartbeat { node: self.node, disks };
+            let heartbeat = Heartbeat { node: self.node, disks, accepts_new_disks };
             let map = self.client.map();
             let replicas = map.region_ids().flat_map(|id| map.replicas(GroupId::Registry, id));
             for replica in replicas.filter_map(|&node| self.peer(node).ok()) {
@@ -156,12 +178,13 @@ impl Keeper {
 
 /// How the disks that work are. None has been checked before there is a keeper.
 pub async fn disk_reports(storage: &Storage, keeper: Option<&Keeper>) -> Vec<DiskReport> {
-    let reports = storage.usage().await.into_iter().map(|(id, usage)| DiskReport {
-        id,
-        capacity_bytes: usage.capacity_bytes,
-        used_bytes: usage.used_bytes,
-        room_bytes: usage.room_bytes,
-        checked: keeper.is_some_and(|keeper| keeper.checked.lock().contains(&id)),
-    });
-    reports.collect()
+    let report = |(id, usage): (DiskId, Usage)| {
+        let progress = keeper.and_then(|keeper| keeper.progress.lock().get(&id).copied());
+        let DiskProgress { checked, oldest_scrub, owed_blocks } = progress.unwrap_or_default();
+        let since = |(keeper, oldest): (&Keeper, Time)| keeper.client.now().since(oldest);
+        let scrub_age = keeper.zip(oldest_scrub).map_or(Duration::ZERO, since);
+        let Usage { capacity_bytes, used_bytes, room_bytes } = usage;
+        DiskReport { id, capacity_bytes, used_bytes, room_bytes, checked, scrub_age, owed_blocks }
+    };
+    storage.usage().await.into_iter().map(report).collect()
 }

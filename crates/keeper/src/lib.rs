@@ -7,10 +7,13 @@
 //! | serve a crowded block from memory (`lending`) | the nodes with the best claims to the block | nothing need be |
 //! | `fill` a successor, or a disk that has booted | that disk's node | the disks are listed first |
 //! | `mend` a block that a reader has reported | that disk's node | the next reader or the scrub finds it again |
-//! | `scrub` and sweep (`reap`) a disk | that disk's node | the time says where it had got to |
+//! | `scrub` and sweep (`reap`) a disk | that disk's node | the disk notes when each volume was scrubbed |
+//! | hand back or erase the `strays` of a disk | that disk's node | the disks are asked first |
+//! | follow up a region's `losses` | the live node with the best claim | the registry logs them |
 //!
-//! So a keeper stores nothing of its own, and two that disagree about who is alive only repeat work.
-//! Every erasure is in `reap`, and each rests on a logged decision.
+//! So two keepers that disagree about who is alive only repeat work. No last copy is erased: `reap` erases
+//! on a logged decision that no file has the block, `strays` when it has seen the span whole without the
+//! block, and nothing else erases.
 
 mod ages;
 mod calls;
@@ -23,6 +26,7 @@ mod inventory;
 mod keeper;
 mod kept;
 mod lending;
+mod losses;
 mod lost;
 mod mend;
 mod mirror;
@@ -32,8 +36,9 @@ mod reap;
 mod records;
 mod repair;
 mod scrub;
+mod strays;
 
-pub use node::StorageNode;
+pub use node::{NewDisks, StorageNode};
 
 #[cfg(test)]
 tidewater_formats::test!();

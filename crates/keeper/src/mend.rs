@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_blocks::Block;
-use tidewater_protocol::block::{BlockId, SpanId};
+use tidewater_protocol::block::{BlockId, Refusal, SpanId};
+use tidewater_protocol::losses::ReportLosses;
 use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{DiskId, RegionId};
 
@@ -30,13 +31,23 @@ impl Keeper {
             return Ok(());
         }
         let place = Place { volume: span.volume, index, disk };
-        if self.mend_from_nearby(place, span, None).await.is_ok() {
-            return Ok(());
-        }
+        let Err(nearby) = self.mend_from_nearby(place, span, None).await else { return Ok(()) };
         // A block that is merely missing may not have arrived yet, and is the courier's to bring.
         self.on_disk(disk, move |disk| disk.confirm(block, Epoch::ANY)).await?;
         let origin = self.origin_if_saved(span).await?.ok_or(Setback::TooFewBlocks)?;
-        self.mend_from_abroad(place, span, origin).await
+        match self.mend_from_abroad(place, span, origin).await {
+            Err(abroad) if nearby.is_unreadable() && abroad.is_unreadable() => {
+                self.report_lost(span).await
+            }
+            mended => mended,
+        }
+    }
+
+    /// Reports one span of a saved file that can be read nowhere.
+    pub async fn report_lost(&self, span: SpanId) -> Result<(), Setback> {
+        let mut report = ReportLosses::new(self.region);
+        report.add_lost(span);
+        self.report_losses(&report).await
     }
 
     /// Copies a block from its `twin`, or failing that rebuilds it from the rest of its span.
@@ -47,14 +58,17 @@ impl Keeper {
         twin: Option<DiskAt>,
     ) -> Result<(), Setback> {
         let read = async {
-            if let Some(twin) = twin
-                && let Ok(copy) =
-                    self.read_block(twin, span.block(place.index), Lane::Background).await
-            {
-                return Ok(copy);
+            let mut twin_setback = None;
+            if let Some(twin) = twin {
+                match self.read_block(twin, span.block(place.index), Lane::Background).await {
+                    Ok(copy) => return Ok(copy),
+                    Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => {}
+                    // The twin may still have the block, so the span does not count as unreadable.
+                    Err(setback) => twin_setback = Some(setback),
+                }
             }
-            Ok(self.gather(span, self.region, Lane::Background).await?.blocks()[place.index]
-                .clone())
+            let gathered = self.gather(span, self.region, Lane::Background).await;
+            Ok(gathered.map_err(|it| twin_setback.unwrap_or(it))?.blocks()[place.index].clone())
         };
         self.mend(place, span, read).await
     }

@@ -21,6 +21,15 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
+/// What becomes of a node's empty disks, if it has had others before.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum NewDisks {
+    /// They wait for an operator's [`AcceptDisks`](tidewater_protocol::registry::AcceptDisks).
+    Wait,
+    /// The operator who starts the node has accepted them.
+    Accepted,
+}
+
 /// A running storage node. Dropping it stops it.
 pub struct StorageNode {
     _server: Server,
@@ -39,6 +48,7 @@ impl StorageNode {
         storage: Arc<Storage>,
         region: &str,
         metadata: Vec<String>,
+        new_disks: NewDisks,
     ) -> io::Result<StorageNode> {
         let started = Arc::new(OnceLock::<Arc<Keeper>>::new());
         let mut router = storage.router();
@@ -71,7 +81,7 @@ impl StorageNode {
         let connecting = connect(env.clone(), region.to_owned(), addresses);
         let keeper = env.spawn_owned(async move {
             let keeper = Keeper::new(id, connecting.await, storage);
-            started.get_or_init(|| keeper).run().await;
+            started.get_or_init(|| keeper).run(new_disks).await;
         });
         Ok(StorageNode { _server: server, _keeper: keeper })
     }

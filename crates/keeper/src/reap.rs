@@ -1,13 +1,12 @@
-//! Every erasure of a block, and the logged decision that each rests on.
+//! Erasing the blocks that no file has, and the logged decision that each such erasure rests on.
 //!
 //! | The block | The decision |
 //! |---|---|
 //! | belongs to a file that was purged | the purge, which left an erase chore; if that was dropped, a fence |
 //! | belongs to a file that was never saved | a fence, after which the file never can be |
 //! | belongs to a span that its writer wrote again elsewhere | the save, whose layout never changes |
-//! | is on a disk that no longer has its place in the volume | the registry's release of that place |
 //!
-//! That a record was not found, or that a disk is not in the mirror, only ever leads to asking.
+//! That a record was not found only ever leads to asking.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -15,16 +14,15 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tidewater_protocol::block::{BlockId, EraseBlocks, Listing, SpanId};
-use tidewater_protocol::registry::Release;
 use tidewater_protocol::upkeep::{Chore, ErasuresDropped, Task, Upkeep};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{DiskId, GroupId, Time, VolumeId};
+use tidewater_protocol::{DiskId, Time, VolumeId};
 use tokio::time::{Instant, sleep};
 
 use crate::keeper::{Keeper, Setback};
 use crate::records::names;
 
-/// How often a node looks for volumes that have left its disks.
+/// How often a node looks for leftovers, and for disks whose sweep is due.
 const TICK: Duration = Duration::from_secs(1);
 
 /// A disk is swept this many times in the time that it takes for a file to be abandoned.
@@ -44,8 +42,6 @@ struct Swept {
     at: Option<Instant>,
     /// Files born before this have been looked at. Blocks that come later still are the scrub's.
     born_before: Time,
-    /// The volumes that no longer involve the disk, and have been tidied since.
-    left: BTreeSet<VolumeId>,
     /// The erasures that were dropped by this time have been made up for.
     made_up_to: Time,
     /// When the next sweep for dropped erasures may begin.
@@ -147,20 +143,13 @@ impl Keeper {
         outcome.map(|()| swept.made_up_to = dropped)
     }
 
+    pub fn sweep_period(&self) -> Duration {
+        self.client.map().care.abandon_after / SWEEPS_PER_ABANDONMENT
+    }
+
     async fn sweep_disk(&self, disk: DiskId, swept: &mut Swept) -> Result<(), Setback> {
-        let volumes = self.on_disk(disk, |disk| disk.volumes()).await?;
-        let has_left = |&volume: &VolumeId| {
-            !self.mirror.site(volume, self.region).is_ok_and(|(_, site)| site.involves(disk))
-        };
-        swept.left.retain(has_left);
-        for volume in volumes.iter().copied().filter(has_left) {
-            if !swept.left.contains(&volume) {
-                self.tidy(disk, volume, Time::MAX).await?;
-                swept.left.insert(volume);
-            }
-        }
-        let period = self.client.map().care.abandon_after / SWEEPS_PER_ABANDONMENT;
-        if swept.at.is_none_or(|at| at.elapsed() >= period) {
+        if swept.at.is_none_or(|at| at.elapsed() >= self.sweep_period()) {
+            let volumes = self.on_disk(disk, |disk| disk.volumes()).await?;
             swept.at = Some(Instant::now());
             let (abandoned_before, mut outcome) = (self.abandoned_before().await?, Ok(()));
             for volume in volumes {
@@ -175,37 +164,14 @@ impl Keeper {
     /// Erases what may go of one volume on one disk. Files born before `from` are not asked about.
     pub async fn tidy(&self, disk: DiskId, volume: VolumeId, from: Time) -> Result<(), Setback> {
         let mut after = None;
-        while let Some(blocks) = self.own_blocks(disk, volume, &mut after).await? {
-            let site = self.mirror.site(volume, self.region).map(|(_, site)| site);
-            let (mut placed, strays): (Vec<_>, Vec<_>) = blocks
-                .into_iter()
-                .partition(|block| site.as_ref().is_ok_and(|site| site.places(disk, block.index)));
-            self.erase_strays(disk, volume, strays).await?;
+        while let Some(mut blocks) = self.own_blocks(disk, volume, &mut after).await? {
             let spans =
-                placed.iter().map(|block| block.span).filter(|span| span.file.born() >= from);
+                blocks.iter().map(|block| block.span).filter(|span| span.file.born() >= from);
             let dead = self.dead_spans(spans.collect()).await?;
-            placed.retain(|block| dead.contains(&block.span));
-            self.on_disk(disk, move |disk| disk.erase(&placed)).await?;
+            blocks.retain(|block| dead.contains(&block.span));
+            self.on_disk(disk, move |disk| disk.erase(&blocks)).await?;
         }
         Ok(())
-    }
-
-    async fn erase_strays(
-        &self,
-        disk: DiskId,
-        volume: VolumeId,
-        mut blocks: Vec<BlockId>,
-    ) -> Result<(), Setback> {
-        let indexes: BTreeSet<u8> = blocks.iter().map(|block| block.index).collect();
-        if indexes.is_empty() {
-            return Ok(());
-        }
-        let _lock = self.lock_volume(volume).await;
-        let call =
-            Release { volume, region: self.region, disk, indexes: indexes.into_iter().collect() };
-        let released = self.client.call_leader(GroupId::Registry, &call).await?;
-        blocks.retain(|block| released.contains(&block.index));
-        self.on_disk(disk, move |disk| disk.erase(&blocks)).await
     }
 
     /// Those of `spans` that are old enough to ask about, and that no file has or ever will have.
@@ -221,7 +187,7 @@ impl Keeper {
     }
 
     /// Those of `spans` that no file has or ever will have. A file that is not saved is fenced.
-    async fn dead_among(&self, spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, Setback> {
+    pub async fn dead_among(&self, spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, Setback> {
         let files = || spans.iter().map(|span| span.file);
         let records = self.records(files().collect()).await?;
         let unrecorded = files().filter(|file| !records.contains_key(file));

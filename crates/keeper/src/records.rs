@@ -9,7 +9,7 @@ use tidewater_protocol::{FileId, Layout, RegionId, ShardId};
 
 use crate::keeper::{Keeper, Setback};
 
-/// The most files in one call about their fates. A file's layout can take most of a megabyte.
+/// The most files in one call about their fates.
 const FATES_AT_ONCE: usize = 128;
 
 /// How many such calls are made at once.
@@ -25,15 +25,18 @@ impl Keeper {
     /// The layouts of those of `files` that have a record, as far as this region knows.
     pub async fn records(&self, files: Vec<FileId>) -> Result<BTreeMap<FileId, Layout>, Setback> {
         let ask = |(shard, files): (ShardId, Vec<FileId>)| async move {
-            let call = Fates { shard, files };
-            let fates = self.client.call_replica(shard.into(), &call).await;
-            fates.map(|fates| call.files.into_iter().zip(fates))
+            let (mut call, mut found) = (Fates { shard, files }, Vec::new());
+            while !call.files.is_empty() {
+                let fates = self.client.call_replica(shard.into(), &call).await?;
+                found.extend(call.files.drain(..fates.len().min(call.files.len())).zip(fates));
+            }
+            Ok::<_, Setback>(found)
         };
         let mut replies =
             stream::iter(self.by_home(files)).map(ask).buffer_unordered(FATE_CALLS_AT_ONCE);
         let mut records = BTreeMap::new();
         while let Some(fates) = replies.next().await {
-            records.extend(fates?.filter_map(|(file, layout)| Some((file, layout?))));
+            records.extend(fates?.into_iter().filter_map(|(file, layout)| Some((file, layout?))));
         }
         Ok(records)
     }

@@ -115,8 +115,9 @@ impl Keeper {
         let unchecked: BTreeSet<_> = undone
             .filter_map(|job| if let Job::Check(place) = job { Some(place.disk) } else { None })
             .collect();
-        let (disks, mut checked) = (self.disks(), self.checked.lock());
-        checked.extend(disks.into_iter().filter(|disk| !unchecked.contains(disk)));
+        for disk in self.disks().into_iter().filter(|disk| !unchecked.contains(disk)) {
+            self.progress.lock().entry(disk).or_default().checked = true;
+        }
     }
 
     async fn work(self: Arc<Self>, job: Job) -> (Job, Result<(), Setback>) {
@@ -138,30 +139,26 @@ impl Keeper {
         if witnesses(&inventory) < geometry.data() {
             inventory.disks.extend(self.disks_abroad(place));
         }
-        let abroad: Vec<_> = inventory
-            .disks
-            .iter()
-            .map(|&(_, at)| at)
-            .filter(|at| !site.involves(at.disk))
-            .collect();
-        self.fill(place, &site, &mut inventory).await?;
+        let mut losses = self.fill(place, &site, &mut inventory).await?.losses;
 
-        // Listing the successor lets its predecessor's blocks be erased, so it must be certain that
-        // nothing was overlooked. One listed disk is witness enough of every acknowledged span.
-        let map = self.client.map();
-        let is_gone = |&at: &DiskAt| {
-            !map.nodes.contains_key(&at.node)
-                || inventory.absent.contains(&(at, Refusal::NoSuchDisk.into()))
+        // Without that many witnesses, some span may have been only on the disks that are gone.
+        if heir.rebuilds && witnesses(&inventory) < geometry.data() {
+            losses.suspect.insert(place.volume);
+        }
+        // A successor is listed with gaps only if the fault is not in its own view of the others.
+        let is_heard_or_away = |&at: &DiskAt| {
+            let refused = |(it, why): &(_, _)| *it == at && matches!(why, Setback::Disk(_));
+            inventory.has_heard(at)
+                || inventory.absent.iter().any(refused)
+                || self.mirror.is_silent(at.node)
+                || !self.client.map().nodes.contains_key(&at.node)
         };
-        let heard_abroad = abroad.is_empty() || abroad.iter().any(|&at| inventory.has_heard(at));
-        let is_certain = match witnesses(&inventory) {
-            _ if !heir.rebuilds => inventory.has_heard(site.disks[place.index]),
-            0 => heard_abroad && site.disks.iter().all(is_gone),
-            _ => true,
-        };
-        if !is_certain {
+        let has_heard_enough = (losses.is_empty() || site.disks.iter().all(is_heard_or_away))
+            && (heir.rebuilds || inventory.has_heard(site.disks[place.index]));
+        if !has_heard_enough {
             return Err(Setback::TooFewDisks);
         }
+        self.report_losses(&losses).await?;
         let call = Succeed {
             volume: place.volume,
             region: self.region,
@@ -179,10 +176,14 @@ impl Keeper {
         if abroad {
             inventory.disks.extend(self.disks_abroad(place));
         }
-        self.fill(place, &site, &mut inventory).await?;
+        let gaps = self.fill(place, &site, &mut inventory).await?;
         // This disk may be one failure. With a second away, any that answered has forgotten nothing.
         let away = site.disks.iter().filter(|&&at| !inventory.has_heard(at)).count();
-        if away <= 1 { Ok(()) } else { Err(Setback::TooFewDisks) }
+        if away > 1 {
+            return Err(Setback::TooFewDisks);
+        }
+        self.report_losses(&gaps.losses).await?;
+        if gaps.any_unsaved { Err(Setback::TooFewBlocks) } else { Ok(()) }
     }
 
     /// Has the site's disks enforce its epoch, and returns an inventory of those that now do.

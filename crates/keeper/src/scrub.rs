@@ -1,15 +1,16 @@
 //! Finding damage before a reader does.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tidewater_blocks::CodedSpan;
-use tidewater_protocol::Time;
+use tidewater_blocks::{CodedSpan, ScrubTimes};
 use tidewater_protocol::block::{BlockId, Refusal, SpanId};
 use tidewater_protocol::fetch::claim;
 use tidewater_protocol::volume::DiskAt;
+use tidewater_protocol::{DiskId, Time, VolumeId};
 use tokio::time::sleep;
 
 use crate::calls::Lane;
@@ -19,66 +20,116 @@ use crate::keeper::{Keeper, Place, Setback};
 /// How often the scrub looks for places whose time has come.
 const TICK: Duration = Duration::from_secs(1);
 
+/// The scrub of one disk.
+#[derive(Default)]
+struct Schedule {
+    /// When the last complete scrub of each volume began, once that has been read from the disk.
+    done: Option<ScrubTimes>,
+    /// When the last scrub began, complete or not.
+    tried: ScrubTimes,
+}
+
 impl Keeper {
     /// Scrubs each place once in each period. Every place has its own moment in the period, so the
-    /// work is spread out, and a node that restarts goes on where it was.
+    /// work is spread out. A node that was down at that moment makes up for it when it starts.
     pub async fn scrub(self: Arc<Self>) {
         self.mirror.caught_up().await;
-        let mut last = self.client.now();
+        let mut schedules: BTreeMap<_, _> =
+            self.storage.disks().into_iter().map(|disk| (disk, Schedule::default())).collect();
         loop {
+            let mut listed = BTreeMap::<DiskId, Vec<Place>>::new();
+            for (place, volume) in self.mirror.places() {
+                let site = volume.sites.get(&self.region);
+                if site.is_some_and(|site| site.disks[place.index].disk == place.disk) {
+                    listed.entry(place.disk).or_default().push(place);
+                }
+            }
+            let working = self.disks();
+            let disks = schedules.iter_mut().filter(|(disk, _)| working.contains(disk));
+            let scrubs = disks.map(|(&disk, schedule)| {
+                self.scrub_disk(disk, listed.remove(&disk).unwrap_or_default(), schedule)
+            });
+            join_all(scrubs).await;
             sleep(TICK).await;
-            let (now, period) = (self.client.now(), self.client.map().care.scrub_period.max(TICK));
-            let is_due = |place: &Place| {
-                let moment = claim(self.node, place.disk.0 ^ u64::from(place.volume.0));
-                let round =
-                    |time: Time| (u128::from(time.0) + u128::from(moment)) / period.as_nanos();
-                round(now) > round(last)
-            };
-            let places = self.mirror.places().into_iter().map(|(place, _)| place);
-            let mut due: Vec<_> = places.filter(is_due).collect();
-            due.sort_by_key(|place| place.disk);
-            join_all(due.chunk_by(|a, b| a.disk == b.disk).map(|it| self.scrub_in_turn(it))).await;
-            last = now;
         }
     }
 
-    async fn scrub_in_turn(&self, places: &[Place]) {
-        for &place in places {
-            if let Err(setback) = self.scrub_place(place).await {
-                tracing::debug!(?place, %setback, "a scrub was not completed");
+    async fn scrub_disk(&self, disk: DiskId, places: Vec<Place>, schedule: &mut Schedule) {
+        let (now, period) = (self.client.now(), self.client.map().care.scrub_period.max(TICK));
+        if schedule.done.is_none() {
+            let Ok(stored) = self.on_disk(disk, |disk| Ok(disk.scrub_times())).await else {
+                return;
+            };
+            let never = || places.iter().map(|place| (place.volume, Time::ZERO)).collect();
+            schedule.done = Some(stored.unwrap_or_else(never));
+        }
+        // A place that is new has just been written. No stored time may put a scrub off.
+        let last = |volume: VolumeId| schedule.done.as_ref()?.get(&volume).copied();
+        let mut done: ScrubTimes = (places.iter())
+            .map(|place| (place.volume, last(place.volume).map_or(now, |time| time.min(now))))
+            .collect();
+        schedule.tried.retain(|volume, tried| done.contains_key(volume) && *tried <= now);
+        self.note_scrubs(disk, &done, schedule).await;
+        for place in places {
+            let moment = claim(self.node, disk.0 ^ u64::from(place.volume.0));
+            let round = |time: Time| (u128::from(time.0) + u128::from(moment)) / period.as_nanos();
+            if round(now)
+                > round(*schedule.tried.get(&place.volume).unwrap_or(&done[&place.volume]))
+            {
+                schedule.tried.insert(place.volume, now);
+                match self.scrub_place(place).await {
+                    Ok(()) => _ = done.insert(place.volume, now),
+                    Err(setback) => tracing::debug!(?place, %setback, "a scrub was not completed"),
+                }
+                self.note_scrubs(disk, &done, schedule).await;
             }
         }
     }
 
-    async fn scrub_place(&self, place: Place) -> Result<(), Setback> {
-        let (_, site) = self.mirror.site(place.volume, self.region)?;
-        if site.disks[place.index].disk != place.disk {
-            return Ok(());
+    async fn note_scrubs(&self, disk: DiskId, done: &ScrubTimes, schedule: &mut Schedule) {
+        self.progress.lock().entry(disk).or_default().oldest_scrub = done.values().min().copied();
+        if schedule.done.replace(done.clone()).as_ref() != Some(done) {
+            // If this fails, the next boot repeats some scrubs.
+            let done = done.clone();
+            _ = self.on_disk(disk, move |disk| disk.set_scrub_times(&done)).await;
         }
+    }
+
+    /// Succeeds if every block of the place was read, whatever was found and could be done about it.
+    async fn scrub_place(&self, place: Place) -> Result<(), Setback> {
+        let note =
+            |setback: Setback| tracing::debug!(?place, %setback, "a scrub left something undone");
         // This compares the blocks' ids, and so their spans' lengths and checksums, with the records.
-        let mut outcome = self.tidy(place.disk, place.volume, Time::ZERO).await;
+        self.tidy(place.disk, place.volume, Time::ZERO).await.unwrap_or_else(note);
         // A span may be missing from the whole region. One disk of each site looks out for that.
-        outcome = outcome.and(self.check(place, place.index == 0).await);
+        self.check(place, place.index == 0).await.unwrap_or_else(note);
         let mut after = None;
         while let Some(blocks) = self.own_blocks(place.disk, place.volume, &mut after).await? {
             for block in blocks.into_iter().filter(|block| usize::from(block.index) == place.index)
             {
-                outcome = outcome.and(self.scrub_block(place, block).await);
+                let read = self.on_disk(place.disk, move |disk| disk.read_block(block).map(drop));
+                let is_damaged = match self.pace.behind_users(place.disk, block.span, read).await {
+                    Err(Setback::Disk(Refusal::Missing)) => continue,
+                    Err(Setback::Disk(Refusal::Damaged)) => true,
+                    read => read.map(|()| false)?,
+                };
+                self.follow_up(place, block, is_damaged).await.unwrap_or_else(note);
             }
         }
-        outcome
+        Ok(())
     }
 
-    async fn scrub_block(&self, place: Place, block: BlockId) -> Result<(), Setback> {
+    /// Mends a block that is damaged, and audits its span if that is this disk's turn.
+    async fn follow_up(
+        &self,
+        place: Place,
+        block: BlockId,
+        is_damaged: bool,
+    ) -> Result<(), Setback> {
         let span = block.span;
-        let read = self.on_disk(place.disk, move |disk| disk.read_block(block).map(drop));
-        match self.pace.behind_users(place.disk, span, read).await {
-            Err(Setback::Disk(Refusal::Damaged)) => {
-                self.storage.note_damage(place.disk, block);
-                self.mend_block(place.disk, block).await?;
-            }
-            Err(Setback::Disk(Refusal::Missing)) => return Ok(()),
-            other => other?,
+        if is_damaged {
+            self.storage.note_damage(place.disk, block);
+            self.mend_block(place.disk, block).await?;
         }
         let auditor =
             span.file.random().wrapping_add(span.number.into()) as usize % span.geometry.width();
@@ -107,7 +158,10 @@ impl Keeper {
         let right = match self.background.compute(id.len as usize, decoding).await {
             Some(right) => right,
             None => match self.origin_if_saved(id).await? {
-                Some(origin) => self.gather_abroad(id, origin).await?,
+                Some(origin) => match self.gather_abroad(id, origin).await {
+                    Ok(right) => right,
+                    Err(_) => return self.report_lost(id).await,
+                },
                 None => return Ok(()),
             },
         };

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
+use tidewater_protocol::losses::{ListLosses, ReportLosses};
 use tidewater_protocol::node::{BadMap, SetMap};
 use tidewater_protocol::registry::{
-    Drain, Heartbeat, ListDisks, Release, Succeed, Summons, VolumeChanges,
+    AcceptDisks, ConfirmSite, Drain, Heartbeat, ListDisks, Succeed, Summons, VolumeChanges,
 };
-use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes};
-use tidewater_protocol::{Call, Failure, GroupId};
+use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes, Probe, ProbedHealth};
+use tidewater_protocol::{Call, Failure, GroupId, Timed};
 use tidewater_tree::registry::{Amended, Amendment, Census, Command, Output, Survey};
 use tokio::time::sleep;
 
@@ -24,7 +25,13 @@ const SUMMONS_PERIOD: Duration = Duration::from_secs(2);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::set_map).on(node, Node::drain);
-    router.on(node, Node::succeed).on(node, Node::release);
+    router.on(node, Node::succeed).on(node, Node::confirm_site);
+    router.on(node, Node::accept_disks).on(node, Node::report_losses);
+    router.on(node, |node, _, ListLosses(region)| async move {
+        node.read(TheRegistry, |registry, _, time| {
+            Ok(Timed { time, value: registry.survey(&node.census.read()).losses(region) })
+        })
+    });
     answer(node, router, |_, survey, call: GetVolumes| survey.volumes(&call));
     answer(node, router, |_, survey, call: VolumeChanges| survey.changes(&call));
     answer(node, router, |_, survey, ListDisks(region)| survey.disks(region));
@@ -32,7 +39,11 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         survey.opening(&call, node.env.random())
     });
     answer(node, router, |node, survey, Health| {
-        node.map().all_region_ids().map(|region| survey.health(region, node.region)).collect()
+        let health = |region| survey.health(region, node.region, &Probe::default());
+        node.map().all_region_ids().map(health).collect()
+    });
+    answer(node, router, |node, survey, ProbedHealth { region, probe }| {
+        survey.health(region, node.region, &probe)
     });
     let node = node.clone();
     router.on_notice(move |context, heartbeat: Heartbeat| {
@@ -131,20 +142,41 @@ impl Node {
 
     async fn succeed(self: Arc<Self>, context: Context, call: Succeed) -> Result<bool, Failure> {
         permit(context.role.keeps(call.region))?;
-        if !self.is_primary() {
-            return self.forward(GroupId::Registry, &call).await;
-        }
-        Ok(self.amend(vec![Amendment::Succeed(call)]).await? == [Amended::Done])
+        self.log_call(call, Amendment::Succeed, |is_done| is_done).await
     }
 
-    async fn release(self: Arc<Self>, context: Context, call: Release) -> Result<Vec<u8>, Failure> {
+    async fn confirm_site(
+        self: Arc<Self>,
+        context: Context,
+        call: ConfirmSite,
+    ) -> Result<bool, Failure> {
         permit(context.role.keeps(call.region))?;
+        self.log_call(call, Amendment::ConfirmSite, |is_done| is_done).await
+    }
+
+    async fn report_losses(
+        self: Arc<Self>,
+        context: Context,
+        call: ReportLosses,
+    ) -> Result<(), Failure> {
+        permit(context.role.keeps(call.region))?;
+        self.log_call(call, Amendment::ReportLosses, drop).await
+    }
+
+    async fn accept_disks(self: Arc<Self>, _: Context, call: AcceptDisks) -> Result<(), Failure> {
+        self.log_call(call, Amendment::AcceptDisks, drop).await
+    }
+
+    /// Logs a call as one amendment, from any region. `reply` is told whether it took effect.
+    async fn log_call<C: Call>(
+        &self,
+        call: C,
+        amendment: fn(C) -> Amendment,
+        reply: fn(bool) -> C::Reply,
+    ) -> Result<C::Reply, Failure> {
         if !self.is_primary() {
             return self.forward(GroupId::Registry, &call).await;
         }
-        Ok(match self.amend(vec![Amendment::Release(call)]).await?.pop() {
-            Some(Amended::Released(indexes)) => indexes,
-            _ => Vec::new(),
-        })
+        Ok(reply(self.amend(vec![amendment(call)]).await? == [Amended::Done]))
     }
 }

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
+use tidewater_protocol::losses::{ListRecords, RecordPage};
 use tidewater_protocol::upkeep::{Chore, ChoreKind, Chores, ErasuresDropped, Fates, Task, Upkeep};
 use tidewater_protocol::{Failure, FileId, Layout, Role, ShardId, Time};
 use tidewater_tree::shard;
 use tokio::time::{Instant, sleep};
 
 use crate::node::{Node, permit};
+use crate::reads::PATIENCE;
 
 /// How long a call for chores waits for one, and how often it looks.
 const CHORE_PATIENCE: Duration = Duration::from_secs(1);
@@ -19,9 +21,13 @@ const CHORE_PERIOD: Duration = Duration::from_millis(50);
 /// The most spans in one reply, give or take a file's. It keeps the reply within a frame.
 const MAX_SPANS_PER_REPLY: usize = 16_384;
 
+/// The most spans in a page of records. A shard is read under its lock, so this is few. It is a guess.
+const MAX_SPANS_PER_PAGE: usize = 512;
+
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::chores).on(node, Node::upkeep).on(node, Node::fates);
     router.on(node, Node::erasures_dropped);
+    router.on(node, Node::list_records);
 }
 
 impl Node {
@@ -115,8 +121,29 @@ impl Node {
         _: Context,
         call: Fates,
     ) -> Result<Vec<Option<Layout>>, Failure> {
-        let fate =
-            |&file| self.read(call.shard, |shard, state, _| shard.files().layout(state, file));
-        call.files.iter().map(fate).collect()
+        let (mut fates, mut spans) = (Vec::new(), 0);
+        for file in call.files {
+            let fate =
+                self.read(call.shard, |shard, state, _| shard.files().layout(state, file))?;
+            spans += fate.as_ref().map_or(0, |layout| layout.spans.len());
+            fates.push(fate);
+            if spans >= MAX_SPANS_PER_REPLY {
+                break;
+            }
+        }
+        Ok(fates)
+    }
+
+    async fn list_records(
+        self: Arc<Self>,
+        _: Context,
+        ListRecords { shard, seen, from }: ListRecords,
+    ) -> Result<RecordPage, Failure> {
+        self.bring_to(shard, seen).await?;
+        self.read_until(shard, PATIENCE, |shard, state, now| {
+            let page = || shard.files().record_page(state, self.region, from, MAX_SPANS_PER_PAGE);
+            (now >= seen).then(page).transpose()
+        })
+        .await
     }
 }

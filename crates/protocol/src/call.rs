@@ -136,6 +136,7 @@ methods! {
     43 Inspect: Admin,
     47 ErasuresDropped: Meta | Storage,
     48 AreReplicated: Reader,
+    49 ListRecords: Meta | Storage,
     50 CopySpan: Meta | Storage,
 
     // The registry: 60 to 79.
@@ -148,8 +149,12 @@ methods! {
     66 ListDisks: Admin,
     67 Drain: Admin,
     68 Succeed: Meta | Storage,
-    69 Release: Meta | Storage,
     70 ListRevoked: Admin | Storage,
+    73 ProbedHealth: Reader,
+    74 ConfirmSite: Meta | Storage,
+    75 AcceptDisks: Admin,
+    76 ListLosses: Admin | Storage,
+    77 ReportLosses: Meta | Storage,
     78 GetCalendar: Reader,
     79 Summons: Meta,
 
@@ -174,10 +179,8 @@ impl Method {
         use Method::*;
         let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
         is_listing
-            || matches!(
-                self,
-                Hello | Status | GetVolumes | OpenVolumes | Health | GetCalendar | AreReplicated
-            )
+            || matches!(self, Hello | Status | GetCalendar | AreReplicated)
+            || matches!(self, GetVolumes | OpenVolumes | Health | ProbedHealth)
     }
 
     /// Whether a holder of `role` may make this call.

@@ -32,6 +32,7 @@ mod ids;
 pub mod inspect;
 pub mod lease;
 mod lineage;
+pub mod losses;
 mod map;
 mod name;
 pub mod node;

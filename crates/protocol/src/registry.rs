@@ -1,6 +1,6 @@
 //! What storage nodes and operators say to the registry about disks.
 //!
-//! [`Drain`], [`Succeed`] and [`Release`] are logged, and routed like a
+//! [`AcceptDisks`], [`Drain`], [`Succeed`] and [`ConfirmSite`] are logged, and routed like a
 //! [`Mutate`](crate::write::Mutate). Any replica answers the others from what it has.
 
 use std::time::Duration;
@@ -49,6 +49,8 @@ pub struct Heartbeat {
     pub node: NodeId,
     /// Those of its disks that work.
     pub disks: Vec<DiskReport>,
+    /// Whether its operator started it with the word that any new disks of it are to be enrolled.
+    pub accepts_new_disks: bool,
 }
 call!(Heartbeat => ());
 
@@ -78,6 +80,19 @@ pub struct DiskReport {
     pub room_bytes: u64,
     /// Whether it has compared its blocks with its peers' since it booted.
     pub checked: bool,
+    /// The longest that any of its volumes has gone without a scrub.
+    pub scrub_age: Duration,
+    /// How many blocks it holds that the disks which took its places lack, and could not be given.
+    pub owed_blocks: u32,
+}
+
+impl DiskReport {
+    /// That of a disk which holds nothing, and has just booted.
+    pub fn empty(id: DiskId, capacity_bytes: u64) -> DiskReport {
+        let (used_bytes, checked, scrub_age, owed_blocks) = Default::default();
+        let room_bytes = capacity_bytes;
+        DiskReport { id, capacity_bytes, used_bytes, room_bytes, checked, scrub_age, owed_blocks }
+    }
 }
 
 /// Follows the table of volumes.
@@ -124,6 +139,10 @@ pub struct DiskStatus {
     pub draining: bool,
     /// How many volumes involve it. At zero, a draining disk can be switched off.
     pub volumes: u32,
+    /// As in its last [`DiskReport`]. A disk that owes any must not be thrown away.
+    pub owed_blocks: u32,
+    /// Whether it is new, and waits for [`AcceptDisks`].
+    pub is_unaccepted: bool,
 }
 
 impl DiskStatus {
@@ -132,6 +151,15 @@ impl DiskStatus {
         self.silence > Heartbeat::PERIOD * 4
     }
 }
+
+/// An operator's word that these disks are to be enrolled.
+///
+/// A node that finds an empty directory makes it a new disk, but the directory may be only a mount point
+/// whose disk is not mounted. So the registry enrols a disk unasked only if it has known that disk before,
+/// or if its node has never had any.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptDisks(pub Vec<DiskAt>);
+call!(AcceptDisks => ());
 
 /// Starts or stops moving all volumes off some disks. The reply says why not.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,8 +171,8 @@ pub struct Drain {
 }
 call!(Drain => Result<(), String>);
 
-/// Says that a successor holds every block that was acknowledged before `epoch`, and can be listed.
-/// The reply is whether it now is.
+/// Says that a successor holds every block that was acknowledged before `epoch`, but for the
+/// [losses](crate::losses) that have been reported, and can be listed. The reply is whether it now is.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Succeed {
     /// The volume.
@@ -158,17 +186,14 @@ pub struct Succeed {
 }
 call!(Succeed => bool);
 
-/// Asks the registry to decide, in its log, which of these places in a volume are not a disk's.
-/// Only that answer allows erasing the blocks that the disk holds for them: a replica may be behind.
+/// Asks the registry, in its log, whether a site is still at `epoch`. A replica may be behind.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Release {
+pub struct ConfirmSite {
     /// The volume.
     pub volume: VolumeId,
-    /// The disk's region.
+    /// The site's region.
     pub region: RegionId,
-    /// The disk.
-    pub disk: DiskId,
-    /// The places, as indexes of blocks.
-    pub indexes: Vec<u8>,
+    /// The epoch.
+    pub epoch: Epoch,
 }
-call!(Release => Vec<u8>);
+call!(ConfirmSite => bool);

@@ -95,6 +95,7 @@ impl Task {
 
 /// Reads the records of files of one home shard, as far as the answering replica has got.
 /// A missing record never allows erasing anything: only [`Task::Fence`] does.
+/// If the layouts are long, the reply is only for the first of the files.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fates {
     /// The shard.

@@ -3,8 +3,9 @@
 //! Any replica of the registry answers these from what it has, and never waits for the primary. A
 //! stale answer is harmless: a disk refuses a write under an old epoch, and a block is checksummed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -190,6 +191,28 @@ pub struct Opening {
 pub struct Health;
 call!(Health => Vec<RegionHealth>);
 
+/// Like [`Health`] of one region, for a caller that has just asked the storage nodes itself. Each replica
+/// takes up to two seconds to miss a disk, and no two at the same moment.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbedHealth {
+    /// The region.
+    pub region: RegionId,
+    /// What the caller found.
+    pub probe: Probe,
+}
+call!(ProbedHealth => RegionHealth);
+
+/// For some storage nodes, the disks that were found to work. A node that did not answer has none.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe(pub BTreeMap<NodeId, BTreeSet<DiskId>>);
+
+impl Probe {
+    /// Whether the disk was looked for, and not found.
+    pub fn misses(&self, at: DiskAt) -> bool {
+        self.0.get(&at.node).is_some_and(|disks| !disks.contains(&at.disk))
+    }
+}
+
 /// The storage of one region, as one replica of the registry sees it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionHealth {
@@ -213,4 +236,10 @@ pub struct RegionHealth {
     pub unreadable_volumes: u32,
     /// How many have a successor being filled: for repair, rebalancing or draining.
     pub moving_volumes: u32,
+    /// How many spans of saved files are known to be unreadable, here and from any other region.
+    pub lost_spans: u32,
+    /// How many volumes may have more such spans, and have yet to be compared with the records of files.
+    pub suspect_volumes: u32,
+    /// The longest that any disk that answers has gone without a scrub of one of its volumes.
+    pub scrub_age: Duration,
 }

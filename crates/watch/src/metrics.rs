@@ -204,13 +204,25 @@ fn regions(page: &mut Page, id: NodeId, meta: &MetaReading) {
 fn volumes(page: &mut Page, id: NodeId, meta: &MetaReading) {
     let own = meta.region_of(id).and_then(|region| meta.storage.get(usize::from(region.0)));
     let Some(health) = own else { return };
-    let gauges: [Row<RegionHealth>; 6] = [
+    page.gauge("scrub_period_seconds", "How often every block should be scrubbed.").is(meta
+        .map
+        .care
+        .scrub_period
+        .as_secs());
+    let gauges: [Row<RegionHealth>; 9] = [
         ("volumes", "Volumes with disks in this region.", |it| it.volumes.into()),
         ("volumes_degraded", "Those with a silent or unchecked disk.", |it| {
             it.degraded_volumes.into()
         }),
         ("volumes_endangered", "Those that can lose no more.", |it| it.endangered_volumes.into()),
         ("volumes_unreadable", "Those that have lost too many.", |it| it.unreadable_volumes.into()),
+        ("volumes_suspect", "Those that may have lost spans, until they are audited.", |it| {
+            it.suspect_volumes.into()
+        }),
+        ("spans_lost", "Spans of saved files that no region can give.", |it| it.lost_spans.into()),
+        ("oldest_scrub_age_seconds", "The longest that a disk has not scrubbed a volume.", |it| {
+            it.scrub_age.as_secs()
+        }),
         ("volumes_moving", "Those being repaired, drained or balanced.", |it| {
             it.moving_volumes.into()
         }),

@@ -1,4 +1,4 @@
-//! `admin disks`, `add-disk` and `drain`.
+//! `admin disks`, `add-disk`, `accept-disks` and `drain`.
 
 use std::path::PathBuf;
 
@@ -7,11 +7,13 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_deploy::{Deployment, Disk};
 use tidewater_protocol::registry::{self, DiskStatus, ListDisks};
+use tidewater_protocol::vitals::{Duties, Vitals};
+use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{ClusterMap, GroupId};
 
-use super::{Cluster, wait};
+use super::{CALL_PATIENCE, Cluster, node_named, wait};
 use crate::exit::Exit;
-use crate::output;
+use crate::output::{self, count};
 
 /// List every disk, how full it is, and whether it answers
 #[derive(Clone, clap::Args)]
@@ -51,7 +53,8 @@ impl Disks {
 
 fn describe(map: &ClusterMap, disk: &DiskStatus) -> Described {
     let state = match disk {
-        DiskStatus { draining: true, volumes: 0, .. } => "drained",
+        DiskStatus { is_unaccepted: true, .. } => "new",
+        DiskStatus { draining: true, volumes: 0, owed_blocks: 0, .. } => "drained",
         _ if disk.is_silent() => "silent",
         DiskStatus { draining: true, .. } => "draining",
         _ => "up",
@@ -66,7 +69,7 @@ fn describe(map: &ClusterMap, disk: &DiskStatus) -> Described {
     }
 }
 
-/// Add a disk to a storage node's configuration. It takes its share once the node is restarted
+/// Add a disk to a storage node's configuration. It takes its share after a restart and `accept-disks`
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin add-disk s7 /mnt/d:8TiB")]
 pub struct AddDisk {
@@ -81,7 +84,43 @@ impl AddDisk {
     pub fn run(self, deployment: &Deployment) -> Result<()> {
         deployment.add_disk(&self.node, self.disk)?;
         let config = deployment.node_config(&self.node);
-        output::lines([format!("Restart {} with {}.", self.node, config.display())])
+        let (node, config) = (&self.node, config.display());
+        output::lines([format!(
+            "Restart {node} with {config}, and then run `tidewater admin accept-disks {node}`."
+        )])
+    }
+}
+
+/// Put the empty disks that a storage node found at its start into service
+///
+/// A node that has had disks takes no new one unasked, since an empty directory may be a disk that is not
+/// mounted. If it is, mount the disk and restart the node instead.
+#[derive(Clone, clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin accept-disks east-storage-3")]
+pub struct AcceptDisks {
+    /// The nodes
+    #[arg(required = true)]
+    nodes: Vec<String>,
+}
+
+impl AcceptDisks {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let map = cluster.client.map();
+        for name in &self.nodes {
+            let node = node_named(&map, name)?;
+            let peer = cluster.client.peers().node(node, &map.nodes[&node].address);
+            let vitals = peer.call_within(CALL_PATIENCE, &Vitals).await;
+            let vitals =
+                vitals.map_err(|failure| Exit::retry_later(format!("{name}: {failure}")))?;
+            let Duties::Storage { disks, .. } = vitals.duties else {
+                bail!(Exit::no(format!("{name} is not a storage node")));
+            };
+            let disks = disks.iter().map(|disk| DiskAt { node, disk: disk.id }).collect();
+            let call = registry::AcceptDisks(disks);
+            cluster.client.call_leader(GroupId::Registry, &call).await?;
+            output::lines([format!("{name} has {} in service.", count(call.0.len(), "disk"))])?;
+        }
+        Ok(())
     }
 }
 
@@ -111,6 +150,7 @@ pub struct Drain {
 impl Drain {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
         let (map, all, mut disks) = (cluster.client.map(), cluster.disks().await?, Vec::new());
+        let all: Vec<_> = all.into_iter().filter(|disk| !disk.is_unaccepted).collect();
         for what in &self.what {
             let is_meant = |it: Described| it.id == *what || it.node == *what;
             let meant: Vec<_> = all.iter().filter(|disk| is_meant(describe(&map, disk))).collect();
@@ -125,10 +165,15 @@ impl Drain {
             return Ok(());
         }
         wait(async || {
-            let disks =
-                cluster.disks().await?.into_iter().filter(|it| call.disks.contains(&it.at.disk));
-            let left: u32 = disks.map(|disk| disk.volumes + u32::from(!disk.draining)).sum();
-            Ok((left > 0).then(|| format!("{left} volumes are left to move")))
+            let mut disks = cluster.disks().await?;
+            disks.retain(|it| call.disks.contains(&it.at.disk));
+            let left: u32 = disks.iter().map(|disk| disk.volumes + u32::from(!disk.draining)).sum();
+            let owed: u64 = disks.iter().map(|disk| u64::from(disk.owed_blocks)).sum();
+            Ok(match (left, owed) {
+                (0, 0) => None,
+                (0, _) => Some(format!("{owed} blocks that no other disk has are left to move")),
+                _ => Some(format!("{left} volumes are left to move")),
+            })
         })
         .await?;
         output::lines([format!("{} can be switched off.", self.what.join(" and "))])

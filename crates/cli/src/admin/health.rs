@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::{Cluster, POLL_PERIOD, node_named};
 use crate::exit::Exit;
 use crate::options::Options;
+use crate::status;
 
 /// Wait until any one node can be stopped: all answer, all have caught up, and no volume is degraded
 ///
@@ -39,14 +40,15 @@ impl WaitHealthy {
         let (mut goals, mut all_answer_since) = (Goals::new(), None);
         loop {
             let asked = Instant::now();
-            let (status, mut absent) = tokio::join!(cluster.client.status(), cluster.roll_call());
+            let (status, mut absent) =
+                tokio::join!(status::ask(&cluster.client), cluster.roll_call());
             absent.retain(|(name, answer)| answer.is_none() && !self.without.contains(name));
             all_answer_since =
                 all_answer_since.or(Some(Instant::now())).filter(|_| absent.is_empty());
             let mut troubles: Vec<_> =
                 absent.iter().map(|(name, _)| format!("{name} does not answer")).collect();
             match status {
-                Ok(status) => troubles.extend(troubles_in(&status, &down, &mut goals)),
+                Ok((status, _)) => troubles.extend(troubles_in(&status, &down, &mut goals)),
                 Err(error) => troubles.push(error.to_string()),
             }
             // Until its first heartbeat, the registry knows a restarted storage node as it was before.

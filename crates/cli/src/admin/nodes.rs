@@ -213,7 +213,8 @@ impl Cluster<'_> {
         let in_use = match map.nodes[&id].kind {
             NodeKind::Storage => {
                 let mut disks = self.disks().await?.into_iter().filter(|disk| disk.at.node == id);
-                disks.any(|disk| disk.volumes > 0).then_some("has volumes; drain it first")
+                let is_needed = disks.any(|disk| disk.volumes > 0 || disk.owed_blocks > 0);
+                is_needed.then_some("has volumes; drain it first")
             }
             NodeKind::Meta => {
                 let (status, region) = (self.client.status().await?, map.nodes[&id].region);

@@ -3,21 +3,25 @@
 mod storage;
 mod troubles;
 
+use std::time::Duration;
+
 use anyhow::Result;
 use bytesize::ByteSize;
 use futures::future::join_all;
 use serde::Serialize;
-use tidewater_client::ClusterStatus;
+use tidewater_client::{Client, ClusterStatus};
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
 
 use self::storage::Storage;
 use self::troubles::{Trouble, Verdict};
 use crate::options::Options;
 use crate::output::{self, count, or_dash};
+use crate::times::in_words;
 
 /// Say whether all is well, and if not, what is wrong and what to do about it
 ///
 /// The verdict is OK, DEGRADED (calls are served, with less to spare) or FAILING (some are not).
+/// It is OK only if no file is known to be unreadable, or could be for the disks that were lost.
 /// The exit code is 0 whatever it is.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tidewater status\n  tidewater status --json | jq -r .verdict")]
@@ -56,6 +60,10 @@ struct Region<'a> {
     lag_ms: Option<u128>,
     backlog_bytes: u64,
     degraded_volumes: Option<u32>,
+    unreadable_volumes: Option<u32>,
+    suspect_volumes: Option<u32>,
+    lost_spans: Option<u32>,
+    oldest_scrub_s: Option<u64>,
     disks: Option<u32>,
     used_bytes: Option<u64>,
     capacity_bytes: Option<u64>,
@@ -77,9 +85,7 @@ impl Status {
     pub async fn run(self, options: &Options) -> Result<()> {
         let client = options.reader_anywhere().await?;
         let map = client.map();
-        let storage = join_all(map.region_ids().map(|region| Storage::ask(&client, region)));
-        let (status, storage) = tokio::join!(client.status(), storage);
-        let status = status?;
+        let (status, storage) = ask(&client).await?;
         let report = Report::new(&status, troubles::find(&status, &storage));
         if self.json {
             return output::json(&report);
@@ -87,6 +93,22 @@ impl Status {
         report.print_verdict(map.nodes.len())?;
         if self.verbose { report.print_tables() } else { Ok(()) }
     }
+}
+
+/// The cluster's status, with each region's storage nodes asked as well.
+pub async fn ask(client: &Client) -> tidewater_client::Result<(ClusterStatus, Vec<Storage>)> {
+    let map = client.map();
+    let storage = join_all(map.region_ids().map(|region| Storage::ask(client, region)));
+    let (status, storage) = tokio::join!(client.status(), storage);
+    let mut status = status?;
+    for (region, storage) in map.region_ids().zip(&storage) {
+        // A region that cannot be reached from here at all may only be cut off.
+        let is_reached = status.nodes.keys().any(|id| status.map.nodes[id].region == region);
+        if let Some(health) = status.storage.get_mut(usize::from(region.0)).filter(|_| is_reached) {
+            storage.correct(health);
+        }
+    }
+    Ok((status, storage))
 }
 
 impl<'a> Report<'a> {
@@ -124,7 +146,12 @@ impl<'a> Report<'a> {
             let (what, remedy) = (output::wrap("* ", what), output::wrap("  Do:  ", remedy));
             format!("\n{what}\n{remedy}\n  See: docs/operations.md#{section}")
         });
-        output::lines([verdict].into_iter().chain(troubles))
+        let oldest = self.regions.iter().filter_map(|region| region.oldest_scrub_s).max();
+        let scrub = oldest.map(|seconds| {
+            let gap = if self.troubles.is_empty() { "" } else { "\n" };
+            format!("{gap}The oldest scrub was {} ago.", in_words(Duration::from_secs(seconds)))
+        });
+        output::lines([verdict].into_iter().chain(troubles).chain(scrub))
     }
 
     fn print_tables(&self) -> Result<()> {
@@ -150,6 +177,10 @@ impl Region<'_> {
             lag_ms: status.lag(id).map(|lag| lag.as_millis()),
             backlog_bytes: status.backlog_bytes(id),
             degraded_volumes: status.degraded_volumes(id),
+            unreadable_volumes: storage.map(|storage| storage.unreadable_volumes),
+            suspect_volumes: storage.map(|storage| storage.suspect_volumes),
+            lost_spans: storage.map(|storage| storage.lost_spans),
+            oldest_scrub_s: storage.filter(|it| it.disks > 0).map(|it| it.scrub_age.as_secs()),
             disks: storage.map(|storage| storage.disks),
             used_bytes: storage.map(|storage| storage.used_bytes),
             capacity_bytes: storage.map(|storage| storage.capacity_bytes),

@@ -7,7 +7,8 @@ use futures::future::join_all;
 use tidewater_client::Client;
 use tidewater_protocol::node::Status;
 use tidewater_protocol::registry::ListDisks;
-use tidewater_protocol::volume::{DiskAt, OpenVolumes};
+use tidewater_protocol::vitals::{Duties, NodeVitals, Vitals};
+use tidewater_protocol::volume::{DiskAt, OpenVolumes, Probe, ProbedHealth, RegionHealth};
 use tidewater_protocol::{Failure, GroupId, NodeId, NodeKind, RegionId};
 
 /// Enough to connect to a node on another continent and ask it.
@@ -18,6 +19,10 @@ pub struct Storage {
     pub absent: BTreeSet<NodeId>,
     /// The disks that hold something and do not answer. Only an admin is told of them.
     pub silent_disks: Vec<DiskAt>,
+    /// The nodes with empty disks that wait to be accepted. Only an admin is told of them.
+    pub with_new_disks: BTreeSet<NodeId>,
+    /// The region's health without the nodes and disks that were not found just now.
+    probed: Option<RegionHealth>,
     /// Whether a writer would be told that there is no space.
     pub is_full: bool,
 }
@@ -26,25 +31,52 @@ impl Storage {
     pub async fn ask(client: &Client, region: RegionId) -> Storage {
         let (map, client) = (client.map(), client.with_timeout(PATIENCE.min(client.timeout())));
         let roll_call = map.nodes_in(region, NodeKind::Storage).map(async |(id, node)| {
-            // A storage node does not know this call, and saying so is answer enough.
-            match client.peers().node(id, &node.address).call_within(PATIENCE, &Status).await {
-                Err(Failure::Unreachable | Failure::Lost | Failure::Untrusted(_)) => Some(id),
-                _ => None,
-            }
+            let peer = client.peers().node(id, &node.address);
+            // A storage node does not know `Status`, and saying so is answer enough. Only an admin gets
+            // its vitals, for which it has to wait for its disks.
+            let (status, vitals) = tokio::join!(
+                peer.call_within(PATIENCE, &Status),
+                peer.call_within(PATIENCE, &Vitals)
+            );
+            let is_absent =
+                matches!(status, Err(Failure::Unreachable | Failure::Lost | Failure::Untrusted(_)));
+            let working = match vitals {
+                Ok(NodeVitals { duties: Duties::Storage { disks, .. }, .. }) => {
+                    Some(disks.iter().map(|disk| disk.id).collect())
+                }
+                _ => is_absent.then(BTreeSet::new),
+            };
+            (id, is_absent, working)
         });
         let list = ListDisks(region);
         let open = OpenVolumes { region, avoid_nodes: Vec::new(), avoid_disks: Vec::new() };
-        let (absent, disks, opening) = tokio::join!(
+        let (nodes, disks, opening) = tokio::join!(
             join_all(roll_call),
             client.call_replica(GroupId::Registry, &list),
             client.call_replica(GroupId::Registry, &open),
         );
-        let silent =
-            disks.into_iter().flatten().filter(|disk| disk.is_silent() && disk.volumes > 0);
+        let absent =
+            nodes.iter().filter(|(_, is_absent, _)| *is_absent).map(|(id, ..)| *id).collect();
+        let probe =
+            Probe(nodes.into_iter().filter_map(|(id, _, disks)| Some((id, disks?))).collect());
+        let (call, disks) = (ProbedHealth { region, probe }, disks.unwrap_or_default());
+        let silent = disks.iter().filter(|disk| disk.is_silent() || call.probe.misses(disk.at));
+        let new = disks.iter().filter(|disk| disk.is_unaccepted && !call.probe.misses(disk.at));
         Storage {
-            absent: absent.into_iter().flatten().collect(),
-            silent_disks: silent.map(|disk| disk.at).collect(),
+            absent,
+            silent_disks: silent.filter(|disk| disk.volumes > 0).map(|disk| disk.at).collect(),
+            with_new_disks: new.map(|disk| disk.at.node).collect(),
+            probed: client.call_replica(GroupId::Registry, &call).await.ok(),
             is_full: opening.is_ok_and(|opening| opening.full),
         }
+    }
+
+    /// Counts what was not found as lost. Without this, whoever waits for a repair could see the loss at
+    /// one replica of the registry, and then take another's not having noticed yet for the repair's end.
+    pub fn correct(&self, health: &mut RegionHealth) {
+        let Some(probed) = &self.probed else { return };
+        health.degraded_volumes = health.degraded_volumes.max(probed.degraded_volumes);
+        health.endangered_volumes = health.endangered_volumes.max(probed.endangered_volumes);
+        health.unreadable_volumes = health.unreadable_volumes.max(probed.unreadable_volumes);
     }
 }

@@ -64,6 +64,7 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
             doctor.secondary(region);
         }
         doctor.metadata_nodes(region);
+        doctor.losses(region);
         doctor.storage_nodes(region, storage);
         doctor.room(region, storage);
         doctor.lost_files(region);
@@ -291,6 +292,60 @@ impl Doctor<'_> {
         }
     }
 
+    fn losses(&mut self, region: RegionId) {
+        let (name, section) = (self.name(region), "files-that-cannot-be-read");
+        let Some(health) = self.status.storage.get(usize::from(region.0)) else {
+            // Without a leader the registry may not answer, and that has been said.
+            if self.leaderless().next().is_none() {
+                let what = format!("The registry has not said how the disks of {name} are.");
+                self.note(
+                    Degraded,
+                    "a-stuck-shard",
+                    what,
+                    "Ask again. If this lasts, look at the metadata nodes' logs.",
+                );
+            }
+            return;
+        };
+        if health.lost_spans > 0 {
+            let what = format!(
+                "{name} has lost {} of files, which no region can give it now.",
+                count(health.lost_spans as usize, "span")
+            );
+            let remedy = "Bring back every disk that is missing, and wipe none: it gives back what it holds, however long it was away. `tidewater check --contents` names the files. If they are lost for good, remove them.";
+            self.note(Failing, section, what, remedy);
+        }
+        if health.unreadable_volumes > 0 {
+            let mut regions = self
+                .status
+                .map
+                .region_ids()
+                .filter_map(|it| self.status.storage.get(usize::from(it.0)));
+            let is_stored_elsewhere =
+                regions.any(|it| it.volumes > 0 && it.unreadable_volumes == 0);
+            let (verdict, effect) = match is_stored_elsewhere {
+                true => (Degraded, "Only the files that another region has copied can be read."),
+                false => (Failing, "Their files cannot be read."),
+            };
+            let volumes = count(health.unreadable_volumes as usize, "volume");
+            let what = format!("{name} has {volumes} with too few disks left. {effect}");
+            self.note(
+                verdict,
+                section,
+                what,
+                "Bring back the disks that are missing, and wipe none.",
+            );
+        }
+        if health.suspect_volumes > 0 {
+            let what = format!(
+                "{name} has {} that lost more disks than a file outlasts. Files may be lost.",
+                count(health.suspect_volumes as usize, "volume")
+            );
+            let remedy = "Wait while they are compared with the records of files, and wipe no disk meanwhile.";
+            self.note(Degraded, section, what, remedy);
+        }
+    }
+
     fn storage_nodes(&mut self, region: RegionId, storage: &Storage) {
         let Some(health) = self.status.storage.get(usize::from(region.0)) else { return };
         let (name, map) = (self.name(region), &self.status.map);
@@ -309,9 +364,18 @@ impl Doctor<'_> {
         if !dead.is_empty() {
             let what = format!("No answer from disk {}.", some_of(&Vec::from_iter(dead)));
             let remedy = format!(
-                "After {grace} its blocks are rebuilt on others. Put an empty disk in its place, and restart the node."
+                "After {grace} its blocks are rebuilt on others. Mount it or put an empty disk in its place, and restart the node."
             );
             self.note(Degraded, "a-dead-disk", what, remedy);
+        }
+        let waiting = self.names(storage.with_new_disks.iter().copied());
+        if !waiting.is_empty() {
+            let what = format!("An empty disk is not in service on {}.", some_of(&waiting));
+            let remedy = format!(
+                "If a disk is not mounted, mount it and restart the node. If the disk is new, run `tidewater admin accept-disks {}`.",
+                waiting.join(" ")
+            );
+            self.note(Degraded, "disks-that-are-not-mounted", what, remedy);
         }
         // Without a leader the disks cannot check themselves, and nothing can be rebuilt.
         if health.degraded_volumes > 0 && self.leaderless().next().is_none() {

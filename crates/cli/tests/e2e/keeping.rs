@@ -4,6 +4,7 @@ use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::Signal;
 use serde_json::Value;
 use tidewater_client::Client;
@@ -118,6 +119,70 @@ fn so_do_those_that_are_written_meanwhile() {
         eventually("more is written", || shelf.count.load(Relaxed) > count + 10);
     });
     shelf.assert_exact_for(&cluster, &cluster.client("east"));
+}
+
+#[test]
+fn a_loss_shows_at_once_whichever_replica_is_asked() {
+    let cluster = Cluster::up("--regions 1 --shards 8 --repair-grace 1h");
+    let degraded = || figure(&cluster, "east", "degraded_volumes");
+    cluster.ok("admin wait-healthy");
+    cluster.kill("east-storage-1");
+    assert!((0..6).all(|_| degraded() > Some(0)));
+    cluster.fails("admin wait-healthy --without east-storage-1 --timeout 1s", 75, "degraded");
+
+    cluster.start("east-storage-1");
+    cluster.ok("admin wait-healthy");
+    destroy(&cluster, [1, 2]);
+    ["east-storage-1", "east-storage-2"].into_iter().for_each(|name| cluster.start(name));
+    assert!((0..6).all(|_| degraded() > Some(0)));
+}
+
+#[test]
+fn disks_that_are_put_back_after_empty_ones_took_their_places_lose_nothing() {
+    let cluster = Cluster::up("--regions 1 --shards 8 --repair-grace 2s");
+    let shelf = Shelf::new(&cluster, "east");
+    shelf.add(&cluster, 100);
+    let swap_disks = || {
+        for name in (1..=3).map(|number| format!("east-storage-{number}")) {
+            let (mounted, aside) = (cluster.node(&name).data_dir, cluster.local(&name));
+            cluster.kill(&name);
+            fs::create_dir_all(&aside).unwrap();
+            renameat_with(CWD, &mounted, CWD, &aside, RenameFlags::EXCHANGE).unwrap();
+            cluster.start(&name);
+        }
+    };
+    swap_disks();
+    eventually("the rest is repaired", || figure(&cluster, "east", "degraded_volumes") == Some(0));
+    assert_eq!(cluster.json("status")["verdict"], "failing");
+    assert!(figure(&cluster, "east", "lost_spans") > Some(0));
+    swap_disks();
+    eventually("all is well", || cluster.json("status")["verdict"] == "ok");
+    shelf.assert_exact_for(&cluster, &cluster.client("east"));
+    cluster.ok("check --contents");
+}
+
+#[test]
+fn a_span_that_is_beyond_repair_shows_and_stops_no_repair() {
+    let cluster =
+        Cluster::up("--regions 1 --shards 8 --storage-nodes 9 --repair-grace 2s --retention 1s");
+    let storage = || (1..=9).map(|number| format!("east-storage-{number}"));
+    // The blocks of these files are long, so each has a file of its own. All are cut short.
+    (0..20).for_each(|number| cluster.put(&format!("/bad-{number}"), noise(number, 1_200_000)));
+    for entry in storage().flat_map(|name| WalkDir::new(cluster.node(&name).data_dir)).flatten() {
+        if entry.metadata().is_ok_and(|it| it.len() > 300_000) {
+            _ = fs::File::options().write(true).open(entry.path()).and_then(|it| it.set_len(9));
+        }
+    }
+    let shelf = Shelf::new(&cluster, "east");
+    shelf.add(&cluster, 100);
+    for name in storage().take(3) {
+        cluster.kill(&name);
+        eventually("it is repaired", || figure(&cluster, "east", "degraded_volumes") == Some(0));
+    }
+    shelf.assert_exact_for(&cluster, &shelf.client);
+    assert!(cluster.ok("status").contains("east has lost"));
+    (0..20).for_each(|number| drop(cluster.ok(&format!("rm /bad-{number}"))));
+    eventually("they are forgotten", || figure(&cluster, "east", "lost_spans") == Some(0));
 }
 
 #[test]

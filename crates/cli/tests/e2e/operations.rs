@@ -32,7 +32,8 @@ systemctl() {
   for unit in "$@"; do
     [[ $unit = tidewater-node@* ]] || continue
     case $verb in
-      start | stop) tidewater dev $verb tw ${unit#*@} ;;
+      start) tidewater dev start tw ${unit#*@} --unattended ;;
+      stop) tidewater dev stop tw ${unit#*@} ;;
       restart) systemctl stop $unit && systemctl start $unit ;;
       kill) tidewater dev stop tw ${unit#*@} --kill ;;
       *) false ;;
@@ -147,6 +148,8 @@ macro_rules! parts {
 
 parts! {
     a_dead_disk: "A dead disk",
+    disks_that_are_not_mounted: "Disks that are not mounted",
+    files_that_cannot_be_read: "Files that cannot be read",
     a_dead_storage_node: "A dead storage node",
     a_dead_metadata_node: "A dead metadata node",
     another_region_is_lost: "Another region is lost",

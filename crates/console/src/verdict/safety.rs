@@ -11,6 +11,8 @@ use crate::region::{Disk, Member, Region, State, mending};
 use crate::sample::{Sample, Window};
 
 const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(1);
+/// A scrub is overdue after two periods, but never sooner than this. Tests set periods of seconds.
+const MIN_OVERDUE_SCRUB: Duration = Duration::from_secs(10 * 60);
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 const EXPIRY_NOTICE_DAYS: u64 = 14;
 
@@ -18,6 +20,7 @@ pub fn safety(window: &Window, regions: &[Region]) -> Verdict {
     let mut found = Vec::new();
     for region in regions {
         found.extend(region.sets.iter().filter_map(|members| set(&region.name, members)));
+        found.extend(lost_spans(region).into_iter().chain(scrub(region, &window.now)));
         found.extend(volumes(region).into_iter().chain(disks(region)).chain(copying(region)));
     }
     found.extend(leaders(&window.now));
@@ -58,12 +61,32 @@ fn leaders(sample: &Sample) -> Option<Finding> {
     (count > 0).then(|| Down.says(format!("There is no leader for {}.", several(count, "group"))))
 }
 
+fn lost_spans(Region { name, storage, .. }: &Region) -> Option<Finding> {
+    let count = storage.as_ref()?.lost_spans;
+    let spans = several(count.into(), "span");
+    (count > 0).then(|| {
+        Down.says(format!("{name} has lost {spans} of files, which no region can give it."))
+    })
+}
+
+fn scrub(Region { name, storage, .. }: &Region, sample: &Sample) -> Option<Finding> {
+    let age = storage.as_ref().filter(|health| health.disks > 0)?.scrub_age;
+    let is_overdue = age > (sample.status.map.care.scrub_period * 2).max(MIN_OVERDUE_SCRUB);
+    let (seconds, level) = (age.as_secs(), if is_overdue { Warn } else { Good });
+    let age = match seconds {
+        DAY_SECONDS.. => several(seconds / DAY_SECONDS, "day"),
+        _ => several(seconds / 60, "minute"),
+    };
+    Some(level.says(format!("The oldest scrub in {name} was {age} ago.")))
+}
+
 fn volumes(Region { name, storage, .. }: &Region) -> Option<Finding> {
     let Some(health) = storage else {
         return Some(Down.says(format!("Nothing can be learned of the volumes in {name}.")));
     };
     let states = [
         (Down, health.unreadable_volumes, "with too few disks to be read there"),
+        (Down, health.suspect_volumes, "that may have lost files, and that it is still checking"),
         (Risk, health.endangered_volumes, "that cannot lose another disk"),
         (Warn, health.degraded_volumes, "short of a disk, and still readable"),
     ];

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_consensus::memory::MemoryDisks;
+use tidewater_keeper::NewDisks;
 use tidewater_protocol::node::SetMap;
 use tidewater_protocol::volume::Health;
 use tidewater_protocol::{ClusterId, ClusterMap, GroupId, No, NodeId, NodeKind, RegionId};
@@ -50,6 +51,7 @@ pub struct Cluster {
     nodes: Mutex<BTreeMap<NodeId, Node>>,
     meta_disks: Mutex<BTreeMap<NodeId, MemoryDisks>>,
     storage_disks: Mutex<BTreeMap<NodeId, Vec<Files>>>,
+    new_disks: Mutex<BTreeMap<NodeId, Arc<Mutex<NewDisks>>>>,
     history: Mutex<Vec<Record>>,
 }
 
@@ -81,9 +83,18 @@ impl Cluster {
         // The cluster's id decides the shard of each path, which should differ from seed to seed.
         let map = ClusterMap { cluster: ClusterId(world.seed()), ..shape.map() };
         let (observer, map) = (Observer::new(&world), Mutex::new(map));
-        let (nodes, meta_disks, storage_disks, history) = Default::default();
-        let cluster =
-            Cluster { world, shape, observer, map, nodes, meta_disks, storage_disks, history };
+        let (nodes, meta_disks, storage_disks, new_disks, history) = Default::default();
+        let cluster = Cluster {
+            world,
+            shape,
+            observer,
+            map,
+            nodes,
+            meta_disks,
+            storage_disks,
+            new_disks,
+            history,
+        };
         cluster.start_new_nodes(&cluster.map());
         cluster
     }
@@ -116,6 +127,12 @@ impl Cluster {
     /// The disks of a storage node.
     pub fn storage_disks(&self, id: NodeId) -> Vec<Files> {
         self.storage_disks.lock()[&id].clone()
+    }
+
+    /// Whether a storage node's next starts are an operator's who accepts its empty disks. At first they are.
+    pub fn set_accepts_new_disks(&self, id: NodeId, accepts: bool) {
+        *self.new_disks.lock()[&id].lock() =
+            if accepts { NewDisks::Accepted } else { NewDisks::Wait };
     }
 
     /// Every call that has ended so far.
@@ -279,7 +296,9 @@ impl Cluster {
             let disks: Vec<_> = (0..self.shape.disks).map(new_disk).collect();
             self.storage_disks.lock().insert(id, disks.clone());
             let disk_bytes = self.shape.disk_bytes;
-            return Arc::new(StorageServer { id, map: map.clone(), disks, disk_bytes });
+            let new_disks = Arc::new(Mutex::new(NewDisks::Accepted));
+            self.new_disks.lock().insert(id, new_disks.clone());
+            return Arc::new(StorageServer { id, map: map.clone(), disks, disk_bytes, new_disks });
         }
         let disks = self.meta_disks.lock().entry(id).or_default().clone();
         disks.set_slow(self.shape.slow_reads);

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use tidewater_keeper::StorageNode;
+use parking_lot::Mutex;
+use tidewater_keeper::{NewDisks, StorageNode};
 use tidewater_net::Env;
 use tidewater_protocol::{ClusterMap, NodeId, NodeKind};
 use tidewater_storage::{DiskConfig, Storage};
@@ -17,19 +18,28 @@ pub struct StorageServer {
     pub map: ClusterMap,
     pub disks: Vec<Files>,
     pub disk_bytes: u64,
+    pub new_disks: Arc<Mutex<NewDisks>>,
 }
 
 impl StorageServer {
     async fn start(self, env: &Env) -> Result<StorageNode, String> {
-        let StorageServer { id, map, disks, disk_bytes: cap_bytes } = self;
+        let StorageServer { id, map, disks, disk_bytes: cap_bytes, new_disks } = self;
         let disk = |files| DiskConfig { name: "disk".into(), files: Arc::new(files), cap_bytes };
         let (node, disks) = (&map.nodes[&id], disks.into_iter().map(disk).collect());
         let storage = Storage::open(env, map.cluster, node.region, disks).await;
         let storage = storage.map_err(|error| error.to_string())?;
         let region = map.region_name(node.region);
         let metadata = map.nodes_in(node.region, NodeKind::Meta).map(|(_, it)| it.address.clone());
-        let started =
-            StorageNode::start(env, id, &node.address, storage, region, metadata.collect());
+        let new_disks = *new_disks.lock();
+        let started = StorageNode::start(
+            env,
+            id,
+            &node.address,
+            storage,
+            region,
+            metadata.collect(),
+            new_disks,
+        );
         started.map_err(|error| error.to_string())
     }
 }

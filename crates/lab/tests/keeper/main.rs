@@ -7,6 +7,7 @@ mod absent_regions;
 mod appending;
 mod copying;
 mod healing;
+mod last_copies;
 mod lending;
 mod narrow_links;
 mod reaping;

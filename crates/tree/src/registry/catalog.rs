@@ -3,22 +3,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::registry::{Drain, Release, Succeed};
+use tidewater_protocol::losses::{Losses, ReportLosses};
+use tidewater_protocol::registry::{AcceptDisks, ConfirmSite, Drain, Succeed};
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Successor, Volume};
 use tidewater_protocol::{DiskId, NodeId, RegionId, VolumeId};
 use tidewater_store::{Fault, State};
 
+use super::losses::LossTable;
 use crate::table::Table;
 
 const DISKS: Table<DiskId, Disk> = Table::new(b'd');
 const VOLUMES: Table<VolumeId, (u64, Volume)> = Table::new(b'v');
+
+/// Every disk that was ever enrolled or accepted, with its last node. A row outlasts its disk, so that a
+/// disk that was given up for dead is known when it returns.
+const ACCEPTED: Table<DiskId, NodeId> = Table::new(b'a');
 
 /// A logged change to the catalog. One that no longer fits when it is applied changes nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants describe their fields")]
 pub enum Amendment {
     /// Takes in a disk.
-    Enrol { at: DiskAt, region: RegionId, capacity_bytes: u64 },
+    Enrol { at: DiskAt, region: RegionId, capacity_bytes: u64, on_probation: bool },
     /// Drops a disk that no volume involves.
     Forget(DiskId),
     /// Adds a volume, if `id` is the next.
@@ -32,7 +38,13 @@ pub enum Amendment {
     /// The call of that name.
     Drain(Drain),
     /// The call of that name. It changes nothing, but its answer has a place in the log.
-    Release(Release),
+    ConfirmSite(ConfirmSite),
+    /// The call of that name.
+    AcceptDisks(AcceptDisks),
+    /// The call of that name.
+    ReportLosses(ReportLosses),
+    /// Ends the probation of a disk.
+    Trust(DiskId),
 }
 
 /// What applying an [`Amendment`] came to.
@@ -42,8 +54,6 @@ pub enum Amended {
     Done,
     /// It did not, for this reason.
     Refused(String),
-    /// The reply to a [`Release`].
-    Released(Vec<u8>),
 }
 
 /// What is logged about a disk. Its health and use are not: see [`Census`](super::Census).
@@ -54,6 +64,9 @@ pub(super) struct Disk {
     /// Its size when it was enrolled.
     pub capacity_bytes: u64,
     pub draining: bool,
+    /// Whether it came while another disk of its node was missing, and not long ago. If the other was
+    /// only not mounted, this one will vanish when that is put right.
+    pub on_probation: bool,
 }
 
 /// The volumes that involve one disk.
@@ -70,6 +83,8 @@ pub(super) struct Load {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Catalog {
     disks: BTreeMap<DiskId, Disk>,
+    accepted: BTreeMap<DiskId, NodeId>,
+    losses: LossTable,
     /// Indexed by id. Each volume comes with the version of the catalog that last changed it.
     volumes: Vec<(u64, Volume)>,
     by_version: BTreeMap<u64, VolumeId>,
@@ -85,7 +100,9 @@ impl Catalog {
     /// Reads the catalog back from the keys that [`Catalog::apply`] wrote.
     pub fn load(state: &dyn State) -> Result<Catalog, Fault> {
         let disks = DISKS.all(state).collect::<Result<_, _>>()?;
-        let mut catalog = Catalog { disks, ..Catalog::default() };
+        let accepted = ACCEPTED.all(state).collect::<Result<_, _>>()?;
+        let losses = LossTable::load(state)?;
+        let mut catalog = Catalog { disks, accepted, losses, ..Catalog::default() };
         for row in VOLUMES.all(state) {
             let (_, (version, volume)) = row?;
             if volume.id != catalog.next_id() {
@@ -99,9 +116,15 @@ impl Catalog {
     /// Applies one amendment, here and in `state`.
     pub fn apply(&mut self, state: &mut dyn State, amendment: Amendment) -> Amended {
         let result = match amendment {
-            Amendment::Enrol { at, region, capacity_bytes } => {
-                self.enrol(state, Disk { at, region, capacity_bytes, draining: false })
-            }
+            Amendment::Enrol { at, region, capacity_bytes, on_probation } => self
+                .enrol(state, Disk { at, region, capacity_bytes, draining: false, on_probation }),
+            Amendment::Trust(id) => match self.disks.get(&id) {
+                Some(&disk) => {
+                    self.store_disk(state, Disk { on_probation: false, ..disk });
+                    Ok(())
+                }
+                None => Err(format!("there is no disk {id}")),
+            },
             Amendment::Forget(disk) => self.forget(state, disk),
             Amendment::Open { id, geometry } => self.open(state, id, geometry),
             Amendment::Place { volume, region, disks } => {
@@ -121,7 +144,21 @@ impl Catalog {
                 self.change_site(state, call.volume, call.region, |site| succeed(site, &call))
             }
             Amendment::Drain(call) => self.drain(state, &call),
-            Amendment::Release(call) => return Amended::Released(self.release(call)),
+            Amendment::ConfirmSite(ConfirmSite { volume, region, epoch }) => {
+                let site = self.site(volume, region).filter(|site| site.epoch == epoch);
+                site.map(drop).ok_or("the epoch is over".into())
+            }
+            Amendment::AcceptDisks(AcceptDisks(disks)) => {
+                disks.into_iter().for_each(|at| self.accept(state, at));
+                Ok(())
+            }
+            Amendment::ReportLosses(report) => {
+                let (volumes, region) = (&self.volumes, report.region);
+                let epoch_of =
+                    |id: VolumeId| Some(volumes.get(id.0 as usize)?.1.sites.get(&region)?.epoch);
+                self.losses.apply(state, report, epoch_of);
+                Ok(())
+            }
         };
         result.map_or_else(Amended::Refused, |()| Amended::Done)
     }
@@ -132,8 +169,29 @@ impl Catalog {
         if self.disks.contains_key(&disk.at.disk) {
             return Err(format!("disk {} is enrolled already", disk.at.disk));
         }
+        self.accept(state, disk.at);
         self.store_disk(state, disk);
         Ok(())
+    }
+
+    fn accept(&mut self, state: &mut dyn State, at: DiskAt) {
+        ACCEPTED.put(state, &at.disk, &at.node);
+        self.accepted.insert(at.disk, at.node);
+    }
+
+    /// Whether a disk can be enrolled without an operator: it is known, or its node has never had one.
+    pub(super) fn welcomes(&self, at: DiskAt) -> bool {
+        self.accepted.contains_key(&at.disk) || self.accepted_on(at.node).next().is_none()
+    }
+
+    /// Every disk that a node has had, unless another has had it since.
+    pub(super) fn accepted_on(&self, node: NodeId) -> impl Iterator<Item = DiskAt> {
+        let all = self.accepted.iter().map(|(&disk, &node)| DiskAt { node, disk });
+        all.filter(move |at| at.node == node)
+    }
+
+    pub(super) fn losses(&self, region: RegionId) -> &Losses {
+        self.losses.of(region)
     }
 
     fn forget(&mut self, state: &mut dyn State, disk: DiskId) -> Result<(), String> {
@@ -213,12 +271,6 @@ impl Catalog {
             }
             _ => Ok(()),
         }
-    }
-
-    fn release(&self, Release { volume, region, disk, mut indexes }: Release) -> Vec<u8> {
-        let site = self.site(volume, region);
-        indexes.retain(|&index| !site.is_some_and(|site| site.places(disk, index)));
-        indexes
     }
 
     fn store_disk(&mut self, state: &mut dyn State, disk: Disk) {

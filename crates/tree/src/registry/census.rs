@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{ClusterMap, HashMap, NodeId, NodeKind, RegionId};
+use tidewater_protocol::{ClusterMap, DiskId, HashMap, NodeId, NodeKind, RegionId};
 
 use super::Catalog;
 
@@ -30,6 +30,8 @@ pub struct Census {
     disks: HashMap<DiskAt, Heard>,
     /// How long ago each node was last heard.
     nodes: HashMap<NodeId, Duration>,
+    /// The disks that each node named then.
+    last_heartbeats: HashMap<NodeId, Vec<DiskId>>,
     regions: BTreeMap<RegionId, Contact>,
 }
 
@@ -38,6 +40,10 @@ pub struct Census {
 pub(super) struct Heard {
     /// Its last report, unless there has been none since this replica started.
     pub report: Option<DiskReport>,
+    /// Whether its node was started with an operator's word that new disks are to be enrolled.
+    pub is_accepted: bool,
+    /// For how long this replica has known of it.
+    pub known_for: Duration,
     unheard: Duration,
     /// The part of that time in which most of its region was heard, and so the fault was its own.
     pub silence: Duration,
@@ -81,9 +87,13 @@ impl Census {
         let node = heartbeat.node;
         let Some(region) = map.nodes.get(&node).map(|node| node.region) else { return };
         self.nodes.insert(node, Duration::ZERO);
-        for &report in heartbeat.disks.iter().take(Heartbeat::MAX_DISKS) {
-            let heard = Heard { report: Some(report), ..Heard::default() };
-            if self.disks.insert(DiskAt { node, disk: report.id }, heard).is_none() {
+        let reports = heartbeat.disks.iter().take(Heartbeat::MAX_DISKS);
+        self.last_heartbeats.insert(node, reports.clone().map(|report| report.id).collect());
+        for &report in reports {
+            let (at, is_accepted) = (DiskAt { node, disk: report.id }, heartbeat.accepts_new_disks);
+            let known_for = self.heard(at).known_for;
+            let heard = Heard { report: Some(report), is_accepted, known_for, ..Heard::default() };
+            if self.disks.insert(at, heard).is_none() {
                 self.regions.entry(region).or_default().since_new_disk = Duration::ZERO;
             }
         }
@@ -92,6 +102,7 @@ impl Census {
     /// Lets one [`Census::TICK`] pass.
     pub(super) fn tick(&mut self, map: &ClusterMap, catalog: &Catalog) {
         self.nodes.retain(|id, _| map.nodes.contains_key(id));
+        self.last_heartbeats.retain(|id, _| map.nodes.contains_key(id));
         for region in map.region_ids() {
             let contact = self.reckon(map, catalog, region);
             self.regions.insert(region, contact);
@@ -104,6 +115,7 @@ impl Census {
         }
         self.disks.retain(|at, heard| {
             heard.unheard += Self::TICK;
+            heard.known_for += Self::TICK;
             !heard.is_silent() || catalog.disk(at.disk).is_some_and(|disk| disk.at == *at)
         });
         for (id, _) in map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Storage) {
@@ -128,6 +140,17 @@ impl Census {
 
     pub(super) fn heard(&self, at: DiskAt) -> Heard {
         self.disks.get(&at).copied().unwrap_or_default()
+    }
+
+    /// Whether the disk was in the last heartbeat of its node.
+    pub(super) fn is_in_last_heartbeat(&self, at: DiskAt) -> bool {
+        self.last_heartbeats.get(&at.node).is_some_and(|disks| disks.contains(&at.disk))
+    }
+
+    /// Lets time pass for a test that cannot tick through it.
+    #[cfg(test)]
+    pub(super) fn skip(&mut self, time: Duration) {
+        self.disks.values_mut().for_each(|heard| heard.known_for += time);
     }
 
     pub(super) fn contact(&self, region: RegionId) -> Contact {

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidewater_protocol::volume::{DiskAt, Geometry, Site, Successor};
 use tidewater_protocol::{NodeId, RegionId, VolumeId};
@@ -31,6 +32,10 @@ const MAX_INCOMING: u32 = 4;
 /// A disk this full sheds volumes to disks that are emptier by [`CROWDED_MARGIN`].
 const CROWDED: f64 = 0.9;
 const CROWDED_MARGIN: f64 = 0.1;
+
+/// For how long a disk that came in the place of a missing one may yet be taken away again, all such
+/// disks at once. It is a guess at how long a mount can be overlooked: a weekend.
+pub(super) const PROBATION: Duration = Duration::from_secs(3 * 24 * 60 * 60);
 
 impl Survey<'_> {
     /// The amendments to log next, the most urgent first. `seed` makes its random choices.
@@ -69,17 +74,27 @@ impl<'a> Plan<'a> {
         self.amendments.len() >= MAX_AMENDMENTS
     }
 
-    /// Takes in the disks that have newly been heard, and forgets dead ones that no volume involves.
+    /// Takes in the new disks that may be, and forgets dead ones that no volume involves.
     fn enrol(&mut self) {
         let Survey { map, catalog, census } = self.survey;
-        let news = census.reports().filter_map(|(at, report)| {
-            let (region, capacity_bytes) = (map.nodes.get(&at.node)?.region, report.capacity_bytes);
-            catalog.disk(at.disk).is_none().then_some(Amendment::Enrol {
+        let is_due =
+            |&(at, _): &(DiskAt, _)| catalog.disk(at.disk).is_none() && self.survey.may_enrol(at);
+        let mut news: Vec<(DiskAt, _)> = census.reports().filter(is_due).collect();
+        news.sort_by_key(|&(at, _)| at);
+        // A node's first disks go in together. Those that came second would need an operator.
+        for disks in news.chunk_by(|(a, _), (b, _)| a.node == b.node) {
+            let Some(node) = map.nodes.get(&disks[0].0.node).filter(|_| !self.is_full()) else {
+                continue;
+            };
+            let is_missing = |at| !census.is_in_last_heartbeat(at);
+            let on_probation = catalog.accepted_on(disks[0].0.node).any(is_missing);
+            self.amendments.extend(disks.iter().map(|&(at, report)| Amendment::Enrol {
                 at,
-                region,
-                capacity_bytes,
-            })
-        });
+                region: node.region,
+                capacity_bytes: report.capacity_bytes,
+                on_probation,
+            }));
+        }
         // A drained disk is remembered while its node is in the map, in case it is switched on again.
         let gone = catalog.disks().filter(|disk| {
             census.heard(disk.at).is_dead(map)
@@ -87,7 +102,12 @@ impl<'a> Plan<'a> {
                 && !(disk.draining && map.nodes.contains_key(&disk.at.node))
         });
         let gone = gone.map(|disk| Amendment::Forget(disk.at.disk));
-        self.amendments.extend(news.chain(gone).take(MAX_AMENDMENTS));
+        let proven = catalog
+            .disks()
+            .filter(|disk| disk.on_probation && census.heard(disk.at).known_for >= PROBATION);
+        let proven = proven.map(|disk| Amendment::Trust(disk.at.disk));
+        let room = MAX_AMENDMENTS.saturating_sub(self.amendments.len());
+        self.amendments.extend(gone.chain(proven).take(room));
     }
 
     /// Appoints successors to dead disks, and dismisses those that are dead, draining or full.
@@ -189,7 +209,10 @@ impl<'a> Plan<'a> {
             };
             let movable =
                 self.places_on(pool, from.at).into_iter().find(|&(id, of, site, index)| {
-                    of == geometry && self.may_move(pool, id, site) && fits(site, index, to.at)
+                    of == geometry
+                        && self.may_move(pool, id, site)
+                        && fits(site, index, to.at)
+                        && self.outlasts_probation(geometry, site, index, to.at)
                 });
             if let Some((id, _, site, index)) = movable {
                 self.appoint(pool, id, site, vec![successor(site, index, to.at, false)]);
@@ -269,6 +292,21 @@ impl<'a> Plan<'a> {
         let region = pool.region;
         self.touched.insert((region, volume));
         self.amendments.push(Amendment::Appoint { volume, region, epoch: site.epoch, successors });
+    }
+
+    /// Whether the site, with `new` at `index`, could lose all of its disks that are on probation. The
+    /// disks that they stand in for would return without what had been moved to them.
+    fn outlasts_probation(
+        &self,
+        geometry: Geometry,
+        site: &Site,
+        index: usize,
+        new: DiskAt,
+    ) -> bool {
+        let is_on_probation =
+            |at: DiskAt| self.survey.catalog.disk(at.disk).is_some_and(|disk| disk.on_probation);
+        let others = site.holders().filter(|&(other, at)| other != index && is_on_probation(at));
+        !is_on_probation(new) || others.count() < geometry.parity()
     }
 
     fn may_move(&self, pool: &Pool, id: VolumeId, site: &Site) -> bool {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use tidewater_protocol::losses::Losses;
 use tidewater_protocol::registry::{Changes, DiskReport, DiskStatus, Drain, VolumeChanges};
 use tidewater_protocol::volume::{
-    DiskAt, Geometry, GetVolumes, OpenVolumes, Opening, RegionHealth, Site, Volume,
+    DiskAt, Geometry, GetVolumes, OpenVolumes, Opening, Probe, RegionHealth, Site, Volume,
 };
 use tidewater_protocol::{ClusterMap, NodeKind, RegionId, VolumeId};
 
@@ -86,25 +87,46 @@ impl Survey<'_> {
             silence: self.census.heard(disk.at).silence,
             draining: disk.draining,
             volumes: self.catalog.load_of(disk.at.disk).volumes.len() as u32,
+            owed_blocks: self.report(disk).owed_blocks,
+            is_unaccepted: self.catalog.disk(disk.at.disk).is_none(),
         };
-        self.catalog.disks_in(region).map(status).collect()
+        let unaccepted = self.census.reports().filter(|&(at, _)| {
+            let is_here = self.map.nodes.get(&at.node).is_some_and(|node| node.region == region);
+            is_here && !self.may_enrol(at)
+        });
+        let unaccepted = unaccepted.map(|(at, DiskReport { capacity_bytes, .. })| {
+            status(&Disk { at, region, capacity_bytes, draining: false, on_probation: true })
+        });
+        self.catalog.disks_in(region).map(status).chain(unaccepted).collect()
     }
 
-    /// How `region` is, as far as a replica in the region `from` can tell.
-    pub fn health(&self, region: RegionId, from: RegionId) -> RegionHealth {
+    /// Whether a disk needs no further word from an operator.
+    pub(super) fn may_enrol(&self, at: DiskAt) -> bool {
+        self.census.heard(at).is_accepted || self.catalog.welcomes(at)
+    }
+
+    /// Answers [`ListLosses`](tidewater_protocol::losses::ListLosses).
+    pub fn losses(&self, region: RegionId) -> Losses {
+        self.catalog.losses(region).clone()
+    }
+
+    /// How `region` is, as far as a replica in the region `from` can tell with the help of `probe`.
+    pub fn health(&self, region: RegionId, from: RegionId, probe: &Probe) -> RegionHealth {
         // Hearing nothing at all from far away says more about the link than about the disks.
         let cut_off = region != from && !self.census.contact(region).any;
+        let answers = |at: DiskAt| self.answers(at, cut_off) && !probe.misses(at);
         let (mut health, mut room_bytes) = (RegionHealth::default(), 0);
         let mut degraded = BTreeSet::<VolumeId>::new();
         for disk in self.catalog.disks_in(region) {
             let heard = self.census.heard(disk.at);
-            let answers = self.answers(disk.at, cut_off);
+            let answers = answers(disk.at);
             if answers {
                 health.disks += 1;
                 let report = self.report(disk);
                 health.capacity_bytes = health.capacity_bytes.saturating_add(report.capacity_bytes);
                 health.used_bytes = health.used_bytes.saturating_add(report.used_bytes);
                 room_bytes = report.room_bytes.saturating_add(room_bytes);
+                health.scrub_age = health.scrub_age.max(report.scrub_age);
             }
             if !answers || !heard.report.map_or(cut_off, |report| report.checked) {
                 degraded.extend(&self.catalog.load_of(disk.at.disk).volumes);
@@ -115,7 +137,7 @@ impl Survey<'_> {
             site.is_some_and(|site| site.successors.iter().any(|next| next.rebuilds))
         };
         degraded.extend(self.catalog.moving(region).filter(rebuilding));
-        let margins = degraded.iter().filter_map(|&id| self.margin(id, region, cut_off));
+        let margins = degraded.iter().filter_map(|&id| self.margin(id, region, answers));
         let (margins, code): (Vec<_>, _) = (margins.collect(), self.code());
         RegionHealth {
             endangered_volumes: margins.iter().filter(|&&margin| margin <= 0).count() as u32,
@@ -125,6 +147,8 @@ impl Survey<'_> {
             volumes: Geometry::ALL.map(|each| self.catalog.sites(region, each) as u32).iter().sum(),
             degraded_volumes: degraded.len() as u32,
             moving_volumes: self.catalog.moving(region).count() as u32,
+            lost_spans: self.catalog.losses(region).spans.len() as u32,
+            suspect_volumes: self.catalog.losses(region).suspect.len() as u32,
             ..health
         }
     }
@@ -135,10 +159,15 @@ impl Survey<'_> {
     }
 
     /// How many more of its disks in `region` a volume can lose.
-    fn margin(&self, id: VolumeId, region: RegionId, cut_off: bool) -> Option<isize> {
+    fn margin(
+        &self,
+        id: VolumeId,
+        region: RegionId,
+        answers: impl Fn(DiskAt) -> bool,
+    ) -> Option<isize> {
         let volume = self.catalog.volume(id)?;
         let disks = volume.sites.get(&region)?.disks.iter();
-        let lost = disks.filter(|&&at| !self.answers(at, cut_off)).count();
+        let lost = disks.filter(|&&at| !answers(at)).count();
         Some(volume.geometry.parity() as isize - lost as isize)
     }
 
@@ -215,9 +244,7 @@ impl Survey<'_> {
     /// The disk's last report. Until this replica has heard one, it hopes for the best.
     pub(super) fn report(&self, disk: &Disk) -> DiskReport {
         let Disk { at, capacity_bytes, .. } = *disk;
-        let room_bytes = capacity_bytes;
-        let empty =
-            DiskReport { id: at.disk, capacity_bytes, used_bytes: 0, room_bytes, checked: false };
+        let empty = DiskReport::empty(at.disk, capacity_bytes);
         self.census.heard(at).report.unwrap_or(empty)
     }
 

@@ -3,13 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidewater_protocol::block::SpanId;
 use tidewater_protocol::fetch::claim;
+use tidewater_protocol::losses::{Losses, ReportLosses};
 use tidewater_protocol::registry::{
-    Care, DiskReport, Drain, Heartbeat, Release, Succeed, VolumeChanges,
+    AcceptDisks, Care, ConfirmSite, DiskReport, Drain, Heartbeat, Succeed, VolumeChanges,
 };
-use tidewater_protocol::volume::{Geometry, OpenVolumes, Opening, RegionHealth, Site};
+use tidewater_protocol::volume::{
+    DiskAt, Geometry, OpenVolumes, Opening, Probe, RegionHealth, Site,
+};
 use tidewater_protocol::{
-    ClusterId, ClusterMap, DiskId, Node, NodeId, NodeKind, Region, RegionId, VolumeId,
+    ClusterId, ClusterMap, DiskId, FileId, Node, NodeId, NodeKind, Region, RegionId, Span, VolumeId,
 };
 use tidewater_store::MemoryState;
 
@@ -72,13 +76,9 @@ impl World {
     }
 
     fn fit_new_disks(&mut self, node: NodeId, count: usize) {
-        let capacity_bytes = CAPACITY_BYTES;
         let disk = |_| DiskReport {
-            id: DiskId(self.draw()),
-            capacity_bytes,
-            used_bytes: 0,
-            room_bytes: capacity_bytes,
             checked: true,
+            ..DiskReport::empty(DiskId(self.draw()), CAPACITY_BYTES)
         };
         let disks = (0..count).map(disk).collect();
         self.nodes.insert(node, disks);
@@ -95,7 +95,10 @@ impl World {
     /// One tick, and plans until there is nothing to do. Returns how many amendments they held.
     fn tick(&mut self) -> usize {
         for (&node, disks) in self.nodes.iter().filter(|(id, _)| !self.unheard.contains(id)) {
-            self.census.hear(&self.map, &Heartbeat { node, disks: disks.clone() });
+            self.census.hear(
+                &self.map,
+                &Heartbeat { node, disks: disks.clone(), accepts_new_disks: false },
+            );
         }
         self.census.tick(&self.map, &self.catalog);
         let mut count = 0;
@@ -162,7 +165,12 @@ impl World {
     }
 
     fn health(&self, region: RegionId) -> RegionHealth {
-        self.survey().health(region, EAST)
+        self.survey().health(region, EAST, &Probe::default())
+    }
+
+    fn unaccepted(&self) -> Vec<DiskAt> {
+        let disks = self.survey().disks(EAST).into_iter();
+        disks.filter(|disk| disk.is_unaccepted).map(|disk| disk.at).collect()
     }
 
     fn silence(&mut self, nodes: impl IntoIterator<Item = u32>) {
@@ -237,10 +245,75 @@ fn a_dead_node_is_rebuilt_by_all_the_others_after_the_grace_period() {
 fn an_emptied_node_is_refilled_even_if_there_is_no_other_machine() {
     let mut world = World::started(&[6]);
     world.fit_new_disks(NodeId(1), 2);
-    world.run(3);
+    world.run(30);
     assert!(world.health(EAST).degraded_volumes > 0);
+    let unaccepted = world.unaccepted();
+    assert_eq!(unaccepted.len(), 2);
+    world.apply(Amendment::AcceptDisks(AcceptDisks(unaccepted)));
     world.run(20);
     assert_eq!(world.health(EAST).degraded_volumes, 0);
+}
+
+#[test]
+fn a_node_whose_disks_were_forgotten_gets_them_back_unasked_but_no_others() {
+    let mut world = World::started(&[8]);
+    let real = world.nodes[&NodeId(1)].clone();
+    world.fit_new_disks(NodeId(1), 2);
+    world.run(30);
+    assert_eq!((world.places_on(1), world.catalog.disks().count()), (0, 14));
+    assert_eq!(world.unaccepted().len(), 2);
+    world.nodes.insert(NodeId(1), real);
+    world.run(10);
+    assert!(world.places_on(1) > 0 && world.unaccepted().is_empty());
+    assert_eq!(Catalog::load(&world.state).unwrap(), world.catalog);
+}
+
+#[test]
+fn no_site_is_moved_onto_more_replacement_disks_than_it_can_lose_until_their_probation_is_over() {
+    let (mut world, nodes) = (World::started(&[9]), [1, 2, 3].map(NodeId));
+    world.silence(1..=3);
+    world.run(20);
+    world.silence([]);
+    nodes.into_iter().for_each(|node| world.fit_new_disks(node, 2));
+    world.run(1);
+    let old = world.catalog.next_id().0 as usize;
+    world.apply(Amendment::AcceptDisks(AcceptDisks(world.unaccepted())));
+    world.run(60);
+    let on_new =
+        |(_, site): (_, &Site)| site.disks.iter().filter(|at| nodes.contains(&at.node)).count();
+    assert_eq!(world.sites(EAST).take(old).map(on_new).max(), Some(2));
+    world.census.skip(super::plan::PROBATION);
+    world.run(1);
+    assert!(world.catalog.disks().all(|disk| !disk.on_probation));
+}
+
+#[test]
+fn a_volume_stays_suspect_if_it_is_reported_again_or_has_more_lost_spans_than_fit() {
+    let (mut world, volume) = (World::started(&[8]), VolumeId(0));
+    let report = |world: &mut World, report| {
+        world.apply(Amendment::ReportLosses(report));
+        assert_eq!(Catalog::load(&world.state).unwrap(), world.catalog);
+        (world.health(EAST).lost_spans as usize, world.health(EAST).suspect_volumes)
+    };
+    let span = Span { volume, len: 1, crc: 0, digest: Default::default() };
+    let span = |number| SpanId::new(FileId([1; 16]), number, span, Geometry::Copies);
+    let losing = |numbers: std::ops::Range<usize>| ReportLosses {
+        lost: numbers.map(span).collect(),
+        ..ReportLosses::new(EAST)
+    };
+    let clearing = |cleared| ReportLosses { cleared, ..ReportLosses::new(EAST) };
+    let most = Losses::MAX_SPANS;
+    assert_eq!(report(&mut world, losing(0..most)), (most, 0));
+    assert_eq!(report(&mut world, losing(0..1)), (most, 0));
+    assert_eq!(report(&mut world, losing(most..most + 1)), (most, 1));
+
+    let audited = world.survey().losses(EAST);
+    world.silence([world.catalog.site(volume, EAST).unwrap().disks[0].node.0]);
+    world.run(15);
+    assert_eq!(report(&mut world, losing(most..most + 1)), (most, 1));
+    assert_eq!(report(&mut world, clearing(audited)), (0, 1));
+    let audited = world.survey().losses(EAST);
+    assert_eq!(report(&mut world, clearing(audited)), (0, 0));
 }
 
 #[test]
@@ -311,20 +384,21 @@ fn a_new_node_takes_its_share_of_the_old_volumes_and_then_all_is_still() {
 }
 
 #[test]
-fn a_draining_disk_stays_listed_until_it_is_succeeded_and_only_then_is_released() {
+fn a_draining_disk_stays_listed_until_it_is_succeeded_and_only_the_latest_site_is_confirmed() {
     let mut world = World::started(&[8]);
     let disk = world.nodes[&NodeId(1)][0].id;
     let volume = *world.catalog.load_of(disk).volumes.first().unwrap();
-    let listed = &world.catalog.site(volume, EAST).unwrap().disks;
-    let index = listed.iter().position(|at| at.disk == disk).unwrap() as u8;
-    let release =
-        Amendment::Release(Release { volume, region: EAST, disk, indexes: vec![index, 99] });
+    let site = |world: &World| world.catalog.site(volume, EAST).unwrap().clone();
+    let confirm = |epoch| Amendment::ConfirmSite(ConfirmSite { volume, region: EAST, epoch });
     assert_eq!(world.apply(Amendment::Drain(world.drain(&[1]))), Amended::Done);
     world.wait(2);
-    assert_eq!(world.apply(release.clone()), Amended::Released(vec![99]));
+    let before = site(&world);
+    assert!(before.disks.iter().any(|at| at.disk == disk));
+    assert_eq!(world.apply(confirm(before.epoch)), Amended::Done);
     assert_eq!(world.health(EAST).degraded_volumes, 0);
     world.run(20);
-    assert_eq!(world.apply(release), Amended::Released(vec![index, 99]));
+    assert!(matches!(world.apply(confirm(before.epoch)), Amended::Refused(_)));
+    assert_eq!(world.apply(confirm(site(&world).epoch)), Amended::Done);
     assert_eq!(world.places_on(1), 0);
 }
 

@@ -4,9 +4,10 @@ use bytes::Bytes;
 use tidewater_blocks::Block;
 use tidewater_deploy::NodeConfig;
 use tidewater_protocol::block::{EnforceEpoch, EraseBlocks, ReplaceBlock, WriteBlock};
+use tidewater_protocol::losses::ReportLosses;
 use tidewater_protocol::node::{SetMap, Vouch};
 use tidewater_protocol::read::{Lookup, Scope, When};
-use tidewater_protocol::registry::{Release, Succeed};
+use tidewater_protocol::registry::{AcceptDisks, ConfirmSite, Succeed};
 use tidewater_protocol::txn::Wave;
 use tidewater_protocol::upkeep::{Task, Upkeep};
 use tidewater_protocol::volume::Epoch;
@@ -41,7 +42,9 @@ fn a_storage_node_touches_neither_the_tree_nor_another_regions_blocks() {
                 meta.call(&Vouch).await.err(),
                 meta.call(&upkeep(Task::Purge(vec![file]))).await.err(),
                 meta.call(&upkeep(Task::Done(region, vec![0]))).await.err(),
-                meta.call(&Release { volume, region, disk, indexes: vec![0] }).await.err(),
+                meta.call(&ConfirmSite { volume, region, epoch: Epoch(1) }).await.err(),
+                meta.call(&ReportLosses::new(region)).await.err(),
+                meta.call(&AcceptDisks(vec![DiskAt { node, disk }])).await.err(),
                 meta.call(&Succeed { volume, region, epoch: Epoch(1), disk }).await.err(),
             ]
         });

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tidewater_blocks::{name, segment};
+use tidewater_blocks::{name, scrub_times, segment};
 
 use super::{Contents, Files, State, parent};
 
@@ -42,7 +42,7 @@ fn is_segment(path: &str) -> bool {
 
 impl Files {
     /// The blocks, in order, each by the path that it has or would have as a file, which holds its id.
-    /// Any other file with bytes in it is among them too.
+    /// Any other file with bytes in it is among them too, but for the times of scrubs.
     pub fn blocks(&self) -> Vec<String> {
         self.0.lock().stored().into_iter().map(|stored| stored.name).collect()
     }
@@ -104,7 +104,9 @@ impl State {
                     let (name, slot) = (format!("blocks/{}", name::of(block)), Some(spot.slot()));
                     Stored { name, path: path.clone(), bytes: spot.bytes(block), slot }
                 }));
-            } else if !bytes.is_empty() {
+            } else if !bytes.is_empty()
+                && ![scrub_times::FILE, scrub_times::UNFINISHED].contains(&&**path)
+            {
                 let (name, path) = (path.clone(), path.clone());
                 stored.push(Stored { name, path, bytes: 0..bytes.len(), slot: None });
             }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
+use tidewater_protocol::losses::RecordPage;
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::upkeep::{ChoreKind, Task};
 use tidewater_protocol::{Extent, File, FileId, Layout, MAX_SPANS, RegionId, ShardId, Time};
@@ -94,6 +95,30 @@ impl Files {
     /// The layout of a file that is saved and not purged.
     pub fn layout(&self, state: &dyn State, file: FileId) -> Result<Option<Layout>, Fault> {
         Ok(RECORDS.get(state, &file)?.map(|record| record.layout))
+    }
+
+    /// The records from `from` on of the files that `region` should hold. The page ends once those that
+    /// were looked at have `max_spans` spans.
+    pub fn record_page(
+        &self,
+        state: &dyn State,
+        region: RegionId,
+        from: Option<FileId>,
+        max_spans: usize,
+    ) -> Result<RecordPage, Fault> {
+        let (mut page, mut spans) = (RecordPage::default(), 0);
+        for row in RECORDS.scan(state, &(), &from.unwrap_or(FileId([0; 16]))) {
+            let (file, record) = row?;
+            if spans >= max_spans {
+                page.next = Some(file);
+                break;
+            }
+            spans += record.layout.spans.len().max(1);
+            if !chores::is_queued(state, region, record.chore)? {
+                page.files.push((file, record.layout));
+            }
+        }
+        Ok(page)
     }
 
     /// A page of the extents of `tail`, from the one that holds `offset`, if that is here.

@@ -1,0 +1,154 @@
+//! Following up a region's losses: trying its lost spans again, and comparing its suspect volumes with
+//! the records of files. `tidewater_protocol::losses` says how they come about.
+//!
+//! One node of the region does this. All that it finds goes into the registry's log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, ready};
+use futures::{StreamExt, stream};
+use tidewater_protocol::block::{Refusal, SpanId};
+use tidewater_protocol::fetch::claim;
+use tidewater_protocol::losses::{ListLosses, ListRecords, Losses, ReportLosses};
+use tidewater_protocol::volume::{DiskAt, Epoch};
+use tidewater_protocol::{GroupId, NodeKind, RegionId, ShardId, Time, Timed, VolumeId};
+use tokio::time::{Instant, sleep};
+
+use crate::calls::Lane;
+use crate::keeper::{Keeper, Setback};
+
+/// The pause after a pass is this many times as long as the pass, within these bounds and the repair
+/// grace period. Both are guesses, which keep a loss that lasts from taking much of a node.
+const REST_PER_WORK: u32 = 9;
+const MIN_PAUSE: Duration = Duration::from_secs(1);
+
+/// How many spans are asked about at once. Those that are read whole also wait for memory.
+const SPANS_AT_ONCE: usize = 64;
+
+impl Keeper {
+    /// Logs a report, unless it is of nothing.
+    pub async fn report_losses(&self, report: &ReportLosses) -> Result<(), Setback> {
+        if report.is_empty() {
+            return Ok(());
+        }
+        if let Some(first) = report.lost.first() {
+            tracing::error!(count = report.lost.len(), ?first, "spans can be read in no region");
+        }
+        Ok(self.client.call_leader(GroupId::Registry, report).await?)
+    }
+
+    /// Follows up the region's losses whenever that is this node's job, for good.
+    pub async fn follow_losses(self: Arc<Self>) {
+        self.mirror.caught_up().await;
+        loop {
+            let (began, map) = (Instant::now(), self.client.map());
+            let nodes = map.nodes_in(self.region, NodeKind::Storage).map(|(id, _)| id);
+            let live = nodes.filter(|&node| !self.mirror.is_silent(node));
+            if live.max_by_key(|&node| claim(node, 0)) == Some(self.node)
+                && let Err(setback) = self.pass_over_losses().await
+            {
+                tracing::debug!(%setback, "losses were not followed up");
+            }
+            sleep((began.elapsed() * REST_PER_WORK).min(map.care.repair_grace).max(MIN_PAUSE))
+                .await;
+        }
+    }
+
+    async fn pass_over_losses(&self) -> Result<(), Setback> {
+        let Timed { time, value: Losses { spans, mut suspect } } =
+            self.client.call_replica(GroupId::Registry, &ListLosses(self.region)).await?;
+        let mut report = ReportLosses::new(self.region);
+        let retry = |span| async move { self.recover(span).await.is_ok().then_some(span) };
+        let recovered = stream::iter(spans).map(retry).buffer_unordered(SPANS_AT_ONCE);
+        report.cleared.spans = recovered.filter_map(ready).collect().await;
+        self.report_losses(&report).await?;
+
+        // A volume that is still being repaired is expected to lack blocks.
+        suspect.retain(|&volume, &mut epoch| {
+            let site = self.mirror.site(volume, self.region);
+            site.is_ok_and(|(_, site)| site.epoch >= epoch && site.successors.is_empty())
+        });
+        if suspect.is_empty() {
+            return Ok(());
+        }
+        let mut report = ReportLosses::new(self.region);
+        for shard in self.client.map().shards.all() {
+            self.audit_shard(shard, time, &suspect, &mut report).await?;
+        }
+        report.cleared.suspect = suspect;
+        self.report_losses(&report).await
+    }
+
+    /// Succeeds if every disk that answers now holds a sound block of the span, or no file has the span.
+    pub async fn recover(&self, id: SpanId) -> Result<(), Setback> {
+        let Some(origin) = self.origin_if_saved(id).await? else {
+            // A replica that is behind lacks the record too. Only the file's home can tell.
+            let is_purged = self.dead_among(vec![id]).await?.contains(&id);
+            return if is_purged { Ok(()) } else { Err(Setback::TooFewBlocks) };
+        };
+        let (_, site) = self.mirror.site(id.volume, self.region)?;
+        let work = async {
+            let regions = [vec![self.region], self.other_regions(origin)].concat();
+            let span = &self.gather_any(id, regions, Lane::Background).await?;
+            let restore = |(index, at): (usize, DiskAt)| async move {
+                let right = &span.blocks()[index];
+                match self.read_block(at, right.id(), Lane::Background).await {
+                    Ok(found) if found == *right => Ok(()),
+                    Ok(_) | Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => {
+                        self.replace_block(at, right).await
+                    }
+                    // The volume counts as degraded for as long as that disk is away.
+                    Err(_) => Ok(()),
+                }
+            };
+            join_all(site.holders().map(restore)).await.into_iter().collect()
+        };
+        self.pace.at_once(id, work).await
+    }
+
+    /// Looks for every span that one shard's files have in the `suspect` volumes, as of `seen`.
+    async fn audit_shard(
+        &self,
+        shard: ShardId,
+        seen: Time,
+        suspect: &BTreeMap<VolumeId, Epoch>,
+        report: &mut ReportLosses,
+    ) -> Result<(), Setback> {
+        let mut call = ListRecords { shard, seen, from: None };
+        loop {
+            let page = self.client.call_replica(shard.into(), &call).await?;
+            let mut spans = Vec::new();
+            for (file, layout) in page.files {
+                let all = layout.spans.into_iter().enumerate();
+                for (number, span) in all.filter(|(_, span)| suspect.contains_key(&span.volume)) {
+                    let (geometry, _) = self.mirror.site(span.volume, self.region)?;
+                    spans.push((SpanId::new(file, number, span, geometry), layout.origin));
+                }
+            }
+            let look = |(span, origin)| self.span_if_lost(span, origin);
+            let mut looks = stream::iter(spans).map(look).buffer_unordered(SPANS_AT_ONCE);
+            while let Some(lost) = looks.next().await {
+                lost?.into_iter().for_each(|span| report.add_lost(span));
+            }
+            let Some(next) = page.next else { return Ok(()) };
+            call.from = Some(next);
+        }
+    }
+
+    /// Has the span made whole if it can be, and returns it if it then cannot be read.
+    async fn span_if_lost(
+        &self,
+        span: SpanId,
+        origin: RegionId,
+    ) -> Result<Option<SpanId>, Setback> {
+        if self.send_for(span, origin).await.is_ok()
+            || self.holding(span, self.region).await.is_readable(span)
+        {
+            return Ok(None);
+        }
+        // Its file may have been purged since the page was read.
+        Ok(self.origin_if_saved(span).await?.map(|_| span))
+    }
+}

@@ -1,0 +1,222 @@
+//! Accidents beyond the promises: what is left of a file is kept, the rest is repaired, and the loss shows.
+
+use std::time::Duration;
+
+use tidewater_blocks::{Block, CodedSpan};
+use tidewater_client::contents::BlockIo;
+use tidewater_lab::cluster::{Node, PATIENCE, Shape};
+use tidewater_lab::sim::{Death, Files, Harm};
+use tidewater_protocol::block::SpanId;
+use tidewater_protocol::registry::Care;
+use tidewater_protocol::volume::{Epoch, GetVolumes, RegionHealth};
+use tidewater_protocol::write::{Mutate, NewContents, NewFile, Onto, Op, RequestId};
+use tidewater_protocol::{
+    ClientId, DirId, FileId, GroupId, Layout, Name, NodeId, Place, RegionId, Resolved, Role, Time,
+    User, VolumeId,
+};
+
+use crate::shelf::{Shelf, contents, violation};
+use crate::{EAST, Outcome, WEST, check, pass_s, shape};
+
+/// Reboots each node with that disk, and returns the disks that they had.
+fn swap_disks(shelf: &Shelf, nodes: &[Node], disks: &[Files]) -> Vec<Files> {
+    let swap = |(node, disk): (&Node, &Files)| {
+        node.machine.stop(Death::PowerCut);
+        let before = shelf.disk(node).copy();
+        shelf.disk(node).restore(disk);
+        node.start();
+        before
+    };
+    nodes.iter().zip(disks).map(swap).collect()
+}
+
+/// Reboots each node with an empty mount point, and returns the real disks.
+fn unmount(shelf: &Shelf, nodes: &[Node]) -> Vec<Files> {
+    swap_disks(shelf, nodes, &Vec::from_iter(nodes.iter().map(|_| Files::new(0))))
+}
+
+async fn until_health(
+    shelf: &Shelf<'_>,
+    region: RegionId,
+    holds: fn(&RegionHealth) -> bool,
+) -> Outcome {
+    let look = async || {
+        let health = shelf.client(region).space().await.map_err(|it| it.to_string())?;
+        holds(&health).then_some(()).ok_or(format!("region {region} has {health:?}"))
+    };
+    shelf.world.until(PATIENCE, look).await
+}
+
+/// Saves `/bad`, with a span in every volume whose pages match their checksums but not the span's CRC.
+async fn save_a_bad_span_in_every_volume(shelf: &Shelf<'_>) -> Outcome {
+    let client = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
+    let (key, map) = (client.new_key(), client.map());
+    let id = FileId::new(map.shards.of(DirId::ROOT), client.now(), key.id_part());
+    let call = GetVolumes { region: EAST, around: VolumeId(0) };
+    let (io, mut spans) = (BlockIo::new(client.env().clone(), client.peers().clone()), Vec::new());
+    for volume in client.call_replica(GroupId::Registry, &call).await.map_err(violation)? {
+        let (number, text) = (spans.len() as u32, [contents(0).slice(..1)]);
+        let span = CodedSpan::new(volume.id, volume.geometry, id, number, &text).unwrap();
+        let bad = SpanId { crc: !span.id().crc, ..span.id() };
+        for (index, at) in volume.sites[&EAST].holders() {
+            let block = Block::seal(bad.block(index), span.blocks()[index].data().clone());
+            io.write_block(&map, at, Epoch::ANY, &block).await.map_err(violation)?;
+        }
+        spans.push(bad.span());
+    }
+    let contents = NewContents::Stored(Layout { origin: EAST, crc: 0, spans });
+    let file = NewFile { key: Some(key), ..NewFile::new(id, contents) };
+    let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("bad").unwrap() };
+    let save = Mutate {
+        id: RequestId { first_sent: client.now(), client: ClientId(1), sequence: 0 },
+        seen: Time::ZERO,
+        user: User::ROOT,
+        op: Op::Save { at, file, onto: Onto::Nothing, lock: None },
+    };
+    let saved = client.call_leader(id.home().into(), &save).await.map_err(violation)?;
+    saved.value.map(drop).map_err(violation)
+}
+
+fn is_without_losses(health: &RegionHealth) -> bool {
+    (health.lost_spans, health.suspect_volumes) == (0, 0)
+}
+
+fn forgetful(shape: Shape) -> Shape {
+    Shape { retention: Duration::from_secs(1), ..shape }
+}
+
+#[test]
+fn disks_that_return_after_new_ones_took_their_places_give_back_every_file() {
+    for unmounted in [3, 8] {
+        check(0..3, shape(1, 8), async |shelf| {
+            shelf.add(EAST, 60).await?;
+            let (whole, nodes) = (shelf.blocks(EAST), &shelf.nodes(EAST)[..unmounted]);
+            let real = unmount(shelf, nodes);
+            pass_s(30).await;
+            until_health(shelf, EAST, |health| health.lost_spans > 0).await?;
+            swap_disks(shelf, nodes, &real);
+            pass_s(30).await;
+            shelf.read_all(EAST).await?;
+            shelf.until("each block is there once", || shelf.blocks(EAST) == whole).await?;
+            until_health(shelf, EAST, is_without_losses).await
+        });
+    }
+}
+
+#[test]
+fn a_bad_span_in_every_volume_stops_no_repair_and_shows_until_its_file_is_gone() {
+    check(0..2, forgetful(shape(1, 9)), async |shelf| {
+        shelf.add(EAST, 30).await?;
+        save_a_bad_span_in_every_volume(shelf).await?;
+        for node in &shelf.nodes(EAST)[..3] {
+            shelf.destroy(node);
+            shelf.until_repaired(EAST).await?;
+        }
+        shelf.read_all(EAST).await?;
+        until_health(shelf, EAST, |health| health.lost_spans > 50).await?;
+        shelf.client(EAST).remove("/bad").await.map_err(violation)?;
+        until_health(shelf, EAST, is_without_losses).await
+    });
+}
+
+#[test]
+fn empty_mount_points_get_no_blocks_and_the_real_disks_serve_again_however_late() {
+    for unmounted in [1, 3, 8] {
+        check(0..2, shape(1, 8), async |shelf| {
+            shelf.add(EAST, 60).await?;
+            let nodes = &shelf.nodes(EAST)[..unmounted];
+            nodes.iter().for_each(|node| shelf.cluster.set_accepts_new_disks(node.id, false));
+            let real = unmount(shelf, nodes);
+            pass_s(60).await;
+            let mount_points = swap_disks(shelf, nodes, &real);
+            assert!(mount_points.iter().all(|disk| disk.blocks().is_empty()));
+            pass_s(10).await;
+            shelf.read_all(EAST).await?;
+            until_health(shelf, EAST, is_without_losses).await
+        });
+    }
+}
+
+#[test]
+fn a_returning_disk_keeps_a_block_whose_replacement_has_rotted() {
+    check(0..2, shape(1, 4), async |shelf| {
+        shelf.add(EAST, 12).await?;
+        let nodes = shelf.nodes(EAST);
+        let (away, others) = (&nodes[0], &nodes[1..]);
+        let held = shelf.disk(away).blocks();
+        away.machine.stop(Death::Kill);
+        shelf.until_repaired(EAST).await?;
+        let span_of = |path: &str| path.rsplit_once('.').unwrap().0.to_owned();
+        for disk in others.iter().map(|node| shelf.disk(node)) {
+            let mut copies = disk.blocks();
+            copies.retain(|copy| held.iter().any(|path| span_of(path) == span_of(copy)));
+            copies.iter().for_each(|path| disk.harm(path, Harm::Torn));
+        }
+        away.start();
+        pass_s(20).await;
+        shelf.read_all(EAST).await
+    });
+}
+
+#[test]
+fn spans_that_left_no_trace_are_counted_and_all_others_are_repaired() {
+    check(0..3, forgetful(shape(1, 9)), async |shelf| {
+        shelf.add(EAST, 120).await?;
+        shelf.nodes(EAST)[..3].iter().for_each(|node| shelf.destroy(node));
+        shelf.until_repaired(EAST).await?;
+        until_health(shelf, EAST, |health| health.suspect_volumes == 0).await?;
+        pass_s(15).await;
+
+        let (files, mut lost) = (shelf.files.borrow().clone(), 0);
+        let said = shelf.client(EAST).space().await.map_err(violation)?.lost_spans;
+        for (number, path) in files {
+            if shelf.read(EAST, &path).await.is_err() {
+                lost += 1;
+                shelf.client(EAST).remove(path.as_str()).await.map_err(violation)?;
+                shelf.files.borrow_mut().remove(&number);
+            }
+        }
+        assert!(lost > 0 && lost == said, "{lost} are lost, and {said} were said to be");
+        until_health(shelf, EAST, is_without_losses).await
+    });
+}
+
+#[test]
+fn a_region_that_lost_its_disks_counts_only_what_no_other_has() {
+    check(0..2, forgetful(shape(2, 3)), async |shelf| {
+        shelf.add(WEST, 6).await?;
+        shelf.until_copied(EAST).await?;
+        shelf.nodes(EAST).iter().for_each(|node| node.machine.stop(Death::Kill));
+        shelf.client(WEST).put("/0/last", contents(0)).await.map_err(violation)?;
+        unmount(shelf, &shelf.nodes(WEST));
+        shelf.nodes(EAST).iter().for_each(Node::start);
+        shelf.until_repaired(WEST).await?;
+        until_health(shelf, WEST, |it| (it.lost_spans, it.suspect_volumes) == (1, 0)).await?;
+        shelf.client(WEST).remove("/0/last").await.map_err(violation)?;
+        until_health(shelf, WEST, is_without_losses).await
+    });
+}
+
+#[test]
+fn the_scrub_finds_a_bad_span_and_its_age_outlasts_a_restart() {
+    const PERIOD: Duration = Duration::from_secs(40);
+    let care = Care { scrub_period: PERIOD, ..Care::DEV };
+    check(0..2, Shape { care, ..forgetful(shape(1, 3)) }, async |shelf| {
+        save_a_bad_span_in_every_volume(shelf).await?;
+        pass_s(45).await;
+        let health = shelf.client(EAST).space().await.map_err(violation)?;
+        assert_eq!(health.lost_spans, health.volumes);
+        assert!((PERIOD / 2..PERIOD * 9 / 8).contains(&health.scrub_age), "{health:?}");
+
+        // With slow disks, it takes a while to make up for the scrubs that were missed.
+        let nodes = shelf.nodes(EAST);
+        nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        pass_s(100).await;
+        nodes.iter().for_each(|node| node.machine.set_disk_latency(20..=20));
+        nodes.iter().for_each(Node::start);
+        until_health(shelf, EAST, |it| it.scrub_age > PERIOD * 2 && it.lost_spans > 0).await?;
+        until_health(shelf, EAST, |it| it.scrub_age < PERIOD * 9 / 8).await?;
+        shelf.client(EAST).remove("/bad").await.map_err(violation)?;
+        until_health(shelf, EAST, is_without_losses).await
+    });
+}

@@ -1,0 +1,74 @@
+//! The lost spans and the suspect volumes of each region. `tidewater_protocol::losses` says what they are.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_protocol::block::SpanId;
+use tidewater_protocol::losses::{Losses, ReportLosses};
+use tidewater_protocol::volume::Epoch;
+use tidewater_protocol::{RegionId, VolumeId};
+use tidewater_store::{Fault, State};
+
+use crate::table::Table;
+
+const LOST: Table<RegionId, BTreeSet<SpanId>> = Table::new(b'l');
+const SUSPECT: Table<(RegionId, VolumeId), Epoch> = Table::new(b's');
+
+/// The losses of every region that has any.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct LossTable(BTreeMap<RegionId, Losses>);
+
+impl LossTable {
+    pub fn load(state: &dyn State) -> Result<LossTable, Fault> {
+        let mut regions = BTreeMap::<_, Losses>::new();
+        for row in LOST.all(state) {
+            let (region, spans) = row?;
+            regions.entry(region).or_default().spans = spans;
+        }
+        for row in SUSPECT.all(state) {
+            let ((region, volume), epoch) = row?;
+            regions.entry(region).or_default().suspect.insert(volume, epoch);
+        }
+        Ok(LossTable(regions))
+    }
+
+    pub fn of(&self, region: RegionId) -> &Losses {
+        static NONE: Losses = Losses { spans: BTreeSet::new(), suspect: BTreeMap::new() };
+        self.0.get(&region).unwrap_or(&NONE)
+    }
+
+    /// Takes in a report. `epoch_of` gives the epoch of a volume's site in the report's region.
+    pub fn apply(
+        &mut self,
+        state: &mut dyn State,
+        ReportLosses { region, lost, mut suspect, cleared }: ReportLosses,
+        epoch_of: impl Fn(VolumeId) -> Option<Epoch>,
+    ) {
+        let losses = self.0.entry(region).or_default();
+        if !(lost.is_empty() && cleared.spans.is_empty()) {
+            losses.spans.retain(|span| !cleared.spans.contains(span));
+            for span in lost {
+                if losses.spans.len() < Losses::MAX_SPANS {
+                    losses.spans.insert(span);
+                } else if !losses.spans.contains(&span) {
+                    suspect.insert(span.volume);
+                }
+            }
+            LOST.put(state, &region, &losses.spans);
+        }
+        for (volume, epoch) in cleared.suspect {
+            // A volume that was reported again meanwhile may have lost what the audit had just seen.
+            if losses.suspect.get(&volume) == Some(&epoch) {
+                losses.suspect.remove(&volume);
+                SUSPECT.delete(state, &(region, volume));
+            }
+        }
+        for (volume, epoch) in suspect.into_iter().filter_map(|id| Some((id, epoch_of(id)?))) {
+            losses.suspect.insert(volume, epoch);
+            SUSPECT.put(state, &(region, volume), &epoch);
+        }
+        if *losses == Losses::default() {
+            self.0.remove(&region);
+            LOST.delete(state, &region);
+        }
+    }
+}
