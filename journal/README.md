@@ -38,6 +38,7 @@ the code as it was then, and most come from a busy machine.
 ## Contents
 
 - [spans-and-blocks](spans-and-blocks.md): how a file is cut, coded, named and checksummed
+- [one-text-for-a-span](one-text-for-a-span.md): holding a hostile writer to one text, in every region, copy and parity block
 - [packed-blocks](packed-blocks.md): a file for each block, or many in a segment with shared syncs
 - [small-files](small-files.md): what publishing and copying one costs, and why the limit for entries stays
 - [crowds](crowds.md): hot files, busy nodes, a budget for hedges, and slow links
@@ -48,6 +49,7 @@ the code as it was then, and most come from a busy machine.
 - [held-versions](held-versions.md): keeping a replaced version until its replacement is in two regions
 - [copying](copying.md): couriers, which bring a span across a link once
 - [healing](healing.md): repair, scrub and reaping, and how they yield to users
+- [last-copies](last-copies.md): disks that return after they were given up, lost spans, and a `status` that tells the truth
 
 ## Clients and the network
 

@@ -6,13 +6,8 @@ The registry only appoints successors. Each is filled by the node that it is on,
 successors are, needs no owner, and is resumed by listing again. A boot check and the scrub are the same procedure on a
 disk that is listed already. A volume with a successor is closed to writers, which spares them a second set of disks.
 
-Listing a successor lets its predecessor be erased, and a node that was given up for dead may only have been away. So a
-successor is not listed while any span that could be wanted is missing from it. The price is that a span which is lost in
-every region keeps its volume degraded until its file is removed. If no listed disk answers at all, the successor waits
-until their nodes say that the disks are gone, or leave the map.
-
-What a disk holds for a place that it has lost is erased only on the registry's logged answer. A keeper's copy of the
-volumes can come from a replica with an old disk, in which a live disk is not listed yet.
+At first a successor was listed only if it was complete, and its predecessor then erased what it held. That lost files and
+stopped repairs: [last-copies](last-copies.md) has what replaced it.
 
 ## What the simulator found
 

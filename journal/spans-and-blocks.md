@@ -70,3 +70,4 @@ At a load average near 75, and before buffers were reused, single runs gave up t
 - CRC32C stops accidents, not forgery. At first somebody who might write, and might read a file, could plant other bytes
   with the same checksums where one of its blocks had not arrived yet. Now the random part of a file's id is the hash of
   a key that only its writer has, and a storage node asks a client for that key. A block that is there cannot be changed.
+  The writer itself could still store [two texts](one-text-for-a-span.md), until ids were given a digest.
