@@ -411,4 +411,4 @@ fn set_member<T: Ord>(set: &mut BTreeSet<T>, value: T, member: bool) {
     }
 }
 
-pin_tables!(DISKS, VOLUMES);
+pin_tables!(DISKS, VOLUMES, ACCEPTED);

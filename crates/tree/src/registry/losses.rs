@@ -72,3 +72,5 @@ impl LossTable {
         }
     }
 }
+
+pin_tables!(LOST, SUSPECT);
