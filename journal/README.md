@@ -63,8 +63,9 @@ the code as it was then, and most come from a busy machine.
 - [client-retries](client-retries.md): how long a client waits, and when it asks again
 - [many-clients](many-clients.md): what 40,000 clients cost in connections, memory and greetings
 - [forty-thousand-clients](forty-thousand-clients.md): what real machines said of our guesses, twice, and what to try next
-- [detecting-close](detecting-close.md): how a mount knows that a close is the last
-- [stalled-reads](stalled-reads.md): why a mount waits, rather than say `EAGAIN` in the middle of a file
+- [file-versions-on-a-mount](file-versions-on-a-mount.md): which closes save, who sees what is unsaved, and what growing a file costs
+- [detecting-close](detecting-close.md): how the first design guessed which close was the last
+- [stalled-reads](stalled-reads.md): why a mount waits, rather than say `EAGAIN` from a read
 - [mount-paths](mount-paths.md): one request for each system call, and why leases lost
 - [mount-speed](mount-speed.md): a mount beside CephFS, what helped, and what the kernel allows
 - [mount-inodes](mount-inodes.md): inodes, when files are replaced and the kernel may cache no name

@@ -1,5 +1,7 @@
 # Which close is the last
 
+**This no longer holds**, but for what the kernel tells: see [file-versions-on-a-mount](file-versions-on-a-mount.md).
+
 A file must be saved by the time its writer's close returns, and not before. FUSE sends a *flush* for every descriptor that
 is closed, and one *release* when the kernel lets go of the file. The release is not waited for, and its error goes nowhere.
 

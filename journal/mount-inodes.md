@@ -1,5 +1,7 @@
 # Inodes, when a file is replaced and the kernel may cache nothing
 
+Which file a name shows, and how an open finds its draft, have [changed since](file-versions-on-a-mount.md).
+
 **Replacing.** `open` with `O_TRUNC` arrives for the old file's inode. If it succeeds, the kernel empties that inode's page cache and
 sets its size to 0, under every reader and mapping. We could have made all reads bypass the cache, and given up `mmap`. Instead the
 open fails with `ESTALE`; the kernel walks the path again, and for that one thread the name leads to a new inode. It costs a second walk.

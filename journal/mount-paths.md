@@ -70,7 +70,8 @@ leave an answer for a later call. So each is used once, in order, only while `/p
 It is also void if this mount has changed the name meanwhile, or a draft that was saved during the walk would vanish for a moment.
 
 **Two traces at once were a mistake.** In about one of 100,000 racing calls, we were told, the target was resolved before the source, and `rename("B/d/f", "A/d/f")`
-returned 0 while another mount moved `A/d` to `B/d`. The traces still start together, but the target's is made again if its time is the earlier. The kernel's own order has
+returned 0 while another mount moved `A/d` to `B/d`. The traces still start together, but the target's is made again if it is older than the time since which the source's
+path is known to have held. Comparing the two answers' own times was our first try: a publish then made 4.0 lookups instead of 3.0, since an idle shard's time is always the earlier. The kernel's own order has
 the mirror image of that race, on a local disk too. A test forces it, by pausing a mount on the way to the target, and `sightings.rs` now catches it when both ends are one entry.
 
 A `stat` at depth 6 fell from 2.6 ms to about 0.9, where one that is relative to its directory takes 0.5. The price is a dependence on the right to trace the

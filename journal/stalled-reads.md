@@ -21,3 +21,6 @@ stalled read looks at its thread in `/proc`. Giving up a read-ahead harms nobody
 
 **Left open.** Stalled read-ahead counts against the kernel's 256 background requests. We expect some dozens of stalled readers to hold up
 reads of other files on their mount, and have not tried it.
+
+**The exception was a bug too.** A program that seeks before its first read got `EAGAIN`, and we were told that Python then read 0 lines of 2,000,000 and exited 0. Now every read waits, and
+without the limit of ten minutes. `EIO` is left for a version that the cluster says is purged. The fetch in `open` stays, so that an outage is usually reported where it can be retried.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidewater_net::Task;
+use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::{Lease, Leased, TERM};
 use tidewater_protocol::write::{NewContents, NewFile, Op};
 use tidewater_protocol::{FileId, Inode, LeaseId, No, Time, Version};
@@ -65,10 +66,15 @@ impl Client {
     /// nothing. If another has claimed it, this waits until that file is saved or dropped. After a
     /// second it lists that file, empty, and says [`No::Exists`].
     pub async fn claim(&self, path: impl AsPath, mode: u16) -> Result<Claim> {
+        self.claim_with(path, mode, self.new_key()).await
+    }
+
+    /// Like [`Client::claim`], for a file that is to have the inode number of `key`.
+    pub async fn claim_with(&self, path: impl AsPath, mode: u16, key: WriteKey) -> Result<Claim> {
         let path = Path::new(path)?;
         let mut walk = self.walk_to_write(&path)?;
         loop {
-            let claim = walk.claim(mode).await;
+            let claim = walk.claim(mode, key).await;
             if walk.stands(&claim).await? {
                 return claim;
             }
@@ -84,9 +90,9 @@ impl Client {
 }
 
 impl Walk<'_> {
-    async fn claim(&mut self, mode: u16) -> Result<Claim> {
+    async fn claim(&mut self, mode: u16, key: WriteKey) -> Result<Claim> {
         let (client, at) = (self.client, self.file_place(No::IsDirectory).await?);
-        let (home, key) = (client.shared.routing.shards.of(at.dir.id), client.new_key());
+        let home = client.shared.routing.shards.of(at.dir.id);
         let first = FileId::new(home, client.checked_now(self.deadline).await?, key.id_part());
         let file = NewFile { key: Some(key), mode, ..NewFile::new(first, NewContents::EMPTY) };
         let id = LeaseId(client.env().random());

@@ -94,11 +94,11 @@ impl Reader {
             return false;
         };
         let is_same = value.id == file.value.id;
-        if is_same && found.time > file.time && value.size >= file.value.size {
+        if is_same && (value.size, found.time) > (file.value.size, file.time) {
             if let Some(tail) = TailReader::of(&self.client, entry) {
                 self.tail.get_or_init(|| tail);
             }
-            *file = Timed { time: found.time, value };
+            *file = Timed { time: found.time.max(file.time), value };
         }
         is_same
     }

@@ -17,6 +17,8 @@ pub struct Trace {
     pub end: Result<Found, No>,
     /// When.
     pub time: Time,
+    /// None of `dirs` had moved since this time.
+    pub since: Time,
 }
 
 impl Client {
@@ -52,7 +54,7 @@ impl Walk<'_> {
             // The directory that the path starts at may be among those relied on.
             let depth = self.path.components(0..reached).count();
             let dirs = dir.via.split_off(dir.via.len() - depth);
-            return Ok(Trace { dirs, end: value, time });
+            return Ok(Trace { dirs, end: value, time, since: dir.at });
         }
     }
 

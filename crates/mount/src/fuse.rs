@@ -59,6 +59,10 @@ impl Fuse {
         work: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
         let (_inside, running) = (self.runtime.enter(), self.fs.running.clone().try_read_owned());
+        if self.fs.desk.outages.is_cut_off() {
+            // The runtime may be gone. A reply that is dropped says `EIO`.
+            return;
+        }
         let mut work = Box::pin(work(self.fs.clone()));
         if work.as_mut().now_or_never().is_none() {
             self.runtime.spawn(work.map(|()| drop(running)));

@@ -151,7 +151,9 @@ impl Mount {
                 tokio::time::timeout(GRACE, &mut session).await.unwrap_or(Ok(()))
             }
         };
+        fs.desk.outages.cut_off();
         fs.desk.shut_down().await;
+        drop(tokio::time::timeout(GRACE, fs.running.write()).await);
         ended
     }
 }

@@ -20,7 +20,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 pub struct Outages {
     processes: Arc<dyn Processes>,
     stats: Arc<Counters>,
-    /// Whether the kernel has ended the connection, so that nobody waits for any answer.
+    /// Whether the mount is ending, or the kernel has ended the connection.
     is_cut_off: AtomicBool,
 }
 

@@ -125,20 +125,26 @@ fn routes<'a>(paths: &'a [Vec<u8>], first: &[u8]) -> Vec<Vec<&'a [u8]>> {
     paths.filter(|path| path.starts_with(&way)).map(route).collect()
 }
 
-/// Makes `count` walks at once. The kernel resolves a rename's source before its target, so a walk that was
-/// overtaken by the one before it is made again. Otherwise the target could be a path that had ceased to
-/// exist before the source began to.
-async fn in_time_order<T, F: Future<Output = tidewater_client::Result<Timed<T>>>>(
+/// The lookups of one walk, and from when until when its directories are known to have had those names.
+struct Walk<T> {
+    steps: T,
+    since: Time,
+    until: Time,
+}
+
+/// Makes `count` walks at once. The kernel resolves a rename's source before its target, so a walk is made
+/// again if its path may have ceased to exist before the previous walk's began to.
+async fn in_time_order<T, F: Future<Output = tidewater_client::Result<Walk<T>>>>(
     count: usize,
     walk: impl Fn(usize) -> F,
 ) -> tidewater_client::Result<Vec<T>> {
     let mut walks = try_join_all((0..count).map(&walk)).await?;
     for n in 1..count {
-        if walks[n].time < walks[n - 1].time {
+        if walks[n].until < walks[n - 1].since {
             walks[n] = walk(n).await?;
         }
     }
-    Ok(walks.into_iter().map(|walk| walk.value).collect())
+    Ok(walks.into_iter().map(|walk| walk.steps).collect())
 }
 
 /// The lookups along one route, as far as it leads.
@@ -146,8 +152,8 @@ async fn walk(
     client: &Client,
     from: &Place,
     names: &[&[u8]],
-) -> tidewater_client::Result<Timed<Vec<(Place, Answer)>>> {
-    let Trace { dirs, end, time } = client.trace((from.dir, names.join(&b'/'))).await?;
+) -> tidewater_client::Result<Walk<Vec<(Place, Answer)>>> {
+    let Trace { dirs, end, time, since } = client.trace((from.dir, names.join(&b'/'))).await?;
     // When a directory got its name is left for the lookup that ends there to find out.
     let passed = dirs.iter().map(|&dir| {
         Ok(Found { since: Time::ZERO, ctime: Default::default(), entry: Entry::Directory(dir) })
@@ -155,8 +161,8 @@ async fn walk(
     let answers = passed.chain([end]).map(|found| found.map(|value| Timed { time, value }));
     let places = [&from.dir].into_iter().chain(&dirs).zip(names);
     let step = |((&dir, &name), answer)| Ok((Place { dir, name: Name::new(name)? }, answer));
-    let value = places.zip(answers).map(step).collect::<tidewater_client::Result<_>>()?;
-    Ok(Timed { time, value })
+    let steps = places.zip(answers).map(step).collect::<tidewater_client::Result<_>>()?;
+    Ok(Walk { steps, since, until: time.max(since) })
 }
 
 /// A rename walks to both directories before it looks up either last name. Each walk comes with the
@@ -202,7 +208,8 @@ mod tests {
         let exists = |route: usize| async move {
             tokio::time::sleep(Duration::from_secs([3, 1][route])).await;
             let now = began.elapsed().as_secs();
-            Ok(Timed { time: Time(now), value: [now >= 2, now < 2][route] })
+            let (steps, since) = ([now >= 2, now < 2][route], Time(if now < 2 { 0 } else { 2 }));
+            Ok(Walk { steps, since, until: Time(now) })
         };
         assert_eq!(in_time_order(2, exists).await, Ok(vec![true, false]));
     }

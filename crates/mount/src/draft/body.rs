@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_client::{Client, Reader, Time, Version};
-use tidewater_protocol::Entry;
+use tidewater_client::{Client, No, Reader, Time, Version};
+use tidewater_protocol::{Access, Entry};
 use tokio::sync::OnceCell;
 
 use super::spool::{Room, Spool};
@@ -25,7 +25,7 @@ pub struct Base {
 }
 
 pub struct Body {
-    /// Has the mount's own rights, since a file may be open to write but not to read.
+    /// Has the opener's rights. The base may be a file that another created after the open was checked.
     client: Client,
     room: Arc<Room>,
     base: Option<(Base, OnceCell<Reader>)>,
@@ -97,6 +97,10 @@ impl Base {
                 && file.version().id == self.version.id
                 && file.size() >= self.version.size
             {
+                let user = client.user();
+                if !file.access.is_owned_by(user) && !file.access.allows(user, Access::READ) {
+                    return Err(No::AccessDenied.into());
+                }
                 return Ok(client.open_found(found).await?);
             }
         }

@@ -16,9 +16,9 @@ impl Draft {
         let mut work = self.work.lock().await;
         work.require_sound()?;
         loop {
-            let (version, client, mode) = {
+            let (version, client, mode, key) = {
                 let outline = self.outline.lock();
-                (outline.version(), outline.client.clone(), outline.stat.access.mode)
+                (outline.version(), outline.client.clone(), outline.stat.access.mode, outline.key)
             };
             let (None, Some(place)) = (version, self.place()) else {
                 return Ok(version.map(|version| version.inode));
@@ -27,7 +27,7 @@ impl Draft {
                 self.save(&mut work).await?;
                 continue;
             }
-            match client.claim(&place, mode).await {
+            match client.claim_with(&place, mode, key).await {
                 Ok(claim) => {
                     self.follow(Origin::Claimed(claim.version()));
                     work.claim = Some(claim);

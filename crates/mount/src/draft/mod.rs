@@ -54,7 +54,6 @@ pub struct Draft {
 
 struct Work {
     holds: usize,
-    is_in_table: bool,
     body: Body,
     upload: Upload,
     claim: Option<Claim>,
@@ -102,9 +101,11 @@ impl Drop for Hold {
 }
 
 impl Draft {
-    /// A draft of `base`, or of a new file, whose name may be under a `claim`.
+    /// A draft of `base`, or of a new file, whose name may be under a `claim`. Others find it from now on,
+    /// so that two opens by the `opener`'s process share it, however close together they come.
     pub fn begin(
         desk: &Arc<Desk>,
+        opener: Pid,
         mut outline: Outline,
         base: Option<Base>,
         claim: Option<Claim>,
@@ -115,27 +116,31 @@ impl Draft {
         let number = number_of(&outline.stat);
         let ino = if base.is_some() { desk.inodes.lock().spare() } else { number };
         let (mut body, mut upload) =
-            (Body::new(desk.client.clone(), desk.room.clone()), Upload::default());
+            (Body::new(outline.client.clone(), desk.room.clone()), Upload::default());
         body.reset(base);
         upload.restart(body.kept);
-        let (is_in_table, unsettled, last_failure, failure) = Default::default();
-        let work =
-            Work { holds: 1, is_in_table, body, upload, claim, unsettled, last_failure, failure };
+        let (unsettled, last_failure, failure) = Default::default();
+        let work = Work { holds: 1, body, upload, claim, unsettled, last_failure, failure };
+        let (place, mut writers) =
+            (outline.place.clone(), Writers::new(desk.processes.clone(), [ino, number]));
+        writers.opened_by(opener, false);
         let draft = Arc::new(Draft {
             ino,
             desk: desk.clone(),
             outline: Mutex::new(outline),
             work: work.into(),
-            writers: Mutex::new(Writers::new(desk.processes.clone(), [ino, number])),
+            writers: Mutex::new(writers),
             is_ticking: AtomicBool::new(false),
         });
+        desk.drafts.lock().insert(place.expect("a draft begins with a name"), draft.clone());
         Hold { draft, is_released: AtomicBool::new(false) }
     }
 
-    /// Nothing if it has ended. Its inode then stands for the saved version, if there is one.
+    /// Nothing if it has failed or ended. If it ended with nothing unsaved, its inode stands for the saved version.
     pub async fn hold(self: &Arc<Draft>) -> Option<Hold> {
         let mut work = self.work.lock().await;
-        (work.holds > 0).then(|| {
+        work.failure.is_none().then(|| {
+            assert!(work.holds > 0, "a draft that nothing holds has ended");
             work.holds += 1;
             Hold { draft: self.clone(), is_released: AtomicBool::new(false) }
         })
@@ -177,8 +182,8 @@ impl Draft {
         }
     }
 
-    /// Opens it for writing, with the flags of `open`. The first open lets others find it.
-    pub async fn open(self: &Arc<Draft>, thread: Pid, flags: i32) -> Result<()> {
+    /// Opens it for writing, with the flags of `open`.
+    pub async fn open(&self, thread: Pid, flags: i32) -> Result<()> {
         let mut work = self.work.lock().await;
         work.require_sound().map_err(|_| Error::WALK_AGAIN)?;
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
@@ -189,11 +194,6 @@ impl Draft {
             work.body.reset(None);
             work.upload.restart(0);
             self.writers.lock().start_afresh();
-        }
-        if !std::mem::replace(&mut work.is_in_table, true)
-            && let Some(place) = outline.place.clone()
-        {
-            self.desk.drafts.lock().insert(place, self.clone());
         }
         Ok(())
     }
@@ -207,7 +207,8 @@ impl Draft {
     pub async fn read(&self, thread: Pid, offset: u64, len: u32) -> Result<Bytes> {
         // The kernel lets a read run beside a truncation.
         let work = self.work.lock().await;
-        work.require_sound()?;
+        // After a conflict it still has all of its bytes.
+        work.failure.filter(|&it| it != Error::CONFLICT).map_or(Ok(()), Err)?;
         let len = self.size().saturating_sub(offset).min(len.into());
         self.desk.outages.ride_out(thread, || work.body.read(offset, len)).await
     }

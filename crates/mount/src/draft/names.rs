@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use tidewater_client::{Kind, User};
+use tidewater_client::{Found, Kind, Time, Timed};
 use tidewater_protocol::{Entry, File};
 use tokio::sync::MutexGuard;
 
 use super::{Draft, Work};
+use crate::caller::Caller;
 use crate::error::Result;
 use crate::inodes::Place;
 use crate::procfs::Pid;
@@ -27,35 +28,35 @@ impl Draft {
         self.writers.lock().include_kin(thread)
     }
 
-    /// Whether its writers should find it in place of `entry`, which the cluster has under its name. Once they
-    /// have saved it they get the saved version, which can be cached and mapped.
-    pub fn stands_in_for(&self, entry: &Entry) -> bool {
-        let (Entry::File(file), outline) = (entry, self.outline.lock()) else { return false };
+    /// Whether its writers should find it in place of what the cluster has under its name. Once they have saved
+    /// it they get the saved version, which can be cached and mapped.
+    pub fn stands_in_for(&self, found: &Timed<Found>) -> bool {
+        let (Entry::File(file), outline) = (&found.value.entry, self.outline.lock()) else {
+            return false;
+        };
         let is_in_use = outline.is_reopened && outline.version() == Some(file.version());
         let is_same_file = file.contents.kind() == Kind::File && outline.is_of(file);
-        is_same_file && (outline.unsaved.is_some() || is_in_use)
+        is_same_file && (outline.is_ahead_of(file, found.time) || is_in_use)
     }
 
-    /// Whether an open to write shares this draft. `file` is what the name holds, if anything.
+    /// Whether an open to write shares this draft. `found` is what the name held at some time, if anything.
     pub fn is_shared_with(
         &self,
-        thread: Pid,
-        user: &User,
+        caller: &Caller,
         flags: i32,
-        file: Option<&File>,
+        found: Option<(Time, &File)>,
     ) -> bool {
         let outline = self.outline.lock();
-        if !file.map_or(!outline.is_listed(), |file| outline.is_of(file)) {
-            return false;
-        }
-        let is_current = outline.unsaved.is_some()
-            || flags & libc::O_TRUNC != 0
-            || outline.version() == file.map(File::version);
+        let is_current = found.map_or(!outline.is_listed(), |(time, file)| {
+            let is_newest =
+                outline.is_ahead_of(file, time) || outline.version() == Some(file.version());
+            outline.is_of(file) && (is_newest || flags & libc::O_TRUNC != 0)
+        });
         // It is saved with its first opener's rights, so another user's lines go by a draft of their own.
-        let both_append =
-            flags & libc::O_APPEND != 0 && outline.appends && outline.client.user().uid == user.uid;
+        let is_same_user = outline.client.user().uid == caller.user().uid;
+        let both_append = flags & libc::O_APPEND != 0 && outline.appends && is_same_user;
         drop(outline);
-        is_current && (both_append || self.is_kin(thread))
+        is_current && (both_append || self.is_kin(caller.thread))
     }
 
     /// Freezes several drafts. The fixed order keeps two renames from waiting for each other.

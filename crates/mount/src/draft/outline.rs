@@ -55,6 +55,8 @@ pub struct Outline {
     /// How long the draft was when it was opened, or last saved.
     pub saved_len: u64,
     pub unsaved: Option<Unsaved>,
+    /// The changes that a save has taken, until its outcome is known.
+    pub being_saved: Option<Unsaved>,
     /// Whether it has been opened to write since its last save.
     pub is_reopened: bool,
     /// Whether it has ever been opened with `O_APPEND`.
@@ -101,6 +103,7 @@ impl Outline {
             origin: Origin::Free,
             saved_len: 0,
             unsaved: None,
+            being_saved: None,
             is_reopened: false,
             appends: false,
             is_exclusive: false,
@@ -137,6 +140,16 @@ impl Outline {
     /// Whether the cluster is known to list its file.
     pub fn is_listed(&self) -> bool {
         matches!(self.origin, Origin::Saved(_))
+    }
+
+    /// Whether the cluster may lack any of its changes.
+    pub fn is_dirty(&self) -> bool {
+        self.unsaved.or(self.being_saved).is_some()
+    }
+
+    /// Whether it is ahead of `file`, which was found at `time`. A save can overtake a lookup's answer.
+    pub fn is_ahead_of(&self, file: &File, time: Time) -> bool {
+        self.is_dirty() || (time < self.stat.as_of && self.version() != Some(file.version()))
     }
 
     /// Whether it is a draft of that file, or would become one when it is saved.

@@ -9,7 +9,6 @@ use tidewater_client::{Error as ClientError, No, Timed, Version, Writer};
 use tidewater_protocol::{Entry, Failure};
 
 use super::body::Base;
-use super::outline::Unsaved;
 use super::upload::Sending;
 use super::{Draft, Origin, Work};
 use crate::close::Decision;
@@ -27,7 +26,6 @@ pub struct Unsettled {
 /// What one save takes of the draft.
 struct Attempt {
     place: Place,
-    changes: Unsaved,
     from: u64,
     size: u64,
 }
@@ -36,7 +34,7 @@ impl Draft {
     /// One descriptor has been closed. This is the answer to that close.
     pub async fn flush(&self, thread: Pid) -> Result<()> {
         let mut work = self.work.lock().await;
-        let decision = self.writers.lock().flushed_by(thread, self.is_dirty(&work));
+        let decision = self.writers.lock().flushed_by(thread, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
         let outcome = self.act_on(decision, &mut work).await;
         self.writers.lock().closed_by(thread, outcome.is_err());
@@ -62,22 +60,25 @@ impl Draft {
 
     /// Saves it if it is a log, unless it is being saved already. Nobody is there to be told of a failure.
     pub async fn save_if_log(self: Arc<Draft>) {
-        if !self.writers.lock().is_log() || self.is_ticking.swap(true, super::SeqCst) {
+        if !self.is_dirty()
+            || !self.writers.lock().is_log()
+            || self.is_ticking.swap(true, super::SeqCst)
+        {
             return;
         }
         let _ = self.act_on(Decision::Save, &mut *self.work.lock().await).await;
         self.is_ticking.store(false, super::SeqCst);
     }
 
-    fn is_dirty(&self, work: &Work) -> bool {
+    fn is_dirty(&self) -> bool {
         let outline = self.outline.lock();
-        outline.place.is_some() && (outline.unsaved.is_some() || work.unsettled.is_some())
+        outline.place.is_some() && outline.is_dirty()
     }
 
     async fn act_on(&self, decision: Decision, work: &mut Work) -> Result<()> {
         work.require_sound()?;
         match decision {
-            _ if !self.is_dirty(work) => Ok(()),
+            _ if !self.is_dirty() => Ok(()),
             Decision::Wait => Ok(()),
             Decision::Cancel => Err(Error::WRITER_KILLED),
             Decision::Save => self.save(work).await,
@@ -116,8 +117,8 @@ impl Draft {
                 let mut outline = self.outline.lock();
                 outline.describe(sending.writer.set_path(&place)?, onto);
                 self.desk.locks.fence(outline.stat.inode(), &mut sending.writer);
-                let changes = outline.unsaved.take().expect("there is a plan");
-                Attempt { place, changes, from, size: outline.stat.size }
+                outline.being_saved = outline.unsaved.take();
+                Attempt { place, from, size: outline.stat.size }
             };
             let error = match sending.writer.save().await {
                 Ok(version) => break self.note_saved(work, attempt, version),
@@ -128,7 +129,7 @@ impl Draft {
                 }
                 Err(error) => error,
             };
-            self.note_not_saved(attempt);
+            self.note_not_saved();
             let may_overwrite_claim = self.outline.lock().may_overwrite_claim();
             match error {
                 // What was sent long ago may have been given up since.
@@ -166,7 +167,7 @@ impl Draft {
         let attempt = work.unsettled.take().expect("it was there a moment ago").attempt;
         match saved {
             Some(version) => self.note_saved(work, attempt, version),
-            None => self.note_not_saved(attempt),
+            None => self.note_not_saved(),
         }
         Ok(())
     }
@@ -181,19 +182,20 @@ impl Draft {
         })
     }
 
-    fn note_not_saved(&self, attempt: Attempt) {
-        let unsaved = &mut self.outline.lock().unsaved;
-        *unsaved = Some(attempt.changes.and(*unsaved));
+    fn note_not_saved(&self) {
+        let mut outline = self.outline.lock();
+        outline.unsaved = outline.being_saved.take().map(|changes| changes.and(outline.unsaved));
     }
 
     fn note_saved(&self, work: &mut Work, attempt: Attempt, saved: Timed<Version>) {
-        let (Attempt { place, from, size, .. }, Timed { time, value: version }) = (attempt, saved);
+        let (Attempt { place, from, size }, Timed { time, value: version }) = (attempt, saved);
         self.desk.stats.count_save(size - from);
         self.desk.changes.note(&place);
         if let Some(claim) = work.claim.take() {
             claim.saved();
         }
         let mut outline = self.outline.lock();
+        (outline.being_saved, outline.stat.as_of) = (None, time);
         if outline.unsaved.is_some() {
             // It has been written to while this save was unsettled, and keeps its own offsets. If another
             // machine's appends came in between, no version has this length, and only an append can follow.
@@ -202,7 +204,7 @@ impl Draft {
         } else {
             outline.follow(Origin::Saved(version));
             (outline.stat.size, outline.saved_len) = (version.size, version.size);
-            (outline.stat.ctime, outline.stat.as_of) = (outline.client.date_of(time), time);
+            outline.stat.ctime = outline.client.date_of(time);
             (outline.pending, outline.has_pending_xattrs, outline.is_reopened) = Default::default();
             if !work.body.is_updated_in_place || from != 0 || version.size != size {
                 work.body.reset(Some(Base { version, place, time }));
@@ -229,9 +231,9 @@ impl Draft {
             let _ = self.act_on(decision, work).await;
         }
         let why = work.failure.or(work.last_failure).unwrap_or(Error::WRITER_KILLED);
-        if self.is_dirty(work) && is_in_use {
+        if self.is_dirty() && is_in_use {
             self.keep_unsaved(work, why).await;
-        } else if let Some(place) = self.place().filter(|_| !self.is_dirty(work)) {
+        } else if let Some(place) = self.place().filter(|_| !self.is_dirty()) {
             self.desk.inodes.lock().retire(self.ino, place, self.attributes().stat);
         }
         self.fail(work, work.failure.unwrap_or(Error(libc::ENOTCONN)));

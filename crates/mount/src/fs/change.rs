@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_client::{Change, Id, Kind, No, Stat, Time};
-use tidewater_protocol::Access;
 use tidewater_protocol::permissions::{changed_access, changed_times};
+use tidewater_protocol::{Access, File};
 
 use super::{FileSystem, Handle};
 use crate::attributes::Attributes;
@@ -22,7 +22,7 @@ const ANYONE_RUNS: u16 = 0o111;
 impl FileSystem {
     /// What `stat` shows. Anyone who has got here may see it.
     pub async fn current_attributes(&self, ino: Ino) -> Result<Attributes> {
-        self.follow(ino).await?;
+        self.follow(ino, false).await?;
         self.attributes(ino).await
     }
 
@@ -112,7 +112,9 @@ impl FileSystem {
         let flags = if size == 0 { libc::O_WRONLY | libc::O_TRUNC } else { libc::O_WRONLY };
         let (file, inode) = (self.saved_file(caller, ino).await?, self.inode(ino)?);
         let place = inode.place.filter(|_| inode.has_name).ok_or(Error::WALK_AGAIN)?;
-        let draft = self.draft_of(caller, place, (inode.stat, &file), flags).await;
+        let draft = self
+            .draft_of(caller, place, ((inode.stat, File::clone(&file)), inode.stamp), flags)
+            .await;
         draft.open(caller.thread, flags).await?;
         draft.resize(caller.thread, |_| size).await?;
         draft.sync(caller.thread).await

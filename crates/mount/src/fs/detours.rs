@@ -2,7 +2,7 @@
 //!
 //! If an open to write succeeded on a saved version's inode, the kernel would empty or resize that inode
 //! under its readers. So that open fails with `ESTALE`. The kernel then walks the path once more, and this
-//! time, for this thread alone, the name leads to a draft. There is no third walk, so the draft is chosen by
+//! time, for this thread alone, the file that it ends at is a draft. There is no third walk, so the draft is chosen by
 //! the second, and is held until the open arrives.
 
 use std::collections::HashMap;
@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 
 use crate::draft::{Draft, Hold};
 use crate::error::Error;
-use crate::inodes::Place;
 use crate::procfs::Pid;
 
 pub struct Detours {
@@ -23,7 +22,6 @@ pub struct Detours {
 }
 
 pub struct Detour {
-    place: Place,
     /// Those of the open.
     pub flags: i32,
     pub to: Option<Hold>,
@@ -36,17 +34,14 @@ impl Detours {
     }
 
     /// Returns the error that sends the thread on its way.
-    pub fn begin(&self, thread: Pid, place: Option<Place>, flags: i32) -> Error {
-        let detour = place.map(|place| Detour { place, flags, to: None, began: Instant::now() });
-        self.by_thread.lock().extend(detour.map(|detour| (thread, detour)));
+    pub fn begin(&self, thread: Pid, flags: i32) -> Error {
+        self.by_thread.lock().insert(thread, Detour { flags, to: None, began: Instant::now() });
         Error::WALK_AGAIN
     }
 
-    /// The flags of the thread's open, if it is on its way to `place`, and the draft if that has been chosen.
-    pub fn at(&self, thread: Pid, place: &Place) -> Option<(i32, Option<Arc<Draft>>)> {
-        let detours = self.by_thread.lock();
-        let detour = detours.get(&thread).filter(|detour| detour.place == *place)?;
-        Some((detour.flags, detour.to.as_deref().cloned()))
+    /// The flags of the thread's open, if it is on a detour, and the draft if that has been chosen.
+    pub fn of(&self, thread: Pid) -> Option<(i32, Option<Arc<Draft>>)> {
+        self.by_thread.lock().get(&thread).map(|it| (it.flags, it.to.as_deref().cloned()))
     }
 
     pub fn lead_to(&self, thread: Pid, draft: Hold) {

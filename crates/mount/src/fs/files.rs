@@ -3,13 +3,15 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use tidewater_client::{Inode as FileInode, No, Stat};
+use tidewater_client::{Inode as FileInode, Kind, No, Stat, Time};
 use tidewater_protocol::permissions::of_new_file;
 use tidewater_protocol::{Access, File};
 
+use super::names::unpack;
 use super::{FileSystem, Handle};
 use crate::attributes::Attributes;
 use crate::caller::Caller;
+use crate::changes::Stamp;
 use crate::close::require_seen;
 use crate::draft::{Base, Draft, Hold, Outline};
 use crate::error::{Error, Result};
@@ -20,6 +22,9 @@ use crate::reading::Reading;
 
 /// The flag by which the kernel says that it opens a file to run it.
 const FMODE_EXEC: i32 = 0x20;
+
+/// How often an open looks again at a file that this mount keeps saving. A guess.
+const MAX_LOOKUPS: usize = 8;
 
 /// An open file description.
 pub struct Open {
@@ -66,13 +71,22 @@ impl FileSystem {
         }
         require_seen(caller.thread)?;
         let access = of_new_file(self.require_writable(caller, parent).await?, caller.user(), mode);
-        let shared =
-            if is_exclusive { None } else { self.shared(caller, &place, flags, None).await };
+        let shared = match self.shared(caller, &place, flags, None).filter(|_| !is_exclusive) {
+            Some(draft) => draft.hold().await,
+            None => None,
+        };
         let draft = match shared {
             Some(draft) => draft,
             None => self.new_draft(caller, place, access, is_exclusive).await?,
         };
         draft.open(caller.thread, flags).await?;
+        if flags & (libc::O_ACCMODE | libc::O_TRUNC | libc::O_APPEND | libc::O_EXCL) == libc::O_RDWR
+        {
+            // This is how a database is opened. All who create it at once must get one file, and SQLite
+            // refuses one whose inode number has changed since the open.
+            draft.identify().await?;
+            draft.catch_up(true).await?;
+        }
         let made = self.desk.inodes.lock().found_draft(&draft);
         Ok((made, OpenFile::Writing(draft)))
     }
@@ -90,7 +104,7 @@ impl FileSystem {
         };
         self.client.refresh_date().await;
         let outline = Outline { is_exclusive, ..Outline::of_new_file(caller, place, access) };
-        Ok(Draft::begin(&self.desk, outline, None, claim))
+        Ok(Draft::begin(&self.desk, caller.thread, outline, None, claim))
     }
 
     /// A file that cannot be written to is finished already.
@@ -130,9 +144,7 @@ impl FileSystem {
         {
             return Ok(OpenFile::Writing(draft));
         }
-        let inode = self.inode(ino)?;
-        let place = inode.draft.map_or(inode.place, |draft| draft.place());
-        Err(self.detours.begin(caller.thread, place, flags))
+        Err(self.detours.begin(caller.thread, flags))
     }
 
     /// The draft that an inode stands for, or nothing if it stands for a saved version.
@@ -145,35 +157,58 @@ impl FileSystem {
         }
     }
 
-    /// A draft for `caller` to write to, of the saved version at `place`.
+    /// A draft for `caller` to write to, of the regular file that was `found` at `place` by a lookup that began at
+    /// `stamp`. If another thread has saved the file since, that version could only be followed by a conflict.
     pub(super) async fn draft_of(
         &self,
         caller: &Caller,
         place: Place,
-        (stat, file): (Stat, &File),
+        (mut found, mut stamp): ((Stat, File), Stamp),
         flags: i32,
     ) -> Hold {
-        if let Some(draft) = self.shared(caller, &place, flags, Some(file)).await {
-            return draft;
-        }
         self.client.refresh_date().await;
-        let base = Base { version: file.version(), place: place.clone(), time: stat.as_of };
-        let outline = Outline::of_saved_file(caller, place, stat, file);
-        Draft::begin(&self.desk, outline, Some(base), None)
+        let mut lookups_left =
+            if flags & (libc::O_TRUNC | libc::O_APPEND) == 0 { MAX_LOOKUPS } else { 0 };
+        loop {
+            let (stat, file) = (found.0, &found.1);
+            let shared = {
+                let _alone = self.choosing_draft.lock();
+                let shared = self.shared(caller, &place, flags, Some((stat.as_of, file)));
+                if shared.is_none()
+                    && (lookups_left == 0 || !self.desk.changes.may_include(&place, stamp))
+                {
+                    let base =
+                        Base { version: file.version(), place: place.clone(), time: stat.as_of };
+                    let outline = Outline::of_saved_file(caller, place, stat, file);
+                    return Draft::begin(&self.desk, caller.thread, outline, Some(base), None);
+                }
+                shared
+            };
+            if let Some(shared) = shared {
+                match shared.hold().await {
+                    Some(draft) => return draft,
+                    None => continue,
+                }
+            }
+            (stamp, lookups_left) = (self.desk.changes.stamp(), lookups_left - 1);
+            if let Ok((stat, Some(file))) = caller.client().lookup(&place).await.map(unpack)
+                && stat.kind == Kind::File
+            {
+                found = (stat, file);
+            }
+        }
     }
 
-    /// The draft at `place` that an open to write joins, if any. `file` is what the cluster has there.
-    pub(super) async fn shared(
+    /// The draft at `place` that an open to write joins, if any. `found` is what the cluster has there.
+    pub(super) fn shared(
         &self,
         caller: &Caller,
         place: &Place,
         flags: i32,
-        file: Option<&File>,
-    ) -> Option<Hold> {
-        let is_shared =
-            |it: &Arc<Draft>| it.is_shared_with(caller.thread, caller.user(), flags, file);
+        found: Option<(Time, &File)>,
+    ) -> Option<Arc<Draft>> {
         let drafts = self.desk.drafts.lock().at(place);
-        drafts.into_iter().rfind(is_shared)?.hold().await
+        drafts.into_iter().rfind(|draft| draft.is_shared_with(caller, flags, found))
     }
 
     pub fn keep_open(&self, ino: Ino, file: OpenFile) -> Handle {

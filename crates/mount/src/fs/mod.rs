@@ -24,6 +24,7 @@ pub use files::OpenFile;
 use fuser::Notifier;
 pub use handles::Handle;
 use handles::Handles;
+use parking_lot::Mutex;
 use tidewater_client::{Client, Name};
 use tokio::sync::RwLock;
 
@@ -46,6 +47,8 @@ pub struct FileSystem {
     files: Handles<Open>,
     directories: Handles<tokio::sync::Mutex<Cursor>>,
     detours: Detours,
+    /// Held from finding that there is no draft to share until there is one.
+    choosing_draft: Mutex<()>,
 }
 
 impl FileSystem {
@@ -53,6 +56,7 @@ impl FileSystem {
         FileSystem {
             client: desk.client.clone(),
             detours: Detours::new(desk.client.timeout()),
+            choosing_draft: Mutex::default(),
             desk: desk.into(),
             kernel: OnceLock::new(),
             running: Arc::default(),

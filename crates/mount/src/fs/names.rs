@@ -11,6 +11,7 @@ use tidewater_protocol::{Contents, Entry, File};
 use super::FileSystem;
 use crate::attributes::Attributes;
 use crate::caller::Caller;
+use crate::changes::Stamp;
 use crate::draft::{Draft, Frozen, Hold};
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Place, number_of, stat_of, stat_of_found};
@@ -51,32 +52,36 @@ impl FileSystem {
     ) -> Result<Attributes> {
         // The kernel walks again only once. If that was used up, the open has failed and is over.
         let is_opening = |_: &_| caller.window().is_none_or(|window| window.may_be_opening());
-        let detour = self.detours.at(caller.thread, &place).filter(is_opening);
-        if let Some((_, Some(draft))) = &detour {
+        let detour = self.detours.of(caller.thread).filter(is_opening);
+        if let Some((_, Some(draft))) = &detour
+            && draft.place().as_ref() == Some(&place)
+        {
             return Ok(self.desk.inodes.lock().found_draft(draft));
         }
         // A new file that is saved during the lookup is unlisted now, or is in the answer.
         let own = self.own_drafts(caller.thread, &place);
         let unlisted = own.iter().rfind(|draft| !draft.is_listed());
+        let stamp = self.desk.changes.stamp();
         let answer = match self.scout.answer(caller, trail, &place, &self.desk.changes).await {
             Some(answer) => answer.map_err(Into::into),
             None => caller.client().lookup(&place).await,
         };
         if let Some((flags, _)) = detour
-            && let Some(draft) = self.end_of_detour(caller, &place, &answer, flags).await
+            && let Some(draft) = self.end_of_detour(caller, &place, (&answer, stamp), flags).await
         {
             let found = self.desk.inodes.lock().found_draft(&draft);
             self.detours.lead_to(caller.thread, draft);
             return Ok(found);
         }
         let draft = match &answer {
-            Ok(found) => own.iter().rfind(|draft| draft.stands_in_for(&found.value.entry)),
+            Ok(found) => own.iter().rfind(|draft| draft.stands_in_for(found)),
             Err(error) => unlisted.filter(|_| error.is(No::NotFound)),
         };
         if let Some(draft) = draft {
             return Ok(self.desk.inodes.lock().found_draft(draft));
         }
-        let (stat, file) = unpack(answer.inspect_err(|_| drop(self.detours.end(caller.thread)))?);
+        // A detour outlives a miss: the kernel asks twice for a name that it had cached, and it may be back.
+        let (stat, file) = unpack(answer?);
         let attributes = self.desk.inodes.lock().looked_up(parent, place, stat, file);
         let attributes = self.introduce(attributes).await;
         let admitted = self.require_no_watch(caller, attributes).await;
@@ -94,19 +99,21 @@ impl FileSystem {
         found
     }
 
-    /// The draft for an open to write, unless the name has ceased to hold a regular file.
+    /// The draft for an open to write, if this name is the regular file at the end of its path.
     async fn end_of_detour(
         &self,
         caller: &Caller,
         place: &Place,
-        answer: &tidewater_client::Result<Timed<Found>>,
+        (answer, stamp): (&tidewater_client::Result<Timed<Found>>, Stamp),
         flags: i32,
     ) -> Option<Hold> {
         match answer.clone().map(unpack) {
             Ok((stat, Some(file))) if stat.kind == Kind::File => {
-                Some(self.draft_of(caller, place.clone(), (stat, &file), flags).await)
+                Some(self.draft_of(caller, place.clone(), ((stat, file), stamp), flags).await)
             }
-            Err(error) if error.is(No::NotFound) => self.shared(caller, place, flags, None).await,
+            Err(error) if error.is(No::NotFound) => {
+                self.shared(caller, place, flags, None)?.hold().await
+            }
             _ => None,
         }
     }
@@ -273,7 +280,7 @@ impl FileSystem {
     }
 }
 
-fn unpack(found: Timed<Found>) -> (Stat, Option<File>) {
+pub(super) fn unpack(found: Timed<Found>) -> (Stat, Option<File>) {
     let stat = stat_of_found(&found);
     match found.value.entry {
         Entry::File(file) => (stat, Some(file)),

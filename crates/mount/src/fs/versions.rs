@@ -66,14 +66,16 @@ impl FileSystem {
         self.desk.outages.ride_out(thread, || reading.read(offset, len)).await
     }
 
-    /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.
-    pub(super) async fn follow(&self, ino: Ino) -> Result<()> {
+    /// Looks whether the file has grown, if that `is_due`, or has not been done for a while, or this mount has
+    /// changed the file.
+    pub(super) async fn follow(&self, ino: Ino, is_due: bool) -> Result<()> {
         let (place, old) = {
             let mut inodes = self.desk.inodes.lock();
             let inode = inodes.get(ino)?;
             let is_file = inode.stat.kind == Kind::File && inode.draft.is_none() && inode.has_name;
             let is_due = |place: &_| {
-                inode.found_at.elapsed() >= TRUST_LENGTH_FOR
+                is_due
+                    || inode.found_at.elapsed() >= TRUST_LENGTH_FOR
                     || self.desk.changes.may_include(place, inode.stamp)
             };
             let Some(place) = inode.place.clone().filter(|place| is_file && is_due(place)) else {
@@ -113,7 +115,7 @@ impl Inode {
         let stat = stat_of_found(&found);
         let (Entry::File(file), Some(own)) = (found.value.entry, &self.file) else { return None };
         let is_longer = stat.id == Id::File(own.id)
-            && file.contents == own.contents
+            && file.inode() == own.inode()
             && file.size() >= own.size()
             && own.tail.is_none_or(|own| file.tail.is_some_and(|tail| tail.id == own.id));
         is_longer.then(|| {

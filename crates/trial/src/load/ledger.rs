@@ -67,7 +67,7 @@ pub async fn play(table: Arc<Table>, mut dice: SmallRng) -> Result<()> {
     let round = Mutex::new(Round::new(Game::Ledger, dir.clone()));
     let ledger = Arc::new(Ledger { dir, round, writer, open: RwLock::default() });
 
-    // The writer's own mount also shows the file that is still open.
+    // To the writer's own process, its mount also shows the file that is still open.
     let mut others: Vec<_> =
         table.hands.iter().filter(|hand| hand.number != ledger.writer.number).collect();
     others.shuffle(&mut dice);

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 
 use rustix::process::Signal;
 
@@ -72,6 +73,21 @@ fn sigterm_unmounts_and_saves_nothing_unfinished() {
     }
     assert!(unfinished.write_all(b"more").is_err());
     assert_eq!(machine.cluster.paths("/"), ["/saved"]);
+}
+
+#[test]
+fn sigterm_ends_a_mount_cleanly_while_it_is_read() {
+    let mut machine = Machine::new();
+    machine.bash("head -c 9000000 /dev/urandom > b/f");
+    let mut open = File::options();
+    let file = open.read(true).write(true).open(machine.cluster.local("a/f")).unwrap();
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| while file.read_at(&mut [0; 4096], 1 << 20).is_ok() {});
+        }
+        assert!(machine.mounts[0].stop(Signal::TERM).unwrap().success());
+    });
+    machine.bash("! grep panicked tw/logs/mount-0.log");
 }
 
 #[test]

@@ -67,10 +67,10 @@ fn sqlite_loses_no_row() {
         import sqlite3
         def insert(mount, who):
             db = sqlite3.connect(f"{mount}/db", timeout=600, isolation_level=None)
+            db.execute("create table if not exists t (who, n, data)")
             for n in range(15):
                 db.execute("insert into t values (?, ?, ?)", (who, n, noise(n, 2000)))
 
-        join(fork(lambda: sqlite3.connect("a/db").execute("create table t (who, n, data)")))
         [join(it) for it in [fork(lambda: insert(mount, who)) for who, mount in enumerate("aaab")]]
         db = sqlite3.connect("b/db")
         assert db.execute("pragma integrity_check").fetchall() == [("ok",)]
@@ -112,7 +112,8 @@ fn a_signal_ends_a_wait_for_a_lock_and_a_death_frees_one() {
     Machine::new().python(
         r#"
         holder = Process()
-        holder("fd = create('a/f'); fcntl.flock(fd, fcntl.LOCK_EX); os.write(fd, b'half')")
+        inode = holder("fd = create('a/f'); os.fstat(fd).st_ino")
+        assert holder("fcntl.flock(fd, fcntl.LOCK_EX); os.write(fd, b'half'); os.fstat(fd).st_ino") == inode
         assert os.listdir("b") == []
         for mount in "ab":
             waiter = ["flock", "--wait", "1.5", "--conflict-exit-code", "7", f"{mount}/f", "true"]

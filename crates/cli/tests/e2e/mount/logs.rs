@@ -46,9 +46,10 @@ fn tail_follows_a_log_from_another_mount() {
     Machine::new().python(
         r#"
         import select
+        write("a/log", b"short enough to live in its entry\n")
         log = open("a/log", "ab", buffering=0)
-        eventually(lambda: exists("b/log"))
         tails = [subprocess.Popen(["tail", "-n+1", "-s.1", "-f", "b/log"], stdout=subprocess.PIPE) for _ in range(3)]
+        assert all(tail.stdout.readline() == read("a/log") for tail in tails)
         for size in 10, 1500, 3, 30_000:
             line = b"x" * size + b"\n"
             log.write(line)

@@ -79,3 +79,22 @@ fn a_stalled_read_ends_with_its_reader_or_its_mount() {
         "#,
     );
 }
+
+#[test]
+fn a_read_of_a_file_that_is_gone_for_good_does_not_wait() {
+    Machine::up(&format!("{ONE_REGION} --retention 1s"), &["a", "b --timeout 2s"]).python(
+        r#"
+        def is_gone():
+            try:
+                assert os.preadv(fd, [mmap.mmap(-1, 4096)], random.randrange(4000) * 4096) == 4096
+            except OSError as error:
+                assert error.errno == errno.EIO, error
+                return True
+
+        write("a/f", noise(1, 20_000_000))
+        fd = os.open("b/f", os.O_RDONLY | os.O_DIRECT)
+        os.unlink("a/f")
+        signal.alarm(240), eventually(is_gone, 240)
+        "#,
+    );
+}

@@ -87,6 +87,47 @@ fn a_save_never_undoes_what_another_machine_did() {
 }
 
 #[test]
+fn threads_and_children_that_each_open_a_file_fill_it_together() {
+    Machine::new().python(
+        r#"
+        def fill(n):
+            with open("a/f", "r+b") as file:
+                file.seek(n * 100), file.write(bytes([n]) * 100)
+
+        for round in range(5):
+            write("a/f", bytes(6400))
+            with ThreadPoolExecutor(2 + round) as pool:
+                list(pool.map(fill, range(64)))
+            assert read("b/f") == b"".join(bytes([n]) * 100 for n in range(64))
+            with open("a/f", "wb"), multiprocessing.get_context("fork").Pool(8) as pool:
+                pool.map(fill, range(64), 1)
+            assert read("b/f") == b"".join(bytes([n]) * 100 for n in range(64))
+        "#,
+    );
+}
+
+/// An open to write walks its path twice, and the name may lead to another file the second time.
+#[test]
+fn an_open_to_write_succeeds_while_its_name_is_replaced_moved_and_removed() {
+    Machine::new().python(
+        r#"
+        def churn(mount):
+            while True:
+                for step in lambda: os.rename(f"{mount}/f", f"{mount}/g"), lambda: os.rename(f"{mount}/g", f"{mount}/f"), lambda: os.unlink(f"{mount}/f"):
+                    with contextlib.suppress(OSError):
+                        step()
+
+        def overwrite():
+            for _ in range(400):
+                write("a/f", b"x")
+
+        rivals = [fork(lambda: churn(mount)) for mount in "aab"]
+        [join(it) for it in [fork(overwrite) for _ in range(4)]]
+        "#,
+    );
+}
+
+#[test]
 fn programs_that_update_their_files() {
     Machine::new().python(
         r#"
