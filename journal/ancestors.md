@@ -43,6 +43,9 @@ the lock on the paths through a directory now excludes the lock on the whole of 
 
 ## What it costs
 
+The main job at a hundredth of its size and 3,000 calls a second, outside the primary, in alternate runs of 5 s on a busy machine: the median `stat` took 1.5 to 2.6 ms with a user's
+credential and 1.5 to 2.5 with a host's. The median move took 97 to 118 ms against 89 to 119, but 208 in one of the user's four runs, which we could not explain. We did not measure the highest rate.
+
 - A user whose working directory is below one that gets closed loses it. POSIX would let them stay. Root's mount keeps the POSIX rule.
 - A user's write by id is sent again if an ancestor moves meanwhile, as one by path always was.
 - A user's request by id needs some replica of each ancestor's shard, unless the node has them cached. It cannot be more than 2,048 levels deep.

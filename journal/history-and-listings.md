@@ -40,7 +40,8 @@ made 1,000 calls a second elsewhere, a tenth of them writes, for 6 s. The machin
 | `restore`, and remove again | 13 | 12, 8 | 23 | 17, 15 | 7.4 s | 11 ms |
 
 The third row is the bad case of both indexes, a burst just after the time that is read, and its caller now waits longer: both scans run, and the client tries other replicas meanwhile.
-A node gives such a page up after a minute.
+A node gives such a page up after a minute. With 16 such listings at once, the others' slowest 1% stayed at 10 ms for `stat` and 16 for `put`,
+against 8 and 11 with none; one of the 16 that we watched ran into its own timeout of 60 s.
 
 **Other work that had no bound**, found by reading every call and command: a restore's check that its version is the last, finding a removed directory, the check for a cycle
 (a directory is no longer moved to a parent more than 2,048 levels deep), a path that repeats one directory with many breaks, a storage node's tasks, and purges and scans of chores,

@@ -45,8 +45,7 @@ id! {
     ShardId(u16), "{}"
 }
 id! {
-    /// A directory. Never reused, and mostly drawn at random: a user who may not search a directory
-    /// cannot guess the ids of those below it.
+    /// A directory. Never reused, and mostly drawn at random. To know it gives no rights.
     DirId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
 }
 id! {
