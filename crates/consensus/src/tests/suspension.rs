@@ -24,6 +24,14 @@ fn suspended(cluster: &mut Cluster, id: u32) -> Option<u32> {
     cluster.status(id).members.suspended.map(|NodeId(id)| id)
 }
 
+/// Reads may go on.
+fn expect_no_leader(cluster: &mut Cluster) {
+    for _ in 0..LONG_MS {
+        cluster.step();
+        assert_eq!(cluster.leader_of(FIRST), None);
+    }
+}
+
 #[test]
 fn either_of_the_other_two_can_reboot_with_any_disk() {
     for (victim, disk) in [0, 1].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
@@ -109,10 +117,7 @@ fn it_does_not_stand_in_for_another_until_an_operator_says_so() {
             cluster.cut_power(dead);
         }
         cluster.start(dead);
-        for _ in 0..LONG_MS {
-            cluster.step();
-            assert_eq!(cluster.leader_of(FIRST), None);
-        }
+        expect_no_leader(&mut cluster);
 
         [follower, dead].into_iter().for_each(|id| cluster.ask(id, Request::Vouch));
         cluster.write("after");
@@ -134,6 +139,32 @@ fn a_leader_counts_it_for_no_commit_and_no_seal_and_sends_it_nothing_uncommitted
     assert_eq!(poll(&mut pending), None);
     assert_eq!(cluster.status(dead).log.last, committed);
     assert_eq!(cluster.shown_time(leader, FIRST), time);
+}
+
+#[test]
+fn it_does_not_stand_for_election_though_its_log_is_as_good_as_any() {
+    let (mut cluster, [leader, _, dead]) = with_one_long_dead();
+    cluster.filter = Some(|message| !matches!(message, Message::Accepted { .. }));
+    cluster.start(dead);
+    cluster.wait(|cluster| suspended(cluster, dead) == Some(dead));
+    cluster.kill(leader);
+    cluster.filter = None;
+    expect_no_leader(&mut cluster);
+}
+
+/// Otherwise the voters that hold the suspension need not hold all that is committed with it.
+#[test]
+fn it_does_not_help_to_commit_its_own_suspension() {
+    let mut cluster = Cluster::of(3);
+    let [leader, follower, dead] = cluster.cast();
+    let last = cluster.status(leader).log.last;
+    cluster.kill(dead);
+    cluster.run(30_000);
+    cluster.wait(|cluster| cluster.status(leader).log.last > last);
+    cluster.isolate(&[follower]);
+    cluster.start(dead);
+    cluster.run(LONG_MS);
+    assert_eq!(cluster.status(leader).log.applied, last);
 }
 
 #[test]
