@@ -34,6 +34,11 @@ const MAX_DIRTY_BYTES: usize = 64 << 20;
 /// A batch is closed at this size, and a group gives it no more, since its readers wait meanwhile.
 const BATCH_ENTRIES: usize = 64;
 
+/// A follower with more than `CATCH_UP_BACKLOG` to apply gives a batch this many instead. Each batch
+/// waits for two threads to wake, and on a busy machine small ones fell behind the load.
+const CATCH_UP_BATCH_ENTRIES: usize = 512;
+const CATCH_UP_BACKLOG: u64 = 2048;
+
 /// How many batches run at once.
 const MAX_BATCHES: usize = 4;
 
@@ -147,7 +152,9 @@ impl<M: Machine> Node<M> {
             let replica = self.replicas.get_mut(&group).expect("a replica is never removed");
             replica.is_due_a_batch = false;
             replica.begin_gathering(&self.cx);
-            replica.fill_batch(&mut batch, BATCH_ENTRIES);
+            let is_catching_up = replica.follows_with_backlog_over(CATCH_UP_BACKLOG);
+            let entries = if is_catching_up { CATCH_UP_BATCH_ENTRIES } else { BATCH_ENTRIES };
+            replica.fill_batch(&mut batch, entries);
         }
         schedule.batches += 1;
         Some(batch)

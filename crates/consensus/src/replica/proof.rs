@@ -56,7 +56,8 @@ impl<M: Machine> Replica<M> {
         if is_due {
             self.tell_leader(cx);
         }
-        if !self.is_voter() && self.reports.is_empty() {
+        let is_only_behind = self.proof.is_some() && self.leader().is_some();
+        if is_only_behind || (!self.is_voter() && self.reports.is_empty()) {
             return;
         }
         // The best log heard may since have been lost, and then no candidate would ever do.

@@ -176,3 +176,12 @@ fn a_quiet_group_does_not_keep_the_log_full_while_all_keep_up() {
     region.write_for(40);
     assert!(region.peak_log_bytes < 1500 * KB, "{} bytes", region.peak_log_bytes);
 }
+
+/// Its threads take 10 ms to wake, as on a machine that has more work than cores.
+#[test]
+fn a_follower_that_is_far_behind_applies_faster_than_the_load() {
+    let mut region = Region::new(1, 2 * MB, 100 * MB, 10, 80 * KB);
+    region.cluster.server(LEARNER).batch_delay_ms = 10;
+    region.write_during_cut(3);
+    region.write_until_caught_up(10);
+}
