@@ -20,6 +20,7 @@ the code as it was then, and most come from a busy machine.
 - [old-disks](old-disks.md): how a voter that may have forgotten something is proven before it counts
 - [suspension](suspension.md): leaving one long-dead voter out of quorums, why that is safe, and what it costs
 - [bootstrap](bootstrap.md): why a new cluster takes a command, and whose high-water mark is believed
+- [catching-up](catching-up.md): seven reasons why a region stayed behind under load, and how long a log is kept
 - [damaged-disks](damaged-disks.md): turning a damaged log or store into an old or empty one
 - [deciding-with-all-the-facts](deciding-with-all-the-facts.md): two-phase commit in which shards report, and only the coordinator judges
 - [logging-only-decisions](logging-only-decisions.md): two log rounds for a transaction, and clearing the intents that a dead leader leaves

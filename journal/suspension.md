@@ -47,8 +47,12 @@ Two voters of three that are both rolled back to a time of suspension, and reboo
 ## How we know
 
 - `consensus`: the scenarios in `tests/suspension.rs`, and the random faults with suspension after 50 ms.
+  We broke eight rules one at a time. The scenarios caught five, and two more got scenarios. The eighth, that C's acknowledgements do not count, is implied by its being sent only committed entries.
 - The simulator: `simulated/suspension.rs`, with the real 40 s and with 100 ms under random faults.
 - Real processes: `metadata_faults.rs` kills one node, waits for the suspension, reboots one and then both of the others, and goes through the case above.
 
 We first gave the simulator's ordinary seeds a delay of 0.5 to 16 s. Seeds 343, 558 and 1545 then stopped for good: each destroys a voter just after another has been away for longer than that. That is the cost above, and the
 simulator has no operator, so those seeds keep the real 40 s.
+
+Of the first 2,000 seeds of the random faults in `consensus`, one failed: 758, in which a group waited for an operator. Nobody was suspended then. The test had emptied or rolled back a second voter of three while the first still lacked
+entries, because it takes a node for recovered once it has *applied* as much as any other that runs. Waiting is right there, and we have left the test as it is.
