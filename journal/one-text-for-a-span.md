@@ -42,5 +42,16 @@ CPU time for one span, the best of 30, with `tidewater-blocks` fully optimised, 
 
 That is 1.5 to 2 CPU-seconds for each GB written, or about 40 cores at the target's 20 GB/s. About half is BLAKE3.
 
+On real processes: one region of 8 storage nodes on tmpfs, the development build, and `bench op` with 16 calls in flight for 3 s. Three runs each, in turn, against a
+build with the cross-checksum taken out. The load average from other work was 45 to 123, so trust the CPU time and not the rates. The path of a read has not changed.
+
+| | without | with |
+|---|---|---|
+| CPU-seconds for each GB written, client and nodes | 6.0, 6.3, 5.7 | 8.6, 8.0, 6.9 |
+| MB/s written | 1,335, 926, 1,093 | 807, 935, 1,061 |
+| MB/s read | 2,741, 2,375, 2,561 | 1,828, 2,821, 3,168 |
+
+So writing large files takes about 30% more CPU in the writing region. Copying them to the other regions takes no more.
+
 A wrong guess: that the fingerprint would be nearly free. The first version cut a whole block into 64 rows of any length, and took 616 µs for the span of 256 KiB, since the library
 does the end of each row byte by byte. Rows are now multiples of 32 bytes.

@@ -12,9 +12,13 @@ use tidewater_protocol::block::{
     BorrowBlock, FetchBlock, ReadBlock, ReportDamage, ReportLeftover, TryReadBlock, WriteBlock,
 };
 use tidewater_protocol::by_path::ByPath;
-use tidewater_protocol::node::{CatchUp, Hello, Instant, Status, TakeNumber};
-use tidewater_protocol::read::{GetLayout, List, ListRemoved, Lookup, Resolve, StatDir};
-use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes};
+use tidewater_protocol::calendar::GetCalendar;
+use tidewater_protocol::node::{CatchUp, Hello, Instant, ReadClock, Status, TakeNumber};
+use tidewater_protocol::read::{
+    GetExtents, GetLayout, List, ListRemoved, Lookup, Resolve, StatDir,
+};
+use tidewater_protocol::upkeep::AreReplicated;
+use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes, ProbedHealth};
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{Call, Method, NodeKind, RegionId, Role, codec};
 use tokio::time::{sleep, timeout};
@@ -66,6 +70,11 @@ impl Attacker<'_> {
             Method::GetVolumes => self.call::<GetVolumes>(Meta).await,
             Method::OpenVolumes => self.call::<OpenVolumes>(Meta).await,
             Method::Health => self.call::<Health>(Meta).await,
+            Method::GetExtents => self.call::<GetExtents>(Meta).await,
+            Method::ReadClock => self.call::<ReadClock>(Meta).await,
+            Method::AreReplicated => self.call::<AreReplicated>(Meta).await,
+            Method::GetCalendar => self.call::<GetCalendar>(Meta).await,
+            Method::ProbedHealth => self.call::<ProbedHealth>(Meta).await,
             Method::WriteBlock => self.call::<WriteBlock>(Storage).await,
             Method::ReadBlock => self.call::<ReadBlock>(Storage).await,
             Method::TryReadBlock => self.call::<TryReadBlock>(Storage).await,

@@ -16,7 +16,7 @@ use tidewater_protocol::txn::Steps;
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::volume::{GetVolumes, OpenVolumes};
 use tidewater_protocol::write::Mutate;
-use tidewater_protocol::{ClusterMap, DirId, GroupId, RegionId, ShardId, Time, DateOffset};
+use tidewater_protocol::{ClusterMap, DateOffset, DirId, GroupId, RegionId, ShardId, Time};
 use tidewater_store::{Fault, MemoryState, State, Write};
 use tidewater_tree::coordinator::{self, Driver, Txn};
 use tidewater_tree::registry::{self, Census};
@@ -200,7 +200,10 @@ impl Groups {
                 let registry = self.registry()?;
                 let survey = registry.survey(&self.census);
                 _ = (survey.volumes(&get), survey.opening(&open, 1), survey.changes(&changes));
-                _ = (survey.health(get.region, open.region), survey.disks(get.region));
+                _ = (
+                    survey.health(get.region, open.region, &Default::default()),
+                    survey.disks(get.region),
+                );
                 _ = survey.check_drain(&drain);
                 Ok(())
             }
@@ -263,7 +266,13 @@ fn take_over(
 ) -> Result<(Coordinator, Driver), Fault> {
     let mut coordinator = Coordinator::load(map.shards, state)?;
     (*entries, *now) = (*entries + 1, now.next());
-    match coordinator.apply(state, *entries, now, DateOffset::default(), coordinator::Command::TakeOver)? {
+    match coordinator.apply(
+        state,
+        *entries,
+        now,
+        DateOffset::default(),
+        coordinator::Command::TakeOver,
+    )? {
         coordinator::Output::TookOver(driver) => Ok((coordinator, *driver)),
         output => panic!("{output:?}"),
     }

@@ -139,7 +139,9 @@ fn empty_mount_points_get_no_blocks_and_the_real_disks_serve_again_however_late(
 
 #[test]
 fn a_returning_disk_keeps_a_block_whose_replacement_has_rotted() {
-    check(0..2, shape(1, 4), async |shelf| {
+    // If the disk gets a place back, no stray is left to show the rot there, and the scrub must find it.
+    let care = Care { scrub_period: Duration::from_secs(100), ..Care::DEV };
+    check(100..104, Shape { care, ..shape(1, 4) }, async |shelf| {
         shelf.add(EAST, 12).await?;
         let nodes = shelf.nodes(EAST);
         let (away, others) = (&nodes[0], &nodes[1..]);
