@@ -38,7 +38,10 @@ lookup and open, a file that was renamed between them, and a name that vanished 
 An open can still give `ESTALE` if the draft that it shares with its own process meets a conflict at that moment. In a stress of two names under constant replacement, moves and removal, that was
 about 40 of 12,000 calls.
 
-It follows that the mount must keep the locks itself, since the kernel's go by inode.
+That retry has a dark side, which an audit found: a rename whose save failed with `ESTALE` was repeated by the kernel, found no draft, and moved the old bytes with success. A failed draft is now
+remembered until it is closed. The same audit paused a mount between the two walks for longer than we remembered the first.
+
+It follows from the many inodes that the mount must keep the locks itself, since the kernel's go by inode.
 
 An open reader follows appends through `fstat` and reads at the end, which ask the cluster at most twice a second. The kernel takes a new length before it drops its cached last page,
 by our reading of it, so the mount drops that page first.

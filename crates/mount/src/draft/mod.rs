@@ -201,6 +201,7 @@ impl Draft {
     fn leave_table(&self) {
         if let Some(place) = self.place() {
             self.desk.drafts.lock().remove(&place, self);
+            self.desk.failed.lock().remove(&place, self);
         }
     }
 

@@ -219,7 +219,11 @@ impl Draft {
     /// Ends the draft with an error, which every later call gets.
     pub(super) fn fail(&self, work: &mut Work, error: Error) -> Error {
         work.failure = Some(error);
-        self.leave_table();
+        if let Some(place) = self.place()
+            && let Some(draft) = self.desk.drafts.lock().remove(&place, self)
+        {
+            self.desk.failed.lock().insert(place, draft);
+        }
         error
     }
 
@@ -236,7 +240,9 @@ impl Draft {
         } else if let Some(place) = self.place().filter(|_| !self.is_dirty()) {
             self.desk.inodes.lock().retire(self.ino, place, self.attributes().stat);
         }
-        self.fail(work, work.failure.unwrap_or(Error(libc::ENOTCONN)));
+        // Only the end of the mount leaves anyone to be told.
+        work.failure = Some(Error(libc::ENOTCONN));
+        self.leave_table();
         work.body.reset(None);
         work.upload.restart(0);
         if let Some(claim) = work.claim.take() {

@@ -12,17 +12,19 @@ use super::upload::Turns;
 use super::{Draft, Room};
 use crate::changes::Changes;
 use crate::close::Decision;
-use crate::error::Error;
+use crate::error::{Error, Result};
 use crate::inodes::{Inodes, Place};
 use crate::locks::Locks;
 use crate::outages::Outages;
-use crate::procfs::Processes;
+use crate::procfs::{Pid, Processes};
 use crate::stats::Counters;
 
 pub struct Desk {
     /// Has the rights of the mount's credential.
     pub client: Client,
     pub drafts: Mutex<Drafts>,
+    /// Those that are still open but can never be saved. No name leads to them.
+    pub(super) failed: Mutex<Drafts>,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
     pub locks: Locks,
@@ -40,6 +42,7 @@ impl Desk {
         Desk {
             client,
             drafts: Mutex::default(),
+            failed: Mutex::default(),
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
             locks,
@@ -50,6 +53,19 @@ impl Desk {
             runtime: Runtime::current(),
             turns: Turns::new(),
         }
+    }
+
+    /// Gives the error of any draft at `place` that the thread has open and can never save. The kernel repeats a
+    /// rename that says `ESTALE`, and the second try must not move the file as if it held the thread's bytes.
+    pub async fn require_none_failed(&self, place: &Place, thread: Pid) -> Result<()> {
+        let failed = self.failed.lock().at(place);
+        for draft in failed.iter().filter(|draft| draft.is_kin(thread)) {
+            let work = draft.work.lock().await;
+            if work.holds > 0 {
+                work.require_sound()?;
+            }
+        }
+        Ok(())
     }
 
     /// Begins to save each log that has grown.
@@ -66,7 +82,7 @@ impl Desk {
             work.last_failure = (!is_log).then_some(Error(libc::ENOTCONN));
             draft.end(&mut work, Decision::Save).await;
         };
-        let drafts = self.drafts.lock().all();
+        let drafts = [&self.drafts, &self.failed].map(|table| table.lock().all()).concat();
         join_all(drafts.into_iter().map(end)).await;
     }
 }
@@ -80,16 +96,17 @@ impl Drafts {
         self.0.entry(place.dir).or_default().entry(place.name).or_default().push(draft);
     }
 
-    pub(super) fn remove(&mut self, place: &Place, draft: &Draft) {
-        let Some(names) = self.0.get_mut(&place.dir) else { return };
-        let Some(drafts) = names.get_mut(&place.name) else { return };
-        drafts.retain(|other| other.ino != draft.ino);
+    pub(super) fn remove(&mut self, place: &Place, draft: &Draft) -> Option<Arc<Draft>> {
+        let names = self.0.get_mut(&place.dir)?;
+        let drafts = names.get_mut(&place.name)?;
+        let removed = drafts.remove(drafts.iter().position(|other| other.ino == draft.ino)?);
         if drafts.is_empty() {
             names.remove(&place.name);
         }
         if names.is_empty() {
             self.0.remove(&place.dir);
         }
+        Some(removed)
     }
 
     pub fn at(&self, place: &Place) -> Vec<Arc<Draft>> {

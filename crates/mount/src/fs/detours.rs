@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::draft::{Draft, Hold};
 use crate::error::Error;
-use crate::procfs::Pid;
+use crate::procfs::{Pid, Processes};
 
 pub struct Detours {
     /// A thread that is killed on its way never arrives.
@@ -54,7 +54,10 @@ impl Detours {
         self.by_thread.lock().remove(&thread)
     }
 
-    pub fn drop_old(&self) {
-        self.by_thread.lock().retain(|_, detour| detour.began.elapsed() < self.lifetime);
+    /// However long an open is paused, it keeps its detour.
+    pub fn drop_old(&self, processes: &dyn Processes) {
+        let is_opening = |thread| processes.window(thread).is_some_and(|it| it.may_be_opening());
+        let mut detours = self.by_thread.lock();
+        detours.retain(|&thread, it| it.began.elapsed() < self.lifetime || is_opening(thread));
     }
 }

@@ -71,7 +71,7 @@ impl FileSystem {
     pub fn drop_old(&self) {
         self.sightings.drop_old();
         self.scout.drop_old();
-        self.detours.drop_old();
+        self.detours.drop_old(&*self.desk.processes);
         self.desk.locks.drop_unused();
     }
 

@@ -241,6 +241,7 @@ impl FileSystem {
         (target, to): (Ino, Place),
         replace: bool,
     ) -> Result<()> {
+        self.desk.require_none_failed(&from, caller.thread).await?;
         self.require_no_new_files_within(caller, &to)?;
         let mut drafts = [&from, &to].map(|place| self.desk.drafts.lock().at(place)).concat();
         let mut drafts = Draft::freeze(&mut drafts).await;

@@ -115,3 +115,26 @@ fn a_file_that_does_not_fit_fails_at_close() {
         "#,
     );
 }
+
+/// An open to write walks its path twice. A pause that is longer than the mount's timeout comes in between.
+#[test]
+fn a_paused_mount_only_delays_an_open() {
+    let machine = Machine::up(ONE_REGION, &["a", "b", "c --timeout 2s"]);
+    let [gate, mount] = [1, 2].map(|n| machine.mounts[n].process.id());
+    let script = r#"
+        def pause(pid):
+            os.kill(pid, signal.SIGSTOP)
+            eventually(lambda: all(b"State:\tT" in read(f"/proc/{pid}/task/{it}/status") for it in os.listdir(f"/proc/{pid}/task")))
+
+        write("a/log", b""), os.symlink(os.path.abspath("c"), "a/to-c")
+        try:
+            # The first walk is held at `c`, and the second at `b`, which is on its way.
+            pause(mount)
+            opener = fork(lambda: os.open("b/to-c/log", os.O_WRONLY | os.O_APPEND))
+            time.sleep(1), pause(gate), os.kill(mount, signal.SIGCONT), time.sleep(4)
+        finally:
+            os.kill(mount, signal.SIGCONT), os.kill(gate, signal.SIGCONT)
+        join(opener)
+        "#;
+    machine.python(&format!("\n        gate, mount = {gate}, {mount}{script}"));
+}

@@ -76,6 +76,15 @@ fn a_save_never_undoes_what_another_machine_did() {
                 assert {name: read(f"a/{name}") for name in os.listdir("a")} == names
                 [os.unlink(f"a/{name}") for name in names]
 
+        # The kernel repeats a rename that says ESTALE, and the second must not move the other machine's bytes.
+        fd = create("a/f")
+        os.fsync(fd), os.write(fd, b"mine"), write("b/f", b"theirs")
+        with raises(errno.ESTALE):
+            os.rename("a/f", "a/g")
+        with raises(errno.ESTALE):
+            os.close(fd)
+        assert os.listdir("b") == ["f"]
+
         # A move on the writer's own mount takes the writer along, and a change of mode is no new version.
         writer = Process()
         writer("fd = create('a/f'); os.write(fd, b'1'); os.fsync(fd); os.write(fd, b'2')")
