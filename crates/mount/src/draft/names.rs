@@ -6,7 +6,7 @@ use tidewater_client::{Found, Kind, Time, Timed};
 use tidewater_protocol::{Entry, File};
 use tokio::sync::MutexGuard;
 
-use super::{Draft, Work};
+use super::{Draft, Outline, Work};
 use crate::caller::Caller;
 use crate::error::Result;
 use crate::inodes::Place;
@@ -37,6 +37,31 @@ impl Draft {
         let is_in_use = outline.is_reopened && outline.version() == Some(file.version());
         let is_same_file = file.contents.kind() == Kind::File && outline.is_of(file);
         is_same_file && (outline.is_ahead_of(file, found.time) || is_in_use)
+    }
+
+    /// Whether its name holds its file, as far as is known. Another mount may have moved that away, and then
+    /// what becomes of the name must not happen to the draft: it would stop being saved, without an error.
+    pub fn is_in_place(&self) -> bool {
+        let outline = self.outline.lock();
+        outline.is_listed() && !outline.is_displaced
+    }
+
+    /// Whether the thread finds it under a name at which the cluster does not list it.
+    pub fn is_new_file_of(&self, thread: Pid) -> bool {
+        let is_new = |outline: &Outline| !outline.is_listed() && !outline.is_displaced;
+        is_new(&self.outline.lock()) && self.is_kin(thread)
+    }
+
+    /// Call this before its name is looked up, and the result with the file that was found there.
+    pub fn before_lookup(self: Arc<Draft>) -> impl FnOnce(Option<&File>) {
+        let followed = self.outline.lock().origin;
+        move |file| {
+            let mut outline = self.outline.lock();
+            // A save that was made meanwhile knows better.
+            if outline.origin == followed {
+                outline.is_displaced = file.map_or(outline.is_listed(), |it| !outline.is_of(it));
+            }
+        }
     }
 
     /// Whether an open to write shares this draft. `found` is what the name held at some time, if anything.

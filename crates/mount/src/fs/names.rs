@@ -62,10 +62,7 @@ impl FileSystem {
         let own = self.own_drafts(caller.thread, &place);
         let unlisted = own.iter().rfind(|draft| !draft.is_listed());
         let stamp = self.desk.changes.stamp();
-        let answer = match self.scout.answer(caller, trail, &place, &self.desk.changes).await {
-            Some(answer) => answer.map_err(Into::into),
-            None => caller.client().lookup(&place).await,
-        };
+        let answer = self.ask(caller, trail, &place).await;
         if let Some((flags, _)) = detour
             && let Some(draft) = self.end_of_detour(caller, &place, (&answer, stamp), flags).await
         {
@@ -87,6 +84,28 @@ impl FileSystem {
         let admitted = self.require_no_watch(caller, attributes).await;
         admitted.inspect_err(|_| self.desk.inodes.lock().forget(attributes.ino, 1))?;
         Ok(attributes)
+    }
+
+    /// What the cluster has at `place`. The drafts there learn whether that is still their file.
+    async fn ask(
+        &self,
+        caller: &Caller,
+        trail: Option<Trail>,
+        place: &Place,
+    ) -> tidewater_client::Result<Timed<Found>> {
+        let drafts = self.desk.drafts.lock().at(place);
+        let notes: Vec<_> = drafts.into_iter().map(Draft::before_lookup).collect();
+        let answer = match self.scout.answer(caller, trail, place, &self.desk.changes).await {
+            Some(answer) => answer.map_err(Into::into),
+            None => caller.client().lookup(place).await,
+        };
+        let file = match &answer {
+            Ok(Timed { value: Found { entry: Entry::File(file), .. }, .. }) => Some(file),
+            Err(error) if !error.is(No::NotFound) => return answer,
+            _ => None,
+        };
+        notes.into_iter().for_each(|note| note(file));
+        answer
     }
 
     /// Reads a directory's attributes the first time that it is found, so that those who ask the
@@ -191,7 +210,7 @@ impl FileSystem {
         let mut drafts = self.desk.drafts.lock().at(place);
         let mut drafts = Draft::freeze(&mut drafts).await;
         drafts.retain(|it| it.is_at(place));
-        let is_new = |it: &&mut Frozen| !it.draft.is_listed() && it.draft.is_kin(caller.thread);
+        let is_new = |it: &&mut Frozen| it.draft.is_new_file_of(caller.thread);
         if let Some(new) = drafts.iter_mut().rfind(is_new) {
             // It has no claim on a file that another has saved under its name meanwhile.
             self.require_removable(caller, parent, new.draft).await?;
@@ -200,7 +219,7 @@ impl FileSystem {
             }
         }
         self.remove_saved(caller, place).await?;
-        for draft in drafts.iter_mut().filter(|it| it.draft.is_listed()) {
+        for draft in drafts.iter_mut().filter(|it| it.draft.is_in_place()) {
             draft.unlink().await?;
         }
         Ok(())
@@ -259,9 +278,10 @@ impl FileSystem {
         let date = self.client.date_of(time);
         self.desk.inodes.lock().moved((source, &from), (target, to.clone()), time, date);
         for it in &mut drafts {
-            if it.is_at(&from) && it.draft.is_listed() {
+            let is_own_new = it.draft.is_new_file_of(caller.thread);
+            if it.is_at(&from) && it.draft.is_in_place() {
                 it.move_to(&to);
-            } else if it.is_at(&to) && (it.draft.is_listed() || it.draft.is_kin(caller.thread)) {
+            } else if it.is_at(&to) && (it.draft.is_in_place() || is_own_new) {
                 // The rename is done, and a claim that cannot be given up runs out.
                 let _ = it.unlink().await;
             }

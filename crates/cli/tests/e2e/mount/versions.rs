@@ -31,6 +31,22 @@ fn a_saved_file_can_be_appended_to_updated_and_truncated() {
 }
 
 #[test]
+fn a_writer_whose_file_was_moved_elsewhere_is_told_whatever_becomes_of_the_old_name() {
+    Machine::new().python(
+        r#"
+        for change in "unlink('a/f')", "rename('a/other', 'a/f')", "rename('a/f', 'a/other')":
+            write("a/f", b"old"), write("a/other", b"other")
+            stranger, fd = Process(), os.open("a/f", os.O_WRONLY)
+            os.write(fd, b"new"), os.rename("b/f", "b/moved"), write("b/f", b"next")
+            stranger(f"os.{change}")
+            with raises(errno.ESTALE):
+                os.close(fd)
+            assert read("b/moved") == b"old"
+        "#,
+    );
+}
+
+#[test]
 fn a_reader_keeps_its_version_when_the_file_is_rewritten_moved_or_removed() {
     Machine::new().python(
         r#"
