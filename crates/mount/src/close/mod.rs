@@ -22,6 +22,9 @@ use crate::procfs::{Life, Numbers, Pid, Processes, Thread};
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
 const MAX_ANCESTORS: usize = 64;
 
+/// The least that C's and Python's buffered streams write at a time. Standard error has no buffer.
+const BUFFER_BYTES: u64 = 4096;
+
 /// What to do about a draft's unsaved changes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Decision {
@@ -88,6 +91,14 @@ impl Writers {
         (writer.has_written, writer.has_unsaved_writes) = (true, true);
         self.is_log = self.is_log || self.processes.is_stderr(thread, self.file);
         self.known_threads.push(thread);
+    }
+
+    /// Notes a write of `len` bytes. A script may make the file its standard error after its first write, and be
+    /// killed before the next look for logs. By then its descriptors are gone, so each message must be looked into.
+    pub fn note_message(&mut self, thread: Pid, len: u64) {
+        if len < BUFFER_BYTES && self.known_threads.contains(&thread) {
+            self.is_log = self.is_log || self.processes.is_stderr(thread, self.file);
+        }
     }
 
     /// Notes that no earlier write is left to save: the draft has been saved, or emptied by an open.

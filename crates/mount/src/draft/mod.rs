@@ -220,6 +220,7 @@ impl Draft {
         work.require_sound()?;
         let (size, appends) = (self.size(), offset.is_none());
         let offset = offset.unwrap_or(size);
+        self.writers.lock().note_message(thread, len);
         self.writers.lock().written_by(thread, appends);
         let written = async {
             require_seen(thread)?;
