@@ -3,10 +3,12 @@
 //! Scripts run in the cluster's scratch directory, where `a` and `b` are two mounts of it.
 
 mod close;
+mod corpus;
 mod faults;
 mod lifetime;
 mod locks;
 mod logs;
+mod model;
 mod names;
 mod paths;
 mod programs;
@@ -16,7 +18,7 @@ mod versions;
 mod xattrs;
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -158,9 +160,19 @@ fn wait(child: &mut Child, patience: Duration) -> Option<ExitStatus> {
 
 /// Only root can act as other users. Anyone else is told that the test checked nothing.
 fn is_root() -> bool {
-    let is_root = rustix::process::geteuid().is_root();
-    if !is_root {
-        eprintln!("this test needs root, and was skipped");
+    has("root", rustix::process::geteuid().is_root())
+}
+
+fn can_mount() -> bool {
+    has("FUSE", File::options().read(true).write(true).open("/dev/fuse").is_ok())
+}
+
+fn has(need: &str, is_met: bool) -> bool {
+    if !is_met {
+        // The test runner hides what a passing test says with `eprintln`.
+        let thread = std::thread::current();
+        let test = thread.name().unwrap_or("a test");
+        let _ = writeln!(std::io::stderr(), "{test} needs {need}, and was skipped");
     }
-    is_root
+    is_met
 }

@@ -1,0 +1,26 @@
+//! Random system calls from several processes on several mounts, while nodes fail, against a reference model.
+//!
+//! `model.py` is the model, `process.py` makes the calls, and `run.py` draws and compares them. For a longer
+//! run, or to repeat one seed, set `MODEL_SEEDS` to a range such as `100..2000` or `17..18`.
+
+use super::{Machine, ONE_REGION, can_mount};
+
+const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/mount/model/run.py");
+
+/// A cluster is given this many seeds, so that a long run is not taken for a script that hangs.
+const SEEDS_PER_CLUSTER: u64 = 96;
+
+#[test]
+fn random_system_calls_agree_with_the_model() {
+    if !can_mount() {
+        return;
+    }
+    let seeds = std::env::var("MODEL_SEEDS").unwrap_or("0..48".into());
+    let (first, end) = seeds.split_once("..").expect("MODEL_SEEDS is a range");
+    let (first, end): (u64, u64) = (first.parse().unwrap(), end.parse().unwrap());
+    for first in (first..end).step_by(SEEDS_PER_CLUSTER as usize) {
+        let end = end.min(first + SEEDS_PER_CLUSTER);
+        let machine = Machine::up(ONE_REGION, &["observer --timeout 120s"]);
+        machine.run(&["python3", "-B", SCRIPT, &first.to_string(), &end.to_string()]);
+    }
+}

@@ -1,0 +1,520 @@
+"""The ten rules of docs/semantics.md as a program, for one region and one user.
+
+A `World` is one state that the cluster, its mounts and their processes may be in. Each system call is a method, which
+returns the call's result or raises `Error`. Where the rules leave a choice, such as when a log is saved, the method asks
+`maybe()`, and `outcomes` runs it again for each answer.
+"""
+
+import copy, itertools
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+STDERR = 2
+
+
+class Error(Exception):
+    """Holds the name of an errno."""
+
+
+class Version(NamedTuple):
+    file: str
+    rewrite: str  # Versions that only extend one another have the same.
+    data: bytes
+
+
+@dataclass
+class Draft:
+    """A file that is open to write. Each of its sets holds processes."""
+
+    mount: str
+    name: str | None
+    base: Version | None  # What its next save follows.
+    data: bytes
+    change: str | None  # What is unsaved, if anything: one of CHANGES.
+    is_listed: bool
+    is_exclusive: bool = False
+    appends: bool = False
+    is_log: bool = False
+    may_be_saved: bool = False  # At any time, without a call.
+    is_unfinished: bool = False
+    is_stale: bool = False
+    openers: set = field(default_factory=set)
+    writers: set = field(default_factory=set)
+    unsaved_writers: set = field(default_factory=set)
+
+
+# Each includes those before it.
+CHANGES = [None, "appended", "extended", "updated", "emptied"]
+
+
+@dataclass
+class Open:
+    """An open file description, of a draft or else of a version."""
+
+    mode: str
+    draft: str | None = None
+    version: Version | None = None
+    file: str | None = None  # Which file its locks are on, once it has asked for one.
+
+
+@dataclass
+class Process:
+    mount: str
+    parent: str | None = None
+    is_a_copy: bool = False  # Forked, and not yet running a program of its own.
+    fds: dict = field(default_factory=dict)
+    closes_on_exec: set = field(default_factory=set)
+
+
+def outcomes(world, step):
+    """Every result that `step(world)` may have, each with the world that it leaves."""
+    untried = [[]]
+    while untried:
+        after = copy.deepcopy(world)
+        after.answers, after.asked = untried.pop(), 0
+        given = len(after.answers)
+        result = step(after)
+        untried += [after.answers[:n] + [True] for n in range(given, len(after.answers))]
+        del after.answers, after.asked
+        yield result, after
+
+
+@dataclass
+class World:
+    names: dict = field(default_factory=dict)
+    claims: dict = field(default_factory=dict)  # By name: the empty version that each would list.
+    locks: dict = field(default_factory=dict)  # By file: the open, for flock, or else the process.
+    growth: dict = field(default_factory=dict)  # By rewrite: the contents of all its versions.
+    inode_numbers: dict = field(default_factory=dict)
+    drafts: dict = field(default_factory=dict)
+    opens: dict = field(default_factory=dict)
+    processes: dict = field(default_factory=dict)
+
+    def maybe(self):
+        self.asked += 1
+        self.answers += [False] * (self.asked - len(self.answers))
+        return self.answers[self.asked - 1]
+
+    def any_of(self, options):
+        return next((it for it in options[1:] if self.maybe()), options[0]) if options else None
+
+    def call(self, number, process, name, *arguments):
+        """Whatever a call makes is named after its number, so that worlds which are alike are equal."""
+        self.idle()
+        self.number = number
+        try:
+            return getattr(self, name)(process, *arguments)
+        except Error as error:
+            return str(error)
+        finally:
+            self.drop_unused()
+
+    def idle(self):
+        """Rule 3: a log is saved every few seconds."""
+        while True:
+            due = (key for key, it in self.drafts.items() if it.may_be_saved and self.is_dirty(it))
+            key = next((key for key in due if self.maybe()), None)
+            if key is None:
+                return
+            self.quietly(self.save, key)
+
+    def look(self, name, inode_number):
+        """What a stranger reads. Rule 4: a file keeps its inode number."""
+        self.idle()
+        version = self.names.get(name)
+        if version and inode_number and self.inode_numbers.setdefault(version.file, inode_number) != inode_number:
+            return "another inode number"
+        return version.data if version else "ENOENT"
+
+    # Saving
+
+    def is_dirty(self, draft):
+        return bool(draft.change and draft.name and not draft.is_stale)
+
+    def note(self, draft, change):
+        draft.change = max(draft.change, change, key=CHANGES.index)
+
+    def save(self, key):
+        """Rule 5."""
+        draft = self.drafts[key]
+        base, is_own_claim = draft.base, draft.base and self.claims.get(draft.name) == draft.base
+        overwrites = draft.change == "emptied" and not (draft.is_exclusive and not draft.is_listed)
+        if not is_own_claim and (overwrites or not base):
+            self.need_name(draft.name)
+        current = base if is_own_claim else self.names.get(draft.name)
+        fresh = Version(current.file if current else f"file of {key}", f"{key} {hash(draft.data)}", draft.data)
+        if overwrites or not (base or current):
+            saved = fresh._replace(rewrite=f"{fresh.rewrite} after {hash(current)}")
+        elif draft.change == "appended" and current and (not base or base.file == current.file):
+            saved = current._replace(data=current.data + draft.data[len(base.data) if base else 0 :])
+        elif base and base == current:
+            is_extended = draft.change == "extended"
+            saved = base._replace(data=draft.data) if is_extended else fresh._replace(rewrite=f"{key} {hash(base)}")
+        else:
+            draft.is_stale = True
+            raise Error("ESTALE")
+        self.put(draft.name, saved)
+        self.move_to(draft, saved)
+        draft.is_unfinished, draft.unsaved_writers = False, set()
+
+    def put(self, name, version):
+        self.names[name] = version
+        self.claims.pop(name, None)
+        self.growth.setdefault(version.rewrite, set()).add(version.data)
+
+    def move_to(self, draft, version):
+        draft.base, draft.data, draft.change, draft.is_listed = version, version.data, None, True
+
+    def need_name(self, name):
+        """Rule 9: a claim in the way is listed. One that its holder has dropped may still be on its way out."""
+        claim = self.claims.pop(name, None)
+        is_held = any(it.base == claim and it.name == name and it.mount for it in self.drafts.values())
+        if claim and (is_held or self.maybe()):
+            self.put(name, claim)
+
+    def identify(self, key):
+        """A new file claims its name, or else becomes the file that another has made there."""
+        draft = self.drafts[key]
+        self.need_name(draft.name)
+        if draft.name in self.names:
+            draft.base, draft.is_listed = self.names[draft.name]._replace(data=b""), True
+        else:
+            draft.base = self.claims[draft.name] = Version(f"claim {self.number}", f"claim {self.number}", b"")
+
+    def save_for(self, process, key):
+        """Rule 2: what a killed writer left is saved only with the bytes of one that lives."""
+        draft = self.drafts[key]
+        if draft.is_stale:
+            raise Error("ESTALE")
+        if not self.is_dirty(draft):
+            return
+        if not draft.is_unfinished or draft.is_log or process in draft.unsaved_writers:
+            self.save(key)
+        elif process not in draft.writers:
+            raise Error("ECANCELED")
+
+    def quietly(self, step, *arguments):
+        try:
+            step(*arguments)
+        except Error:
+            pass
+
+    def drop_unused(self):
+        """A draft whose mount was killed stays, since a save of it may still be on its way."""
+        held = {key for process in self.processes.values() for key in process.fds.values()}
+        for key in [key for key in self.opens if key not in held]:
+            draft = self.opens.pop(key).draft
+            if key in self.locks.values():
+                self.locks = {file: owner for file, owner in self.locks.items() if owner != key}
+                if draft and not self.drafts[draft].is_unfinished:
+                    self.drafts[draft].may_be_saved = True
+        used = {it.draft for it in self.opens.values()}
+        self.drafts = {key: it for key, it in self.drafts.items() if key in used or not it.mount}
+
+    # Who sees what: rule 8
+
+    def is_kin(self, process, draft):
+        while process and process not in draft.openers | draft.writers:
+            process = self.processes[process].parent
+        return bool(process)
+
+    def drafts_at(self, process, name):
+        """Those on the process's mount. If several will do for a call, the rules do not say which it gets."""
+        mount = self.processes[process].mount
+        here = [(key, it) for key, it in self.drafts.items() if (it.mount, it.name) == (mount, name)]
+        return [(key, it) for key, it in here if not it.is_stale]
+
+    def is_of(self, draft, version):
+        return not draft.is_listed if not version else not draft.base or draft.base.file == version.file
+
+    def own_drafts(self, process, name):
+        """The drafts whose unsaved bytes the process sees under that name."""
+        drafts = self.drafts_at(process, name)
+        is_shown = lambda it: it.change and self.is_kin(process, it) and self.is_of(it, self.names.get(name))
+        return [key for key, it in drafts if is_shown(it)]
+
+    def exists(self, process, name):
+        return name in self.names or self.own_drafts(process, name)
+
+    def opened(self, process, fd):
+        it = self.opens[self.processes[process].fds[fd]]
+        return it, self.drafts.get(it.draft)
+
+    def can_write(self, process, key):
+        opens = [self.opens[it] for it in self.processes[process].fds.values()]
+        return any(it.draft == key and it.mode != "r" for it in opens)
+
+    # Files
+
+    def open(self, process, name, mode, closes_on_exec):
+        own, key = self.processes[process], f"open {self.number}"
+        if mode in ("x", "c") and not self.exists(process, name):
+            self.need_name(name)
+        if self.exists(process, name) and mode == "x":
+            raise Error("EEXIST")
+        if not self.exists(process, name) and mode in ("r", "r+"):
+            raise Error("ENOENT")
+        self.opens[key] = self.open_to_read(process, name) if mode == "r" else self.open_to_write(process, name, mode)
+        fd = next(fd for fd in itertools.count(3) if fd not in own.fds)
+        own.fds[fd] = key
+        own.closes_on_exec |= {fd} if closes_on_exec else set()
+        return fd
+
+    def open_to_read(self, process, name):
+        version = self.names.get(name)
+        saved = (key for key, it in self.drafts_at(process, name) if it.base == version and self.is_kin(process, it))
+        key = next((key for key in saved if not self.drafts[key].change and self.maybe()), None)
+        key = key or self.any_of(self.own_drafts(process, name))
+        return Open("r", draft=key) if key else Open("r", version=version)
+
+    def open_to_write(self, process, name, mode):
+        version = self.names.get(name)
+
+        def is_shared(it):
+            is_current = self.is_of(it, version) and (it.change or mode == "w" or it.base == version)
+            return mode != "x" and is_current and (self.is_kin(process, it) or mode == "a" and it.appends)
+
+        key = self.any_of([key for key, it in self.drafts_at(process, name) if is_shared(it)]) or f"draft {self.number}"
+        if key not in self.drafts:
+            self.drafts[key] = Draft(self.processes[process].mount, name, None, b"", "appended", False, mode == "x")
+            if version:
+                self.move_to(self.drafts[key], version)
+            elif mode in ("x", "c"):
+                self.identify(key)
+        draft = self.drafts[key]
+        draft.openers.add(process)
+        if mode == "a":
+            draft.appends = draft.is_log = draft.may_be_saved = True
+        if mode == "w":
+            draft.data, draft.change, draft.is_unfinished, draft.unsaved_writers = b"", "emptied", False, set()
+        return Open(mode, draft=key)
+
+    def modify(self, process, fd, change):
+        """`change` makes the new contents of the old, and says what kind of change that is."""
+        it, draft = self.opened(process, fd)
+        if draft.is_stale:
+            raise Error("ESTALE")
+        saved_len = len(draft.base.data) if draft.base else 0
+        data, first_changed = change(draft.data)
+        if first_changed is None and data == draft.data:
+            return
+        draft.data = data
+        self.note(draft, "appended" if first_changed is None else "updated" if first_changed < saved_len else "extended")
+        draft.writers.add(process), draft.unsaved_writers.add(process)
+        if self.is_stderr(process, it.draft):
+            draft.is_log = draft.may_be_saved = True
+
+    def is_stderr(self, process, key):
+        return STDERR in self.processes[process].fds and self.opened(process, STDERR)[0].draft == key
+
+    def write(self, process, fd, offset, data):
+        if self.opened(process, fd)[0].mode == "a":
+            return self.modify(process, fd, lambda old: (old + data, None))
+        overlay = lambda old: old[:offset].ljust(offset, b"\0") + data + old[offset + len(data) :]
+        self.modify(process, fd, lambda old: (overlay(old), offset))
+
+    def truncate(self, process, fd, size):
+        first_changed = lambda old: None if size == len(old) else min(size, len(old))
+        self.modify(process, fd, lambda old: (old[:size].ljust(size, b"\0"), first_changed(old)))
+
+    def read(self, process, fd):
+        """Rule 7: a reader keeps its version, and may have followed any of the appends to it."""
+        it, draft = self.opened(process, fd)
+        if draft:
+            return draft.data
+        no_shorter = sorted(data for data in self.growth[it.version.rewrite] if len(data) >= len(it.version.data))
+        it.version = it.version._replace(data=self.any_of(no_shorter))
+        return it.version.data
+
+    def fsync(self, process, fd):
+        self.save_for(process, self.opened(process, fd)[0].draft)
+
+    def close(self, process, fd, death=None):
+        """Rules 1 to 3."""
+        own, (it, draft) = self.processes[process], self.opened(process, fd)
+        file = self.file_of(it)
+        del own.fds[fd]
+        own.closes_on_exec.discard(fd)
+        is_last = death or not self.can_write(process, it.draft)
+        try:
+            if it.mode == "r":
+                return
+            if death == "killed":
+                self.abandon(process, it.draft)
+            elif draft.is_stale or process in draft.unsaved_writers or process in draft.openers and is_last:
+                self.save_for(process, it.draft)
+        finally:
+            if it.mode != "r" and is_last and (death or draft.is_unfinished):
+                draft.openers.discard(process), draft.writers.discard(process), draft.unsaved_writers.discard(process)
+            if self.locks.get(file) == process and (it.mode != "r" or self.maybe()):
+                self.quietly(self.give_up, process, it, file, death != "killed")
+
+    def abandon(self, process, key):
+        """A program that has not written yet may have been about to. A forked worker that never did is a bystander."""
+        draft = self.drafts[key]
+        has_part = process in draft.openers | draft.writers or not self.processes[process].is_a_copy
+        if self.is_dirty(draft) and has_part:
+            draft.is_log = draft.is_log or draft.may_be_saved and self.maybe()
+            if draft.is_log:
+                self.save(key)
+            else:
+                draft.is_unfinished = True
+
+    def dup2(self, process, fd, to):
+        own = self.processes[process]
+        if to in own.fds:
+            # The old descriptor is closed once the new one is in place.
+            own.fds[-1], own.fds[to] = own.fds[to], own.fds[fd]
+            self.quietly(self.close, process, -1)
+        own.fds[to] = own.fds[fd]
+        own.closes_on_exec.discard(to)
+        it, draft = self.opened(process, to)
+        if to == STDERR and it.mode != "r":
+            draft.may_be_saved = True
+
+    # Names
+
+    def list(self, process):
+        names = {*self.names, *[it.name for it in self.drafts.values() if it.name]}
+        return sorted(name for name in names if self.exists(process, name))
+
+    def drafts_of(self, process, name):
+        """The drafts on the process's mount of the file that is listed there. Another's need not know that it is."""
+        version = self.names.get(name)
+        drafts = [it for _, it in self.drafts_at(process, name) if version and it.base and self.is_of(it, version)]
+        return [it for it in drafts if it.is_listed or self.is_kin(process, it)]
+
+    def new_drafts(self, process, name):
+        return [self.drafts[key] for key in self.own_drafts(process, name) if not self.drafts[key].is_listed]
+
+    def drop_name(self, draft):
+        if self.claims.get(draft.name) == draft.base:
+            self.claims.pop(draft.name, None)
+        draft.name = None
+
+    def unlink(self, process, name):
+        if not self.exists(process, name):
+            raise Error("ENOENT")
+        drafts, key = self.drafts_of(process, name), self.any_of(self.own_drafts(process, name))
+        if key and not self.drafts[key].is_listed and not any(it is self.drafts[key] for it in drafts):
+            return self.drop_name(self.drafts[key])
+        del self.names[name]
+        for draft in drafts:
+            self.drop_name(draft)
+
+    def rename(self, process, source, target, replaces):
+        if not self.exists(process, source):
+            raise Error("ENOENT")
+        if not replaces and self.exists(process, target):
+            raise Error("EEXIST")
+        claimed = [it.base.file for it in self.new_drafts(process, target) if it.base]
+        if source in self.names and self.names[source].file in claimed and self.maybe():
+            raise Error("ESTALE")  # Another has moved the file that the process claimed, and it sees both.
+        own = [key for key, it in self.drafts_at(process, source) if self.is_kin(process, it)]
+        while own:
+            own.remove(key := self.any_of(own))
+            try:
+                self.save_for(process, key)
+            except Error as error:
+                if str(error) != "ESTALE" or self.maybe():
+                    raise
+        if source not in self.names:
+            raise Error("ENOENT")
+        if not replaces:
+            self.need_name(target)
+            if target in self.names:
+                raise Error("EEXIST")
+        moving = self.drafts_of(process, source)
+        for draft in self.drafts_of(process, target) + self.new_drafts(process, target):
+            self.drop_name(draft)
+        self.put(target, self.names.pop(source))
+        for draft in moving:
+            draft.name = target
+
+    # Locks: rule 9
+
+    def file_of(self, it):
+        version = self.drafts[it.draft].base if it.draft else it.version
+        return it.file or (version.file if version else it.draft)
+
+    def owner(self, process, fd, kind):
+        return self.processes[process].fds[fd] if kind == "flock" else process
+
+    def is_taken(self, process, fd, kind):
+        owner = self.owner(process, fd, kind)
+        return self.locks.get(self.file_of(self.opened(process, fd)[0]), owner) != owner
+
+    def lock(self, process, fd, kind, waits):
+        """One that does not wait may be refused while the last holder's is on its way out."""
+        it, draft = self.opened(process, fd)
+        if draft and draft.is_stale and not it.file:
+            raise Error("ESTALE")
+        if draft and draft.name and not draft.base:
+            self.identify(it.draft)
+        it.file = self.file_of(it)
+        if self.is_taken(process, fd, kind) or not waits and self.maybe():
+            raise Error("EAGAIN")
+        self.locks[it.file] = self.owner(process, fd, kind)
+        newest = draft and self.names.get(draft.name)
+        if it.mode != "r" and newest and self.is_of(draft, newest) and newest != draft.base:
+            if draft.change in (None, "appended") and draft.data == draft.base.data:
+                self.move_to(draft, newest)
+
+    def unlock(self, process, fd, kind):
+        it = self.opened(process, fd)[0]
+        if self.locks.get(self.file_of(it)) == self.owner(process, fd, kind):
+            self.give_up(process, it, self.file_of(it), True)
+
+    def give_up(self, process, it, file, saves):
+        del self.locks[file]
+        is_own = lambda draft: draft.base and draft.base.file == file and self.is_kin(process, draft)
+        keys = [it.draft] if it.draft else []
+        keys += [key for key, draft in self.drafts.items() if is_own(draft) and draft.name and not draft.is_stale]
+        errors = []
+        for key in keys if saves else []:
+            try:
+                self.save_for(process, key)
+            except Error as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
+
+    # Processes
+
+    def start(self, process, mount):
+        self.processes[process] = Process(mount)
+
+    def fork(self, process, child):
+        self.processes[child] = copy.deepcopy(self.processes[process])
+        self.processes[child].parent, self.processes[child].is_a_copy = process, True
+
+    def exec(self, process):
+        self.processes[process].is_a_copy = False
+        for fd in sorted(self.processes[process].closes_on_exec):
+            self.idle()
+            self.quietly(self.close, process, fd)
+
+    def exit(self, process, death="exited"):
+        for fd in sorted(self.processes[process].fds):
+            self.idle()
+            self.quietly(self.close, process, fd, death)
+        self.forget(process)
+
+    def kill(self, process):
+        self.exit(process, "killed")
+
+    def forget(self, process):
+        del self.processes[process]
+        self.locks = {file: owner for file, owner in self.locks.items() if owner != process}
+        for draft in self.drafts.values():
+            draft.openers.discard(process), draft.writers.discard(process), draft.unsaved_writers.discard(process)
+        for child in self.processes.values():
+            child.parent = None if child.parent == process else child.parent
+
+    def kill_mount(self, _, mount):
+        for draft in self.drafts.values():
+            draft.mount = None if draft.mount == mount else draft.mount
+        for process in [key for key, it in self.processes.items() if it.mount == mount]:
+            self.forget(process)
+        held = {key for process in self.processes.values() for key in process.fds.values()}
+        self.locks = {file: owner for file, owner in self.locks.items() if owner in held or owner in self.processes}
