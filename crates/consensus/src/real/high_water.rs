@@ -27,7 +27,7 @@ const TIME_OFFSET: u64 = 16;
 /// would vouch for an old one after the node had run on another.
 pub struct SharedMemory(Option<File>);
 
-pub fn path(cluster: ClusterId, node: NodeId) -> PathBuf {
+fn path(cluster: ClusterId, node: NodeId) -> PathBuf {
     PathBuf::from(DIRECTORY).join(format!("tidewater-{cluster}-{node}.mark"))
 }
 
@@ -38,6 +38,16 @@ fn is_private(file: &Metadata) -> bool {
         && file.uid() == geteuid().as_raw()
         && file.mode() & 0o022 == 0
         && file.nlink() == 1
+}
+
+/// Whether a mark is there that a later process would believe. That process may run as root.
+fn may_be_believed(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|file| is_private(&file) || file.uid() == 0)
+}
+
+pub fn forget(cluster: ClusterId, node: NodeId) -> io::Result<()> {
+    let path = path(cluster, node);
+    fs::remove_file(&path).or_else(|error| if may_be_believed(&path) { Err(error) } else { Ok(()) })
 }
 
 /// Opens the file if it is private, and otherwise puts a new one in its place.
@@ -61,14 +71,10 @@ fn open_private(path: &Path) -> io::Result<File> {
 impl SharedMemory {
     pub fn open(cluster: ClusterId, node: NodeId) -> Result<SharedMemory, OpenError> {
         let path = path(cluster, node);
-        // Doing without is safe only if no old mark is left that a later process would believe. That
-        // process may run as root.
-        let may_be_believed = |file: Metadata| is_private(&file) || file.uid() == 0;
         match open_private(&path) {
             Ok(file) => Ok(SharedMemory(Some(file))),
-            Err(error) if path.symlink_metadata().is_ok_and(may_be_believed) => {
-                Err(at(&path)(error))
-            }
+            // Doing without is safe only if no old mark is left behind.
+            Err(error) if may_be_believed(&path) => Err(at(&path)(error)),
             Err(error) => {
                 tracing::warn!(%error, "no high-water mark: every restart will count as a reboot");
                 Ok(SharedMemory(None))

@@ -10,7 +10,7 @@ mod lock;
 mod log;
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -78,10 +78,7 @@ pub fn is_damaged(directory: &Path) -> bool {
 
 /// Forgets the high-water mark of a node that is not running, as a reboot would.
 pub fn forget_high_water(cluster: ClusterId, node: NodeId) -> io::Result<()> {
-    match fs::remove_file(high_water::path(cluster, node)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed,
-    }
+    high_water::forget(cluster, node)
 }
 
 fn wards(directory: &Path) -> [Ward; 2] {
