@@ -173,6 +173,11 @@ fn with_one_node_long_dead_the_others_reboot_without_an_operator() {
     cluster.start(C);
     let advice = format!("{C} was away for long");
     eventually("status says so", || cluster.ok("status").contains(&advice));
+    // A write that a leader takes before it has missed its quorum may rightly end as unknown.
+    eventually("no node leads", || {
+        let status = cluster.block_on(client.status()).unwrap();
+        status.nodes.values().flat_map(|node| &node.replicas).all(|it| it.leader.is_none())
+    });
     cluster.fails("mkdir /refused --timeout 2s", 69, "");
     cluster.ok(&format!("admin vouch {B} {C}"));
     write(&cluster, "after");

@@ -44,10 +44,11 @@ impl Timers {
 
 impl<M: Machine> Replica<M> {
     pub(super) fn run_election_timers(&mut self, cx: &mut Context<M>) {
-        let has_majority = self.members().has_majority(|voter| cx.links.is_in_touch(voter));
         if self.is_leader() {
             self.timers.hear_leader(self.raft.term);
-            if !has_majority || self.is_stuck(cx) {
+            let suspended = self.suspended();
+            let counts = |voter| cx.links.is_in_touch(voter) && Some(voter) != suspended;
+            if !self.members().has_majority(counts) || self.is_stuck(cx) {
                 self.step_down(cx);
             }
             return;
@@ -58,6 +59,7 @@ impl<M: Machine> Replica<M> {
             return;
         }
         self.raft.leader_id = raft::INVALID_ID;
+        let has_majority = self.members().has_majority(|voter| cx.links.is_in_touch(voter));
         if !has_majority || !self.may_stand() {
             // The turns start from the moment at which there can be an election.
             self.timers.silent_pulses = SILENCE_PULSES - 1;

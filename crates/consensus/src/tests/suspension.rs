@@ -136,9 +136,20 @@ fn a_leader_counts_it_for_no_commit_and_no_seal_and_sends_it_nothing_uncommitted
     let (mut pending, time) =
         (cluster.propose(leader, FIRST, "new"), cluster.shown_time(leader, FIRST));
     cluster.run(1000);
-    assert_eq!(poll(&mut pending), None);
+    assert_eq!(poll(&mut pending), Some(Err(Failure::Lost)));
+    assert_eq!(cluster.witness.lines(FIRST), ["precious"]);
     assert_eq!(cluster.status(dead).log.last, committed);
     assert_eq!(cluster.shown_time(leader, FIRST), time);
+}
+
+/// Until then it would take writes that it cannot commit, and leave their outcomes unknown.
+#[test]
+fn a_leader_that_hears_only_it_steps_down_as_soon_as_one_that_hears_nobody() {
+    let (mut cluster, [_, follower, dead]) = with_one_long_dead();
+    cluster.kill(follower);
+    cluster.start(dead);
+    cluster.run(500);
+    expect_no_leader(&mut cluster);
 }
 
 #[test]
