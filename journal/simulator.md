@@ -60,6 +60,12 @@ stuck, and only the writes that began after that answer are moved behind it. **T
 It is kept in `crates/lab/tests/histories`. With the outcome of every tenth other write forgotten as well, it took at most 0.3 s.
 A history that is *not* linearizable and has that many unknown writes may still use up the 30 s, and fails its seed either way.
 
+### A write that shows late
+
+The timeline's search used to add its guesses in the order of their places. In a history of 2,000 calls, a `chgrp` of unknown outcome first
+showed a minute later, when several later writes had been guessed. To get back before those, the search had to go through every combination of
+guesses that change nothing, and it gave up. An attempt that is stuck now also tries a guess before those that it has.
+
 ## Does it find bugs?
 
 Measured with each planted bug, on seeds from 0:

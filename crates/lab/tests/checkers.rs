@@ -181,3 +181,19 @@ fn an_unknown_write_explains_nothing_that_ended_before_it_began() {
     ];
     check(check::linearizable, &history, &[missing(20)]);
 }
+
+/// Nothing calls for `/hidden` until the end, when a later write has long been guessed.
+#[test]
+fn an_unknown_write_may_show_only_after_a_later_one_has() {
+    let unseen = |number| call(0, (0, 1), put(&format!("/unseen{number}")), Outcome::Unknown);
+    let mut history: Vec<_> = (0..60).map(unseen).collect();
+    history.insert(30, call(0, (0, 1), put("/d/hidden"), Outcome::Unknown));
+    history.extend([
+        call(1, (0, 1), "mkdir /d".into(), done(1)),
+        call(1, (2, 3), mv("/d", "/e"), done(2)),
+        call(1, (4, 5), put("/later"), Outcome::Unknown),
+    ]);
+    history.extend((6..900).map(|at| call(2, (at, at + 1), get("/later"), found(at))));
+    history.push(call(2, (900, 901), get("/e/hidden"), found(900)));
+    check::one_timeline(&history).unwrap();
+}

@@ -3,10 +3,14 @@
 //! Only writes with unknown outcomes have no time. The replay leaves them out until an answer does
 //! not fit, then tries them at earlier places, and always goes on with the attempt that got furthest.
 //! It would come to every combination in the end, but few histories need more than the first.
+//!
+//! Guesses are mostly added in the order of their places. But a write can stay unseen for long, such as
+//! the `chgrp` of a directory. So an attempt that is stuck also tries one before those that it has.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_protocol::{HashSet, Time};
@@ -74,50 +78,58 @@ struct Rank {
     serial: usize,
 }
 
-/// A replay that guesses nothing more after its start.
+/// An unknown write, by its number, that is applied before some instant.
+#[derive(Clone, Copy, Hash)]
+struct Guess {
+    instant: usize,
+    number: usize,
+}
+
+/// A replay with one set of guesses.
 struct Attempt<'h> {
-    /// The numbers of the unknown writes that have been applied, and before which instants.
-    guessed: BTreeMap<usize, usize>,
+    /// In the order in which they are applied.
+    guesses: Vec<Guess>,
     /// The instant that it started at, and the tree before that and each later one that it reached.
     start: usize,
     trees: Vec<Tree>,
     /// The answer that stopped it, and the tree then.
     misfit: Option<(Tree, &'h Record)>,
-    /// Once it has been the best: the instants and numbers of the guesses that are left to add to it.
-    untried: Option<Vec<(usize, usize)>>,
+    /// Once it has been the best: the guesses that are left to add to it.
+    untried: Option<Vec<Guess>>,
 }
 
 impl<'h> Search<'_, 'h> {
     fn run(mut self) -> Result<Vec<Record>, Violation> {
-        self.attempt(None, BTreeMap::new(), 0, Tree::default());
+        self.attempt(None, Vec::new(), 0, Tree::default());
         let mut furthest = (0, String::new());
         while let Some((rank, mut attempt)) = self.attempts.pop_last() {
             if rank.reached == self.instants.len() {
-                return Ok(attempt
-                    .guessed
-                    .into_iter()
-                    .map(|guess| self.as_answered(guess))
-                    .collect());
+                return Ok(attempt.guesses.iter().map(|&guess| self.as_answered(guess)).collect());
             }
-            if let Some((tree, record)) = attempt.misfit.take()
+            if let Some((tree, record)) = &attempt.misfit
                 && rank.reached >= furthest.0
             {
-                furthest = (rank.reached + 1, mismatch(tree, record));
+                furthest = (rank.reached + 1, mismatch(tree.clone(), record));
             }
             if self.visited.len() > MAX_STATES + self.instants.len() {
                 return Err(Violation(format!("no timeline was found:{}", furthest.1)));
             }
+            let replayed = attempt.start..attempt.start + attempt.trees.len();
             let untried = attempt.untried.take();
-            let mut untried = untried.unwrap_or_else(|| self.next_guesses(&attempt));
-            if let Some((instant, number)) = untried.pop() {
-                self.guess(rank, &attempt, instant, number);
+            let mut untried = untried.unwrap_or_else(|| self.next_guesses(&attempt, replayed));
+            if untried.is_empty() && attempt.misfit.is_some() && rank.idle_guesses.0 == 0 {
+                untried = self.next_guesses(&attempt, 0..attempt.start);
+                self.rewind(&mut attempt);
+            }
+            if let Some(guess) = untried.pop() {
+                self.guess(rank, &attempt, guess);
                 self.attempts.insert(rank, Attempt { untried: Some(untried), ..attempt });
             }
         }
         Err(Violation(format!("no timeline fits:{}", furthest.1)))
     }
 
-    fn as_answered(&self, (number, instant): (usize, usize)) -> Record {
+    fn as_answered(&self, Guess { instant, number }: Guess) -> Record {
         let time = self.instants[instant][0].time().unwrap_or_default() - Duration::from_nanos(1);
         Record {
             outcome: Outcome::Answered(time, Ok(Answer::Done)),
@@ -126,40 +138,59 @@ impl<'h> Search<'_, 'h> {
     }
 
     /// Each unknown write at each instant. One mostly applies soon or never, so that comes last here.
-    fn next_guesses(&self, attempt: &Attempt) -> Vec<(usize, usize)> {
+    fn next_guesses(&self, attempt: &Attempt, instants: Range<usize>) -> Vec<Guess> {
         let mut guesses = Vec::new();
-        for number in (0..self.unknown.len()).filter(|number| !attempt.guessed.contains_key(number))
-        {
-            let instants = attempt.start..attempt.start + attempt.trees.len();
-            let possible = instants.filter(|&instant| instant >= self.unknown[number].0);
-            guesses.extend(possible.map(|instant| (instant, number)));
+        let is_unused = |&number: &usize| attempt.guesses.iter().all(|it| it.number != number);
+        for number in (0..self.unknown.len()).filter(is_unused) {
+            let possible = instants.clone().filter(|&instant| instant >= self.unknown[number].0);
+            guesses.extend(possible.map(|instant| Guess { instant, number }));
         }
-        guesses.sort_by_key(|&(instant, number)| Reverse(instant - self.unknown[number].0));
+        guesses.sort_by_key(|guess| Reverse(guess.instant - self.unknown[guess.number].0));
         guesses
     }
 
-    fn guess(&mut self, rank: Rank, attempt: &Attempt, instant: usize, number: usize) {
-        let (record, mut tree) =
-            (self.unknown[number].1, attempt.trees[instant - attempt.start].clone());
-        if tree.apply(&record.user, &record.op).is_ok() {
-            let mut guessed = attempt.guessed.clone();
-            guessed.insert(number, instant);
-            self.attempt(Some(rank), guessed, instant, tree);
+    /// Gives an attempt the trees from before its start, which it did not keep.
+    fn rewind(&self, attempt: &mut Attempt) {
+        let (mut tree, mut trees) = (Tree::default(), Vec::new());
+        for (instant, records) in self.instants[..attempt.start].iter().enumerate() {
+            let fits = self.apply_at(instant, &attempt.guesses, &mut tree);
+            trees.push(tree.clone());
+            assert!(
+                fits && records.iter().all(|record| replay(&mut tree, record)),
+                "it fitted once"
+            );
+        }
+        attempt.trees.splice(..0, trees);
+        attempt.start = 0;
+    }
+
+    /// Applies those of `guesses` that come just before `instant`, and says whether all succeed.
+    fn apply_at(&self, instant: usize, guesses: &[Guess], tree: &mut Tree) -> bool {
+        let mut writes =
+            guesses.iter().filter(|it| it.instant == instant).map(|it| self.unknown[it.number].1);
+        writes.all(|write| tree.apply(&write.user, &write.op).is_ok())
+    }
+
+    fn guess(&mut self, rank: Rank, attempt: &Attempt, guess: Guess) {
+        let mut tree = attempt.trees[guess.instant - attempt.start].clone();
+        if self.apply_at(guess.instant, &[guess], &mut tree) {
+            let mut guesses = attempt.guesses.clone();
+            guesses.insert(guesses.partition_point(|it| it.instant <= guess.instant), guess);
+            self.attempt(Some(rank), guesses, guess.instant, tree);
         }
     }
 
-    fn attempt(
-        &mut self,
-        parent: Option<Rank>,
-        guessed: BTreeMap<usize, usize>,
-        start: usize,
-        mut tree: Tree,
-    ) {
-        let numbers: Vec<_> = guessed.keys().copied().collect();
+    /// Replays from `start`. The guesses up to that instant have been applied to `tree`.
+    fn attempt(&mut self, parent: Option<Rank>, guesses: Vec<Guess>, start: usize, mut tree: Tree) {
+        let numbers: BTreeSet<_> = guesses.iter().map(|guess| guess.number).collect();
         let (mut trees, mut misfit, mut reached) = (Vec::new(), None, start);
         while let Some(records) = self.instants.get(reached)
             && misfit.is_none()
-            && self.visited.insert(self.visited.hasher().hash_one((&numbers, reached, &tree)))
+            && (reached == start || self.apply_at(reached, &guesses, &mut tree))
+            && let pending = &guesses[guesses.partition_point(|it| it.instant <= reached)..]
+            && self
+                .visited
+                .insert(self.visited.hasher().hash_one((&numbers, pending, reached, &tree)))
         {
             trees.push(tree.clone());
             misfit = records.iter().find_map(|&record| {
@@ -176,7 +207,7 @@ impl<'h> Search<'_, 'h> {
         }));
         let rank = Rank { idle_guesses, reached, wrong_entries, serial: self.visited.len() };
         self.attempts.entry(rank).or_insert(Attempt {
-            guessed,
+            guesses,
             start,
             trees,
             misfit,
