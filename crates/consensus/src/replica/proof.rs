@@ -149,9 +149,11 @@ impl<M: Machine> Replica<M> {
     }
 
     fn conclude_survey(&mut self, cx: &mut Context<M>) {
-        let knows_voters = !self.newest_members().placement.voters.is_empty();
+        // A replica that has been removed has nothing to prove. To prove it would raise the high-water
+        // mark, and a node that is running on the wrong disk would no longer recognise the right one.
+        let is_member = self.newest_members().placement.nodes().any(|node| node == self.me());
         let has_heard_all = self.witnesses().iter().all(|node| self.reports.contains_key(node));
-        if !knows_voters || !has_heard_all {
+        if !is_member || !has_heard_all {
             return;
         }
         // An empty disk counts as lost until its group is founded. So if most have lost nothing and yet

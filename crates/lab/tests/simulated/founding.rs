@@ -1,13 +1,14 @@
-//! The first half second of a cluster.
+//! The first half second of a cluster, and nodes that look as if it were.
 
 use std::time::Duration;
 
-use tidewater_lab::cluster::{Cluster, Shape};
+use tidewater_consensus::memory::Image;
+use tidewater_lab::cluster::{Cluster, Shape, add_node};
 use tidewater_lab::sim::{Death, Detail, World};
 use tidewater_protocol::NodeKind;
 use tokio::time::sleep;
 
-use crate::EAST;
+use crate::{EAST, check};
 
 /// Some groups then have an entry, so the cluster has been in use, while others look never founded.
 #[test]
@@ -25,4 +26,28 @@ fn a_power_cut_of_all_during_the_first_elections_needs_no_operator() {
         });
         report.assert_passed();
     }
+}
+
+/// An empty disk has the groups that its node began with, and one of those has since left it.
+#[test]
+fn a_set_that_has_lost_shards_to_another_recognises_its_disks_after_a_start_without_them() {
+    check(0..2, Shape::default(), async |cluster| {
+        let (first, mut map) = (cluster.nodes(EAST, NodeKind::Meta), cluster.map());
+        let second = first.iter().map(|_| add_node(&mut map, EAST, NodeKind::Meta)).collect();
+        map.regions[0].sets.push(second);
+        cluster.set_map(map).await?;
+        cluster.until_caught_up().await?;
+
+        let mut images = vec![Image::default(); first.len()];
+        for _ in ["empty", "their own"] {
+            first.iter().for_each(|node| node.machine.stop(Death::Kill));
+            for (node, image) in first.iter().zip(&mut images) {
+                let disks = cluster.meta_disks(node.id);
+                disks.restore(std::mem::replace(image, disks.image()));
+            }
+            first.iter().for_each(|node| node.start());
+            sleep(Duration::from_secs(5)).await;
+        }
+        Ok(())
+    });
 }
