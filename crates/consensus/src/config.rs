@@ -36,12 +36,24 @@ pub struct Limits {
     pub flush_bytes: usize,
     /// The largest piece of a snapshot.
     pub chunk_bytes: usize,
+    /// No more entries or snapshots are started toward a peer that has this much still to receive.
+    pub window_bytes: usize,
     /// How much of the stored states is kept in memory.
     pub cache_bytes: u64,
     /// The driver applies this many entries itself, since waking another thread would cost more.
     pub inline_entries: usize,
     /// A voter that has been out of touch for this long is suspended.
     pub suspend_after: Duration,
+}
+
+impl Limits {
+    /// How many of the largest appends fill a window.
+    pub(crate) const APPENDS_PER_WINDOW: usize = 32;
+
+    /// The most that one append carries, unless a single entry is larger.
+    pub(crate) fn append_bytes(&self) -> usize {
+        self.window_bytes / Self::APPENDS_PER_WINDOW
+    }
 }
 
 impl Default for Limits {
@@ -51,6 +63,8 @@ impl Default for Limits {
             max_log_entries: 1 << 24,
             flush_bytes: 4 << 20,
             chunk_bytes: 2 << 20,
+            // It fills a link of 50 MB/s and 150 ms.
+            window_bytes: 8 << 20,
             cache_bytes: 64 << 20,
             inline_entries: 8,
             // Longer than the restart of a process, and soon enough to be in force within a minute.

@@ -11,9 +11,6 @@ use crate::layout::{Applied, Checkpoint, checkpoint_key};
 use crate::message::{Chunk, pair_bytes};
 use crate::{Disks, Entry, LogWrite, Mark};
 
-/// The most that one append carries, unless a single entry is larger.
-pub const APPEND_BYTES: usize = 256 << 10;
-
 /// How many keys one job removes, so that flushes are not held up behind it.
 const ERASE_KEYS: usize = 4096;
 
@@ -58,6 +55,7 @@ pub struct Fetch {
     pub group: GroupId,
     pub to: NodeId,
     pub indexes: Range<u64>,
+    pub max_bytes: usize,
 }
 
 /// A frozen view of a state, which is being sent to another node.
@@ -78,7 +76,7 @@ impl Job {
             }
             Job::Fetch(fetches) => {
                 let read = |fetch: Fetch| {
-                    let entries = log.read(fetch.group, fetch.indexes.clone(), APPEND_BYTES)?;
+                    let entries = log.read(fetch.group, fetch.indexes.clone(), fetch.max_bytes)?;
                     Ok((fetch, entries))
                 };
                 fetches.into_iter().map(read).collect::<Result<_, _>>().map(Done::Fetched)

@@ -21,10 +21,6 @@ pub const BEAT_PULSES: u64 = 2;
 /// A peer or a leader that is silent for this long is taken for dead.
 pub const SILENCE_PULSES: u64 = 8;
 
-/// No more entries or snapshots are started toward a peer that has this much still to receive. It
-/// fills a link of 50 MB/s and 150 ms.
-pub const WINDOW_BYTES: u64 = 8 << 20;
-
 /// An envelope is closed once it is this large.
 const ENVELOPE_BYTES: usize = 1 << 20;
 
@@ -72,12 +68,13 @@ pub struct Links {
     me: NodeId,
     boot: u64,
     address: Option<String>,
+    window_bytes: u64,
     links: BTreeMap<NodeId, Link>,
 }
 
 impl Links {
-    pub fn new(me: NodeId, boot: u64, address: Option<String>) -> Links {
-        Links { me, boot, address, links: BTreeMap::new() }
+    pub fn new(me: NodeId, boot: u64, address: Option<String>, window_bytes: usize) -> Links {
+        Links { me, boot, address, window_bytes: window_bytes as u64, links: BTreeMap::new() }
     }
 
     /// Whether messages pass both ways. This node is in touch with itself.
@@ -99,7 +96,7 @@ impl Links {
     /// Whether the peer can take more bulk now.
     pub fn has_room(&self, node: NodeId) -> bool {
         let link = self.links.get(&node).filter(|link| link.is_in_touch());
-        link.is_some_and(|link| link.queued_bytes - link.delivered_bytes < WINDOW_BYTES)
+        link.is_some_and(|link| link.queued_bytes - link.delivered_bytes < self.window_bytes)
     }
 
     /// How much has been queued for the process that runs at `node`, in all.

@@ -6,7 +6,7 @@ use tidewater_protocol::{NodeId, codec};
 
 use super::tail::{Tail, to_raft};
 use super::{Context, Replica, node_id, raft_id};
-use crate::job::APPEND_BYTES;
+use crate::Limits;
 use crate::layout::Applied;
 use crate::message::{Message, Position};
 use crate::payload::Payload;
@@ -16,7 +16,13 @@ use crate::{Entry, Machine};
 const APPENDS_IN_FLIGHT: usize = 512;
 
 /// A follower, with the term, vote and commit index of `hard` as far as they fit its log.
-pub fn new_raft(me: NodeId, mut hard: HardState, mut tail: Tail, applied: &Applied) -> Raft<Tail> {
+pub fn new_raft(
+    me: NodeId,
+    limits: &Limits,
+    mut hard: HardState,
+    mut tail: Tail,
+    applied: &Applied,
+) -> Raft<Tail> {
     if hard.term < applied.position.term {
         (hard.term, hard.vote) = (applied.position.term, raft::INVALID_ID);
     }
@@ -27,7 +33,7 @@ pub fn new_raft(me: NodeId, mut hard: HardState, mut tail: Tail, applied: &Appli
     tail.initial = raft::RaftState::new(hard, ConfState::from((voters, learners)));
     let config = raft::Config {
         applied: applied.position.index,
-        max_size_per_msg: APPEND_BYTES as u64,
+        max_size_per_msg: limits.append_bytes() as u64,
         max_inflight_msgs: APPENDS_IN_FLIGHT,
         pre_vote: true,
         // Commits are announced by a message that needs no answer.

@@ -12,9 +12,9 @@ use tokio::sync::Semaphore;
 
 use super::download::MAX_DOWNLOADS;
 use crate::group::Shared;
-use crate::job::{APPEND_BYTES, Fetch, Job};
+use crate::job::{Fetch, Job};
 use crate::layout::Header;
-use crate::links::{Links, WINDOW_BYTES};
+use crate::links::Links;
 use crate::machine::Loader;
 use crate::message::Message;
 use crate::{Config, Limits, Placement};
@@ -92,7 +92,12 @@ impl<M> Context<M> {
             load,
             store,
             cache: Arc::new(Cache::new(config.limits.cache_bytes)),
-            links: Links::new(me, boot, config.addresses.get(&me).cloned()),
+            links: Links::new(
+                me,
+                boot,
+                config.addresses.get(&me).cloned(),
+                config.limits.window_bytes,
+            ),
             pulse: 0,
             willing: true,
             is_leaving: false,
@@ -118,7 +123,7 @@ impl<M> Context<M> {
 
     /// As many fetches as could fill one window.
     pub fn take_fetches(&mut self) -> Vec<Fetch> {
-        let count = self.fetches.len().min(WINDOW_BYTES as usize / APPEND_BYTES);
+        let count = self.fetches.len().min(Limits::APPENDS_PER_WINDOW);
         self.fetches.drain(..count).collect()
     }
 

@@ -15,7 +15,6 @@ use super::{Context, Replica, raft_id};
 use crate::Machine;
 use crate::job::Job;
 use crate::layout::{Applied, Checkpoint, state_keys, state_prefix};
-use crate::links::WINDOW_BYTES;
 use crate::members::Members;
 use crate::message::{Chunk, Message, Position};
 
@@ -184,7 +183,7 @@ impl<M: Machine> Replica<M> {
         tracing::debug!(group = %self.group, time = ?self.state.applied.time, "replaced the state");
         let tail = if self.is_blank() { Tail::after(at) } else { self.tail().rebased(at) };
         let leader = self.other_leader().filter(|_| at.term <= self.raft.term);
-        self.raft = new_raft(cx.me, self.raft.hard_state(), tail, &self.state.applied);
+        self.raft = new_raft(cx.me, &cx.limits, self.raft.hard_state(), tail, &self.state.applied);
         // Only the snapshot is known to be synced. The entries after it are written again.
         self.raft.raft_log.persisted = at.index;
         self.durability.installed(at.index);
@@ -208,7 +207,7 @@ impl<M: Machine> Replica<M> {
             // The first pulls of a burst cannot know how many will follow, so they take the least.
             let running = MAX_DOWNLOADS - cx.download_slots.available_permits();
             let shares = if from.is_empty() { MAX_DOWNLOADS } else { running };
-            let max_bytes = (WINDOW_BYTES as usize / shares) as u32;
+            let max_bytes = (cx.limits.window_bytes / shares) as u32;
             let (index, from) = (checkpoint.applied.position.index, from.clone());
             cx.links.send(*source, self.group, Message::Pull { index, from, max_bytes });
         }

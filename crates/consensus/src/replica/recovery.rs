@@ -77,7 +77,7 @@ impl<M: Machine> Replica<M> {
         tail: Tail,
         state: Checkpoint,
     ) -> Self {
-        let raft = new_raft(cx.me, hard, tail, &state.applied);
+        let raft = new_raft(cx.me, &cx.limits, hard, tail, &state.applied);
         Replica {
             group,
             is_active: false,

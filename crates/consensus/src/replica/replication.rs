@@ -10,12 +10,11 @@ use super::seal::Motion;
 use super::steering::HandOver;
 use super::tail::fitting;
 use super::{Context, Replica, node_id, raft_id};
-use crate::job::{APPEND_BYTES, Fetch};
-use crate::links::WINDOW_BYTES;
+use crate::job::Fetch;
 use crate::members::Part;
 use crate::message::{Message, Position};
 use crate::payload::Payload;
-use crate::{Entry, Machine};
+use crate::{Entry, Limits, Machine};
 
 /// A follower that owes an answer is asked again after this long, which is more than a round trip
 /// to the farthest region.
@@ -26,7 +25,7 @@ const STUCK_PULSES: u64 = 60;
 
 /// A follower that is catching up from the disk has this many appends on their way. One busy group
 /// may need the whole link.
-const FETCHES_IN_FLIGHT: usize = WINDOW_BYTES as usize / APPEND_BYTES;
+const FETCHES_IN_FLIGHT: usize = Limits::APPENDS_PER_WINDOW;
 
 /// What a replica keeps only while it leads, for one term.
 pub struct Reign {
@@ -263,7 +262,7 @@ impl<M: Machine> Replica<M> {
             self.send_when_synced(cx, node, Message::Offer { term, cut });
         } else if progress.next_idx >= first_recent {
             let next = progress.next_idx;
-            let entries = for_append(self.tail().recent_from(next));
+            let entries = for_append(self.tail().recent_from(next), &cx.limits);
             self.send_entries(cx, node, entries);
         } else if progress.ins.count() < FETCHES_IN_FLIGHT && !follower.is_fetching {
             follower.is_fetching = true;
@@ -273,6 +272,7 @@ impl<M: Machine> Replica<M> {
                 group,
                 to: node,
                 indexes: progress.next_idx..persisted + 1,
+                max_bytes: cx.limits.append_bytes(),
             });
         }
     }
@@ -294,7 +294,7 @@ impl<M: Machine> Replica<M> {
             && !progress.is_paused()
             && cx.links.has_room(to)
         {
-            self.send_entries(cx, to, for_append(entries.iter()));
+            self.send_entries(cx, to, for_append(entries.iter(), &cx.limits));
         }
     }
 
@@ -327,6 +327,8 @@ impl<M: Machine> Replica<M> {
     }
 }
 
-fn for_append<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<(u64, Bytes)> {
-    fitting(entries, APPEND_BYTES as u64).map(|entry| (entry.term, entry.data.clone())).collect()
+fn for_append<'a>(entries: impl Iterator<Item = &'a Entry>, limits: &Limits) -> Vec<(u64, Bytes)> {
+    fitting(entries, limits.append_bytes() as u64)
+        .map(|entry| (entry.term, entry.data.clone()))
+        .collect()
 }

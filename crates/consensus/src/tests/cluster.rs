@@ -33,6 +33,7 @@ pub const TINY: Limits = Limits {
     max_log_entries: 12,
     flush_bytes: 1024,
     chunk_bytes: 256,
+    window_bytes: 8 << 20,
     cache_bytes: 2048,
     inline_entries: 0,
     suspend_after: Duration::from_secs(40),
