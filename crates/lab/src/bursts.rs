@@ -20,18 +20,18 @@ const BURSTS: usize = 12;
 pub async fn run(cluster: &Cluster) -> Result<(), Violation> {
     let weights = vec![(Verb::MakeDir, 4), (Verb::MoveDir, 3), (Verb::RemoveDir, 2)];
     let mix = Mix { weights, ..Mix::default() };
-    let mut workload = Workload::new(mix, cluster.world.draw(0..=u64::MAX));
+    let mut workload = Workload::after(&cluster.history(), mix, cluster.world.draw(0..=u64::MAX));
     let callers = try_join_all((0..CLIENTS).map(|_| cluster.caller(RegionId::PRIMARY))).await?;
-    let mut latest = cluster.history();
     for _ in 0..BURSTS {
-        latest.retain(Record::is_applied);
-        latest.sort_by_key(Record::time);
-        latest.iter().for_each(|write| workload.applied(&write.user, &write.op));
-        latest = join_all(callers.iter().map(|caller| caller.call(workload.draw().1))).await;
-        let visits = callers.iter().zip(&latest).filter_map(|(caller, write)| {
+        let mut writes =
+            join_all(callers.iter().map(|caller| caller.call(workload.draw().1))).await;
+        let visits = callers.iter().zip(&writes).filter_map(|(caller, write)| {
             Some(caller.call(Op::List { path: write.op.paths().pop()?, recursive: false }))
         });
         join_all(visits).await;
+        writes.retain(Record::is_applied);
+        writes.sort_by_key(Record::time);
+        writes.iter().for_each(|write| workload.applied(&write.user, &write.op));
     }
     Ok(())
 }

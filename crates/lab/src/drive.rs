@@ -35,7 +35,14 @@ async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
         }
         Op::Get { path } => {
             let mut file = client.open(path).await?;
-            let data = Data::recognise(&file.read_to_end().await?);
+            let data = match file.read_to_end().await {
+                Err(Error::No(No::NotFound, _))
+                    if has_expired(client, path, file.stat()).await? =>
+                {
+                    return Err(Error::RetryLater(protocol::Failure::Expired));
+                }
+                bytes => Data::recognise(&bytes?),
+            };
             return Ok((file.stat().as_of, Answer::Data(data)));
         }
         Op::List { path, recursive: false } => {
@@ -72,6 +79,18 @@ async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
         Op::Restore { path } => client.restore(path).await?.time,
     };
     Ok((applied_at, Answer::Done))
+}
+
+/// Whether the file that was `opened` has left `path`, and may have been purged since. A read that an
+/// outage holds up for longer than the retention period is then told that its file is gone. That says
+/// nothing of the path. Sooner than that, or of a file that is still there, the model accepts no such answer.
+async fn has_expired(client: &Client, path: &str, opened: tidewater_client::Stat) -> Result<bool> {
+    let is_due = client.now() >= opened.as_of + client.map().retention;
+    match client.lstat(path).await {
+        Ok(now) => Ok(is_due && now.id != opened.id),
+        Err(Error::No(..)) => Ok(is_due),
+        Err(error) => Err(error),
+    }
 }
 
 fn entry(path: &[u8], listed: &Listed) -> (String, Option<Stat>) {

@@ -6,7 +6,10 @@
 //!
 //! [`sim`] is machines and a network that one number controls. On it runs a [`cluster`] of the real
 //! servers, which [`faults`] strike. A [`seed`] draws all of that, and a [`sweep`] runs many.
+//! Long seeds also keep an [`archive`] of files through accidents, and end with an [`audit`].
 
+pub mod archive;
+pub mod audit;
 pub mod bursts;
 pub mod check;
 pub mod cluster;

@@ -1,6 +1,7 @@
 //! What one seed means: a cluster, a workload and faults, all drawn from it.
 //!
 //! Each seed leaves out many kinds of call and of fault, so that those it keeps meet more often.
+//! A *long* seed goes on after its faults, with accidents and an audit: see journal/long-faults.md.
 
 use std::cell::{Cell, RefCell};
 use std::fmt::Display;
@@ -8,17 +9,18 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use futures::future::{try_join, try_join_all};
-use tidewater_protocol::RegionId;
+use tidewater_protocol::{ClusterMap, MAX_INLINE_BYTES, RegionId};
 use tokio::time::sleep;
 
-use crate::bursts;
+use crate::archive::Archive;
 use crate::check::Violation;
 use crate::cluster::{Cluster, PATIENCE, Shape};
-use crate::faults::{Fault, Nemesis};
+use crate::faults::{Accident, Fault, Nemesis, SHORT_CARE, SHORT_RETENTION};
 use crate::history::{Data, Outcome};
 use crate::sharing;
 use crate::sim::{Detail, Report, World};
 use crate::workload::{Mix, Verb, Workload};
+use crate::{audit, bursts};
 
 /// The time within which faults begin.
 const STORM: Duration = Duration::from_secs(8);
@@ -32,12 +34,24 @@ const MAX_IMPATIENT_UNKNOWNS: usize = 6;
 /// The chance that a client is replaced by a new one after a call.
 const TURNOVER: f64 = 0.02;
 
+/// With this, an accident has about as many calls as a storm.
+const LONG_THINK_MS: u64 = 400;
+
+/// The share of the seeds whose logs can overflow.
+const TIGHT_SHARE: f64 = 0.5;
+
 /// The share of the seeds in which [`bursts`] follow the faults.
 const BURST_SHARE: f64 = 0.5;
 
 /// From this seed on, clusters have storage nodes and files have blocks. That makes a run cost many
 /// times as much, and would only dilute the search for mistakes in the tree.
 pub const FIRST_WITH_STORAGE: u64 = 1_000_000_000;
+
+/// From this seed on, all are long: they have storage nodes, and accidents follow their faults.
+pub const FIRST_LONG: u64 = 2_000_000_000;
+
+/// Of the seeds before [`FIRST_WITH_STORAGE`], one in this many is long. Each costs about ten others.
+const ONE_LONG_IN: u64 = 50;
 
 /// From this seed on, the clients append to, lock and claim the same files: see [`sharing`].
 pub const FIRST_SHARING: u64 = 3_000_000_000;
@@ -49,17 +63,22 @@ pub fn run(seed: u64, detail: Detail) -> Report {
     }
     World::run(seed, detail, async |world| {
         let mut plan = Plan::draw(&world);
-        if seed >= FIRST_WITH_STORAGE {
-            plan.add_storage(&world);
+        match seed {
+            FIRST_LONG.. => plan.add_accidents(&world),
+            FIRST_WITH_STORAGE.. => plan.add_storage(&world),
+            _ if seed % ONE_LONG_IN == ONE_LONG_IN - 1 => plan.add_accidents(&world),
+            _ => {}
+        }
+        if world.chance(TIGHT_SHARE) {
+            plan.shape.tighten(&world);
         }
         world.note(format_args!("{} faults of {:?}", plan.fault_count, plan.faults));
-        let cluster = Cluster::found(world, plan.shape).await?;
-        let nemesis = Nemesis::new(&cluster);
-        plan.load.during(&cluster, nemesis.rage(&plan.faults, plan.fault_count, STORM)).await?;
-        if cluster.world.chance(BURST_SHARE) {
-            bursts::run(&cluster).await?;
+        let cluster = Cluster::found(world, plan.shape.clone()).await?;
+        if plan.accidents.is_empty() {
+            plan.storm(&cluster, &Nemesis::new(&cluster)).await?;
+            return cluster.verify().await;
         }
-        cluster.verify().await
+        plan.run_long(&cluster).await
     })
 }
 
@@ -84,6 +103,7 @@ struct Plan {
     shape: Shape,
     faults: Vec<Fault>,
     fault_count: usize,
+    accidents: Vec<Accident>,
     load: Load,
 }
 
@@ -99,7 +119,13 @@ impl Plan {
         if load.mix.weights.contains(&(Verb::Restore, 0)) {
             shape.retention = world.draw_ms(0..2_000);
         }
-        Plan { shape, faults, fault_count: world.pick(&[3, 6, 12, 20]), load }
+        Plan {
+            shape,
+            faults,
+            fault_count: world.pick(&[3, 6, 12, 20]),
+            accidents: Vec::new(),
+            load,
+        }
     }
 
     fn add_storage(&mut self, world: &World) {
@@ -108,8 +134,67 @@ impl Plan {
         // Long enough to be coded, at either width, about half of the time.
         let longest = if self.shape.storage_nodes > 8 { 1_200_000 } else { 500_000 };
         self.load.mix.sizes = Data::MIN_SIZE..=world.pick(&[10_000, longest]);
+        self.add_block_faults(world);
+    }
+
+    fn add_block_faults(&mut self, world: &World) {
         let share = self.faults.len().div_ceil(2);
         self.faults.extend((0..=share).map(|_| world.pick(&Fault::OF_BLOCKS)));
+    }
+
+    fn add_accidents(&mut self, world: &World) {
+        self.shape.storage_nodes = world.pick(&[3, 4, 4, 6, 8, 8]);
+        self.shape.disks = world.pick(&[1, 1, 2]);
+        self.shape.care = SHORT_CARE;
+        // Two files in three have blocks. The archive has those that are coded.
+        self.load.mix.sizes = Data::MIN_SIZE..=3 * MAX_INLINE_BYTES as u64;
+        self.add_block_faults(world);
+        let mut kinds = Accident::value_variants().to_vec();
+        kinds.retain(|kind| kind.suits(&self.shape));
+        self.accidents = (0..world.pick(&[1, 1, 2])).map(|_| world.pick(&kinds)).collect();
+    }
+
+    /// The short faults, under a load that goes on until every region has caught up.
+    async fn storm(&self, cluster: &Cluster, nemesis: &Nemesis<'_>) -> Result<(), Violation> {
+        let faults = async {
+            nemesis.rage(&self.faults, self.fault_count, STORM).await?;
+            cluster.until_regions_keep_up().await
+        };
+        self.load.during(cluster, faults).await?;
+        if cluster.world.chance(BURST_SHARE) {
+            bursts::run(cluster).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_long(&self, cluster: &Cluster) -> Result<(), Violation> {
+        let (archive, nemesis) = (Archive::save(cluster).await?, Nemesis::new(cluster));
+        let faults = async {
+            self.storm(cluster, &nemesis).await?;
+            if cluster.map().retention > SHORT_RETENTION {
+                cluster.set_map(ClusterMap { retention: SHORT_RETENTION, ..cluster.map() }).await?;
+            }
+            self.load.for_long().during(cluster, self.accidents(cluster, &nemesis)).await
+        };
+        tokio::select! {
+            biased;
+            Err(lie) = audit::watch_status(cluster, &archive) => return Err(lie),
+            ended = faults => ended?,
+        }
+        cluster.verify().await?;
+        audit::until_sound(cluster).await?;
+        audit::until_dates_are_right(cluster).await?;
+        audit::until_all_space_is_back(cluster).await?;
+        audit::until_status_is_ok(cluster).await
+    }
+
+    async fn accidents(&self, cluster: &Cluster, nemesis: &Nemesis<'_>) -> Result<(), Violation> {
+        for &accident in &self.accidents {
+            cluster.until_storage_is_whole().await?;
+            nemesis.cause(accident, &self.faults, cluster.world.pick(&[0, 2, 6])).await?;
+            cluster.until_regions_keep_up().await?;
+        }
+        Ok(())
     }
 }
 
@@ -142,13 +227,21 @@ impl Load {
         }
     }
 
+    /// The same calls, further apart, and with no restores, since retention is short.
+    fn for_long(&self) -> Load {
+        let mut load = Load { think_ms: LONG_THINK_MS, ..self.clone() };
+        load.mix.weights.retain(|&(verb, _)| verb != Verb::Restore);
+        load
+    }
+
     /// Keeps the clients busy until `events` are over.
     pub async fn during(
         &self,
         cluster: &Cluster,
         events: impl Future<Output = Result<(), Violation>>,
     ) -> Result<(), Violation> {
-        let workload = Workload::new(self.mix.clone(), cluster.world.draw(0..=u64::MAX));
+        let workload =
+            Workload::after(&cluster.history(), self.mix.clone(), cluster.world.draw(0..=u64::MAX));
         let (unknowns, is_over) = Default::default();
         let race = Race { load: self, cluster, workload: workload.into(), unknowns, is_over };
         // The primary gets every other client, since only there are reads linearizable.

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use tidewater_protocol::User;
 use tidewater_protocol::write::{Change, SetTime};
 
-use crate::history::{Data, Listing, Op, Stat};
+use crate::history::{Data, Listing, Op, Record, Stat};
 use crate::model::Tree;
 
 const DIRECTORIES: &[&str] = &["a", "b", "c"];
@@ -95,6 +95,20 @@ impl Workload {
     pub fn new(mix: Mix, seed: u64) -> Workload {
         let chance = Xoshiro256PlusPlus::seed_from_u64(seed);
         Workload { mix, chance, guess: Tree::default(), saves: 0 }
+    }
+
+    /// A workload for the tree that `history` has left.
+    pub fn after(history: &[Record], mix: Mix, seed: u64) -> Workload {
+        let mut workload = Workload { saves: history.len() as u64, ..Workload::new(mix, seed) };
+        let is_ours = |path: &String| {
+            let top = path.split('/').nth(1).unwrap_or_default();
+            [DIRECTORIES, FILES, LINKS].concat().contains(&top)
+        };
+        let mut writes: Vec<_> = history.iter().filter(|record| record.is_applied()).collect();
+        writes.retain(|write| write.op.paths().iter().all(is_ours));
+        writes.sort_by_key(|write| write.time());
+        writes.into_iter().for_each(|write| workload.applied(&write.user, &write.op));
+        workload
     }
 
     /// The next call, and who makes it.

@@ -18,6 +18,13 @@ use crate::model::Tree;
 #[derive(Clone, PartialEq, Eq)]
 pub struct Violation(pub String);
 
+impl Violation {
+    /// That a call which had to succeed ended in `error`.
+    pub fn of(error: impl fmt::Display) -> Violation {
+        Violation(format!("a call that should have succeeded got: {error}"))
+    }
+}
+
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.0)

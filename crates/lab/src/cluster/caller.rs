@@ -9,8 +9,8 @@ use tidewater_protocol::{DirId, NodeKind, RegionId, Role, ShardId, User};
 use super::{Cluster, PATIENCE};
 use crate::check::Violation;
 use crate::drive::perform;
-use crate::history::{Answer, Kind, Listing, Op, Record};
-use crate::sim::Machine;
+use crate::history::{Answer, Kind, Listing, Op, Outcome, Record};
+use crate::sim::{ABOVE_IT_ALL, Machine};
 
 /// One client. It makes one call at a time.
 pub struct Caller<'a> {
@@ -31,8 +31,25 @@ impl Cluster {
 
     /// The same, with a credential for `role`.
     pub async fn caller_as(&self, region: RegionId, role: Role) -> Result<Caller<'_>, Violation> {
-        let (map, number) = (self.map(), self.world.machines().len() as u32);
-        let machine = self.world.add_machine(&format!("client-{number}"), region);
+        let name = format!("client-{}", self.world.machines().len());
+        self.connect(self.world.add_machine(&name, region), region, role).await
+    }
+
+    /// Starts an admin's client of the primary, which no trouble on the network reaches.
+    pub async fn operator(&self) -> Result<Client, Violation> {
+        let name = format!("operator-{}", self.world.machines().len());
+        let machine = self.world.add_machine(&name, ABOVE_IT_ALL);
+        Ok(self.connect(machine, RegionId::PRIMARY, Role::Admin).await?.client)
+    }
+
+    /// Starts a client on the machine that was added last.
+    async fn connect(
+        &self,
+        machine: Machine,
+        region: RegionId,
+        role: Role,
+    ) -> Result<Caller<'_>, Violation> {
+        let (map, number) = (self.map(), self.world.machines().len() as u32 - 1);
         let env = machine.boot(role, drop);
         let settings = Settings {
             region: map.region_name(region).into(),
@@ -70,9 +87,19 @@ impl Caller<'_> {
 
     /// Makes a call that has to succeed.
     pub async fn must(&self, op: impl Into<Op>) -> Result<Answer, Violation> {
-        let record = self.call(op).await;
-        let answer = record.result().cloned().and_then(Result::ok);
-        answer.ok_or_else(|| Violation(format!("this should have succeeded:\n  {record}")))
+        success(self.call(op).await)
+    }
+
+    /// Makes a call that has to succeed, and makes it again for as long as it is refused or deferred.
+    pub async fn insist(&self, op: impl Into<Op>) -> Result<Answer, Violation> {
+        let op = op.into();
+        let is_taken = async || match self.call(op.clone()).await {
+            record @ Record { outcome: Outcome::Refused | Outcome::RetryLater, .. } => {
+                Err(format!("this is still not served:\n  {record}"))
+            }
+            record => Ok(record),
+        };
+        success(self.cluster.world.until(PATIENCE, is_taken).await?)
     }
 
     /// Lists the whole tree.
@@ -118,4 +145,9 @@ impl Caller<'_> {
             made.push('+');
         }
     }
+}
+
+fn success(record: Record) -> Result<Answer, Violation> {
+    let answer = record.result().cloned().and_then(Result::ok);
+    answer.ok_or_else(|| Violation(format!("this should have succeeded:\n  {record}")))
 }

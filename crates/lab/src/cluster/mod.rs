@@ -37,6 +37,9 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 /// hear from the primary again. They may have to give up a connection first, which takes two seconds.
 pub const REFUSALS_END: Duration = Duration::from_secs(3);
 
+/// Twice what a healthy region lags by, with the longest round trip and the slowest disks of any shape.
+const USUAL_LAG: Duration = Duration::from_secs(1);
+
 const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
 
 /// Servers, an observer, and any number of clients.
@@ -188,7 +191,14 @@ impl Cluster {
         self.until(|survey| survey.all_have_caught_up(&now)).await
     }
 
-    /// The same, and until nothing is pending.
+    /// The same, and until every region shows the present. A region that takes one snapshot after
+    /// another reaches each old state in the end, but never the present.
+    pub async fn until_regions_keep_up(&self) -> Result<(), Violation> {
+        self.until_caught_up().await?;
+        self.until(|survey| survey.all_regions_lag_less_than(USUAL_LAG)).await
+    }
+
+    /// Waits until every node has all that any has now, and nothing is pending.
     pub async fn until_at_rest(&self) -> Result<(), Violation> {
         let now = self.survey().await;
         self.until(|survey| survey.all_have_caught_up(&now).and(survey.is_settled())).await
@@ -233,7 +243,7 @@ impl Cluster {
         }
         self.until_at_rest().await?;
         let mut history = self.history();
-        if self.shape.retention < PATIENCE {
+        if self.map().retention < PATIENCE {
             // A tree is listed by many requests at one time, which can be pruned before the last.
             history.retain(|record| {
                 !matches!(
@@ -302,6 +312,7 @@ impl Cluster {
         }
         let disks = self.meta_disks.lock().entry(id).or_default().clone();
         disks.set_slow(self.shape.slow_reads);
+        self.shape.log_bytes.into_iter().for_each(|size| disks.set_log_bytes(size));
         let (listen, limits) = (map.nodes[&id].address.clone(), self.shape.limits);
         let config = tidewater_metadata::Config { node: id, listen, map: map.clone(), limits };
         Arc::new(MetaServer { config, disks })

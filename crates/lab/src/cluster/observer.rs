@@ -84,6 +84,16 @@ impl Survey {
         self.map.nodes.keys().try_for_each(|&node| self.has_caught_up(node, earlier))
     }
 
+    /// Whether the tide mark of each region is within `limit` of the present.
+    pub fn all_regions_lag_less_than(&self, limit: Duration) -> Result<(), String> {
+        self.map.region_ids().try_for_each(|region| {
+            match self.nodes.values().filter_map(|node| node.lag(region)).min() {
+                Some(lag) if lag < limit => Ok(()),
+                lag => Err(format!("region {region} does not catch up, and lags by {lag:?}")),
+            }
+        })
+    }
+
     /// Whether no replica has an intent or an open transaction.
     pub fn is_settled(&self) -> Result<(), String> {
         for (node, status) in &self.nodes {

@@ -42,6 +42,8 @@ pub struct Shape {
     pub care: Care,
     /// How soon logs are cut, and snapshots therefore needed.
     pub limits: Limits,
+    /// The size of each metadata node's log, if it can overflow.
+    pub log_bytes: Option<u64>,
 }
 
 impl Default for Shape {
@@ -61,6 +63,7 @@ impl Default for Shape {
             shards: 4,
             retention: ClusterMap::DEFAULT_RETENTION,
             care: Care::DEV,
+            log_bytes: None,
             limits: Limits {
                 min_log_entries: 2,
                 max_log_entries: 8,
@@ -99,6 +102,12 @@ impl Shape {
             slow_reads: world.pick(&[false, false, true]),
             ..Shape::default()
         }
+    }
+
+    /// Makes the logs, and the windows of flow control, small enough for a few clients to fill them.
+    pub fn tighten(&mut self, world: &World) {
+        self.log_bytes = Some(world.pick(&[8 << 10, 64 << 10]));
+        self.limits.window_bytes = world.pick(&[16 << 10, 64 << 10]);
     }
 
     /// The map that such a cluster is founded with.

@@ -7,7 +7,7 @@ use crate::sim::Machine;
 
 const SECOND_NS: i64 = 1_000_000_000;
 const HOUR_NS: i64 = 60 * 60 * SECOND_NS;
-const YEAR_NS: i64 = 365 * 24 * HOUR_NS;
+pub(super) const YEAR_NS: i64 = 365 * 24 * HOUR_NS;
 
 impl Nemesis<'_> {
     /// Sets one machine's clock wrong for a while.

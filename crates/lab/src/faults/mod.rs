@@ -3,6 +3,7 @@
 //! They stay within what the promises allow: in each region at most a minority of a replica set has
 //! lost data at a time. Any number of nodes may be down, paused, cut off or without power.
 
+mod accidents;
 mod blocks;
 mod clocks;
 mod disks;
@@ -19,6 +20,7 @@ use tidewater_protocol::{NodeId, RegionId};
 use tokio::sync::{Mutex, RwLock, Semaphore};
 use tokio::time::sleep;
 
+pub use self::accidents::{Accident, SHORT_CARE, SHORT_RETENTION};
 use crate::check::Violation;
 use crate::cluster::{Cluster, Node};
 use crate::sim::{Death, World};

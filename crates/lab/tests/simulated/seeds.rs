@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, Range};
 use std::process::Command;
 
-use tidewater_lab::seed::{FIRST_SHARING, FIRST_WITH_STORAGE, repeat_command, run};
+use tidewater_lab::seed::{FIRST_LONG, FIRST_SHARING, FIRST_WITH_STORAGE, repeat_command, run};
 use tidewater_lab::sim::Detail;
 use tidewater_lab::sweep::{cores, sweep};
 use tidewater_protocol::planted::{Bug, plant};
@@ -16,6 +16,9 @@ const STORAGE_SEEDS: u64 = 100;
 
 /// The seeds in which clients share files.
 const SHARING_SEEDS: Range<u64> = FIRST_SHARING..FIRST_SHARING + 200;
+
+/// How many long seeds pass, besides those among the first.
+const LONG_SEEDS: u64 = 30;
 
 fn first_failure(seeds: Range<u64>, bug: Option<Bug>) -> Option<String> {
     let run = |seed| {
@@ -60,6 +63,7 @@ tests! {
     those_with_storage_pass: all_pass(FIRST_WITH_STORAGE..FIRST_WITH_STORAGE + STORAGE_SEEDS),
     those_that_share_files_pass: all_pass(SHARING_SEEDS),
     catches_save_with_lost_lock: assert!(first_failure(SHARING_SEEDS, Some(Bug::SaveWithLostLock)).is_some_and(|it| it.contains("is lost"))),
+    those_with_accidents_pass: all_pass(FIRST_LONG..FIRST_LONG + LONG_SEEDS),
     catches_answer_before_fsync: is_caught(Bug::AnswerBeforeFsync),
     catches_vote_while_unproven: is_caught(Bug::VoteWhileUnproven),
     catches_read_without_confirming: is_caught(Bug::ReadWithoutConfirming),
