@@ -40,6 +40,8 @@ pub struct DevCluster {
     dir: PathBuf,
     program: PathBuf,
     plan: Plan,
+    /// The variables that nodes get besides those of this process.
+    environment: Vec<(String, String)>,
 }
 
 /// One node of a [`DevCluster`].
@@ -68,7 +70,19 @@ impl DevCluster {
             bail!(ConfigError::file(dir, "it holds no dev cluster; `tidewater dev up` makes one"));
         }
         let plan = read_toml(&dir.join(PLAN_FILE))?;
-        Ok(DevCluster { dir: dir.canonicalize()?, program: program.to_owned(), plan })
+        Ok(DevCluster {
+            dir: dir.canonicalize()?,
+            program: program.to_owned(),
+            plan,
+            environment: Vec::new(),
+        })
+    }
+
+    /// The same cluster, whose nodes get these environment variables when this starts them.
+    pub fn with_environment(&self, variables: &[(&str, &str)]) -> Result<DevCluster> {
+        let environment =
+            variables.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+        Ok(DevCluster { environment, ..DevCluster::open(&self.dir, &self.program)? })
     }
 
     /// Like [`DevCluster::open`], but first writes a cluster of that shape if `dir` holds none.
@@ -255,6 +269,7 @@ impl DevCluster {
     async fn start_node(&self, peers: &Peers, node: &PlannedNode, options: &[&str]) -> Result<()> {
         self.adopt(node)?;
         let mut command = Command::new(&self.program);
+        command.envs(self.environment.iter().cloned());
         command.arg("node").arg(self.deployment().node_config(&node.name)).args(options);
         self.keep_starting(&node.name, command, async || ready::answers(peers, node).await).await
     }

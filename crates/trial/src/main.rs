@@ -4,7 +4,9 @@
 //! [`record`]. The [`faults`] strike a dev cluster, and list what they did. The [`verdict`] holds
 //! records and that list against the promises. A [`run`] does all three on one machine; elsewhere
 //! anything may stand in for the faults. The [`scenarios`] each look closely at one failure.
+//! A run also has an [`audit`] of what no record shows.
 
+mod audit;
 mod faults;
 mod load;
 mod record;

@@ -15,7 +15,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
-use crate::faults::Nemesis;
+use crate::faults::{Accident, Nemesis};
 use crate::load::{Amount, CALL_TIMEOUT};
 use crate::record::Fault;
 use crate::stage::{Stage, Venue, used_bytes};
@@ -25,6 +25,10 @@ use crate::verdict::{self, Promise};
 const RETENTION: Duration = Duration::from_secs(45);
 const SCRUB_PERIOD: Duration = Duration::from_secs(60);
 const ABANDON_AFTER: Duration = Duration::from_secs(120);
+const REGION_GRACE: Duration = Duration::from_secs(60);
+
+/// A run of nothing but accidents divides those periods by this, since each accident outlasts them all.
+const HASTE: u32 = 4;
 
 const RECORD: &str = "record.gz";
 const FAULTS: &str = "faults.jsonl";
@@ -44,6 +48,9 @@ pub struct Run {
     /// Only kill and pause leaders, one at a time, to measure the waits that this causes
     #[arg(long)]
     leaders_only: bool,
+    /// Only cause these accidents, in turn. Each takes a minute or two of the duration
+    #[arg(long, value_enum, value_delimiter = ',', conflicts_with = "leaders_only")]
+    accidents: Vec<Accident>,
 }
 
 /// A mount, until this is dropped.
@@ -55,10 +62,16 @@ struct Mounted {
 
 impl Run {
     pub async fn run(self) -> Result<bool> {
+        let haste = if self.accidents.is_empty() { 1 } else { HASTE };
         let shape = Shape {
             shards: self.shards,
-            retention: Some(RETENTION),
-            care: Care { scrub_period: SCRUB_PERIOD, abandon_after: ABANDON_AFTER, ..Care::DEV },
+            retention: Some(RETENTION / haste),
+            care: Care {
+                scrub_period: SCRUB_PERIOD / haste,
+                abandon_after: ABANDON_AFTER / haste,
+                region_grace: REGION_GRACE / haste,
+                ..Care::DEV
+            },
             severable: true,
             ..Shape::default()
         };
@@ -120,10 +133,14 @@ impl Run {
         let end = Instant::now() + duration;
         match self.leaders_only {
             true => tokio::try_join!(loading, nemesis.strike_leaders_until(end))?,
-            false => tokio::try_join!(loading, nemesis.strike_until(end))?,
+            false if self.accidents.is_empty() => {
+                tokio::try_join!(loading, nemesis.strike_until(end))?
+            }
+            false => tokio::try_join!(loading, nemesis.cause_all(&self.accidents))?,
         };
         stage.until_whole().await?;
-        stage.check_contents().await
+        stage.check_contents().await?;
+        stage.expect_all_to_be_well().await
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::verdict::{Findings, Promise};
 
 /// How long repair, or scrubbing after the last fault, may take on a small and busy machine.
-const MENDING_PATIENCE: Duration = Duration::from_secs(300);
+pub const MENDING_PATIENCE: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const OBSERVER_TIMEOUT: Duration = Duration::from_secs(60);
 const LAST_LINES: usize = 5;
@@ -108,6 +108,11 @@ impl Stage {
     pub async fn until_whole(&self) -> Result<()> {
         self.expect_running(|_| true);
         self.dev.up().await?;
+        self.until_repaired().await
+    }
+
+    /// Waits until no volume lacks a disk.
+    pub async fn until_repaired(&self) -> Result<()> {
         let end = Instant::now() + MENDING_PATIENCE;
         loop {
             let storage = self.observer.status().await.map(|it| it.storage).unwrap_or_default();

@@ -47,6 +47,21 @@ fn two_minutes_of_faults_break_no_promise() {
 }
 
 #[test]
+fn accidents_that_outlast_every_period_lose_nothing_and_hold_back_no_space() {
+    let load = "--duration 100s --rate 200 --scale 0.002 --pace 0.3 --shards 8";
+    let (dir, _) = passes(&format!("run --seed 1 --accidents region-away,unmounted-disks {load}"));
+    let report = std::fs::read(dir.path().join("report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    for (check, what) in [
+        ("Space", "files removed while a region was away"),
+        ("CatchUp", "recoveries under load"),
+        ("Status", "verdicts during accidents"),
+    ] {
+        assert!(report["promises"][check]["examined"][what].as_u64() > Some(0), "{what}");
+    }
+}
+
+#[test]
 fn every_move_that_a_failover_strands_ends_in_one_directory() {
     let figure = figures("failovers --kills 6 --rate 500 --shards 16");
     assert!(figure("/failovers_of_the_coordinator") >= 1.0);

@@ -68,7 +68,7 @@ impl<'a> Nemesis<'a> {
                     fs::remove_dir_all(dir)?;
                     fs::rename(&spare, dir)?;
                 }
-                Harm::Full => self.run_out_of_room(node, &spare).await?,
+                Harm::Full => self.run_out_of_room(node, &spare, self.linger()).await?,
             }
             self.taint(node, harm);
             self.boot(node).await
@@ -112,7 +112,12 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Runs a dead node on a small file system, fills that, and leaves the node dead with what it wrote.
-    async fn run_out_of_room(&self, node: &DevNode, spare: &Path) -> Result<()> {
+    pub(super) async fn run_out_of_room(
+        &self,
+        node: &DevNode,
+        spare: &Path,
+        while_full: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let dir = &node.data_dir;
         fs::rename(dir, spare)?;
         fs::create_dir(dir)?;
@@ -126,7 +131,7 @@ impl<'a> Nemesis<'a> {
                 let ballast = dir.join("ballast");
                 drop(io::copy(&mut io::repeat(1), &mut File::create(&ballast)?));
                 self.wait(BRIEF_S).await;
-                self.linger().await?;
+                while_full.await?;
                 // A metadata node that cannot write is meant to stop, and to say why.
                 match node.role == NodeKind::Meta
                     && self.stage.last_words(node).contains("No space left")

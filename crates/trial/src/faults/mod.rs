@@ -1,8 +1,10 @@
 //! Strikes a dev cluster, as hard as P1 allows and no harder.
 //!
 //! Faults come in *episodes* of one or two, and the cluster is whole again before the next. They are
-//! dealt from a shuffled deck, so that a short run meets as many kinds as it has time for.
+//! dealt from a shuffled deck, so that a short run meets as many kinds as it has time for. Runs that are
+//! long enough also have [`accidents`] between the episodes.
 
+mod accidents;
 mod disks;
 
 use std::collections::BTreeMap;
@@ -11,6 +13,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::ValueEnum;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -20,6 +23,7 @@ use tidewater_dev::{DevNode, REGIONS, Signal};
 use tidewater_protocol::{GroupId, NodeKind, ShardId};
 use tokio::time::{Instant, sleep};
 
+pub use self::accidents::Accident;
 use self::disks::Harm;
 use crate::record::{Fault, unix_s};
 use crate::stage::Stage;
@@ -36,6 +40,9 @@ const DOUBLE_SHARE: f64 = 0.3;
 
 /// No episode begins this close to the end, so that the load ends on a whole cluster.
 const LAST_CALM: Duration = Duration::from_secs(25);
+
+/// After this many episodes comes an accident, if there is time. They then take about half of a run.
+const EPISODES_PER_ACCIDENT: usize = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Card {
@@ -91,19 +98,42 @@ impl<'a> Nemesis<'a> {
     pub async fn strike_until(&self, end: Instant) -> Result<()> {
         // Every run tries P5, however short it is.
         let mut cards = vec![Card::Cut { primary: true }];
+        let (mut accidents, mut episodes) = (Vec::new(), 0);
         loop {
             self.wait(CALM_S).await;
             if Instant::now() + LAST_CALM > end {
                 return Ok(());
             }
+            let has_time = Instant::now() + self.longest_accident() + LAST_CALM < end;
+            if episodes >= EPISODES_PER_ACCIDENT && has_time {
+                if accidents.is_empty() {
+                    accidents = Accident::value_variants().to_vec();
+                    accidents.shuffle(&mut *self.dice.lock());
+                }
+                self.cause(accidents.remove(0)).await?;
+                episodes = 0;
+                continue;
+            }
             match cards.pop() {
-                Some(card) => self.episode(card).await?,
+                Some(card) => {
+                    self.episode(card).await?;
+                    episodes += 1;
+                }
                 None => {
                     cards = deck();
                     cards.shuffle(&mut *self.dice.lock());
                 }
             }
         }
+    }
+
+    /// Causes these accidents in turn.
+    pub async fn cause_all(&self, accidents: &[Accident]) -> Result<()> {
+        for &accident in accidents {
+            self.wait(BRIEF_S).await;
+            self.cause(accident).await?;
+        }
+        Ok(())
     }
 
     /// Kills and pauses the coordinator's leader in turn, one fault at a time, to measure the waits.

@@ -23,6 +23,14 @@ pub enum Promise {
     P7,
     /// Every answer to the main job is right.
     MainJob,
+    /// The room of removed files comes back.
+    Space,
+    /// After an accident every region catches up, while the load goes on.
+    CatchUp,
+    /// `status` says OK when all is well, and only then.
+    Status,
+    /// New files have the right date once the clocks are right.
+    Dates,
     /// The trial itself ran to its end.
     Trial,
 }
