@@ -76,6 +76,7 @@ the code as it was then, and most come from a busy machine.
 
 - [simulator](simulator.md): the simulated world, its checkers, and how often they catch planted bugs
 - [simulator-bugs](simulator-bugs.md): what the simulator has found
+- [long-faults](long-faults.md): why both harnesses missed an operator's worst day, and the accidents that they now have
 - [fault-runner](fault-runner.md): checking the promises on real processes
 - [bugs-on-real-processes](bugs-on-real-processes.md): what the fault runner has found
 - [test-time](test-time.md): where the suite's minutes went, and how it does on two cores
