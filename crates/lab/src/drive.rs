@@ -1,8 +1,9 @@
 //! Makes a call through the real client, and puts its result in the words of a history.
 
 use tidewater_client::{Client, Error, Result};
+use tidewater_protocol::node::ReadClock;
 use tidewater_protocol::read::Listed;
-use tidewater_protocol::{self as protocol, No, Time};
+use tidewater_protocol::{self as protocol, GroupId, No, Time};
 
 use crate::history::{Answer, Data, Kind, Op, Outcome, Stat};
 
@@ -63,7 +64,9 @@ async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
             match file.close().await {
                 // A file may be refused once it has been open for too long. Sooner than that,
                 // the model accepts no such answer.
-                Err(Error::No(No::Fenced, time)) if time > abandoned => {
+                Err(Error::No(No::Fenced, time))
+                    if time > abandoned || has_passed(client, abandoned).await =>
+                {
                     return Err(Error::Refused(protocol::Failure::Expired));
                 }
                 saved => saved?.time,
@@ -79,6 +82,12 @@ async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
         Op::Restore { path } => client.restore(path).await?.time,
     };
     Ok((applied_at, Answer::Done))
+}
+
+/// Whether the cluster's clock has passed `time`. An answer may not show that yet: a replica set that
+/// comes back from an outage logs its first entries before it hears how far the others have counted.
+async fn has_passed(client: &Client, time: Time) -> bool {
+    client.call_replica(GroupId::Coordinator, &ReadClock).await.is_ok_and(|clock| clock.time > time)
 }
 
 /// Whether the file that was `opened` has left `path`, and may have been purged since. A read that an
