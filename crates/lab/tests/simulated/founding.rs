@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidewater_consensus::memory::Image;
 use tidewater_lab::cluster::{Cluster, Shape, add_node};
+use tidewater_lab::history::{Data, Op};
 use tidewater_lab::sim::{Death, Detail, World};
 use tidewater_protocol::NodeKind;
 use tokio::time::sleep;
@@ -31,7 +32,11 @@ fn a_power_cut_of_all_during_the_first_elections_needs_no_operator() {
 /// An empty disk has the groups that its node began with, and one of those has since left it.
 #[test]
 fn a_set_that_has_lost_shards_to_another_recognises_its_disks_after_a_start_without_them() {
-    check(0..2, Shape::default(), async |cluster| {
+    check(0..2, Shape { storage_nodes: 3, ..Shape::default() }, async |cluster| {
+        // Simulated nodes always have leave to bootstrap. A block shows them that the cluster is in use.
+        let data = Data { number: 1, size: 5000 };
+        let save = Op::Save { path: "/f".into(), data, mode: 0o644, replace: false };
+        cluster.caller(EAST).await?.must(save).await?;
         let (first, mut map) = (cluster.nodes(EAST, NodeKind::Meta), cluster.map());
         let second = first.iter().map(|_| add_node(&mut map, EAST, NodeKind::Meta)).collect();
         map.regions[0].sets.push(second);
