@@ -30,9 +30,10 @@ fn a_power_cut_of_all_during_the_first_elections_needs_no_operator() {
 }
 
 /// An empty disk has the groups that its node began with, and one of those has since left it.
+/// The node hears of that from the other region.
 #[test]
 fn a_set_that_has_lost_shards_to_another_recognises_its_disks_after_a_start_without_them() {
-    check(0..2, Shape { storage_nodes: 3, ..Shape::default() }, async |cluster| {
+    check(0..4, Shape { regions: 2, storage_nodes: 3, ..Shape::default() }, async |cluster| {
         // Simulated nodes always have leave to bootstrap. A block shows them that the cluster is in use.
         let data = Data { number: 1, size: 5000 };
         let save = Op::Save { path: "/f".into(), data, mode: 0o644, replace: false };
