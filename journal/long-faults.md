@@ -74,3 +74,5 @@ That run lost no file, since the two other regions had copies. The runner's othe
 - **A set that started without its disks did not recognise them afterwards**, if one of its first shards had since moved to another set. Its empty replica of that shard
   asked the new voters, counted as proven, and so raised the node's high-water mark. A replica that is no member is no longer proven. The scenario is in `simulated/founding.rs`.
 - The checker of timelines gave up on [a write that showed late](simulator.md#a-write-that-shows-late).
+- **On a mount, an append whose close had been refused was saved seconds later**, so a program that tried again had its line twice. The periodic save of logs
+  had waited behind that close, and storage came back during its turn. The fault runner found it in the first run of `unmounted-disks` that had appends.

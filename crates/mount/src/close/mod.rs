@@ -145,6 +145,11 @@ impl Writers {
         }
     }
 
+    /// Whether every writer has ended, or has been told that its last close failed.
+    pub fn are_all_gone(&self) -> bool {
+        self.by_process.is_empty()
+    }
+
     /// Judges an `fsync`, an unlock or a rename.
     pub fn synced_by(&self, thread: Pid) -> Decision {
         let process = || self.processes.thread(thread).map(|thread| thread.process);

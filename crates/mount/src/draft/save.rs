@@ -66,7 +66,12 @@ impl Draft {
         {
             return;
         }
-        let _ = self.act_on(Decision::Save, &mut *self.work.lock().await).await;
+        let mut work = self.work.lock().await;
+        // This may have waited behind the last close. If that failed, its caller may append the same again.
+        let is_given_up = work.last_failure.is_some() && self.writers.lock().are_all_gone();
+        if !is_given_up {
+            let _ = self.act_on(Decision::Save, &mut work).await;
+        }
         self.is_ticking.store(false, super::SeqCst);
     }
 

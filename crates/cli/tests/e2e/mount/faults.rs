@@ -56,6 +56,29 @@ fn without_storage_reads_wait_and_closes_fail() {
     );
 }
 
+/// The periodic save of a log waits behind the close, and storage is back when its turn comes.
+#[test]
+fn an_append_whose_close_was_refused_does_not_arrive_later() {
+    Machine::up(ONE_REGION, &["a", "b --timeout 8s"]).python(
+        r#"
+        write("a/log", b"first")
+        for node in nodes():
+            if node["role"] == "storage":
+                os.kill(node["pid"], signal.SIGKILL)
+        log = os.open("b/log", os.O_WRONLY | os.O_APPEND)
+        os.write(log, noise(1, 5000))
+        with raises(errno.EROFS):
+            os.close(log)
+        tidewater("dev", "up", "tw")
+
+        log = os.open("b/log", os.O_WRONLY | os.O_APPEND)
+        os.write(log, noise(1, 5000)), os.close(log)
+        time.sleep(3)
+        assert read("a/log") == b"first" + noise(1, 5000)
+        "#,
+    );
+}
+
 #[test]
 fn another_region_sees_its_own_writes_and_reads_on_when_cut_off() {
     let mounts = ["a --region east", "b --region west", "c --region west"];
