@@ -28,6 +28,13 @@ whole chain. A restore can overtake a release, so applying the release checks th
 
 `restore` brings back only the last version, which in a chain may be lost too. Hence `restore --at`.
 
+## A replacement that grows
+
+At first a version waited only for what its replacement held when that took the name. But `{ a; b; } > f` and every log save a
+short first part, which is safe at once, and append the rest. So the first append notes its tail in the replaced version, which
+costs one more row for each file that grows. The leader then waits for all that was appended within the old version's retention.
+Waiting for the whole tail was rejected: a log that grows faster than copies are confirmed would be read again every two seconds for good.
+
 ## Where it meets the grace
 
 With two regions and one of them [away](absent-regions.md), every new replacement is in one region only, so replaced
@@ -47,4 +54,4 @@ region's tide mark, since names and tiny files travel in the logs.
 ## Not solved
 
 - A held version whose directory has been removed, longer ago than `retention`, keeps its blocks but has no path to restore it by.
-- What is appended to a replacement after it took the name is not waited for.
+- A replacement's tail is not waited for if the file was moved away before its first append.

@@ -1,6 +1,6 @@
 //! Whether files have reached a second region, and releasing the replaced versions that wait for that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -28,7 +28,11 @@ impl Node {
         if files.len() > AreReplicated::MAX_FILES || files.iter().any(|it| it.home() != shard) {
             return Err(Failure::Malformed("too many files, or not of that shard".into()));
         }
-        // From then on, a record that is missing has been purged.
+        // From then on, a record that is missing has been purged. The leader of a shard also asks about
+        // extents that were appended later, which it has just read.
+        if self.is_primary() {
+            self.host.confirm(shard.into()).await?;
+        }
         self.bring_to(shard, saved_by).await?;
         let is_final = |now| (now >= saved_by).then_some(());
         self.read_until(shard, PATIENCE, |it, _, now| Ok(is_final(it.safe_time(now)))).await?;
@@ -77,10 +81,9 @@ impl Node {
         let saved_by = newest.version.until;
         let whole = held.iter().filter_map(|it| it.waits_for.whole).collect();
         let mut settled = self.replicated_among(whole, saved_by).await;
-        // The newest version that a tail has replaced knows it at its longest.
-        let tails = held.iter().rev().filter_map(|it| it.waits_for.tail).map(|it| (it.id, it));
-        let tails = BTreeMap::from_iter(tails).into_values().map(|tail| async move {
-            (self.is_tail_replicated(tail, saved_by).await == Ok(true)).then_some(tail.id)
+        let tails = held.iter().filter_map(|it| it.waits_for.tail).map(|it| it.id);
+        let tails = BTreeSet::from_iter(tails).into_iter().map(|tail| async move {
+            (self.is_tail_replicated(tail, saved_by).await == Ok(true)).then_some(tail)
         });
         settled.extend(join_all(tails).await.into_iter().flatten());
         let mut released = Vec::new();
@@ -93,17 +96,20 @@ impl Node {
         released
     }
 
-    /// Whether all of a tail is in two regions, or is purged.
-    async fn is_tail_replicated(&self, tail: Tail, seen: Time) -> Result<bool, Failure> {
-        let mut next = Some(0);
+    /// Whether a tail is in two regions or is purged, as far as it had grown when the retention of a
+    /// version that was `replaced` at that time ended. A log that never stops would hold it for good.
+    async fn is_tail_replicated(&self, id: FileId, replaced: Time) -> Result<bool, Failure> {
+        let (tail, seen) = (Tail { id, len: u64::MAX }, self.now());
+        let (mut next, retention_ends) = (Some(0), replaced + self.map().retention);
         while let Some(offset) = next {
-            let call = GetExtents { tail: tail.id, offset, seen };
-            let Ok(page) = self.ask_home(tail.id.home(), &call).await? else { break };
-            let records: Vec<_> = tail.records_on(&page).collect();
-            if records.len() > self.replicated_among(records, seen).await.len() {
+            let call = GetExtents { tail: id, offset, seen };
+            let Ok(page) = self.ask_home(id.home(), &call).await? else { break };
+            let (records, later): (Vec<_>, Vec<_>) =
+                tail.records_on(&page).partition(|record| record.born() <= retention_ends);
+            if records.len() > self.replicated_among(records, replaced).await.len() {
                 return Ok(false);
             }
-            next = tail.goes_on_at(&page);
+            next = tail.goes_on_at(&page).filter(|_| later.is_empty());
         }
         Ok(true)
     }

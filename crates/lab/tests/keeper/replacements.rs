@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Client, Error, No, Result};
+use tidewater_client::{Client, Error, No, Onto, Result};
 use tidewater_lab::cluster::Shape;
 use tidewater_protocol::Failure;
 
@@ -95,6 +95,51 @@ fn what_was_appended_to_a_replacement_counts_as_part_of_it() {
         })
         .await?;
         shelf.client(EAST).restore("/0/0").await.map(drop).map_err(violation)
+    });
+}
+
+/// `{ a; b; } > f` saves a short first part, which is safe at once, and appends the rest.
+#[test]
+fn so_does_what_is_appended_after_it_has_taken_the_name() {
+    for (has_tail, is_touched) in [(false, false), (false, true), (true, false)] {
+        check(0..2, forgetful(2), async |shelf| {
+            lose_the_replacement(shelf, async |west| {
+                if has_tail {
+                    append(shelf, WEST, "/1/log", b"first").await;
+                    append(shelf, WEST, "/1/log", b"second").await;
+                    west.rename("/1/log", "/0/0").await?;
+                } else {
+                    let mut writer = west.writer("/0/0", Onto::Overwrite).await?;
+                    writer.write("first").await?;
+                    writer.save().await?;
+                }
+                if is_touched {
+                    west.chmod("/0/0", 0o600).await?;
+                }
+                append(shelf, WEST, "/0/0", b"inline").await;
+                append(shelf, WEST, "/0/0", &contents(1)).await;
+                Ok(())
+            })
+            .await?;
+            shelf.client(EAST).restore("/0/0").await.map(drop).map_err(violation)
+        });
+    }
+}
+
+#[test]
+fn a_version_goes_once_all_that_was_appended_to_its_replacement_is_copied() {
+    check(0..2, forgetful(2), async |shelf| {
+        let east = shelf.client(EAST);
+        east.put("/0/log", contents(0)).await.map_err(violation)?;
+        let (old, hold) = (shelf.blocks(EAST), hold_copying(shelf).await);
+        east.replace("/0/log", "first").await.map_err(violation)?;
+        append(shelf, EAST, "/0/log", &contents(1)).await;
+        pass_s(LONG_ENOUGH_S).await;
+        let dir = east.list("/0").await.map_err(violation)?.dir;
+        assert_eq!(east.list_removed(dir, None).await.map_err(violation)?.entries.len(), 1);
+        shelf.world.mend(hold);
+        shelf.until("it is erased", || !shelf.blocks(EAST).contains(&old[0])).await?;
+        east.remove("/0/log").await.map(drop).map_err(violation)
     });
 }
 

@@ -177,6 +177,12 @@ fn swap(
         (Some(_), Some(Entry::File(new)), Ending::Removed) => new.records(),
         _ => Records::default(),
     };
+    if let (Some(Found { since, entry: Entry::File(old), .. }), Some(Entry::File(new))) =
+        (&old, &entry)
+        && let (Ending::LivesOn, None, Some(tail)) = (ending, old.tail, new.tail)
+    {
+        history::note_tail_of_replacement(state, dir, &key.1, *since, tail)?;
+    }
     let ctime = offset.date_of(time);
     match entry.map(|entry| Found { since: time, ctime, entry }) {
         Some(new) if old.is_none() => ENTRIES.insert(state, &key, &new),

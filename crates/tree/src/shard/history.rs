@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::{Found, Listed};
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{DirId, Directory, Entry, File, Name, Records, Time, Timed};
+use tidewater_protocol::{DirId, Directory, Entry, File, Name, Records, Tail, Time, Timed};
 use tidewater_store::{Fault, State};
 
 use super::dirs::Live;
@@ -78,6 +78,30 @@ pub fn add_entry(state: &mut dyn State, dir: DirId, until: Time, name: Name, pas
     BY_TIME.put(state, &((dir, class_of(found, until)), until, name.clone()), &listed);
     PAST_ENTRIES.put(state, &(dir, InnerName(name.clone()), until), &past);
     ENDED.put(state, &(until, dir, Some(name)), &());
+}
+
+/// The file that `name` has led to `since` some time gets its first `tail`. If that file replaced
+/// another, the other must wait for the tail too: a job's output begins as a short save and then grows.
+pub fn note_tail_of_replacement(
+    state: &mut dyn State,
+    dir: DirId,
+    name: &Name,
+    since: Time,
+    tail: Tail,
+) -> Result<(), Fault> {
+    /// A guess, well above how often programs change attributes between a save and the first append.
+    const MAX_AMENDMENTS: usize = 16;
+    let mut version = Removed { dir, name: name.clone(), until: since };
+    for _ in 0..=MAX_AMENDMENTS {
+        let Some(mut past) = get(state, &version)? else { break };
+        if past.ending != Ending::LivesOn {
+            past.replaced_by.tail = Some(tail);
+            PAST_ENTRIES.put(state, &key(&version), &past);
+            break;
+        }
+        version.until = past.found.since;
+    }
+    Ok(())
 }
 
 fn class_of(found: &Found, until: Time) -> u8 {

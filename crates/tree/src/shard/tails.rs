@@ -38,7 +38,7 @@ pub fn page(
     for row in after(state, tail, offset).take(MAX_PAGE_EXTENTS) {
         let (end, extent) = row?;
         // Transactions can be resolved here out of order, which leaves a gap for a moment.
-        if end - extent.size() > reached || bytes >= MAX_PAGE_BYTES {
+        if end.saturating_sub(extent.size()) > reached || bytes >= MAX_PAGE_BYTES {
             break;
         }
         (bytes, reached) = (bytes + codec::size(&extent), end);
