@@ -139,7 +139,13 @@ impl ClusterStatus {
 
     /// How far the region's tide mark is behind the present, by the node that has heard of it last.
     pub fn lag(&self, region: RegionId) -> Option<Duration> {
-        self.nodes.values().filter_map(|node| node.lag(region)).min()
+        // After a cut a node's clock is as old as its mark, until both catch up. The nodes all
+        // answered within `PATIENCE`, so a clock that is further behind the primary's is not the present.
+        let is_primary = |id: &NodeId| self.map.nodes[id].region == RegionId::PRIMARY;
+        let clocks = self.nodes.iter().filter(|(id, _)| is_primary(id)).map(|(_, node)| node.clock);
+        let present = clocks.max().unwrap_or_default();
+        let current = self.nodes.values().filter(|node| present.since(node.clock) <= PATIENCE);
+        current.filter_map(|node| node.lag(region)).min()
     }
 
     /// The bytes of files that have yet to be copied to the region.

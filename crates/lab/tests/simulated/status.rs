@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_lab::cluster::Shape;
-use tidewater_lab::sim::Death;
+use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::NodeKind;
 use tokio::time::sleep;
 
@@ -37,6 +37,29 @@ fn lag_is_never_less_than_the_time_that_news_takes_from_the_primary() {
             least = least.min(east.client.status().await.unwrap().lag(NORTH).unwrap());
         }
         assert!((ONE_WAY..3 * ONE_WAY).contains(&least), "{least:?}");
+        Ok(())
+    });
+}
+
+/// A region's clocks stand still in a cut, and are as old as its mark until they have caught up too.
+#[test]
+fn a_region_that_returns_does_not_hide_its_lag() {
+    const CUT: Duration = Duration::from_secs(45);
+    check(0..4, Shape { regions: 2, ..Shape::default() }, async |cluster| {
+        let (east, west) = (cluster.caller(EAST).await?, cluster.caller(WEST).await?);
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        for number in 0..CUT.as_secs() {
+            east.must(format!("put /{number} 1")).await?;
+            sleep(Duration::from_secs(1)).await;
+        }
+        cluster.world.mend(cut);
+        for _ in 0..100 {
+            let status = west.client.status().await.unwrap();
+            let newest = |index: usize| status.nodes.values().map(|it| it.marks[index]).max();
+            let behind = newest(0).unwrap().since(newest(1).unwrap());
+            let lag = status.lag(WEST).unwrap();
+            assert!(lag + Duration::from_secs(2) > behind, "{lag:?} is shown for {behind:?}");
+        }
         Ok(())
     });
 }
