@@ -5,12 +5,14 @@ use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::Lease;
 use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op};
 use tidewater_protocol::{
-    Failure, FileId, MAX_SYMLINK_BYTES, No, Special, Time, Timed, User, Version, Xattrs,
+    Entry, Failure, FileId, MAX_SYMLINK_BYTES, No, ShardId, Special, Time, Timed, User, Version,
+    Xattrs,
 };
 
 use crate::contents::Upload;
 use crate::error::IsNo;
 use crate::path::Path;
+use crate::read::LastLink;
 use crate::{AsPath, Client, Error, FileLock, Result};
 
 const DEFAULT_MODE: u16 = 0o644;
@@ -71,7 +73,11 @@ impl Client {
             }
         };
         // An extent is kept with the others of its file.
-        let tail_home = onto.version().filter(|_| onto.appends()).and_then(|it| it.tail_home);
+        let tail_home = match onto {
+            Onto::Extend(version) | Onto::Append(Some(version)) => version.tail_home,
+            Onto::Append(None) => Box::pin(self.tail_home_at(&path)).await?,
+            _ => None,
+        };
         let home = tail_home.unwrap_or(self.shared.routing.shards.of(place.dir.id));
         let id = FileId::new(
             home,
@@ -92,6 +98,16 @@ impl Client {
             contents: None,
             in_doubt: None,
         })
+    }
+
+    /// The shard that keeps the tail of the file at `path`. A move does not take the tail along.
+    async fn tail_home_at(&self, path: &Path) -> Result<Option<ShardId>> {
+        match self.find(path, LastLink::Keep).await.map(|found| found.value.entry) {
+            Ok(Entry::File(file)) => Ok(file.version().tail_home),
+            Ok(Entry::Directory(_)) | Err(Error::No(..)) => Ok(None),
+            Err(Error::RetryLater(failure)) => Err(Error::Refused(failure)),
+            Err(error) => Err(error),
+        }
     }
 
     /// Saves `contents` as a new file.

@@ -93,6 +93,21 @@ fn a_later_save_undoes_no_write_and_brings_back_no_moved_file() {
 }
 
 #[test]
+fn an_append_by_name_finds_the_tail_of_a_file_that_has_moved_to_another_shard() {
+    check(async |_, east, west| {
+        for line in ["1", "2"] {
+            save(east, "/a/log", Onto::Append(None), line).await?;
+        }
+        west.rename("/a/log", "/b/log").await?;
+        for (client, line) in [(east, "3"), (west, "4")] {
+            save(client, "/b/log", Onto::Append(None), line).await?;
+        }
+        assert_eq!(west.get("/b/log").await?, "1234");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_reader_follows_appends_and_no_rewrite_and_the_past_keeps_its_length() {
     check(async |_, east, west| {
         let line = |number| format!("{number:700}\n");

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewater_client::{Error as ClientError, No, Timed, Version, Writer};
+use tidewater_client::{Error as ClientError, FileId, No, Onto, Timed, Version, Writer};
 use tidewater_protocol::{Entry, Failure};
 
 use super::body::Base;
@@ -135,6 +135,9 @@ impl Draft {
                 Err(error) => error,
             };
             self.note_not_saved();
+            if error.is(No::Outdated) && self.find_tail(onto, sending.writer.id()).await? {
+                continue;
+            }
             let may_overwrite_claim = self.outline.lock().may_overwrite_claim();
             match error {
                 // What was sent long ago may have been given up since.
@@ -152,6 +155,23 @@ impl Draft {
             }
         }
         Ok(())
+    }
+
+    /// An append is refused if the file has got a tail on another shard than that of its `extent`. This
+    /// returns whether that was so, and then the next attempt goes to the right shard.
+    async fn find_tail(&self, onto: Onto, extent: FileId) -> Result<bool> {
+        let (Onto::Append(_), Some(place)) = (onto, self.place()) else { return Ok(false) };
+        let found = self.look_up(&place).await?.map(|found| found.value.entry);
+        let mut outline = self.outline.lock();
+        let tail_home = match found {
+            Some(Entry::File(file)) if outline.is_of(&file) => file.version().tail_home,
+            _ => None,
+        };
+        let is_elsewhere = tail_home.is_some_and(|home| home != extent.home());
+        if is_elsewhere && let Origin::Saved(last) | Origin::Claimed(last) = &mut outline.origin {
+            last.tail_home = tail_home;
+        }
+        Ok(is_elsewhere)
     }
 
     /// Finds out what became of a save whose outcome was unknown.

@@ -126,3 +126,23 @@ fn a_log_goes_on_through_a_cut_and_loses_and_repeats_nothing() {
         "#,
         );
 }
+
+/// A log's extents stay on the shard of its first directory, until it is emptied and grows again.
+#[test]
+fn a_log_that_was_moved_and_then_emptied_by_another_machine_goes_on() {
+    Machine::new().python(
+        r#"
+        def append(path, line):
+            with open(path, "ab") as file:
+                file.write(line)
+
+        for n in range(8):
+            os.mkdir(f"a/{n}"), append("a/log", b"old "), append("a/log", b"lines ")
+            os.rename("a/log", f"a/{n}/log")
+            fd = create(f"a/{n}/log", os.O_APPEND)
+            write(f"b/{n}/log", b"1"), append(f"b/{n}/log", b"2")
+            os.write(fd, b"3" * 5000), os.close(fd)
+            assert read(f"b/{n}/log") == b"12" + b"3" * 5000
+        "#,
+    );
+}
