@@ -8,7 +8,8 @@ use tidewater_lab::faults::{Fault, Nemesis};
 use tidewater_lab::seed::Load;
 use tidewater_lab::sim::Death;
 use tidewater_lab::workload::Mix;
-use tidewater_protocol::GroupId;
+use tidewater_protocol::node::Vouch;
+use tidewater_protocol::{GroupId, NodeKind};
 use tokio::time::sleep;
 
 use crate::{EAST, WEST, check};
@@ -66,4 +67,32 @@ fn every_promise_holds_if_voters_are_suspended_at_once() {
             load.during(cluster, nemesis.rage(&faults, 12, Duration::from_secs(10))).await
         });
     }
+}
+
+/// An operator vouches whenever a write has waited for long. No disk is rolled back, so that is true.
+#[test]
+fn and_with_an_operator_if_a_voter_is_destroyed_while_another_is_suspended() {
+    use Fault::*;
+    let (faults, shape) = ([Kill, PowerCut, Pause, Isolate, DestroyNode], Shape::default());
+    let limits = Limits { suspend_after: Duration::from_millis(100), ..shape.limits };
+    check(0..40, Shape { limits, ..shape }, async |cluster| {
+        let probe = cluster.caller(EAST).await?.client.with_timeout(Duration::from_secs(8));
+        let operator = async {
+            loop {
+                sleep(Duration::from_secs(1)).await;
+                if probe.sync().await.is_err() {
+                    for (_, node) in cluster.map().nodes_in(EAST, NodeKind::Meta) {
+                        _ = cluster.observer.call(&node.address, &Vouch).await;
+                    }
+                }
+            }
+        };
+        let load = Load { mix: Mix::default(), clients: 4, think_ms: 100, timeout: PATIENCE };
+        let nemesis = Nemesis::new(cluster);
+        tokio::select! {
+            biased;
+            result = load.during(cluster, nemesis.rage(&faults, 12, Duration::from_secs(10))) => result,
+            never = operator => never,
+        }
+    });
 }
