@@ -113,7 +113,7 @@ impl Mount {
             _chores: [
                 env.spawn_owned(trim(fs.clone(), session.notifier())),
                 env.spawn_owned(watch(fs.clone(), session.as_fd().try_clone_to_owned()?)),
-                env.spawn_owned(save_logs(fs.desk.clone())),
+                env.spawn_owned(tend_drafts(fs.desk.clone())),
                 env.spawn_owned(clean_spool(fs.desk.clone())),
             ],
             session: env.blocking(move || session.run()),
@@ -214,10 +214,10 @@ fn widen_read_ahead(device: &str) -> io::Result<()> {
     std::fs::write(format!("/sys/class/bdi/{device}/read_ahead_kb"), READ_AHEAD_KIB)
 }
 
-async fn save_logs(desk: Arc<Desk>) {
+async fn tend_drafts(desk: Arc<Desk>) {
     loop {
         tokio::time::sleep(SAVE_LOGS_EVERY).await;
-        desk.save_logs();
+        desk.tend_drafts();
     }
 }
 

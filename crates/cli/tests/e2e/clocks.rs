@@ -11,13 +11,13 @@ use crate::harness::{Cluster, eventually, noise, run};
 const YEAR_S: i64 = 365 * 24 * 60 * 60;
 
 /// The wall clocks of all of a cluster's nodes.
-struct Clocks<'a> {
+pub struct Clocks<'a> {
     cluster: &'a Cluster,
     error: File,
 }
 
 impl Clocks<'_> {
-    fn of(cluster: &Cluster) -> Clocks<'_> {
+    pub fn of(cluster: &Cluster) -> Clocks<'_> {
         let mut compile = Command::new("cc");
         compile.args(["-shared", "-fPIC", "-xc", "-", "-ldl", "-o"]).arg(cluster.local("clock.so"));
         assert_eq!(run(compile, include_bytes!("wrong_clock.c")).code, Some(0));

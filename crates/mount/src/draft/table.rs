@@ -68,9 +68,12 @@ impl Desk {
         Ok(())
     }
 
-    /// Begins to save each log that has grown.
-    pub fn save_logs(&self) {
-        let drafts = self.drafts.lock().all();
+    /// Begins to save each log that has grown, and keeps the date fresh for files that stay open.
+    pub fn tend_drafts(&self) {
+        let (drafts, client) = (self.drafts.lock().all(), self.client.clone());
+        if !drafts.is_empty() {
+            self.runtime.spawn(async move { client.refresh_date().await });
+        }
         drafts.into_iter().for_each(|draft| drop(self.runtime.spawn(draft.save_if_log())));
     }
 

@@ -19,6 +19,9 @@ const TRUST_DIRECTORY_FOR: Duration = Duration::from_secs(1);
 
 const ANYONE_RUNS: u16 = 0o111;
 
+/// How far a right date may be ahead of the mount's reckoning. A guess, well above the calendar's drift.
+const DATE_SLACK: Duration = Duration::from_secs(1);
+
 impl FileSystem {
     /// What `stat` shows. Anyone who has got here may see it.
     pub async fn current_attributes(&self, ino: Ino) -> Result<Attributes> {
@@ -37,11 +40,16 @@ impl FileSystem {
             }
             stat => stat?,
         };
+        // When it was moved, and when it was last seen in its place, only its entry can tell. But a
+        // date from clocks that were ahead must not hide the changes since they were put right.
+        if known.stat.ctime > stat.ctime {
+            self.client.refresh_date().await;
+        }
         let mut inodes = self.desk.inodes.lock();
         let inode = inodes.get(ino)?;
-        // When it was moved, and when it was last seen in its place, only its entry can tell.
-        let stat =
-            Stat { ctime: stat.ctime.max(inode.stat.ctime), as_of: inode.stat.as_of, ..stat };
+        let is_future = inode.stat.ctime.since(self.client.date()) > DATE_SLACK;
+        let ctime = if is_future { stat.ctime } else { stat.ctime.max(inode.stat.ctime) };
+        let stat = Stat { ctime, as_of: inode.stat.as_of, ..stat };
         (inode.stat, inode.read_at) = (stat, Some(Instant::now()));
         Ok(Attributes { has_name: true, ..inode.attributes(ino) })
     }

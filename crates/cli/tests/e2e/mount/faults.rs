@@ -1,6 +1,7 @@
 //! What programs see when nodes die, regions are cut off and disks are full.
 
 use super::{Machine, ONE_REGION};
+use crate::clocks::Clocks;
 
 #[test]
 fn a_failover_is_only_a_wait() {
@@ -160,4 +161,37 @@ fn a_paused_mount_only_delays_an_open() {
         join(opener)
         "#;
     machine.python(&format!("\n        gate, mount = {gate}, {mount}{script}"));
+}
+
+#[test]
+fn dates_follow_the_clusters_clocks_when_they_jump_and_when_they_are_put_right() {
+    let mut machine = Machine::up(ONE_REGION, &[]);
+    Clocks::of(&machine.cluster);
+    machine.mount("a");
+    machine.python(
+        r#"
+        def is_dated(path):
+            stat = os.stat(path)
+            return all(abs(date - time.time() - error_s) < 600 for date in (stat.st_mtime, stat.st_ctime))
+
+        def dates_a_new_directory():
+            path = f"/probe-{time.monotonic_ns()}"
+            return tidewater("mkdir", path) is not None and is_dated("a" + path)
+
+        held = create("a/held")
+        write("a/touched", b"x"), write("a/log", b"x")
+        for error_s in 365 * 86400, -365 * 86400, 0:
+            os.pwrite(os.open("clock-error", os.O_WRONLY), error_s.to_bytes(8, sys.byteorder, signed=True), 0)
+            eventually(dates_a_new_directory)
+            # A mount trusts the date for a second.
+            time.sleep(1.1)
+            eventually(lambda: (os.write(held, b"x"), os.fsync(held)) and is_dated("a/held"))
+            os.makedirs("a/made-ahead", exist_ok=True), write(f"a/made-ahead/{error_s}", b"x")
+            write(f"a/new{error_s}", b"x"), write("a/rewritten", b"x"), os.utime("a/touched")
+            with open("a/log", "ab") as log:
+                log.write(b"x")
+            for name in f"new{error_s}", "rewritten", "touched", "log", "made-ahead", "":
+                assert is_dated(f"a/{name}"), (name, error_s)
+        "#,
+    );
 }
