@@ -1,9 +1,8 @@
 //! Makes a call through the real client, and puts its result in the words of a history.
 
 use tidewater_client::{Client, Error, Result};
-use tidewater_protocol::node::ReadClock;
 use tidewater_protocol::read::Listed;
-use tidewater_protocol::{self as protocol, GroupId, No, Time};
+use tidewater_protocol::{self as protocol, No, Time};
 
 use crate::history::{Answer, Data, Kind, Op, Outcome, Stat};
 
@@ -84,10 +83,10 @@ async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
     Ok((applied_at, Answer::Done))
 }
 
-/// Whether the cluster's clock has passed `time`. An answer may not show that yet: a replica set that
+/// Whether any node's clock has passed `time`. An answer may not show that yet: a replica set that
 /// comes back from an outage logs its first entries before it hears how far the others have counted.
 async fn has_passed(client: &Client, time: Time) -> bool {
-    client.call_replica(GroupId::Coordinator, &ReadClock).await.is_ok_and(|clock| clock.time > time)
+    client.status().await.is_ok_and(|status| status.nodes.values().any(|node| node.clock > time))
 }
 
 /// Whether the file that was `opened` has left `path`, and may have been purged since. A read that an
