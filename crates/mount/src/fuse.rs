@@ -179,8 +179,16 @@ impl Filesystem for Fuse {
         self.fs.desk.inodes.lock().forget(ino.0, lookups);
     }
 
-    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.serve((request, reply), |fs, _| async move { fs.current_attributes(ino.0).await });
+    fn getattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        handle: Option<FileHandle>,
+        reply: ReplyAttr,
+    ) {
+        self.serve((request, reply), |fs, _| async move {
+            fs.current_attributes(ino.0, handle.map(|it| it.0)).await
+        });
     }
 
     fn setattr(

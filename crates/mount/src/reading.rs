@@ -2,10 +2,12 @@
 //!
 //! A read cannot say "retry later" (see `outages`), so the open fetches the first bytes, and says it instead.
 
-use bytes::Bytes;
-use tidewater_client::{Found, Reader, Timed};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use crate::error::Result;
+use bytes::Bytes;
+use tidewater_client::{Found, Id, Reader, Timed};
+
+use crate::error::{Error, Result};
 
 /// How much an open fetches. For a file no larger than this, that is the only fetch.
 const HEAD_BYTES: usize = 64 << 10;
@@ -15,13 +17,27 @@ pub struct Reading {
     head: Bytes,
     /// Whether the kernel's cached pages of the inode are known to be this version's.
     pub is_cached: bool,
+    /// Whether it has been granted a lock on a later version than its own.
+    is_outdated: AtomicBool,
 }
 
 impl Reading {
     /// A version that `is_cached` is opened without a fetch.
     pub async fn new(reader: Reader, is_cached: bool) -> Result<Reading> {
         let head = if is_cached { Bytes::new() } else { reader.read_at(0, HEAD_BYTES).await? };
-        Ok(Reading { reader, head, is_cached })
+        Ok(Reading { reader, head, is_cached, is_outdated: AtomicBool::new(false) })
+    }
+
+    pub fn id(&self) -> Id {
+        self.reader.stat().id
+    }
+
+    pub fn set_outdated(&self) {
+        self.is_outdated.store(true, SeqCst);
+    }
+
+    pub fn require_current(&self) -> Result<()> {
+        if self.is_outdated.load(SeqCst) { Err(Error::CONFLICT) } else { Ok(()) }
     }
 
     pub fn size(&self) -> u64 {

@@ -7,6 +7,7 @@ use tidewater_client::{Change, Id, Kind, No, Stat, Time};
 use tidewater_protocol::permissions::{changed_access, changed_times};
 use tidewater_protocol::{Access, File};
 
+use super::files::OpenFile;
 use super::{FileSystem, Handle};
 use crate::attributes::Attributes;
 use crate::caller::Caller;
@@ -24,8 +25,15 @@ const DATE_SLACK: Duration = Duration::from_secs(1);
 
 impl FileSystem {
     /// What `stat` shows. Anyone who has got here may see it.
-    pub async fn current_attributes(&self, ino: Ino) -> Result<Attributes> {
-        self.follow(ino, false).await?;
+    ///
+    /// The kernel names a `handle` when a read through it reaches the end of the file, even from cached pages.
+    pub async fn current_attributes(&self, ino: Ino, handle: Option<Handle>) -> Result<Attributes> {
+        if let Some(open) = handle.and_then(|handle| self.files.get(handle).ok())
+            && let OpenFile::Saved(reading) = &open.file
+        {
+            reading.require_current()?;
+        }
+        self.follow(ino).await?;
         self.attributes(ino).await
     }
 

@@ -118,8 +118,8 @@ impl FileSystem {
         let is_current = match &open.file {
             _ if !wanted.is_exclusive && (holds(true) || holds(false)) => true,
             OpenFile::Writing(draft) => draft.catch_up(holds(true) || !holds(false)).await?,
-            OpenFile::Saved(_) if wanted.is_exclusive => {
-                self.follow(open.ino, true).await.map(|()| true)?
+            OpenFile::Saved(reading) if wanted.is_exclusive => {
+                self.catch_up(open.ino, reading).await.map(|()| true)?
             }
             _ => true,
         };

@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use tidewater_client::{Found, Id, Kind, Stat, Timed};
+use tidewater_client::{Found, Id, Kind, No, Stat, Timed};
 use tidewater_protocol::{Entry, File};
 
 use super::FileSystem;
 use crate::caller::Caller;
+use crate::changes::Stamp;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inode, stat_of_found};
 use crate::procfs::Pid;
@@ -55,6 +56,7 @@ impl FileSystem {
         offset: u64,
         len: u32,
     ) -> Result<Bytes> {
+        reading.require_current()?;
         {
             let mut inodes = self.desk.inodes.lock();
             let Inode { is_cached, file, stat, .. } = inodes.get(ino)?;
@@ -66,39 +68,59 @@ impl FileSystem {
         self.desk.outages.ride_out(thread, || reading.read(offset, len)).await
     }
 
-    /// Looks whether the file has grown, if that `is_due`, or has not been done for a while, or this mount has
-    /// changed the file.
-    pub(super) async fn follow(&self, ino: Ino, is_due: bool) -> Result<()> {
-        let (place, old) = {
+    /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.
+    pub(super) async fn follow(&self, ino: Ino) -> Result<()> {
+        let place = {
             let mut inodes = self.desk.inodes.lock();
             let inode = inodes.get(ino)?;
             let is_file = inode.stat.kind == Kind::File && inode.draft.is_none() && inode.has_name;
             let is_due = |place: &_| {
-                is_due
-                    || inode.found_at.elapsed() >= TRUST_LENGTH_FOR
+                inode.found_at.elapsed() >= TRUST_LENGTH_FOR
                     || self.desk.changes.may_include(place, inode.stamp)
             };
-            let Some(place) = inode.place.clone().filter(|place| is_file && is_due(place)) else {
-                return Ok(());
-            };
-            (place, inode.stat)
+            inode.place.clone().filter(|place| is_file && is_due(place))
         };
+        let Some(place) = place else { return Ok(()) };
         let stamp = self.desk.changes.stamp();
         let found = self.client.with_timeout(FOLLOW_TIMEOUT).lookup(&place).await.ok();
-        let grown = {
+        self.grow(ino, found, stamp).await
+    }
+
+    /// Brings a descriptor that can only read up to date, for the grant of an exclusive lock.
+    ///
+    /// It shares its pages with other readers of its version, so it cannot move to a rewritten one. Its reads
+    /// fail instead: a holder that wrote back what it had read there would undo the last holder's work.
+    pub(super) async fn catch_up(&self, ino: Ino, reading: &Reading) -> Result<()> {
+        let Inode { place: Some(place), stat, .. } = self.inode(ino)? else { return Ok(()) };
+        let stamp = self.desk.changes.stamp();
+        let found = match self.client.lookup(&place).await {
+            Err(error) if error.is(No::NotFound) => return Ok(()),
+            found => found?,
+        };
+        let newest = stat_of_found(&found);
+        if newest.inode() == stat.inode() && newest.id != reading.id() {
+            reading.set_outdated();
+            return self.drop_pages(ino, 0).await;
+        }
+        self.grow(ino, Some(found), stamp).await
+    }
+
+    /// Takes in what a lookup found that began at `stamp`, if that is the inode's version or a longer one.
+    async fn grow(&self, ino: Ino, found: Option<Timed<Found>>, stamp: Stamp) -> Result<()> {
+        let (old, grown) = {
             let mut inodes = self.desk.inodes.lock();
             let inode = inodes.get(ino)?;
             (inode.found_at, inode.stamp) = (Instant::now(), stamp);
-            found.and_then(|found| inode.take_longer(found)).map(|stat| (stat, inode.is_cached))
+            (
+                inode.stat,
+                found.and_then(|it| inode.take_longer(it)).map(|stat| (stat, inode.is_cached)),
+            )
         };
         let Some((stat, is_cached)) = grown else { return Ok(()) };
-        if let Some(kernel) =
-            self.kernel.get().filter(|_| is_cached && stat.size > old.size).cloned()
-        {
+        if is_cached && stat.size > old.size {
             // The last page is cached with zeros beyond the old end. The kernel would drop it only after it
             // has taken the new length, and another reader could get those zeros in between.
-            let drop_page = move || kernel.inval_inode(INodeNo(ino), old.size.cast_signed(), 0);
-            self.client.env().blocking(drop_page).await?;
+            self.drop_pages(ino, old.size).await?;
         }
         let mut inodes = self.desk.inodes.lock();
         let inode = inodes.get(ino)?;
@@ -106,6 +128,12 @@ impl FileSystem {
             inode.stat = stat;
         }
         Ok(())
+    }
+
+    async fn drop_pages(&self, ino: Ino, from: u64) -> Result<()> {
+        let Some(kernel) = self.kernel.get().cloned() else { return Ok(()) };
+        let drop_pages = move || kernel.inval_inode(INodeNo(ino), from.cast_signed(), 0);
+        Ok(self.client.env().blocking(drop_pages).await?)
     }
 }
 

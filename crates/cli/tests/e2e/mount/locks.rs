@@ -160,3 +160,32 @@ fn local_locks_exclude_only_on_their_own_mount() {
         "#,
     );
 }
+
+#[test]
+fn a_holder_never_reads_a_version_that_an_earlier_holder_has_replaced() {
+    Machine::new().python(
+        r#"
+        for old in b"", b"1", b"1" * 100_000:
+            for mount in "ab":
+                write("a/f", old)
+                locker, bystander = os.open("a/f", os.O_RDONLY), os.open("a/f", os.O_RDONLY)
+                assert os.pread(locker, 200_000, 0) == old
+                write(f"{mount}/f", b"2")
+                fcntl.flock(locker, fcntl.LOCK_EX)
+                for size in 1, 200_000:
+                    with raises(errno.ESTALE):
+                        os.pread(locker, size, 0)
+                assert os.pread(bystander, 200_000, 0) == old
+                with raises(errno.ESTALE):
+                    os.pread(locker, 200_000, 0)
+                assert os.fstat(locker).st_ino == os.stat("a/f").st_ino and read("a/f") == b"2"
+                os.close(locker), os.close(bystander)
+
+        locker = os.open("a/f", os.O_RDONLY)
+        with open("b/f", "ab") as file:
+            file.write(b"3")
+        fcntl.flock(locker, fcntl.LOCK_EX)
+        assert os.read(locker, 9) == b"23"
+        "#,
+    );
+}
