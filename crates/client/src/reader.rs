@@ -36,7 +36,7 @@ impl Client {
         {
             return Err(Error::No(No::AccessDenied, found.time));
         }
-        self.open_found(found).await
+        self.open_found(found).await.map_err(Error::after_lookup)
     }
 
     /// Opens a file that [`Client::lookup`] found. Checking its permissions is up to the caller.
@@ -73,7 +73,7 @@ impl Client {
 
     /// The whole contents of the file that `path` leads to.
     pub async fn get(&self, path: impl AsPath) -> Result<Bytes> {
-        self.open(path).await?.read_to_end().await
+        self.open(path).await?.read_to_end().await.map_err(Error::after_lookup)
     }
 }
 

@@ -23,7 +23,7 @@ pub struct Reading {
 
 impl Reading {
     /// A version that `is_cached` is opened without a fetch.
-    pub async fn new(reader: Reader, is_cached: bool) -> Result<Reading> {
+    pub async fn new(reader: Reader, is_cached: bool) -> tidewater_client::Result<Reading> {
         let head = if is_cached { Bytes::new() } else { reader.read_at(0, HEAD_BYTES).await? };
         Ok(Reading { reader, head, is_cached, is_outdated: AtomicBool::new(false) })
     }

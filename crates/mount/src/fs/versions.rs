@@ -45,8 +45,9 @@ impl FileSystem {
 
     pub(super) async fn open_saved(&self, caller: &Caller, ino: Ino) -> Result<Box<Reading>> {
         let (file, inode) = (self.saved_file(caller, ino).await?, self.inode(ino)?);
-        let reader = caller.client().open_found(as_found(&inode.stat, &file)).await?;
-        Ok(Box::new(Reading::new(reader, inode.is_cached).await?))
+        let reader = caller.client().open_found(as_found(&inode.stat, &file)).await;
+        let reading = async { Reading::new(reader?, inode.is_cached).await };
+        Ok(Box::new(reading.await.map_err(tidewater_client::Error::after_lookup)?))
     }
 
     pub(super) async fn read_saved(

@@ -112,6 +112,27 @@ fn a_save_never_undoes_what_another_machine_did() {
 }
 
 #[test]
+fn a_name_whose_version_is_purged_just_after_its_lookup_is_not_called_missing() {
+    Machine::new().python(
+        r#"
+        used = lambda: json.loads(tidewater("df", "--json"))[0]["used_bytes"]
+        write("a/f", noise(1, 100_000_000))
+        # Both have looked the name up, and neither has fetched all of the contents.
+        found = os.open("b/f", os.O_PATH)
+        cat = subprocess.Popen([os.environ["TIDEWATER"], "cat", "/f", "--timeout", "2s"], stdout=subprocess.PIPE)
+        cat.stdout.read(1)
+        eventually(lambda: used() > 0)
+        write("a/f", b"new"), tidewater("admin", "set", "--retention", "1s")
+        eventually(lambda: used() == 0)
+        with raises(errno.EAGAIN):
+            os.open(f"/proc/self/fd/{found}", os.O_RDONLY)
+        cat.stdout.read()
+        assert cat.wait() == 75 and read("b/f") == b"new"
+        "#,
+    );
+}
+
+#[test]
 fn threads_and_children_that_each_open_a_file_fill_it_together() {
     Machine::new().python(
         r#"
