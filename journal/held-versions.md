@@ -54,4 +54,5 @@ region's tide mark, since names and tiny files travel in the logs.
 ## Not solved
 
 - A held version whose directory has been removed, longer ago than `retention`, keeps its blocks but has no path to restore it by.
+- The length that a file had before an append is not held, though its bytes are. `restore --at` undoes a lost append only within `retention`.
 - A replacement's tail is not waited for if the file was moved away before its first append.

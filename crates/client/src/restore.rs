@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::read::{FileStat, ListRemoved, Listed, RemovedPage};
 use tidewater_protocol::write::{Change, Op, Removed};
-use tidewater_protocol::{Access, Date, DirId, Name, No, Resolved, Time, Timed};
+use tidewater_protocol::{Access, Date, DirId, Entry, Name, No, Resolved, Time, Timed};
 
 use crate::path::Path;
 use crate::retry::Purpose;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Result};
+use crate::{AsPath, Client, Error, Onto, Result};
 
 /// How many files of one directory are restored at once.
 const PARALLEL_RESTORES: usize = 128;
@@ -42,8 +42,12 @@ impl Client {
 
     /// Brings back the oldest version of the file at `path` that was removed or replaced after `date`,
     /// which is the one that it had then, if that is still kept. It replaces the file that is there.
+    /// A file that has only grown since then is cut back to what it held.
     pub async fn restore_as_of(&self, path: impl AsPath, date: Date) -> Result<Time> {
         let then = self.at_date(date).await.map_err(Error::before_write)?;
+        if let Some(time) = self.undo_appends(&path, &then).await.map_err(Error::before_write)? {
+            return Ok(time);
+        }
         let (path, time) = (Path::new(&path)?, then.past.expect("it is a view of the past"));
         let mut walk = self.walk_to_write(&path)?;
         loop {
@@ -52,6 +56,29 @@ impl Client {
                 return restored;
             }
         }
+    }
+
+    /// Saves what the file held `then` as its next version, if it has only grown since. A shorter
+    /// version shares its tail with the longer ones, so it has to be copied.
+    async fn undo_appends(&self, path: &impl AsPath, then: &Client) -> Result<Option<Time>> {
+        let entry = async |view: &Client| match view.lookup(path).await {
+            Err(Error::No(..)) => Ok(None),
+            found => found.map(|found| Some(found.value.entry)),
+        };
+        let (Some(Entry::File(old)), Some(Entry::File(new))) =
+            (entry(then).await?, entry(self).await?)
+        else {
+            return Ok(None);
+        };
+        if old.id != new.id || old.size() >= new.size() {
+            return Ok(None);
+        }
+        let mut reader = then.open(path).await?;
+        let mut writer = self.writer(path, Onto::Follow(new.version())).await?;
+        while let Some(bytes) = reader.read().await? {
+            writer.write(bytes).await?;
+        }
+        Ok(Some(writer.save().await?.time))
     }
 
     /// One page of what was removed from or replaced in `dir` and is still kept, by name and then

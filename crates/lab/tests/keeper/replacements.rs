@@ -144,6 +144,24 @@ fn a_version_goes_once_all_that_was_appended_to_its_replacement_is_copied() {
 }
 
 #[test]
+fn a_lost_append_can_be_undone() {
+    // The restore comes within the retention, and the lost bytes are purged before the last check.
+    let retention = Duration::from_secs(3 * LONG_ENOUGH_S);
+    check(0..2, Shape { retention, ..shape(2, 6) }, async |shelf| {
+        let (east, mut date) = (shelf.client(EAST), None);
+        lose_the_replacement(shelf, async |_| {
+            date = Some(east.date());
+            pass_s(1).await;
+            append(shelf, WEST, "/0/0", &contents(1)).await;
+            Ok(())
+        })
+        .await?;
+        east.restore_as_of("/0/0", date.unwrap()).await.map_err(violation)?;
+        shelf.read(EAST, "/0/0").await.map_err(violation)
+    });
+}
+
+#[test]
 fn the_last_good_version_can_be_restored_from_behind_a_chain_of_lost_ones() {
     check(0..2, forgetful(2), async |shelf| {
         let (east, mut date) = (shelf.client(EAST), None);
