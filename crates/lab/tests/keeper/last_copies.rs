@@ -139,9 +139,7 @@ fn empty_mount_points_get_no_blocks_and_the_real_disks_serve_again_however_late(
 
 #[test]
 fn a_returning_disk_keeps_a_block_whose_replacement_has_rotted() {
-    // If the disk gets a place back, no stray is left to show the rot there, and the scrub must find it.
-    let care = Care { scrub_period: Duration::from_secs(100), ..Care::DEV };
-    check(100..104, Shape { care, ..shape(1, 4) }, async |shelf| {
+    let scenario = async |shelf: &Shelf| {
         shelf.add(EAST, 12).await?;
         let nodes = shelf.nodes(EAST);
         let (away, others) = (&nodes[0], &nodes[1..]);
@@ -157,6 +155,13 @@ fn a_returning_disk_keeps_a_block_whose_replacement_has_rotted() {
         away.start();
         pass_s(20).await;
         shelf.read_all(EAST).await
+    };
+    check(0..2, shape(1, 4), scenario);
+    // If the disk gets a place back, no stray is left to show the rot there, and the scrub must find it.
+    check(100..104, shape(1, 4), async |shelf| {
+        scenario(shelf).await?;
+        tokio::time::sleep(Care::DEV.scrub_period).await;
+        Ok(())
     });
 }
 
