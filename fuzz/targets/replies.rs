@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Client, Settings};
+use tidewater_client::{Client, Onto, Settings};
 use tidewater_fuzz::{Dice, Edits, on_cluster};
 use tidewater_protocol::{RegionId, Role, User};
 
 /// About how many replies it takes.
-const REPLIES: usize = 48;
+const REPLIES: usize = 72;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| on_cluster(1, async |cluster| {
     let machine = cluster.world.add_machine("victim", RegionId::PRIMARY);
@@ -38,6 +38,14 @@ async fn work(client: Client) {
         _ = reader.read_at(4000, 2000).await;
     }
     _ = client.get("/d/small").await;
+    for bytes in [vec![3; 10], vec![4; 5000]] {
+        if let Ok(mut writer) = client.writer("/d/small", Onto::Append(None)).await {
+            _ = (writer.write(bytes).await, writer.save().await);
+        }
+    }
+    _ = client.get("/d/small").await;
+    _ = (client.xattrs("/d/small").await, client.claim("/d/claimed", 0o644).await.map(drop));
+    _ = client.sync_replicated("/d").await;
     _ = client.list_tree("/").await;
     _ = client.remove_all("/e").await;
     _ = client.restore("/e").await;

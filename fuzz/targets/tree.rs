@@ -10,17 +10,20 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_fuzz::{Dice, Edit};
 use tidewater_lab::cluster::Shape;
-use tidewater_protocol::read::{List, ListRemoved, Lookup, Resolve, StatDir};
+use tidewater_protocol::read::{List, ListRemoved, Lookup, Resolve, Scope, StatDir, When};
 use tidewater_protocol::registry::{Drain, Heartbeat, VolumeChanges};
 use tidewater_protocol::txn::Steps;
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::volume::{GetVolumes, OpenVolumes};
-use tidewater_protocol::write::Mutate;
-use tidewater_protocol::{ClusterMap, DateOffset, DirId, GroupId, RegionId, ShardId, Time};
+use tidewater_protocol::write::{Mutate, Onto, Op};
+use tidewater_protocol::{
+    ClusterMap, DateOffset, DirId, Entry, File, GroupId, Place, RegionId, Resolved, ShardId, Time,
+    User,
+};
 use tidewater_store::{Fault, MemoryState, State, Write};
 use tidewater_tree::coordinator::{self, Driver, Txn};
 use tidewater_tree::registry::{self, Census};
-use tidewater_tree::shard::{self, Query, Reading};
+use tidewater_tree::shard::{self, Polled, Query, Reading};
 use tidewater_tree::{Coordinator, Inspection, Registry, Shard, validate};
 
 const SHARDS: usize = 2;
@@ -35,6 +38,12 @@ enum Event {
     Advance,
     Restart,
     Prune(Time),
+    /// A save onto the version that its name holds. Drawn versions match none.
+    SaveOnto(Mutate, u8),
+    /// Releases the held versions whose bits are set.
+    Release(usize, u8),
+    ExpireChores(usize, Time),
+    RetireRegion(usize, RegionId),
     Upkeep(usize, Task),
     Wait(u16),
     Read(Read),
@@ -51,6 +60,8 @@ enum Read {
     ListRemoved(ListRemoved),
     Resolve(Resolve),
     Inspect(Bytes),
+    /// The extents of a file's tail, from an offset.
+    Extents(Place, u64),
     Survey(GetVolumes, OpenVolumes, VolumeChanges, Drain),
 }
 
@@ -114,6 +125,31 @@ impl Groups {
                 self.on_coordinator(coordinator::Command::Prune)?;
                 (0..SHARDS)
                     .try_for_each(|id| self.on_shard(id, shard::Command::Prune(until)).map(drop))?;
+            }
+            Event::SaveOnto(mut request, how) => {
+                if let Op::Save { at, onto, .. } = &mut request.op
+                    && let Some(version) = self.file(at)?.map(|file| file.version())
+                {
+                    let ways =
+                        [Onto::Follow(version), Onto::Extend(version), Onto::Append(Some(version))];
+                    *onto = ways[usize::from(how) % ways.len()];
+                }
+                self.mutate(request)?
+            }
+            Event::Release(id, bits) => {
+                let id = id % SHARDS;
+                let held = self.shard(id)?.held(&self.shards[id].state, None)?.into_iter();
+                let chosen = held.zip(0..8).filter(|(_, bit)| bits >> bit & 1 == 1);
+                self.on_shard(
+                    id,
+                    shard::Command::Release(chosen.map(|it| it.0.version).collect()),
+                )?;
+            }
+            Event::ExpireChores(id, time) => {
+                _ = self.on_shard(id % SHARDS, shard::Command::ExpireChores(time))?
+            }
+            Event::RetireRegion(id, region) => {
+                _ = self.on_shard(id % SHARDS, shard::Command::RetireRegion(region))?
             }
             Event::Upkeep(id, task) => {
                 _ = self.on_shard(id % SHARDS, shard::Command::Upkeep(task))?
@@ -196,6 +232,11 @@ impl Groups {
                 coordinator::inspect(state, &mut page())?;
                 self.shard(0)?.inspect(&self.shards[0].state, RegionId(1), &mut page())
             }
+            Read::Extents(at, offset) => {
+                let Some(tail) = self.file(&at)?.and_then(|file| file.tail) else { return Ok(()) };
+                let id = usize::from(tail.id.home().0) % SHARDS;
+                self.shard(id)?.files().extents(&self.shards[id].state, tail.id, offset).map(drop)
+            }
             Read::Survey(get, open, changes, drain) => {
                 let registry = self.registry()?;
                 let survey = registry.survey(&self.census);
@@ -214,6 +255,21 @@ impl Groups {
         let id = usize::from(self.map.shards.of(query.scope().dir.id).0);
         let Replica { state, now } = &self.shards[id];
         Reading::new(query.scope().when).poll(&query, &self.shard(id)?, state, *now).map(drop)
+    }
+
+    /// The file at a place, unless an intent is in the way.
+    fn file(&self, at: &Place) -> Result<Option<File>, Fault> {
+        let id = usize::from(self.map.shards.of(at.dir.id).0);
+        let Replica { state, now } = &self.shards[id];
+        let (when, dir) = (When::Latest { seen: Time::ZERO }, Resolved::handle(at.dir.id));
+        let query = Lookup { scope: Scope { user: User::ROOT, when, dir }, name: at.name.clone() };
+        Ok(match Reading::new(when).poll(&query, &self.shard(id)?, state, *now)? {
+            Polled::Ready(answer) => match answer.value.map(|found| found.entry) {
+                Ok(Entry::File(file)) => Some(file),
+                _ => None,
+            },
+            _ => None,
+        })
     }
 
     /// Damages the key or the value of one row in each group.
