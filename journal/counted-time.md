@@ -73,7 +73,9 @@ that a node that wakes in a cut still refuses the write and does not leave it un
 ## Left open
 
 - With several replica sets, time goes on while one set is down. If that set returns cut off from all others and takes writes, its time
-  leaps when it hears them, and what it removed meanwhile is kept for less than the retention period.
+  leaps when it hears them. In the simulator a file that it had removed 20 s before was then purged, with a retention of 300 s. Pruning now
+  discounts a leap that its node has seen (`metadata/src/leaps.rs`). That is not logged, so a leader that starts after the leap still prunes
+  early. Stopping time while any set is down was rejected, since no lock or claim would then run out.
 - If all of the primary is put back from a backup and no other region is up, its time goes back too. A client that has seen a later time
   cannot write until it is restarted.
 - Certificates expire by wall clocks, if they were issued to expire.

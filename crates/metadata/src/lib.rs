@@ -23,6 +23,7 @@ mod detached;
 mod fetcher;
 mod founding;
 mod inspect;
+mod leaps;
 mod machine;
 mod map;
 mod node;

@@ -19,6 +19,7 @@ use tidewater_protocol::{Failure, FileId, GroupId, RegionState, ShardId, Time};
 use tidewater_tree::{coordinator, shard};
 use tokio::time::sleep;
 
+use crate::leaps::Leaps;
 use crate::machine::TheCoordinator;
 use crate::node::Node;
 
@@ -34,10 +35,10 @@ type HeldCursors = Mutex<BTreeMap<ShardId, Removed>>;
 impl Node {
     /// Prunes the groups that this node leads. What fails is found again in the next round.
     pub async fn prune(self: Arc<Self>) {
-        let cursors = &HeldCursors::default();
+        let (cursors, mut leaps) = (&HeldCursors::default(), Leaps::default());
         loop {
             sleep(PRUNE_PERIOD).await;
-            let until = self.prunable().await;
+            let until = self.prunable(&mut leaps).await;
             let seats = self.host.seats().borrow().clone();
             let led = seats.into_iter().filter(|(_, seat)| seat.leading).map(|(group, _)| group);
             let prune = |group| {
@@ -58,9 +59,10 @@ impl Node {
 
     /// History may go once retention has passed, and no region still reads at a time before, or
     /// that region is further behind than the grace.
-    async fn prunable(&self) -> Time {
+    async fn prunable(&self, leaps: &mut Leaps) -> Time {
         let (map, marks, now) = (self.map(), self.marks(), self.now());
-        let expired = now - map.retention;
+        let is_running = self.host.clock().stopped_for().is_zero();
+        let expired = leaps.discount(now, is_running, map.retention) - map.retention;
         let read_at = map.region_ids().map(|it| marks[usize::from(it.0)]).fold(expired, Time::min);
         let overdue = expired.min(now - map.care.region_grace);
         // Every mark stands still while one of the primary's own replica sets is down.

@@ -159,3 +159,47 @@ fn a_replica_set_that_was_down_beyond_the_horizon_takes_up_the_time_of_the_other
         clear(&caller.client).await
     });
 }
+
+/// The one way in which cluster time still leaps. The client's reading of the clock is fresh, and far behind.
+#[test]
+fn a_client_that_met_only_the_set_that_was_behind_gets_over_the_leap() {
+    check(0..2, Shape { sets: 2, shards: 2, ..Shape::default() }, async |cluster| {
+        let [behind, ahead] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
+        behind.iter().for_each(|node| node.machine.stop(Death::Kill));
+        sleep(HORIZON + 60 * SECOND).await;
+        ahead.iter().for_each(|node| node.machine.stop(Death::Kill));
+        behind.iter().for_each(Node::start);
+        sleep(2 * SECOND).await;
+        let caller = cluster.caller(EAST).await?;
+        ahead.iter().for_each(Node::start);
+        cluster.until_caught_up().await?;
+        let reckoned = caller.client.now();
+        let saved = caller.client.put("/x", "1").await.map_err(violation)?.time;
+        assert!(saved.since(reckoned) > HORIZON, "there was no leap");
+        caller.client.remove("/x").await.map(drop).map_err(violation)
+    });
+}
+
+#[test]
+fn a_file_that_the_set_removed_before_that_leap_is_kept_for_its_whole_retention() {
+    let shape = Shape { sets: 2, shards: 2, retention: 100 * SECOND, ..Shape::default() };
+    check(0..2, shape, async |cluster| {
+        let [behind, ahead] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
+        behind.iter().for_each(|node| node.machine.stop(Death::Kill));
+        sleep(200 * SECOND).await;
+        ahead.iter().for_each(|node| node.machine.stop(Death::Kill));
+        behind.iter().for_each(Node::start);
+        sleep(2 * SECOND).await;
+        let client = cluster.caller(EAST).await?.client;
+        for path in ["/kept", "/gone"] {
+            client.put(path, "1").await.map_err(violation)?;
+            client.remove(path).await.map_err(violation)?;
+        }
+        ahead.iter().for_each(Node::start);
+        sleep(90 * SECOND).await;
+        client.restore("/kept").await.map_err(violation)?;
+        sleep(20 * SECOND).await;
+        assert!(client.restore("/gone").await.is_err_and(|error| error.is(No::NotFound)));
+        client.remove("/kept").await.map(drop).map_err(violation)
+    });
+}
