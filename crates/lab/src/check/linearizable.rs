@@ -166,7 +166,18 @@ impl Search {
     }
 
     fn run(&self) -> CheckResult {
+        if self.fits_in_order_of_return() {
+            return CheckResult::Ok;
+        }
         porcupine_rs::check_operations_timeout(&self.0, PATIENCE)
+    }
+
+    /// Tries the one order that a history without races has. The search would find it too, but it copies
+    /// the tree at each step, which for thousands of files takes the square of their number.
+    fn fits_in_order_of_return(&self) -> bool {
+        let (mut order, mut state) = (Vec::from_iter(&self.0), State::default());
+        order.sort_by_key(|operation| operation.return_time);
+        order.into_iter().all(|operation| state.advance(&operation.op))
     }
 
     fn explain(&self) -> String {
@@ -211,14 +222,18 @@ impl Model for Reference {
 
     fn step(state: &State, step: &Step) -> (bool, State) {
         let mut state = state.clone();
-        let fits = state.take(step);
-        let State { tree, listings, .. } = &mut state;
-        listings.retain(|_, watched| fits && !watched.is_explained_after(tree));
-        (fits, state)
+        (state.advance(step), state)
     }
 }
 
 impl State {
+    fn advance(&mut self, step: &Step) -> bool {
+        let fits = self.take(step);
+        let State { tree, listings, .. } = self;
+        listings.retain(|_, watched| fits && !watched.is_explained_after(tree));
+        fits
+    }
+
     fn take(&mut self, step: &Step) -> bool {
         match step {
             Step::Answered { record, follows, precedes } => {
