@@ -76,3 +76,5 @@ That run lost no file, since the two other regions had copies. The runner's othe
 - The checker of timelines gave up on [a write that showed late](simulator.md#a-write-that-shows-late).
 - **On a mount, an append whose close had been refused was saved seconds later**, so a program that tried again had its line twice. The periodic save of logs
   had waited behind that close, and storage came back during its turn. The fault runner found it in the first run of `unmounted-disks` that had appends.
+- **A set that ran without its disks made open files look abandoned.** Its nodes counted time from zero, so the storage nodes took every open file for one from the future and
+  dated it near zero. A node that knows that it has lost its log no longer tells the time. We found this by reading, while explaining another seed. The scenario is in `keeper/reaping.rs`.

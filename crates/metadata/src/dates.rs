@@ -38,7 +38,13 @@ impl Dates {
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, async |node, _, ReadClock| node.read_clock());
+    router.on(node, async |node, _, ReadClock| {
+        // Nodes that have all lost their disks count from zero. Storage nodes would take every open
+        // file for one from the future, and later for an abandoned one.
+        let has_lost =
+            node.host.seats().borrow().get(&GroupId::Coordinator).is_some_and(|it| it.has_lost);
+        if has_lost { Err(Failure::Behind) } else { node.read_clock() }
+    });
     router.on(node, async |node, _, GetCalendar| {
         let calendar = node.read(TheRegistry, |it, _, _| Ok(it.calendar().clone()))?;
         calendar.offset().and(Some(calendar)).ok_or(Failure::Behind)

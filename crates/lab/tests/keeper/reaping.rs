@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use futures::future::{join, join_all, try_join, try_join_all};
 use tidewater_client::contents::BlockIo;
 use tidewater_client::{Client, No, Onto};
+use tidewater_consensus::memory::Image;
 use tidewater_lab::cluster::Shape;
 use tidewater_lab::faults::{Fault, Nemesis};
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
@@ -282,4 +283,33 @@ fn reaping_races_moves_restores_repair_and_every_fault_and_leaves_exactly_what_l
             clear(shelf).await
         });
     }
+}
+
+/// Nodes with empty disks count time from zero, so to them every file is born in the future.
+#[test]
+fn metadata_nodes_that_run_without_their_disks_make_no_open_file_look_old() {
+    let care = Care { abandon_after: Duration::from_secs(40), ..Care::DEV };
+    check(0..2, Shape { care, ..shape(1, 3) }, async |shelf| {
+        pass_s(100).await;
+        let nodes = shelf.cluster.nodes(EAST, NodeKind::Meta);
+        let outage = async {
+            pass_s(1).await;
+            let mut images = vec![Image::default(); nodes.len()];
+            for seconds in [20, 0] {
+                nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+                for (node, image) in nodes.iter().zip(&mut images) {
+                    let disks = shelf.cluster.meta_disks(node.id);
+                    disks.restore(std::mem::replace(image, disks.image()));
+                }
+                nodes.iter().for_each(|node| node.start());
+                pass_s(seconds).await;
+            }
+        };
+        // The file is open for less than `abandon_after`, even if the outage counted.
+        join(close_slowly(shelf, Duration::from_secs(33)), outage)
+            .await
+            .0
+            .map(drop)
+            .map_err(violation)
+    });
 }
