@@ -66,6 +66,7 @@ That run lost no file, since the two other regions had copies. The runner's othe
   on its way before the log was next cut. It took a small window too, which is why that is now one of the `Limits`.
 - `UnmountedMetadataDisks` passed 18 seeds of 18 while its nodes always lost power. The bug needs the high-water mark, which only a restart of the process keeps.
 - The first check of `status` looked at storage alone, and called it a lie when a whole region was dark. The command reports that, from the metadata nodes.
+  The same went for a node that was catching up. The simulator cannot run the command, so it repeats these few of its rules; the fault runner runs the command itself.
 - A read that an accident holds up for longer than retention may find that its file has been replaced and purged. It is rightly told that the file is gone, and six seeds of 400
   took that for an answer about the path. It now counts as unanswered, but only if the path no longer has that file and retention has passed.
 

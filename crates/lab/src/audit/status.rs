@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use tidewater_client::{Client, ClusterStatus};
-use tidewater_protocol::{Node, NodeKind};
+use tidewater_protocol::NodeKind;
 use tokio::time::{Instant, sleep};
 
 use super::LOOK_INTERVAL;
@@ -69,10 +69,10 @@ async fn trouble(operator: &Client) -> Option<String> {
         Ok(status) if !status.storage.is_empty() => status,
         _ => return Some("no registry answers".into()),
     };
-    let is_absent =
-        |(id, node): &(_, &Node)| node.kind == NodeKind::Meta && !nodes.contains_key(id);
-    if let Some((_, node)) = map.nodes.iter().map(|(&id, node)| (id, node)).find(is_absent) {
-        return Some(format!("{} does not answer", node.name));
+    for (&id, node) in map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta) {
+        if nodes.get(&id).is_none_or(|status| !status.catching_up(id, &map).is_empty()) {
+            return Some(format!("{} does not answer, or is catching up", node.name));
+        }
     }
     let troubled = storage.iter().enumerate().find(|(_, health)| {
         health.degraded_volumes + health.suspect_volumes + health.lost_spans > 0
