@@ -1,6 +1,6 @@
 //! What a lock needs of a draft: a file that all mounts agree on, and the newest version of it.
 
-use tidewater_client::{Inode, No, Version};
+use tidewater_client::{Inode, No};
 use tidewater_protocol::{Access, Entry};
 
 use super::{Base, Draft, Origin};
@@ -29,7 +29,7 @@ impl Draft {
             }
             match client.claim_with(&place, mode, key).await {
                 Ok(claim) => {
-                    self.follow(Origin::Claimed(claim.version()));
+                    self.outline.lock().follow(Origin::Claimed(claim.version()));
                     work.claim = Some(claim);
                 }
                 Err(error) if error.is(No::Exists) => self.adopt(&place).await?,
@@ -45,13 +45,8 @@ impl Draft {
         if !file.access.allows(self.outline.lock().client.user(), Access::WRITE) {
             return Err(No::AccessDenied.into());
         }
-        self.outline.lock().stat.access = file.access;
-        self.follow(Origin::Saved(Version { size: 0, ..file.version() }));
+        self.outline.lock().adopt(&file);
         Ok(())
-    }
-
-    fn follow(&self, origin: Origin) {
-        self.outline.lock().follow(origin);
     }
 
     /// Moves it to the newest version of its file, unless that would undo a write. Returns false if there is a

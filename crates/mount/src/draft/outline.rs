@@ -205,11 +205,25 @@ impl Outline {
         Some(plan(self.origin, self.is_exclusive, self.unsaved?, self.saved_len))
     }
 
-    /// Gives up a claim that was made only for the sake of a lock, if the draft may overwrite whatever
-    /// has come of it.
+    /// Whether its claim was made only for the sake of a lock, and it may overwrite whatever has come of that.
     pub fn may_overwrite_claim(&self) -> bool {
         let overwrites = self.unsaved.is_some_and(|it| it.overwrites);
         matches!(self.origin, Origin::Claimed(_)) && overwrites && !self.is_exclusive
+    }
+
+    /// The claim's file may have been listed and moved, and it keeps the inode number that the old key gives.
+    pub fn give_up_claim(&mut self) {
+        (self.origin, self.key) = (Origin::Free, self.client.new_key());
+    }
+
+    /// Makes it a draft of `file` as that was while still empty. Another has created it, so this need not.
+    pub fn adopt(&mut self, file: &File) {
+        let has_attributes = self.pending != Change::default() || self.has_pending_xattrs;
+        if !self.has_unsaved_bytes() && !has_attributes {
+            self.unsaved = None;
+        }
+        self.stat.access = file.access;
+        self.follow(Origin::Saved(Version { size: 0, ..file.version() }));
     }
 
     /// Has `writer` save the file with the attributes that `fstat` has been showing.

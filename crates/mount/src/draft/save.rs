@@ -118,12 +118,12 @@ impl Draft {
                 Some(sending) => sending,
                 None => work.upload.send_all(self, &work.body, from).await?,
             };
-            let attempt = {
+            let (attempt, fence) = {
                 let mut outline = self.outline.lock();
                 outline.describe(sending.writer.set_path(&place)?, onto);
-                self.desk.locks.fence(outline.stat.inode(), &mut sending.writer);
+                let fence = self.desk.locks.fence(outline.stat.inode(), &mut sending.writer);
                 outline.being_saved = outline.unsaved.take();
-                Attempt { place, from, size: outline.stat.size }
+                (Attempt { place, from, size: outline.stat.size }, fence)
             };
             let error = match sending.writer.save().await {
                 Ok(version) => break self.note_saved(work, attempt, version),
@@ -142,8 +142,10 @@ impl Draft {
             match error {
                 // What was sent long ago may have been given up since.
                 ClientError::No(No::Fenced, _) if was_streamed => {}
+                ClientError::No(No::LeaseLost, _) if fence.is_some_and(|it| it.is_lifted()) => {}
                 ClientError::No(No::Outdated, _) if may_overwrite_claim => {
-                    (self.outline.lock().origin, work.claim) = (Origin::Free, None);
+                    self.outline.lock().give_up_claim();
+                    work.claim = None;
                 }
                 ClientError::No(No::Exists, _) if self.outline.lock().is_exclusive => {
                     return Err(self.fail(work, No::Exists.into()));

@@ -4,6 +4,7 @@
 //! changes first, and a grant moves a descriptor that can write to the newest version.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use tidewater_client::{Inode, InodeNumber, No};
@@ -199,6 +200,7 @@ impl FileSystem {
     async fn tidy(&self, locks: &FileLocks, table: &Table) {
         let lease = locks.lease.lock().take_if(|_| !table.any(|held| held.is_exclusive));
         let Some(lease) = lease else { return };
+        locks.given_back.fetch_add(1, SeqCst);
         if lease.unlock().await.is_err_and(|error| error.is(No::LeaseLost)) {
             tracing::warn!("a lock was lost while it was held: this mount was silent for too long");
             self.desk.stats.count_lost_lock();

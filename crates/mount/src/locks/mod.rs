@@ -10,6 +10,8 @@
 mod table;
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -31,6 +33,8 @@ pub struct FileLocks {
     pub table: tokio::sync::Mutex<Table>,
     /// The lock in the primary. It changes only while `table` is held.
     pub lease: Mutex<Option<FileLock>>,
+    /// How many leases have been given back.
+    pub given_back: AtomicU64,
     pub released: Notify,
 }
 
@@ -55,11 +59,24 @@ impl Locks {
     }
 
     /// Makes a save of `file` depend on this mount's lease, if it has taken one.
-    pub fn fence(&self, file: Option<InodeNumber>, writer: &mut Writer) {
-        if let Some(locks) = file.and_then(|file| self.get(file))
-            && let Some(lease) = &*locks.lease.lock()
-        {
-            writer.set_lock(lease);
-        }
+    pub fn fence(&self, file: Option<InodeNumber>, writer: &mut Writer) -> Option<Fence> {
+        let locks = self.get(file?)?;
+        let given_back = locks.given_back.load(SeqCst);
+        writer.set_lock(locks.lease.lock().as_ref()?);
+        Some(Fence { locks, given_back })
+    }
+}
+
+/// The lease that one save depends on.
+pub struct Fence {
+    locks: Arc<FileLocks>,
+    given_back: u64,
+}
+
+impl Fence {
+    /// Whether the holder has unlocked since. An unlock waits for the holder's own saves, so this one is by a
+    /// process that took no lock, and has lost none.
+    pub fn is_lifted(&self) -> bool {
+        self.locks.given_back.load(SeqCst) != self.given_back
     }
 }

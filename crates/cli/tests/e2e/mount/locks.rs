@@ -24,6 +24,41 @@ fn an_exclusive_lock_excludes_however_the_file_was_opened() {
 }
 
 #[test]
+fn a_lock_file_that_was_listed_and_moved_keeps_its_number_to_itself() {
+    Machine::new().python(
+        r#"
+        first = create("a/f")
+        fcntl.flock(first, fcntl.LOCK_EX)
+        second = create("b/f", 0)
+        tidewater("mv", "/f", "/moved")
+        os.close(first)
+        assert os.stat("b/f").st_ino != os.stat("b/moved").st_ino
+        os.close(second)  # It created nothing and wrote nothing, so it has nothing to fail at.
+        "#,
+    );
+}
+
+#[test]
+fn a_writer_that_takes_no_lock_is_not_failed_by_anothers_unlock() {
+    Machine::new().python(
+        r#"
+        def lock_and_unlock():
+            locker("fcntl.flock(fd, fcntl.LOCK_EX); fcntl.flock(fd, fcntl.LOCK_UN)")
+
+        def append():
+            for _ in range(300):
+                writer("os.write(fd, bytes(2000)), os.fsync(fd)")
+
+        write("a/f", b"")
+        locker, writer = Process(), Process()
+        locker("fd = os.open('a/f', os.O_RDONLY)"), writer("fd = create('a/f', os.O_APPEND)")
+        during(append, lock_and_unlock)
+        assert read("b/f") == bytes(600_000)
+        "#,
+    );
+}
+
+#[test]
 fn a_counter_under_a_lock_loses_no_count() {
     Machine::up("--regions 2 --storage-nodes 0 --shards 8 --rtt 20", &["a", "b --region west"]).python(
         r#"
