@@ -65,6 +65,7 @@ the code as it was then, and most come from a busy machine.
 - [many-clients](many-clients.md): what 40,000 clients cost in connections, memory and greetings
 - [forty-thousand-clients](forty-thousand-clients.md): what real machines said of our guesses, twice, and what to try next
 - [file-versions-on-a-mount](file-versions-on-a-mount.md): which closes save, who sees what is unsaved, and what growing a file costs
+- [real-programs](real-programs.md): unchanged programs beside a local disk, random system calls beside a model, and what they found
 - [detecting-close](detecting-close.md): how the first design guessed which close was the last
 - [stalled-reads](stalled-reads.md): why a mount waits, rather than say `EAGAIN` from a read
 - [mount-paths](mount-paths.md): one request for each system call, and why leases lost

@@ -89,6 +89,7 @@ class World:
     drafts: dict = field(default_factory=dict)
     opens: dict = field(default_factory=dict)
     processes: dict = field(default_factory=dict)
+    number: int = 0  # Of the last call.
 
     def maybe(self):
         self.asked += 1
@@ -107,7 +108,7 @@ class World:
         except Error as error:
             return str(error)
         finally:
-            self.drop_unused()
+            self.drop_unused(), self.note_logs()
 
     def idle(self):
         """Rule 3: a log is saved every few seconds."""
@@ -142,7 +143,7 @@ class World:
         if not is_own_claim and (overwrites or not base):
             self.need_name(draft.name)
         current = base if is_own_claim else self.names.get(draft.name)
-        fresh = Version(current.file if current else f"file of {key}", f"{key} {hash(draft.data)}", draft.data)
+        fresh = Version(current.file if current else f"file {self.number} of {key}", f"{key} {hash(draft.data)}", draft.data)
         if overwrites or not (base or current):
             saved = fresh._replace(rewrite=f"{fresh.rewrite} after {hash(current)}")
         elif draft.change == "appended" and current and (not base or base.file == current.file):
@@ -178,6 +179,7 @@ class World:
         self.need_name(draft.name)
         if draft.name in self.names:
             draft.base, draft.is_listed = self.names[draft.name]._replace(data=b""), True
+            draft.change = None if (draft.change, draft.data) == ("appended", b"") else draft.change
         else:
             draft.base = self.claims[draft.name] = Version(f"claim {self.number}", f"claim {self.number}", b"")
 
@@ -269,6 +271,8 @@ class World:
 
     def open_to_write(self, process, name, mode):
         version = self.names.get(name)
+        if mode in ("w", "a") and not version:
+            self.idle()  # The kernel creates a name only after it has found it free.
 
         def is_shared(it):
             is_current = self.is_of(it, version) and (it.change or mode == "w" or it.base == version)
@@ -301,11 +305,19 @@ class World:
         draft.data = data
         self.note(draft, "appended" if first_changed is None else "updated" if first_changed < saved_len else "extended")
         draft.writers.add(process), draft.unsaved_writers.add(process)
-        if self.is_stderr(process, it.draft):
+        if self.stderr_of(process) is draft:
             draft.is_log = draft.may_be_saved = True
 
-    def is_stderr(self, process, key):
-        return STDERR in self.processes[process].fds and self.opened(process, STDERR)[0].draft == key
+    def stderr_of(self, process):
+        it, draft = self.opened(process, STDERR) if STDERR in self.processes[process].fds else (None, None)
+        return draft if draft and it.mode != "r" else None
+
+    def note_logs(self):
+        """A draft may be taken for a log as soon as one of its writers has that file as standard error."""
+        for draft in self.drafts.values():
+            for log in filter(None, map(self.stderr_of, draft.openers | draft.writers)):
+                is_same_file = log is draft or log.base and draft.base and log.base.file == draft.base.file
+                draft.may_be_saved = draft.may_be_saved or bool(is_same_file)
 
     def write(self, process, fd, offset, data):
         if self.opened(process, fd)[0].mode == "a":
@@ -332,7 +344,6 @@ class World:
     def close(self, process, fd, death=None):
         """Rules 1 to 3."""
         own, (it, draft) = self.processes[process], self.opened(process, fd)
-        file = self.file_of(it)
         del own.fds[fd]
         own.closes_on_exec.discard(fd)
         is_last = death or not self.can_write(process, it.draft)
@@ -346,8 +357,8 @@ class World:
         finally:
             if it.mode != "r" and is_last and (death or draft.is_unfinished):
                 draft.openers.discard(process), draft.writers.discard(process), draft.unsaved_writers.discard(process)
-            if self.locks.get(file) == process and (it.mode != "r" or self.maybe()):
-                self.quietly(self.give_up, process, it, file, death != "killed")
+            if self.locks.get(self.file_of(it)) == process and (it.mode != "r" or self.maybe()):
+                self.quietly(self.give_up, process, it, death != "killed")
 
     def abandon(self, process, key):
         """A program that has not written yet may have been about to. A forked worker that never did is a bystander."""
@@ -368,9 +379,6 @@ class World:
             self.quietly(self.close, process, -1)
         own.fds[to] = own.fds[fd]
         own.closes_on_exec.discard(to)
-        it, draft = self.opened(process, to)
-        if to == STDERR and it.mode != "r":
-            draft.may_be_saved = True
 
     # Names
 
@@ -386,6 +394,9 @@ class World:
 
     def new_drafts(self, process, name):
         return [self.drafts[key] for key in self.own_drafts(process, name) if not self.drafts[key].is_listed]
+
+    def files_at(self, process, name):
+        return {it.file for it in [self.names.get(name), *[it.base for it in self.new_drafts(process, name)]] if it}
 
     def drop_name(self, draft):
         if self.claims.get(draft.name) == draft.base:
@@ -405,19 +416,21 @@ class World:
     def rename(self, process, source, target, replaces):
         if not self.exists(process, source):
             raise Error("ENOENT")
+        if self.files_at(process, source) & self.files_at(process, target) and self.maybe():
+            raise Error("ESTALE")  # Another has moved a file that the process claimed, and it sees both names.
         if not replaces and self.exists(process, target):
             raise Error("EEXIST")
-        claimed = [it.base.file for it in self.new_drafts(process, target) if it.base]
-        if source in self.names and self.names[source].file in claimed and self.maybe():
-            raise Error("ESTALE")  # Another has moved the file that the process claimed, and it sees both.
+        here = [it for it in self.drafts.values() if (it.mount, it.name) == (self.processes[process].mount, source)]
+        if any(it.is_stale and self.is_kin(process, it) for it in here) and self.maybe():
+            raise Error("ESTALE")  # Unless it has been told already.
         own = [key for key, it in self.drafts_at(process, source) if self.is_kin(process, it)]
         while own:
             own.remove(key := self.any_of(own))
             try:
                 self.save_for(process, key)
             except Error as error:
-                if str(error) != "ESTALE" or self.maybe():
-                    raise
+                # The kernel tries again after ESTALE, and the name may have been the draft's alone.
+                raise Error("ENOENT") if str(error) == "ESTALE" and not self.exists(process, source) else error
         if source not in self.names:
             raise Error("ENOENT")
         if not replaces:
@@ -463,10 +476,11 @@ class World:
     def unlock(self, process, fd, kind):
         it = self.opened(process, fd)[0]
         if self.locks.get(self.file_of(it)) == self.owner(process, fd, kind):
-            self.give_up(process, it, self.file_of(it), True)
+            self.give_up(process, it, True)
 
-    def give_up(self, process, it, file, saves):
-        del self.locks[file]
+    def give_up(self, process, it, saves):
+        del self.locks[self.file_of(it)]
+        file = self.file_of(Open(it.mode, it.draft, it.version))
         is_own = lambda draft: draft.base and draft.base.file == file and self.is_kin(process, draft)
         keys = [it.draft] if it.draft else []
         keys += [key for key, draft in self.drafts.items() if is_own(draft) and draft.name and not draft.is_stale]

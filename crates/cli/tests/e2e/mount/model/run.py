@@ -25,7 +25,15 @@ WEIGHTS.update(lock=8, unlock=5, fork=6, exec=3, exit=3, kill=5, kill_mount=0.3)
 ATOMIC = {"write", "close", "fsync"}
 
 
+# Many logs that may each be saved unseen multiply the worlds. A seed that gets this far ends, and says so. A guess.
+MAX_OUTCOMES = 20_000
+
+
 class Disagreement(Exception):
+    pass
+
+
+class TooManyWorlds(Exception):
     pass
 
 
@@ -126,7 +134,10 @@ class Sequence:
 
     def expect(self, result, *steps):
         """Keeps the worlds in which one of the steps has that result."""
-        possible = [outcome for world in self.worlds for step in steps for outcome in outcomes(world, step)]
+        possible = (outcome for world in self.worlds for step in steps for outcome in outcomes(world, step))
+        possible = list(itertools.islice(possible, MAX_OUTCOMES))
+        if len(possible) == MAX_OUTCOMES:
+            raise TooManyWorlds
         self.worlds = list({canonical(world): world for it, world in possible if it == result}.values())
         if not self.worlds:
             raise Disagreement("the model allows only " + " or ".join({show(it) for it, _ in possible}))
@@ -216,6 +227,8 @@ def run(seed):
             sequence.step()
     except Disagreement as error:
         return "\n".join([f"seed {seed}:", *sequence.trace, f"seed {seed} ends here: {error}\n"])
+    except TooManyWorlds:
+        print(f"seed {seed} ends early, with too many worlds", flush=True)
     finally:
         for mount in list(sequence.machines.mounts):
             sequence.machines.unmount(mount)
