@@ -51,6 +51,9 @@ Two voters of three that are both rolled back to a time of suspension, and reboo
 - The simulator: `simulated/suspension.rs`, with the real 40 s and with 100 ms under random faults.
 - Real processes: `metadata_faults.rs` kills one node, waits for the suspension, reboots one and then both of the others, and goes through the case above.
 
+The 40 s were first counted in pulses, which a busy node skips. In an audit on an overloaded machine, a voter that had been dead for 63 s was not suspended yet, and the next reboot
+stopped the primary. They are now counted by the monotonic clock, less the node's own pauses.
+
 We first gave the simulator's ordinary seeds a delay of 0.5 to 16 s. Seeds 343, 558 and 1545 then stopped for good: each destroys a voter just after another has been away for longer than that. That is the cost above, and the
 simulator has no operator, so those seeds keep the real 40 s.
 

@@ -21,6 +21,9 @@ pub const BEAT_PULSES: u64 = 2;
 /// A peer or a leader that is silent for this long is taken for dead.
 pub const SILENCE_PULSES: u64 = 8;
 
+/// A busy node skips pulses. A longer gap between two is taken for a pause of its own. A guess.
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+
 /// An envelope is closed once it is this large.
 const ENVELOPE_BYTES: usize = 1 << 20;
 
@@ -37,8 +40,8 @@ struct Link {
     heard_for: u64,
     /// For how many pulses it has been in touch and willing.
     steady_pulses: u64,
-    /// For how many pulses it has been out of touch.
-    silent_pulses: u32,
+    /// For how long it has been out of touch.
+    silence: Duration,
     hears_me: bool,
     willing: bool,
     /// Its wall clock, less its cluster time. Both are read as an envelope leaves, so a delay on the
@@ -70,11 +73,14 @@ pub struct Links {
     address: Option<String>,
     window_bytes: u64,
     links: BTreeMap<NodeId, Link>,
+    /// By [`Clock::uptime`].
+    last_pulse: Duration,
 }
 
 impl Links {
     pub fn new(me: NodeId, boot: u64, address: Option<String>, window_bytes: usize) -> Links {
-        Links { me, boot, address, window_bytes: window_bytes as u64, links: BTreeMap::new() }
+        let (links, last_pulse) = Default::default();
+        Links { me, boot, address, window_bytes: window_bytes as u64, links, last_pulse }
     }
 
     /// Whether messages pass both ways. This node is in touch with itself.
@@ -84,7 +90,7 @@ impl Links {
 
     /// How long a partner has been out of touch, while this node was running.
     pub fn silence(&self, node: NodeId) -> Duration {
-        PULSE * self.links.get(&node).map_or(0, |link| link.silent_pulses)
+        self.links.get(&node).map_or(Duration::ZERO, |link| link.silence)
     }
 
     /// Whether the peer would take on more leaderships, and has been saying so for that long.
@@ -155,11 +161,12 @@ impl Links {
         is_new
     }
 
-    pub fn handle_pulse(&mut self) {
+    pub fn handle_pulse(&mut self, clock: &Clock) {
+        let now = clock.uptime();
+        let gap = (now - std::mem::replace(&mut self.last_pulse, now)).min(LONGEST_GAP);
         for link in self.links.values_mut() {
             link.heard_for = link.heard_for.saturating_sub(1);
-            link.silent_pulses =
-                if link.is_in_touch() { 0 } else { link.silent_pulses.saturating_add(1) };
+            link.silence = if link.is_in_touch() { Duration::ZERO } else { link.silence + gap };
             link.steady_pulses =
                 if link.is_in_touch() && link.willing { link.steady_pulses + 1 } else { 0 };
         }

@@ -98,7 +98,7 @@ impl<M: Machine> Node<M> {
     /// Runs the timers. `wall` is this machine's own wall clock.
     pub fn handle_pulse(&mut self, wall: Date) {
         self.cx.pulse += 1;
-        self.cx.links.handle_pulse();
+        self.cx.links.handle_pulse(&self.cx.shared.clock);
         self.schedule.handle_pulse();
         self.cx.is_log_stalled = self.schedule.is_log_stalled();
         self.cx.willing = !self.cx.must_hand_over() && self.cx.pulse >= self.cx.lagging_until;

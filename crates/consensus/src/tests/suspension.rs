@@ -54,6 +54,20 @@ fn either_of_the_other_two_can_reboot_with_any_disk() {
 }
 
 #[test]
+fn nodes_that_are_too_busy_for_most_pulses_suspend_within_a_minute_too() {
+    let mut cluster = Cluster::of(3);
+    let [leader, follower, dead] = cluster.cast();
+    cluster.kill(dead);
+    for _ in 0..MINUTE_MS / 200 {
+        for (is_paused, ms) in [(true, 180), (false, 20)] {
+            [leader, follower].into_iter().for_each(|id| cluster.server(id).is_paused = is_paused);
+            cluster.run(ms);
+        }
+    }
+    assert_eq!(suspended(&mut cluster, follower), Some(dead));
+}
+
+#[test]
 fn all_the_others_can_lose_power_at_once() {
     for voters in [3, 4, 5] {
         let mut cluster = Cluster::of(voters);
