@@ -1,10 +1,17 @@
 //! Makes a call through the real client, and puts its result in the words of a history.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use tidewater_client::{Client, Error, Result};
+use tidewater_protocol::node::ReadClock;
 use tidewater_protocol::read::Listed;
-use tidewater_protocol::{self as protocol, No, Time};
+use tidewater_protocol::{self as protocol, No, NodeKind, Time};
 
 use crate::history::{Answer, Data, Kind, Op, Outcome, Stat};
+
+/// Enough to connect to a node in another region and ask it.
+const CLOCK_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// Makes one call.
 ///
@@ -85,15 +92,21 @@ async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
 
 /// Whether any node's clock has passed `time`. An answer may not show that yet: a replica set that
 /// comes back from an outage logs its first entries before it hears how far the others have counted.
+/// The clock in a node's status will not do, since that estimate runs on through an outage.
 async fn has_passed(client: &Client, time: Time) -> bool {
-    client.status().await.is_ok_and(|status| status.nodes.values().any(|node| node.clock > time))
+    let map = client.map();
+    let nodes = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
+    let clocks = nodes.map(async |(&id, node)| {
+        client.peers().node(id, &node.address).call_within(CLOCK_PATIENCE, &ReadClock).await
+    });
+    join_all(clocks).await.into_iter().flatten().any(|clock| clock.time > time)
 }
 
 /// Whether the file that was `opened` has left `path`, and may have been purged since. A read that an
 /// outage holds up for longer than the retention period is then told that its file is gone. That says
 /// nothing of the path. Sooner than that, or of a file that is still there, the model accepts no such answer.
 async fn has_expired(client: &Client, path: &str, opened: tidewater_client::Stat) -> Result<bool> {
-    let is_due = client.now() >= opened.as_of + client.map().retention;
+    let is_due = has_passed(client, opened.as_of + client.map().retention).await;
     match client.lstat(path).await {
         Ok(now) => Ok(is_due && now.id != opened.id),
         Err(Error::No(..)) => Ok(is_due),
