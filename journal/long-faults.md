@@ -55,10 +55,12 @@ else after any change to the code, so they cannot be repeated now.
 | `UnmountedMetadataDisks` | `576f01e` | 9 of 12 | the set stayed down when its disks were back |
 | `FullRegion`, `DrainedTooMuch` | `576f01e` | none of 18 | |
 
+The seeds now draw windows of 16 and 64 kB. Whether those would have shown the old bug of catching up was not tried.
 Half of the seeds have one region, and pass the three accidents that need more without trying them.
 
 On real processes at `41b77f7`, `dead-voter-and-reboot` and `unmounted-metadata-disks` each stopped the primary, and during `unmounted-disks` `status` said OK.
-That run lost no file, since the two other regions had copies. The runner's other accidents were written after their bugs had been mended.
+That run lost no file, since the two other regions had copies. The runner's `region-away` and `clocks-ahead` were written after their bugs had been mended, and
+its `dead-storage-node` passed, since it damages no file. Nothing in the runner fills a log.
 
 ## What we got wrong on the way
 
@@ -69,6 +71,7 @@ That run lost no file, since the two other regions had copies. The runner's othe
   The same went for a node that was catching up. The simulator cannot run the command, so it repeats these few of its rules; the fault runner runs the command itself.
 - A read that an accident holds up for longer than retention may find that its file has been replaced and purged. It is rightly told that the file is gone, and six seeds of 400
   took that for an answer about the path. It now counts as unanswered, but only if the path no longer has that file and retention has passed.
+- With two replica sets, one that is back from an outage can fence a file, rightly, in an entry that is dated before the outage. The harness now asks every node's clock.
 
 ## What they have found since
 
