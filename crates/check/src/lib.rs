@@ -18,11 +18,14 @@ mod tree;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_client::{Client, FileId, Result};
+use tidewater_client::{Client, DirId, FileId, Name, Result};
 use tokio::time::sleep;
 
 pub use problem::{Damage, Problem};
 pub use sole_copies::whole_in_none;
+
+/// A name in a directory.
+type Place = (DirId, Name);
 
 /// Long enough for a transaction to settle, and for a change to reach another region.
 const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(1);

@@ -3,8 +3,7 @@
 use tidewater_blocks::crc32c;
 use tidewater_protocol::{Extent, FileId, HashMap, Stored, Tail, Time};
 
-use crate::Problem;
-use crate::tree::Place;
+use crate::{Place, Problem};
 
 #[derive(Default)]
 pub struct Tails(HashMap<FileId, Seen>);

@@ -12,9 +12,7 @@ use tidewater_protocol::{
 };
 
 use crate::tails::Tails;
-use crate::{Findings, Problem};
-
-pub type Place = (DirId, Name);
+use crate::{Findings, Place, Problem};
 
 #[derive(Default)]
 pub struct Tree {

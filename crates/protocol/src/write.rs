@@ -142,32 +142,20 @@ impl Onto {
 impl Op {
     /// The group that decides this operation: its shard if it touches only one, or the coordinator.
     pub fn group(&self, shards: ShardCount) -> GroupId {
-        let of = |dir: &Resolved| shards.of(dir.id);
-        let (first, others) = match self {
+        let beyond_its_dirs = match self {
             Op::MakeDir { .. } | Op::RemoveDir { .. } | Op::Move { maybe_directory: true, .. } => {
                 return GroupId::Coordinator;
             }
             // The coordinator checks permissions along paths, so it must see them change.
             Op::ChangeDir { change, .. } if change.touches_access() => return GroupId::Coordinator,
-            Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } => (of(dir), [None, None]),
-            Op::Remove { at }
-            | Op::ChangeFile { at, .. }
-            | Op::ChangeFileXattr { at, .. }
-            | Op::Claim { at, .. }
-            | Op::ListClaim { at } => (of(&at.dir), [None, None]),
-            Op::Save { at, file, onto, lock } => {
-                let home = file.needs_home(*onto).then(|| file.id.home());
-                (of(&at.dir), [home, lock.as_ref().map(|lock| lock.on.shard(shards))])
-            }
-            Op::Move { from, to, .. } => (of(&to.dir), [Some(of(&from.dir)), None]),
-            Op::Restore { from, to, .. } => (of(&to.dir), [Some(shards.of(from.dir)), None]),
-            Op::Lock { inode, .. } => (inode.home(), [None, None]),
-            Op::Renew(lease) | Op::Release(lease) => (lease.on.shard(shards), [None, None]),
+            Op::Save { file, onto, .. } => file.needs_home(*onto).then(|| file.id.home()),
+            Op::Restore { from, .. } => Some(shards.of(from.dir)),
+            _ => None,
         };
-        match others.into_iter().flatten().all(|other| other == first) {
-            true => GroupId::Shard(first),
-            false => GroupId::Coordinator,
-        }
+        let lease = self.leased().map(|on| on.shard(shards));
+        let mut touched = self.dirs().map(|dir| shards.of(dir.id)).chain(beyond_its_dirs).chain(lease);
+        let first = touched.next().expect("an operation names a directory or a lease");
+        if touched.all(|other| other == first) { GroupId::Shard(first) } else { GroupId::Coordinator }
     }
 
     /// The places whose entries the operation looks at.
