@@ -39,6 +39,10 @@ to the second.
 The first version that we built left an inline file's bytes in its entry when it began to grow. Every version in the history then
 repeated them: up to 10 MB for 10,000 appends. They now move to the tail at the first append.
 
+At first, to know a tail's id was to be allowed to read all of it. On reading that again we found two holes. A user could look at the past,
+when a log was still open to them, and with its id read what was appended after a `chmod`. And the id was derived from things that the past
+shows, so `touch f; chmod 600 f; echo secret >> f` was enough. Each append now draws a key from its writer's secret, and a key opens only its own length.
+
 ## What a save returns
 
 An append must tell its writer how long the file now is, and a save that may create must tell it the inode. Stored replies had

@@ -235,7 +235,7 @@ impl Groups {
             Read::Extents(at, offset) => {
                 let Some(tail) = self.file(&at)?.and_then(|file| file.tail) else { return Ok(()) };
                 let id = usize::from(tail.id.home().0) % SHARDS;
-                self.shard(id)?.files().extents(&self.shards[id].state, tail.id, offset).map(drop)
+                self.shard(id)?.files().extents(&self.shards[id].state, tail, offset).map(drop)
             }
             Read::Survey(get, open, changes, drain) => {
                 let registry = self.registry()?;

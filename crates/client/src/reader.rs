@@ -96,7 +96,7 @@ impl Reader {
         let is_same = value.id == file.value.id;
         if is_same && (value.size, found.time) > (file.value.size, file.time) {
             if let Some(tail) = TailReader::of(&self.client, entry) {
-                self.tail.get_or_init(|| tail);
+                self.tail.get_or_init(|| tail).grow(entry);
             }
             *file = Timed { time: found.time.max(file.time), value };
         }

@@ -71,7 +71,7 @@ impl Client {
         let mut records = Vec::from_iter(file.records().whole);
         let mut next = Some(0);
         while let Some((tail, offset)) = file.tail.zip(next) {
-            let call = GetExtents { tail: tail.id, offset, seen };
+            let call = GetExtents { tail, offset, seen };
             // A tail that has been purged since has nothing left to wait for.
             let page = self.call_replica(tail.id.home().into(), &call).await?.unwrap_or_default();
             records.extend(tail.records_on(&page));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_net::{Context, Router};
 use tidewater_protocol::read::{Answer, GetExtents, GetLayout, List, Lookup, StatDir, When};
-use tidewater_protocol::{Extent, Failure, Layout, No, Resolved, ShardId, Time, Timed, Veil};
+use tidewater_protocol::{Extent, Failure, Layout, No, Resolved, Role, ShardId, Time, Timed, Veil};
 use tidewater_store::{Fault, State};
 use tidewater_tree::shard::{Files, Polled, Query, Reading};
 use tokio::time::Instant;
@@ -131,12 +131,18 @@ impl Node {
 
     async fn get_extents(
         self: Arc<Self>,
-        _: Context,
+        context: Context,
         call: GetExtents,
     ) -> Result<Result<Vec<(u64, Extent)>, No>, Failure> {
         let GetExtents { tail, offset, seen } = call;
-        self.read_immutable(tail.home(), seen, |files, state| files.extents(state, tail, offset))
-            .await
+        let needs_key = !matches!(*context.role, Role::Meta(_));
+        let read = |files: &Files, state: &dyn State| match needs_key
+            && !files.has_tail_key(state, tail)?
+        {
+            true => Ok(None),
+            false => files.extents(state, tail, offset),
+        };
+        self.read_immutable(tail.id.home(), seen, read).await
     }
 
     /// Reads a row that was written by the time `seen`. It never changes, so only its absence needs

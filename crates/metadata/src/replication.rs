@@ -99,10 +99,10 @@ impl Node {
     /// Whether a tail is in two regions or is purged, as far as it had grown when the retention of a
     /// version that was `replaced` at that time ended. A log that never stops would hold it for good.
     async fn is_tail_replicated(&self, id: FileId, replaced: Time) -> Result<bool, Failure> {
-        let (tail, seen) = (Tail { id, len: u64::MAX }, self.now());
+        let (tail, seen) = (Tail { id, len: u64::MAX, key: 0 }, self.now());
         let (mut next, retention_ends) = (Some(0), replaced + self.map().retention);
         while let Some(offset) = next {
-            let call = GetExtents { tail: id, offset, seen };
+            let call = GetExtents { tail, offset, seen };
             let Ok(page) = self.ask_home(id.home(), &call).await? else { break };
             let (records, later): (Vec<_>, Vec<_>) =
                 tail.records_on(&page).partition(|record| record.born() <= retention_ends);

@@ -18,6 +18,10 @@ pub const TERM: Duration = Duration::from_secs(30);
 /// file is then listed, empty. It is ten times the bound on a whole publish.
 pub const LIST_CLAIM_AFTER: Duration = Duration::from_secs(1);
 
+/// The most leases that one user has on one shard, which keeps them in memory. It leaves room for a
+/// claim by each of 40,000 machines in one directory.
+pub const MAX_LEASES_OF_A_USER: usize = 1 << 16;
+
 /// What a lease is on.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Leased {
@@ -51,6 +55,8 @@ pub struct Lease {
 pub struct Grant {
     /// The holder's secret.
     pub id: LeaseId,
+    /// The user who took it.
+    pub uid: u32,
     /// When it was granted.
     pub since: Time,
     /// When it was granted or last renewed.

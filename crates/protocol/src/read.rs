@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, Date, DirId, Directory, Entry, Extent, FileId, InodeNumber, Kind, Layout, Name, No,
-    Resolved, Time, Timed, Times, User, call,
+    Resolved, Tail, Time, Timed, Times, User, call,
 };
 
 /// The answer to a read. In the primary its time is the shard's, which on an idle shard is earlier
@@ -199,13 +199,12 @@ pub struct GetLayout {
 }
 call!(GetLayout => Result<Layout, No>);
 
-/// Reads one page of the extents of a [`Tail`](crate::Tail), at its home shard. To know the id is to
-/// be allowed. The reply begins with the extent that holds the byte at `offset`, and gives the offset
-/// at which each ends. It may go on beyond the reader's version.
+/// Reads one page of the extents of a tail, at its home shard. The reply begins with the extent that
+/// holds the byte at `offset`, and gives the offset at which each ends.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetExtents {
-    /// The tail.
-    pub tail: FileId,
+    /// The tail, as one version of its file has it. A metadata node needs no key.
+    pub tail: Tail,
     /// An offset within it.
     pub offset: u64,
     /// The time of the answer in which the client found a version that long, or a later one.

@@ -51,7 +51,7 @@ impl Veil for Found {
             file.id = file.id.veiled();
             file.contents = Contents::Stored(Stored { size: file.contents.size(), layout: None });
             if let Some(tail) = &mut file.tail {
-                tail.id = FileId::new(tail.id.home(), Time::ZERO, 0);
+                (tail.id, tail.key) = (FileId::new(tail.id.home(), Time::ZERO, 0), 0);
             }
             file.xattrs = Xattrs::default();
         }

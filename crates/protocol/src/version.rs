@@ -102,10 +102,14 @@ impl Version {
 /// rows at the id's home shard, and are purged together.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tail {
-    /// As with a file's id, to know it is to be allowed to read.
+    /// Its id.
     pub id: FileId,
     /// How many of its bytes belong to this version.
     pub len: u64,
+    /// To know this is to be allowed to read that many bytes. Each append has a key of its own, so a
+    /// user who could read an earlier version cannot read what is appended after a `chmod`.
+    #[serde(with = "postcard::fixint::le")]
+    pub key: u64,
 }
 
 /// The bytes of one append.

@@ -153,9 +153,14 @@ impl Op {
             _ => None,
         };
         let lease = self.leased().map(|on| on.shard(shards));
-        let mut touched = self.dirs().map(|dir| shards.of(dir.id)).chain(beyond_its_dirs).chain(lease);
+        let mut touched =
+            self.dirs().map(|dir| shards.of(dir.id)).chain(beyond_its_dirs).chain(lease);
         let first = touched.next().expect("an operation names a directory or a lease");
-        if touched.all(|other| other == first) { GroupId::Shard(first) } else { GroupId::Coordinator }
+        if touched.all(|other| other == first) {
+            GroupId::Shard(first)
+        } else {
+            GroupId::Coordinator
+        }
     }
 
     /// The places whose entries the operation looks at.

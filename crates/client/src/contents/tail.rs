@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::read::GetExtents;
-use tidewater_protocol::{Extent, File, FileId, Time};
+use tidewater_protocol::{Extent, File, FileId, Tail, Time};
 
 use super::body::Body;
 use super::download::mismatch;
@@ -24,6 +24,8 @@ type Page = Vec<(Range<u64>, Extent)>;
 pub(crate) struct TailReader {
     client: Client,
     id: FileId,
+    /// The longest version of it that is known.
+    longest: Mutex<Tail>,
     /// Where in the file the tail begins.
     start: u64,
     /// The page that was fetched last.
@@ -35,8 +37,22 @@ pub(crate) struct TailReader {
 impl TailReader {
     /// The reader of the tail of `file`, if it has one.
     pub fn of(client: &Client, file: &File) -> Option<TailReader> {
-        let (id, start, client) = (file.tail?.id, file.contents.size(), client.clone());
-        Some(TailReader { client, id, start, page: Mutex::default(), current: Mutex::default() })
+        let (tail, start, client) = (file.tail?, file.contents.size(), client.clone());
+        let (id, longest) = (tail.id, Mutex::new(tail));
+        Some(TailReader {
+            client,
+            id,
+            longest,
+            start,
+            page: Mutex::default(),
+            current: Mutex::default(),
+        })
+    }
+
+    /// Takes in a later version of the same tail.
+    pub fn grow(&self, file: &File) {
+        let mut longest = self.longest.lock();
+        *longest = file.tail.filter(|tail| tail.len > longest.len).unwrap_or(*longest);
     }
 
     /// Reads what the tail holds of a range of a version that was found at the time `seen`, and gives its chunks to `take`.
@@ -73,7 +89,7 @@ impl TailReader {
         if covers(&known) {
             return Ok(known);
         }
-        let call = GetExtents { tail: self.id, offset, seen };
+        let call = GetExtents { tail: *self.longest.lock(), offset, seen };
         let extents = self.client.call_replica(self.id.home().into(), &call).await?;
         let extents = extents.map_err(|no| Error::No(no, seen))?.into_iter();
         let page: Option<Page> =

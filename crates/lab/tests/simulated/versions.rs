@@ -4,7 +4,8 @@ use bytes::Bytes;
 use tidewater_client::{Client, Error, No, Onto, Result, User, Version, XattrChange};
 use tidewater_lab::cluster::{Cluster, Shape};
 use tidewater_lab::sim::{Detail, Route, Side, Trouble, World};
-use tidewater_protocol::{Entry, ShardId};
+use tidewater_protocol::read::GetExtents;
+use tidewater_protocol::{Entry, Role, ShardId, Tail};
 
 use crate::{ALICE, EAST, WEST};
 
@@ -208,6 +209,36 @@ fn extended_attributes_stay_with_their_file_or_directory() {
         }
         save(east, "/b/f", Onto::Overwrite, "2").await?;
         assert_eq!(east.xattrs("/b/f").await?.value.get(b"user.k").unwrap(), "v");
+        Ok(())
+    });
+}
+
+#[test]
+fn what_is_appended_after_a_file_was_closed_to_a_user_stays_closed() {
+    check(async |cluster, east, _| {
+        let alice = cluster.caller_as(EAST, Role::ReadOnly(ALICE)).await.unwrap().client;
+        let file_of = async |client: &Client| match client.lookup("/a/log").await?.value.entry {
+            Entry::File(file) => Ok::<_, Error>(file),
+            Entry::Directory(_) => panic!("it is a file"),
+        };
+        save(east, "/a/log", Onto::Append(None), "open").await?;
+        save(east, "/a/log", Onto::Append(None), " to all").await?;
+        let (alice, while_open) = (alice.as_user(ALICE), east.snapshot().await?.seen());
+        east.chmod("/a/log", 0o600).await?;
+        save(east, "/a/log", Onto::Append(None), ", and a secret").await?;
+
+        let earlier = file_of(&alice.at(while_open)).await?.tail.unwrap();
+        let veiled = file_of(&alice).await?.tail.unwrap();
+        let ends = async |tail: Tail| {
+            let call = GetExtents { tail, offset: 0, seen: alice.seen() };
+            let page = alice.call_replica(tail.id.home().into(), &call).await.unwrap();
+            page.map(|page| page.last().unwrap().0)
+        };
+        assert_eq!(ends(earlier).await, Ok(earlier.len));
+        for len in [veiled.len, u64::MAX] {
+            assert_eq!(ends(Tail { len, ..earlier }).await, Err(No::NotFound));
+            assert_eq!(ends(Tail { len, id: earlier.id, ..veiled }).await, Err(No::NotFound));
+        }
         Ok(())
     });
 }

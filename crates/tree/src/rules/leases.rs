@@ -78,8 +78,13 @@ impl Case<'_> {
     }
 
     fn granted(&self, on: Leased, id: LeaseId, unlisted: Option<File>) -> Vec<Effect> {
-        let grant =
-            Grant { id, since: self.now, renewed: self.now, unlisted: unlisted.map(Box::new) };
+        let grant = Grant {
+            id,
+            uid: self.user.uid,
+            since: self.now,
+            renewed: self.now,
+            unlisted: unlisted.map(Box::new),
+        };
         vec![Effect::Lease(on, Some(grant))]
     }
 }

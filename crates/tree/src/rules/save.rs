@@ -102,10 +102,13 @@ impl Case<'_> {
         if extent.size() == 0 {
             return Ok(old.clone());
         }
-        // A name changes at most once at any time, so no other tail gets this id.
+        // A name changes at most once at any time, so no other append draws this. Only the writer knows
+        // the extent's id, so nobody else can work it out.
         let home = new.id.home();
-        let id = || FileId::derived(home, self.now, &(old.id, at.dir.id, &at.name));
-        let mut tail = old.tail.unwrap_or_else(|| Tail { id: id(), len: 0 });
+        let drawn = FileId::derived(home, self.now, &(new.id, at.dir.id, &at.name));
+        let key = drawn.random();
+        let mut tail =
+            old.tail.map_or(Tail { id: drawn, len: 0, key }, |tail| Tail { key, ..tail });
         // Only the extent's home takes part. If the tail's is another, the file has been rewritten
         // and has grown again since the writer looked.
         if tail.id.home() != home {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_protocol::lease::{Grant, Leased};
+use tidewater_protocol::lease::{Grant, Leased, MAX_LEASES_OF_A_USER};
 use tidewater_protocol::txn::Fact;
 use tidewater_protocol::{DirId, Name, Time};
 use tidewater_store::{Fault, State};
@@ -22,13 +22,21 @@ const GRANTS: Table<Leased, Grant> = Table::new(b'l');
 pub struct Leases {
     grants: BTreeMap<Leased, Grant>,
     by_renewal: BTreeSet<(Time, Leased)>,
+    count_by_uid: BTreeMap<u32, usize>,
 }
 
 impl Leases {
     pub fn load(state: &dyn State) -> Result<Leases, Fault> {
-        let grants: BTreeMap<_, _> = GRANTS.all(state).collect::<Result<_, _>>()?;
-        let by_renewal = grants.iter().map(|(on, grant)| (grant.renewed, on.clone())).collect();
-        Ok(Leases { grants, by_renewal })
+        let mut leases = Leases::default();
+        for row in GRANTS.all(state) {
+            let (on, grant) = row?;
+            leases.insert(on, grant);
+        }
+        Ok(leases)
+    }
+
+    pub fn has_room_for(&self, uid: u32) -> bool {
+        self.count_by_uid.get(&uid).is_none_or(|&count| count < MAX_LEASES_OF_A_USER)
     }
 
     pub fn fact(&self, on: Leased) -> Option<Fact> {
@@ -41,20 +49,31 @@ impl Leases {
     }
 
     pub fn set(&mut self, state: &mut dyn State, on: Leased, grant: Option<Grant>) {
-        let old = self.grants.remove(&on);
-        if let Some(old) = &old {
-            self.by_renewal.remove(&(old.renewed, on.clone()));
-        }
-        match (old, &grant) {
+        match (self.remove(&on), &grant) {
             (None, None) => {}
             (None, Some(grant)) => GRANTS.insert(state, &on, grant),
             (Some(_), Some(grant)) => GRANTS.put(state, &on, grant),
             (Some(_), None) => GRANTS.delete(state, &on),
         }
         if let Some(grant) = grant {
-            self.by_renewal.insert((grant.renewed, on.clone()));
-            self.grants.insert(on, grant);
+            self.insert(on, grant);
         }
+    }
+
+    fn insert(&mut self, on: Leased, grant: Grant) {
+        *self.count_by_uid.entry(grant.uid).or_default() += 1;
+        self.by_renewal.insert((grant.renewed, on.clone()));
+        self.grants.insert(on, grant);
+    }
+
+    fn remove(&mut self, on: &Leased) -> Option<Grant> {
+        let grant = self.grants.remove(on)?;
+        self.by_renewal.remove(&(grant.renewed, on.clone()));
+        match self.count_by_uid.get_mut(&grant.uid) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.count_by_uid.remove(&grant.uid)),
+        }
+        Some(grant)
     }
 
     /// A name that has an entry has no claim.

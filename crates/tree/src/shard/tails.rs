@@ -11,7 +11,8 @@ use crate::Inspection;
 use crate::table::{PRUNE_BATCH, Table};
 
 /// Each is stored under the offset at which it ends, so a scan from any offset finds its extent first.
-const EXTENTS: Table<(FileId, u64), Extent> = Table::new(b'a');
+/// With it is the key of the version that ends there.
+const EXTENTS: Table<(FileId, u64), (Extent, u64)> = Table::new(b'a');
 
 /// The tails that are being purged, each with the offset up to which it is gone. They are one run, so
 /// that looking for them seldom goes to the store.
@@ -23,22 +24,28 @@ const MAX_PAGE_EXTENTS: usize = 1024;
 const MAX_PAGE_BYTES: usize = 256 << 10;
 
 /// Adds `extent`, with which `tail` ends.
-pub fn extend(state: &mut dyn State, tail: Tail, extent: &Extent) {
+pub fn extend(state: &mut dyn State, tail: Tail, extent: Extent) {
     assert!((1..=tail.len).contains(&extent.size()), "an extent is a part of its tail");
-    EXTENTS.insert(state, &(tail.id, tail.len), extent);
+    EXTENTS.insert(state, &(tail.id, tail.len), &(extent, tail.key));
+}
+
+/// Whether `tail` has the right key for its length, as far as that version is here.
+pub fn has_key(state: &dyn State, tail: Tail) -> Result<bool, Fault> {
+    Ok(EXTENTS.get(state, &(tail.id, tail.len))?.is_some_and(|(_, key)| key == tail.key))
 }
 
 /// A page of the extents of `tail` from the one that holds `offset`, unless that is not here.
 pub fn page(
     state: &dyn State,
-    tail: FileId,
+    tail: Tail,
     offset: u64,
 ) -> Result<Option<Vec<(u64, Extent)>>, Fault> {
     let (mut page, mut bytes, mut reached) = (Vec::new(), 0, offset);
-    for row in after(state, tail, offset).take(MAX_PAGE_EXTENTS) {
+    for row in after(state, tail.id, offset).take(MAX_PAGE_EXTENTS) {
         let (end, extent) = row?;
         // Transactions can be resolved here out of order, which leaves a gap for a moment.
-        if end.saturating_sub(extent.size()) > reached || bytes >= MAX_PAGE_BYTES {
+        if end.saturating_sub(extent.size()) > reached || end > tail.len || bytes >= MAX_PAGE_BYTES
+        {
             break;
         }
         (bytes, reached) = (bytes + codec::size(&extent), end);
@@ -53,7 +60,7 @@ fn after(
     offset: u64,
 ) -> impl Iterator<Item = Result<(u64, Extent), Fault>> {
     let rows = EXTENTS.scan(state, &tail, &offset.saturating_add(1));
-    rows.map(|row| row.map(|((_, end), extent)| (end, extent)))
+    rows.map(|row| row.map(|((_, end), (extent, _))| (end, extent)))
 }
 
 /// Begins to purge `tail`. A repeat is harmless, and so is an id that has no extents.
@@ -88,8 +95,9 @@ pub fn prune(state: &mut dyn State) -> Result<Vec<FileId>, Fault> {
 }
 
 pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
-    EXTENTS
-        .inspect(state, page, |(tail, end), extent| Ok(Some(Row::Extent { tail, end, extent })))?;
+    EXTENTS.inspect(state, page, |(tail, end), (extent, _)| {
+        Ok(Some(Row::Extent { tail, end, extent }))
+    })?;
     PURGING.inspect(state, page, |(_, tail), _| Ok(Some(Row::Unrelayed(tail))))
 }
 

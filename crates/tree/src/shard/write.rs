@@ -64,6 +64,9 @@ impl Shard {
         {
             return Ok(Err(No::StalePath));
         }
+        if matches!(op, Op::Lock { .. } | Op::Claim { .. }) && !self.leases.has_room_for(user.uid) {
+            return Ok(Err(No::NoSpace));
+        }
         let mut facts = self.facts(state, &locks::needed_by(op))?;
         if let Op::ChangeDirXattr { dir, .. } = op {
             facts.extend(dirs::get(state, dir.id)?.map(|it| Fact::Xattrs(it.version.value.xattrs)));
@@ -151,7 +154,7 @@ impl Shard {
                 dirs::amend(state, time, offset, dir, name, entry, Removed)
             }
             Effect::Extend(tail, extent) => {
-                tails::extend(state, tail, &extent);
+                tails::extend(state, tail, extent);
                 Ok(())
             }
             Effect::Lease(on, grant) => {

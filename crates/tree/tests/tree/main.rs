@@ -2,6 +2,7 @@
 
 mod bounded;
 mod history;
+mod leases;
 mod reaping;
 mod transactions;
 mod world;

@@ -12,7 +12,7 @@ use tidewater_protocol::inspect::Row;
 use tidewater_protocol::losses::RecordPage;
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::upkeep::{ChoreKind, Task};
-use tidewater_protocol::{Extent, File, FileId, Layout, MAX_SPANS, RegionId, ShardId, Time};
+use tidewater_protocol::{Extent, File, FileId, Layout, MAX_SPANS, RegionId, ShardId, Tail, Time};
 use tidewater_store::{Fault, State};
 
 use self::chores::Queue;
@@ -125,10 +125,15 @@ impl Files {
     pub fn extents(
         &self,
         state: &dyn State,
-        tail: FileId,
+        tail: Tail,
         offset: u64,
     ) -> Result<Option<Vec<(u64, Extent)>>, Fault> {
         tails::page(state, tail, offset)
+    }
+
+    /// Whether `tail` has the right key for its length, as far as that version is here.
+    pub fn has_tail_key(&self, state: &dyn State, tail: Tail) -> Result<bool, Fault> {
+        tails::has_key(state, tail)
     }
 
     /// The regions that have all of a file's blocks, as far as their chores tell, unless the file

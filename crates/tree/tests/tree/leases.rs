@@ -1,0 +1,30 @@
+//! The bound on what leases take of a shard's memory.
+
+use tidewater_protocol::lease::{Lease, Leased, MAX_LEASES_OF_A_USER};
+use tidewater_protocol::write::{Mutate, Op};
+use tidewater_protocol::{DateOffset, Inode, LeaseId, No, User};
+use tidewater_tree::shard::{Command, Output};
+
+use crate::world::{World, file};
+
+#[test]
+fn a_user_who_holds_too_many_locks_gets_no_more_and_others_do() {
+    let (mut world, id) = (World::new(), LeaseId(1));
+    let mut shard = world.shard(0);
+    let mut run = |uid, op| {
+        let request = Mutate { user: User { uid, ..User::ROOT }, ..world.request(op) };
+        let replica = &mut world.shards[0];
+        replica.now = replica.now.next();
+        let command = Command::Mutate(Box::new(request));
+        match shard.apply(&mut replica.state, &mut replica.now, DateOffset::default(), command) {
+            Ok(Output::Outcome(Ok(outcome))) => outcome.value.map(drop),
+            other => panic!("{other:?}"),
+        }
+    };
+    let lock = |number: usize| Op::Lock { inode: Inode::of(file(number as u64)), id };
+    (0..MAX_LEASES_OF_A_USER).for_each(|number| run(1, lock(number)).unwrap());
+    assert_eq!(run(1, lock(MAX_LEASES_OF_A_USER)), Err(No::NoSpace));
+    assert_eq!(run(2, lock(MAX_LEASES_OF_A_USER + 1)), Ok(()));
+    run(1, Op::Release(Lease { on: Leased::File(Inode::of(file(0))), id })).unwrap();
+    assert_eq!(run(1, lock(MAX_LEASES_OF_A_USER)), Ok(()));
+}
