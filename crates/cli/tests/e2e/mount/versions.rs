@@ -34,14 +34,19 @@ fn a_saved_file_can_be_appended_to_updated_and_truncated() {
 fn a_writer_whose_file_was_moved_elsewhere_is_told_whatever_becomes_of_the_old_name() {
     Machine::new().python(
         r#"
-        for change in "unlink('a/f')", "rename('a/other', 'a/f')", "rename('a/f', 'a/other')":
-            write("a/f", b"old"), write("a/other", b"other")
-            stranger, fd = Process(), os.open("a/f", os.O_WRONLY)
-            os.write(fd, b"new"), os.rename("b/f", "b/moved"), write("b/f", b"next")
-            stranger(f"os.{change}")
-            with raises(errno.ESTALE):
-                os.close(fd)
-            assert read("b/moved") == b"old"
+        writer, stranger = Process(), Process()
+        for changer in stranger, writer:
+            for change in "unlink('a/f')", "rename('a/other', 'a/f')", "rename('a/f', 'a/other')":
+                write("a/f", b"old"), write("a/other", b"other")
+                writer("fd = os.open('a/f', os.O_WRONLY); os.write(fd, b'new')")
+                os.rename("b/f", "b/moved"), write("b/f", b"next")
+                # A writer that moves its own file saves it first.
+                saves = changer is writer and change.startswith("rename('a/f'")
+                with raises(errno.ESTALE) if saves else contextlib.nullcontext():
+                    changer(f"os.{change}")
+                with raises(errno.ESTALE):
+                    writer("os.close(fd)")
+                assert read("b/moved") == b"old"
         "#,
     );
 }
