@@ -186,8 +186,13 @@ impl Writers {
     /// Whether the thread's process is one of the writers, or descends from one. Its descriptors would not tell,
     /// since every draft of a file shows the same inode number.
     pub fn include_kin(&self, thread: Pid) -> bool {
+        self.generations_to(thread).is_some()
+    }
+
+    /// How far the thread's process descends from the nearest writer: 0 if it is one.
+    pub fn generations_to(&self, thread: Pid) -> Option<usize> {
         let find = |id| self.processes.thread(id);
         let lineage = std::iter::successors(find(thread), |child| find(child.parent));
-        lineage.take(MAX_ANCESTORS).any(|it| self.by_process.contains_key(&it.process))
+        lineage.take(MAX_ANCESTORS).position(|it| self.by_process.contains_key(&it.process))
     }
 }

@@ -28,6 +28,11 @@ impl Draft {
         self.writers.lock().include_kin(thread)
     }
 
+    /// How far the thread's process descends from the nearest of the draft's writers: 0 if it is one.
+    pub fn generations_to(&self, thread: Pid) -> Option<usize> {
+        self.writers.lock().generations_to(thread)
+    }
+
     /// Whether its writers should find it in place of what the cluster has under its name. Once they have saved
     /// it they get the saved version, which can be cached and mapped.
     pub fn stands_in_for(&self, found: &Timed<Found>) -> bool {

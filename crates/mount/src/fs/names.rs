@@ -1,5 +1,6 @@
 //! Finding, making, removing and moving entries.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -137,10 +138,12 @@ impl FileSystem {
         }
     }
 
-    /// The drafts at `place` that the thread may find there, oldest first.
+    /// The drafts at `place` that the thread may find there. The last is the newest of its nearest kin's, so
+    /// that a process finds its own bytes although an ancestor has opened the name since.
     fn own_drafts(&self, thread: Pid, place: &Place) -> Vec<Arc<Draft>> {
         let mut drafts = self.desk.drafts.lock().at(place);
         drafts.retain(|draft| draft.is_kin(thread));
+        drafts.sort_by_cached_key(|draft| Reverse(draft.generations_to(thread)));
         drafts
     }
 
@@ -210,13 +213,18 @@ impl FileSystem {
         let mut drafts = self.desk.drafts.lock().at(place);
         let mut drafts = Draft::freeze(&mut drafts).await;
         drafts.retain(|it| it.is_at(place));
-        let is_new = |it: &&mut Frozen| it.draft.is_new_file_of(caller.thread);
-        if let Some(new) = drafts.iter_mut().rfind(is_new) {
-            // It has no claim on a file that another has saved under its name meanwhile.
-            self.require_removable(caller, parent, new.draft).await?;
-            if !new.unlink().await? || !self.is_listed(place, new.draft).await? {
-                return Ok(());
-            }
+        let (mut new, mut drafts): (Vec<Frozen>, Vec<Frozen>) =
+            drafts.into_iter().partition(|it| it.draft.is_new_file_of(caller.thread));
+        for it in &new {
+            self.require_removable(caller, parent, it.draft).await?;
+        }
+        // A new file has no claim on one that another has saved under its name meanwhile.
+        let mut removes_saved = new.is_empty();
+        for it in &mut new {
+            removes_saved |= it.unlink().await? && self.is_listed(place, it.draft).await?;
+        }
+        if !removes_saved {
+            return Ok(());
         }
         self.remove_saved(caller, place).await?;
         for draft in drafts.iter_mut().filter(|it| it.draft.is_in_place()) {
@@ -264,6 +272,8 @@ impl FileSystem {
         self.require_no_new_files_within(caller, &to)?;
         let mut drafts = [&from, &to].map(|place| self.desk.drafts.lock().at(place)).concat();
         let mut drafts = Draft::freeze(&mut drafts).await;
+        // The last to be saved wins, and that must be the one that the caller sees.
+        drafts.sort_by_cached_key(|it| Reverse(it.draft.generations_to(caller.thread)));
         for own in drafts.iter_mut().filter(|it| it.is_at(&from) && it.draft.is_kin(caller.thread))
         {
             if !own.draft.is_listed() {

@@ -539,3 +539,47 @@ fn a_process_and_its_descendants_write_to_one_file() {
         "#,
     );
 }
+
+#[test]
+fn a_process_finds_its_own_unsaved_bytes_though_its_parent_has_opened_the_name_since() {
+    Machine::new().python(
+        r#"
+        child = Process()
+        child("fd = create('a/f'); os.write(fd, b'first ')")
+        log = create("a/f", os.O_APPEND)
+        child("again = create('a/f', os.O_APPEND); os.write(again, b'second'); os.close(again)")
+        child("os.close(fd)")
+        os.close(log)
+        assert read("b/f") == b"first second", read("b/f")
+        "#,
+    );
+}
+
+#[test]
+fn an_unlink_removes_every_new_file_that_its_caller_would_find() {
+    Machine::new().python(
+        r#"
+        child = Process()
+        child("fd = create('a/f'); os.write(fd, b'child')")
+        fd = create("a/f")
+        assert not child("os.unlink('a/f'); exists('a/f')")
+        child("os.close(fd)"), os.close(fd)
+        assert not exists("b/f")
+        "#,
+    );
+}
+
+#[test]
+fn a_rename_moves_its_callers_bytes_though_the_parent_has_opened_the_name_since() {
+    Machine::new().python(
+        r#"
+        child = Process()
+        for number in range(16):
+            child("fd = create('a/f'); os.write(fd, b'child')")
+            fd = create("a/f")
+            child(f"os.rename('a/f', 'a/{number}'); os.close(fd)")
+            os.close(fd)
+            assert read(f"b/{number}") == b"child", read(f"b/{number}")
+        "#,
+    );
+}
