@@ -44,8 +44,25 @@ It has one region and one user, no shared locks, and no outage long enough to fa
 
 All are mended. The late standard error costs a look into `/proc` for each write of under 4 KiB to a file that is not a log. We have not measured that.
 
-Most disagreements were the model's. Our wrong guess was that a process finds the newest draft of a name. When several will do, the rules do not say which, and now the model does not either.
-One was never explained: seed 407 once got `ESTALE` from an `fsync` of a moved log, and did not again after these fixes.
+Most disagreements were the model's. Our wrong guess was that a process finds the newest draft of a name. When several will do, the rules do not say which.
+
+Seed 407 once got `ESTALE` from an `fsync` of a moved log. It needs the timer to fall late, so we repeated it: 7 of 48 runs failed on the mount of that time, and none of 144 since.
+Its draft did not know that the log had got a tail on the shard of its old directory, which `find_tail` now asks.
+
+## A review of the model
+
+Each disagreement that was blamed on the model had loosened it, so someone else then read it against the rules. It accepted too much:
+
+| It allowed | Now |
+|---|---|
+| A call to get any draft of its name | Never an ancestor's or a stranger's in place of the caller's own unsaved bytes |
+| A writer's rename to return 0 although its draft had failed | `ESTALE` |
+| A file to count as a log for good, once a `flock` had ended with a close | One late save for each such lock |
+| A log never to be saved | Each seed ends by waiting for its logs |
+| Any number of seeds to end early, with too many states | They are counted, and over 5% fail the run |
+
+The first hid three bugs, all where a process opens a name that its child is already writing, so that the child is kin to two drafts. Its append went to the parent's draft and was lost
+at its own close. Its rename published the parent's empty file. Its unlink left the name in place. Each call returned 0. The nearest kin's draft now wins, and an unlink takes all that its caller would find.
 
 ## What still differs without an error
 

@@ -5,7 +5,7 @@ returns the call's result or raises `Error`. Where the rules leave a choice, suc
 `maybe()`, and `outcomes` runs it again for each answer.
 """
 
-import copy, itertools
+import copy, itertools, math, pickle
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -36,6 +36,7 @@ class Draft:
     appends: bool = False
     is_log: bool = False
     may_be_saved: bool = False  # At any time, without a call.
+    late_unlocks: int = 0  # Each saves it once, since the kernel tells of a last close only after it has returned.
     is_unfinished: bool = False
     is_stale: bool = False
     openers: set = field(default_factory=set)
@@ -70,7 +71,7 @@ def outcomes(world, step):
     """Every result that `step(world)` may have, each with the world that it leaves."""
     untried = [[]]
     while untried:
-        after = copy.deepcopy(world)
+        after = pickle.loads(pickle.dumps(world))  # A deep copy, but faster.
         after.answers, after.asked = untried.pop(), 0
         given = len(after.answers)
         result = step(after)
@@ -111,13 +112,14 @@ class World:
             self.drop_unused(), self.note_logs()
 
     def idle(self):
-        """Rule 3: a log is saved every few seconds."""
-        while True:
-            due = (key for key, it in self.drafts.items() if it.may_be_saved and self.is_dirty(it))
-            key = next((key for key in due if self.maybe()), None)
-            if key is None:
-                return
+        """Rule 3: a log is saved every few seconds. Rule 9: so is a file whose lock has gone with a close, once."""
+        is_due = lambda it: self.is_dirty(it) and (it.may_be_saved or it.late_unlocks and not it.is_unfinished)
+        while key := next((key for key, it in self.drafts.items() if is_due(it) and self.maybe()), None):
+            self.drafts[key].late_unlocks -= not self.drafts[key].may_be_saved
             self.quietly(self.save, key)
+
+    def has_unsaved_logs(self):
+        return any(it.mount and it.is_log and self.is_dirty(it) for it in self.drafts.values())
 
     def look(self, name, inode_number):
         """What a stranger reads. Rule 4: a file keeps its inode number."""
@@ -209,19 +211,30 @@ class World:
             if key in self.locks.values():
                 self.locks = {file: owner for file, owner in self.locks.items() if owner != key}
                 if draft and not self.drafts[draft].is_unfinished:
-                    self.drafts[draft].may_be_saved = True
+                    self.drafts[draft].late_unlocks += 1
         used = {it.draft for it in self.opens.values()}
         self.drafts = {key: it for key, it in self.drafts.items() if key in used or not it.mount}
 
     # Who sees what: rule 8
 
+    def distance(self, process, draft):
+        """How many generations lie between the process and the nearest of the draft's writers."""
+        if process in draft.openers | draft.writers:
+            return 0
+        return 1 + self.distance(self.processes[process].parent, draft) if process else math.inf
+
     def is_kin(self, process, draft):
-        while process and process not in draft.openers | draft.writers:
-            process = self.processes[process].parent
-        return bool(process)
+        return self.distance(process, draft) < math.inf
+
+    def choose(self, process, name, keys):
+        """The rules do not say which of several drafts an open gets, but it never passes over the unsaved bytes of
+        its own process for an ancestor's or a stranger's."""
+        distance = lambda key: self.distance(process, self.drafts[key])
+        nearest = min(map(distance, self.own_drafts(process, name)), default=math.inf)
+        return self.any_of([key for key in keys if distance(key) <= nearest])
 
     def drafts_at(self, process, name):
-        """Those on the process's mount. If several will do for a call, the rules do not say which it gets."""
+        """Those on the process's mount."""
         mount = self.processes[process].mount
         here = [(key, it) for key, it in self.drafts.items() if (it.mount, it.name) == (mount, name)]
         return [(key, it) for key, it in here if not it.is_stale]
@@ -265,20 +278,21 @@ class World:
     def open_to_read(self, process, name):
         version = self.names.get(name)
         saved = (key for key, it in self.drafts_at(process, name) if it.base == version and self.is_kin(process, it))
-        key = next((key for key in saved if not self.drafts[key].change and self.maybe()), None)
-        key = key or self.any_of(self.own_drafts(process, name))
+        saved = [key for key in saved if not self.drafts[key].change and self.maybe()]
+        key = self.choose(process, name, saved + self.own_drafts(process, name))
         return Open("r", draft=key) if key else Open("r", version=version)
 
     def open_to_write(self, process, name, mode):
         version = self.names.get(name)
-        if mode in ("w", "a") and not version:
+        if mode in ("w", "a") and not self.exists(process, name):
             self.idle()  # The kernel creates a name only after it has found it free.
 
         def is_shared(it):
             is_current = self.is_of(it, version) and (it.change or mode == "w" or it.base == version)
             return mode != "x" and is_current and (self.is_kin(process, it) or mode == "a" and it.appends)
 
-        key = self.any_of([key for key, it in self.drafts_at(process, name) if is_shared(it)]) or f"draft {self.number}"
+        shared = [key for key, it in self.drafts_at(process, name) if is_shared(it)]
+        key = self.choose(process, name, shared) or f"draft {self.number}"
         if key not in self.drafts:
             self.drafts[key] = Draft(self.processes[process].mount, name, None, b"", "appended", False, mode == "x")
             if version:
@@ -406,11 +420,11 @@ class World:
     def unlink(self, process, name):
         if not self.exists(process, name):
             raise Error("ENOENT")
-        drafts, key = self.drafts_of(process, name), self.any_of(self.own_drafts(process, name))
-        if key and not self.drafts[key].is_listed and not any(it is self.drafts[key] for it in drafts):
-            return self.drop_name(self.drafts[key])
-        del self.names[name]
-        for draft in drafts:
+        listed, dropped = self.drafts_of(process, name), self.new_drafts(process, name)
+        if not dropped or any(it is new for it in listed for new in dropped):
+            del self.names[name]
+            dropped += listed
+        for draft in dropped:
             self.drop_name(draft)
 
     def rename(self, process, source, target, replaces):
@@ -420,12 +434,15 @@ class World:
             raise Error("ESTALE")  # Another has moved a file that the process claimed, and it sees both names.
         if not replaces and self.exists(process, target):
             raise Error("EEXIST")
-        here = [it for it in self.drafts.values() if (it.mount, it.name) == (self.processes[process].mount, source)]
-        if any(it.is_stale and self.is_kin(process, it) for it in here) and self.maybe():
-            raise Error("ESTALE")  # Unless it has been told already.
+        for key, it in self.drafts.items():
+            if it.is_stale and it.mount and it.name == source and self.is_kin(process, it):
+                # Rule 1: a writer that still has it open must hear that it is not saved. Others have been told.
+                if self.distance(process, it) == 0 and self.can_write(process, key) or self.maybe():
+                    raise Error("ESTALE")
         own = [key for key, it in self.drafts_at(process, source) if self.is_kin(process, it)]
         while own:
-            own.remove(key := self.any_of(own))
+            distances = {key: self.distance(process, self.drafts[key]) for key in own}
+            own.remove(key := self.any_of([key for key in own if distances[key] == max(distances.values())]))
             try:
                 self.save_for(process, key)
             except Error as error:

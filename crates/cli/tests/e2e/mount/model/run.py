@@ -24,9 +24,10 @@ WEIGHTS.update(lock=8, unlock=5, fork=6, exec=3, exit=3, kill=5, kill_mount=0.3)
 # These take effect at one instant, so two that are made at once must have the results of one order or the other.
 ATOMIC = {"write", "close", "fsync"}
 
-
-# Many logs that may each be saved unseen multiply the worlds. A seed that gets this far ends, and says so. A guess.
-MAX_OUTCOMES = 20_000
+# Many logs that may each be saved unseen multiply the worlds. A seed that gets this far ends early, and a run fails
+# if more than one seed and more than this share of them do, since it has then checked too little. Guesses.
+MAX_OUTCOMES, MAX_SHARE_ENDED_EARLY = 20_000, 0.05
+ENDED_EARLY = "ended early"
 
 
 class Disagreement(Exception):
@@ -217,18 +218,27 @@ class Sequence:
                 self.make((process, "lock", fd, kind, True))
         self.look()
 
+    def wait_for_logs(self):
+        """Until now a log may have been saved at any time. In the end it must be."""
+        deadline = time.monotonic() + PATIENCE
+        while all(world.has_unsaved_logs() for world in self.worlds):
+            if time.monotonic() > deadline:
+                raise Disagreement("a log is never saved")
+            time.sleep(0.2), self.look()
+
 
 def run(seed):
-    """Returns the trace if the mounts did what the model does not allow."""
+    """Returns the trace if the mounts did what the model does not allow, or else `ENDED_EARLY` or nothing."""
     sequence = Sequence(seed)
     try:
         sequence.machines.mount("a"), sequence.machines.mount("b")
         for _ in range(STEPS):
             sequence.step()
+        sequence.wait_for_logs()
     except Disagreement as error:
         return "\n".join([f"seed {seed}:", *sequence.trace, f"seed {seed} ends here: {error}\n"])
     except TooManyWorlds:
-        print(f"seed {seed} ends early, with too many worlds", flush=True)
+        return ENDED_EARLY
     finally:
         for mount in list(sequence.machines.mounts):
             sequence.machines.unmount(mount)
@@ -256,6 +266,8 @@ if __name__ == "__main__":
         while not all(it.done() for it in runs):
             strike(draws)
             faults += 1
-    traces = [it.result() for it in runs if it.result()]
+    early = [seed for seed, it in zip(seeds, runs) if it.result() == ENDED_EARLY]
+    traces = [it.result() for it in runs if it.result() not in (None, ENDED_EARLY)]
     print(*traces, f"{len(traces)} of the seeds {seeds.start}..{seeds.stop} disagree, under {faults} faults", sep="\n")
-    sys.exit(len(traces) > 0)
+    print(f"{len(early)} ended early, with too many worlds: {early}")
+    sys.exit(len(traces) > 0 or len(early) > max(1, MAX_SHARE_ENDED_EARLY * len(seeds)))
