@@ -50,6 +50,7 @@ the code as it was then, and most come from a busy machine.
 - [held-versions](held-versions.md): keeping a replaced version until its replacement is in two regions
 - [copying](copying.md): couriers, which bring a span across a link once
 - [healing](healing.md): repair, scrub and reaping, and how they yield to users
+- [returning-disks](returning-disks.md): disks that come back older than they were, or in other machines
 - [last-copies](last-copies.md): disks that return after they were given up, lost spans, and a `status` that tells the truth
 
 ## Clients and the network

@@ -10,11 +10,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_protocol::block::{BlockId, Listing, PAGE_BYTES, Refusal};
+use tidewater_protocol::generation::Generation;
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{ClusterId, DiskId, VolumeId};
 
 use crate::epochs::Epochs;
 use crate::file_system::forgive;
+use crate::generation::GenerationFile;
 use crate::pages::Extent;
 use crate::space::Space;
 use crate::store::{MAX_PACKED_BLOCKS, Store, cost_bytes};
@@ -36,6 +38,7 @@ pub struct Disk {
     files: Arc<dyn FileSystem>,
     store: Store,
     epochs: Epochs,
+    generation: GenerationFile,
     space: Space,
     locks: Vec<Mutex<()>>,
     /// Whether the device has failed since it was last probed.
@@ -52,10 +55,21 @@ impl Disk {
     ) -> Result<Disk, OpenError> {
         let id = identity::establish(&*files, cluster, fresh)?;
         let epochs = Epochs::open(files.clone())?;
+        let generation = GenerationFile::open(files.clone())?;
         let (store, used_bytes) = Store::open(files.clone(), MAX_PACKED_BLOCKS)?;
         let space = Space::new(cap_bytes, used_bytes);
         let locks = (0..LOCKS).map(|_| Mutex::default()).collect();
-        Ok(Disk { cluster, id, files, store, epochs, space, locks, suspect: false.into() })
+        Ok(Disk {
+            cluster,
+            id,
+            files,
+            store,
+            epochs,
+            generation,
+            space,
+            locks,
+            suspect: false.into(),
+        })
     }
 
     /// Its id. This does not block.
@@ -179,6 +193,7 @@ impl Disk {
     /// Makes a block that is there durable, and checks its writer's epoch again.
     fn acknowledge(&self, block: BlockId, epoch: Epoch) -> Result<(), Refusal> {
         self.attempt(|| self.store.sync_block(block))?;
+        self.generation.note_write();
         // This is the check that counts. If it passes, the block showed before the epoch rose, so
         // any listing under the new epoch has it. If not, the block is left to be reaped.
         self.epochs.admit(block.span.volume, epoch)
@@ -228,6 +243,21 @@ impl Disk {
     /// now enforced.
     pub fn enforce(&self, volume: VolumeId, epoch: Epoch) -> Result<Epoch, Refusal> {
         self.attempt(|| self.epochs.raise(volume, epoch))
+    }
+
+    /// Its generation. This does not block.
+    pub fn generation(&self) -> Generation {
+        self.generation.get()
+    }
+
+    /// Whether it has acknowledged a block since its generation last advanced. This does not block.
+    pub fn is_written(&self) -> bool {
+        self.generation.is_written()
+    }
+
+    /// Durably advances its generation to `next`, unless it is there already.
+    pub fn advance_generation(&self, next: Generation) -> Result<(), Refusal> {
+        self.attempt(|| self.generation.advance(next))
     }
 
     /// A page of the blocks of `volume`.

@@ -39,6 +39,7 @@ fn add_disk(samples: &mut Samples) {
     let files = Arc::new(LocalDirectory::lock(root.path()).unwrap());
     let disk = Disk::open(files, example(), example(), 1 << 30).unwrap();
     disk.enforce(example(), example()).unwrap();
+    disk.advance_generation(example()).unwrap();
     disk.set_scrub_times(&[(example(), example())].into()).unwrap();
     for geometry in Geometry::ALL {
         for (block_bytes, is_packed) in [(5000, true), (600_000, false)] {

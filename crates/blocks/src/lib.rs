@@ -15,6 +15,7 @@ mod file_system;
 mod fingerprint;
 #[cfg(test)]
 mod formats;
+mod generation;
 mod identity;
 pub mod name;
 mod packs;

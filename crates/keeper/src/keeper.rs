@@ -25,6 +25,7 @@ use crate::lending::Lending;
 use crate::mirror::Mirror;
 use crate::node::NewDisks;
 use crate::pace::Pace;
+use crate::rollback::{Occasion, Standing};
 
 /// The connections to each node that carry what readers wait for. Lane 0 is left to small calls.
 const URGENT_LANES: Range<u8> = 1..3;
@@ -64,12 +65,21 @@ impl Setback {
 /// How far the keeper's work on one disk has got.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct DiskProgress {
-    /// Whether the disk has been compared with its peers since the boot.
-    pub checked: bool,
+    pub standing: Standing,
+    /// The disk's last start or rollback, once its standing is known.
+    pub occasion: Option<Occasion>,
+    /// The last of those after which the disk has been compared with its peers.
+    pub checked: Option<Occasion>,
     /// When the volume that has waited longest for its scrub had its last one.
     pub oldest_scrub: Option<Time>,
     /// How many strays the disk has been unable to hand back.
     pub owed_blocks: u32,
+}
+
+impl DiskProgress {
+    pub fn is_checked(&self) -> bool {
+        self.occasion.is_some() && self.checked == self.occasion
+    }
 }
 
 /// One of this node's disks, in its place in one volume.
@@ -95,6 +105,8 @@ pub struct Keeper {
     /// The disks that worked at the last heartbeat.
     working: Mutex<Vec<DiskId>>,
     pub progress: Mutex<BTreeMap<DiskId, DiskProgress>>,
+    /// Held while a disk's standing or generation changes.
+    pub advancing: BTreeMap<DiskId, tokio::sync::Mutex<()>>,
     pub mending: Mutex<Mending>,
     volume_locks: Vec<tokio::sync::Mutex<()>>,
 }
@@ -114,6 +126,7 @@ impl Keeper {
             postdated: Postdated::default(),
             working: Mutex::default(),
             progress: Mutex::default(),
+            advancing: storage.disks().into_iter().map(|it| (it, Default::default())).collect(),
             mending: Mutex::default(),
             volume_locks: (0..VOLUME_LOCKS).map(|_| Default::default()).collect(),
             client,
@@ -127,6 +140,7 @@ impl Keeper {
         let loops = [
             keeper().beat(new_disks).boxed(),
             keeper().follow_registry().boxed(),
+            keeper().follow_generations().boxed(),
             keeper().follow_chores().boxed(),
             keeper().repair().boxed(),
             keeper().mend_reported().boxed(),
@@ -161,6 +175,10 @@ impl Keeper {
         self.working.lock().clone()
     }
 
+    pub fn progress_of(&self, disk: DiskId) -> DiskProgress {
+        self.progress.lock().get(&disk).copied().unwrap_or_default()
+    }
+
     /// Runs `work` on one of this node's disks, behind what users want of it.
     pub async fn on_disk<T: Send + 'static>(
         &self,
@@ -179,12 +197,22 @@ impl Keeper {
 /// How the disks that work are. None has been checked before there is a keeper.
 pub async fn disk_reports(storage: &Storage, keeper: Option<&Keeper>) -> Vec<DiskReport> {
     let report = |(id, usage): (DiskId, Usage)| {
-        let progress = keeper.and_then(|keeper| keeper.progress.lock().get(&id).copied());
-        let DiskProgress { checked, oldest_scrub, owed_blocks } = progress.unwrap_or_default();
+        let progress = keeper.map(|keeper| keeper.progress_of(id)).unwrap_or_default();
+        let DiskProgress { oldest_scrub, owed_blocks, .. } = progress;
+        let (checked, generation) = (progress.is_checked(), storage.generation(id));
         let since = |(keeper, oldest): (&Keeper, Time)| keeper.client.now().since(oldest);
         let scrub_age = keeper.zip(oldest_scrub).map_or(Duration::ZERO, since);
         let Usage { capacity_bytes, used_bytes, room_bytes } = usage;
-        DiskReport { id, capacity_bytes, used_bytes, room_bytes, checked, scrub_age, owed_blocks }
+        DiskReport {
+            id,
+            capacity_bytes,
+            used_bytes,
+            room_bytes,
+            checked,
+            generation,
+            scrub_age,
+            owed_blocks,
+        }
     };
     storage.usage().await.into_iter().map(report).collect()
 }

@@ -11,8 +11,8 @@ use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
 use tidewater_protocol::block::{Refusal, SpanId};
 use tidewater_protocol::fetch::claim;
-use tidewater_protocol::losses::{ListLosses, ListRecords, Losses, ReportLosses};
-use tidewater_protocol::volume::{DiskAt, Epoch};
+use tidewater_protocol::losses::{ListLosses, ListRecords, Losses, ReportLosses, Suspicion};
+use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{GroupId, NodeKind, RegionId, ShardId, Time, Timed, VolumeId};
 use tokio::time::{Instant, sleep};
 
@@ -66,7 +66,7 @@ impl Keeper {
         self.report_losses(&report).await?;
 
         // A volume that is still being repaired is expected to lack blocks.
-        suspect.retain(|&volume, &mut epoch| {
+        suspect.retain(|&volume, &mut Suspicion { epoch, .. }| {
             let site = self.mirror.site(volume, self.region);
             site.is_ok_and(|(_, site)| site.epoch >= epoch && site.successors.is_empty())
         });
@@ -113,7 +113,7 @@ impl Keeper {
         &self,
         shard: ShardId,
         seen: Time,
-        suspect: &BTreeMap<VolumeId, Epoch>,
+        suspect: &BTreeMap<VolumeId, Suspicion>,
         report: &mut ReportLosses,
     ) -> Result<(), Setback> {
         let mut call = ListRecords { shard, seen, from: None };

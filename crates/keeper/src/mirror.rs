@@ -44,6 +44,13 @@ impl Mirror {
         _ = self.caught_up.subscribe().wait_for(|&caught_up| caught_up).await;
     }
 
+    /// Waits until the changes up to `version` have been read.
+    pub async fn reach(&self, version: u64) {
+        while self.state.read().version < version {
+            sleep(POLL_PERIOD).await;
+        }
+    }
+
     pub fn volume(&self, id: VolumeId) -> Option<Arc<Volume>> {
         self.state.read().volumes.get(&id).cloned()
     }

@@ -61,6 +61,9 @@ impl StorageNode {
         router.on(&started, |started, _, call| async move {
             started.get().ok_or(Failure::Unreachable)?.copy_span(call).await
         });
+        router.on(&started, |started, _, call| async move {
+            Ok(started.get().ok_or(Failure::Unreachable)?.is_rolled_back(call).await)
+        });
         let watched = (env.clone(), router.traffic(), storage.clone(), started.clone());
         router.on(&watched, |(env, traffic, storage, started), _, Vitals| async move {
             Ok(vitals(&env, &traffic, &storage, started.get().map(Arc::as_ref)).await)

@@ -1,4 +1,4 @@
-//! Completing successors, and checking a disk that has booted against its peers.
+//! Completing successors, and checking a disk that has booted or been rolled back against its peers.
 //!
 //! Both begin by enforcing the volume's epoch, and only then list what the disks hold. A writer needs
 //! every disk's acknowledgement, so after that no span can be added under an older epoch without
@@ -11,15 +11,16 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable, join_all};
 use futures::stream::FuturesUnordered;
-use tidewater_protocol::GroupId;
 use tidewater_protocol::block::{EnforceEpoch, Refusal};
 use tidewater_protocol::registry::Succeed;
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Volume};
+use tidewater_protocol::{DiskId, GroupId};
 use tokio::time::{Instant, sleep};
 
 use crate::inventory::Inventory;
 use crate::keeper::{Keeper, Place, Setback};
 use crate::mirror::POLL_PERIOD;
+use crate::rollback::{Occasion, Standing};
 
 /// How many volumes a node works on at once, or one for each disk if that is more. Moves that can wait
 /// leave half of that free.
@@ -35,7 +36,7 @@ enum Job {
     /// Fill the successor that was appointed in that epoch, and have it listed.
     Succeed(Place, Epoch),
     /// Compare a listed disk with its peers. It may be an old copy of itself.
-    Check(Place),
+    Check(Place, Occasion),
 }
 
 /// How soon a job is due. Those that sort first go first.
@@ -61,9 +62,11 @@ impl Keeper {
         self.mirror.caught_up().await;
         let (mut ledger, mut jobs) = (Ledger::default(), FuturesUnordered::new());
         loop {
-            let wanted = self.wanted_jobs();
+            let occasion = |disk| Some((disk, self.progress_of(disk).occasion?));
+            let disks = self.disks().into_iter().filter_map(occasion).collect();
+            let wanted = self.wanted_jobs(&disks);
             ledger.keep_only(&wanted);
-            self.note_checked(&wanted, &ledger);
+            self.note_checked(disks, &wanted, &ledger);
             let mut due: Vec<_> =
                 wanted.into_iter().filter(|(job, _)| ledger.is_due(job)).collect();
             due.sort_by_key(|&(_, need)| need);
@@ -83,13 +86,13 @@ impl Keeper {
         }
     }
 
-    fn wanted_jobs(&self) -> BTreeMap<Job, Need> {
-        let disks: BTreeSet<_> = self.disks().into_iter().collect();
+    fn wanted_jobs(&self, disks: &BTreeMap<DiskId, Occasion>) -> BTreeMap<Job, Need> {
         let job = |(place, volume): (Place, Arc<Volume>)| {
-            let site = volume.sites.get(&self.region).filter(|_| disks.contains(&place.disk))?;
+            let site = volume.sites.get(&self.region)?;
+            let occasion = *disks.get(&place.disk)?;
             let Some(heir) = site.successor(place.index).filter(|next| next.at.disk == place.disk)
             else {
-                return Some((Job::Check(place), Need::Check));
+                return Some((Job::Check(place, occasion), Need::Check));
             };
             let margin = self.margin(volume.geometry, site);
             Some((
@@ -110,20 +113,25 @@ impl Keeper {
     }
 
     /// A disk counts as checked from the first time that none of its places is left to check.
-    fn note_checked(&self, wanted: &BTreeMap<Job, Need>, ledger: &Ledger) {
+    fn note_checked(
+        &self,
+        disks: BTreeMap<DiskId, Occasion>,
+        wanted: &BTreeMap<Job, Need>,
+        ledger: &Ledger,
+    ) {
         let undone = wanted.keys().filter(|job| !ledger.done.contains(job));
         let unchecked: BTreeSet<_> = undone
-            .filter_map(|job| if let Job::Check(place) = job { Some(place.disk) } else { None })
+            .filter_map(|job| if let Job::Check(place, _) = job { Some(place.disk) } else { None })
             .collect();
-        for disk in self.disks().into_iter().filter(|disk| !unchecked.contains(disk)) {
-            self.progress.lock().entry(disk).or_default().checked = true;
+        for (disk, occasion) in disks.into_iter().filter(|(disk, _)| !unchecked.contains(disk)) {
+            self.progress.lock().entry(disk).or_default().checked = Some(occasion);
         }
     }
 
     async fn work(self: Arc<Self>, job: Job) -> (Job, Result<(), Setback>) {
         let result = match job {
             Job::Succeed(place, _) => self.succeed(place).await,
-            Job::Check(place) => self.check(place, false).await,
+            Job::Check(place, _) => self.check(place, false).await,
         };
         (job, result)
     }
@@ -132,6 +140,7 @@ impl Keeper {
         let _lock = self.lock_volume(place.volume).await;
         let (geometry, site) = self.mirror.site(place.volume, self.region)?;
         let heir = *site.successor(place.index).ok_or(Setback::NoSite)?;
+        let rollbacks = self.rollbacks_among(&site.disks).await;
         let mut inventory = self.enforce(place, geometry, &site).await;
         let witnesses = |inventory: &Inventory| {
             site.disks.iter().filter(|&&at| inventory.has_heard(at)).count()
@@ -141,8 +150,9 @@ impl Keeper {
         }
         let mut losses = self.fill(place, &site, &mut inventory).await?.losses;
 
-        // Without that many witnesses, some span may have been only on the disks that are gone.
-        if heir.rebuilds && witnesses(&inventory) < geometry.data() {
+        let may_have_lost =
+            heir.rebuilds || rollbacks.values().any(|&is_rolled_back| is_rolled_back);
+        if lacks_witnesses(geometry, &site, &inventory, &rollbacks)? && may_have_lost {
             losses.suspect.insert(place.volume);
         }
         // A successor is listed with gaps only if the fault is not in its own view of the others.
@@ -172,15 +182,24 @@ impl Keeper {
     /// Restores what a listed disk lacks of its peers' spans, and if asked of other regions' too.
     pub async fn check(&self, place: Place, abroad: bool) -> Result<(), Setback> {
         let (geometry, site) = self.mirror.site(place.volume, self.region)?;
+        let rollbacks = match self.progress_of(place.disk).standing {
+            Standing::RolledBack(_) => Some(self.rollbacks_among(&site.disks).await),
+            Standing::Current | Standing::Unknown => None,
+        };
         let mut inventory = self.enforce(place, geometry, &site).await;
         if abroad {
             inventory.disks.extend(self.disks_abroad(place));
         }
-        let gaps = self.fill(place, &site, &mut inventory).await?;
+        let mut gaps = self.fill(place, &site, &mut inventory).await?;
         // This disk may be one failure. With a second away, any that answered has forgotten nothing.
         let away = site.disks.iter().filter(|&&at| !inventory.has_heard(at)).count();
         if away > 1 {
             return Err(Setback::TooFewDisks);
+        }
+        if let Some(rollbacks) = rollbacks
+            && lacks_witnesses(geometry, &site, &inventory, &rollbacks)?
+        {
+            gaps.losses.suspect.insert(place.volume);
         }
         self.report_losses(&gaps.losses).await?;
         if gaps.any_unsaved { Err(Setback::TooFewBlocks) } else { Ok(()) }
@@ -209,6 +228,24 @@ impl Keeper {
         let sites = regions.filter_map(|region| self.mirror.site(place.volume, region).ok());
         sites.flat_map(|(_, site)| site.disks.into_iter().enumerate()).collect()
     }
+}
+
+/// Whether more of a site's disks than it has parity are gone or rolled back, so that a span may have
+/// left no trace in `inventory`. The `rollbacks` must have been asked for before that was listed. It
+/// fails if the answer depends on a disk that could not tell.
+fn lacks_witnesses(
+    geometry: Geometry,
+    site: &Site,
+    inventory: &Inventory,
+    rollbacks: &BTreeMap<DiskAt, bool>,
+) -> Result<bool, Setback> {
+    let heard = || site.disks.iter().filter(|&&at| inventory.has_heard(at));
+    let count = |answer| heard().filter(|at| rollbacks.get(at).copied() == answer).count();
+    let (witnesses, unsure) = (count(Some(false)), count(None));
+    if witnesses < geometry.data() && unsure > 0 {
+        return Err(Setback::TooFewDisks);
+    }
+    Ok(witnesses < geometry.data())
 }
 
 impl Ledger {

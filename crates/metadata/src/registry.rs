@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
+use tidewater_protocol::generation::ListGenerations;
 use tidewater_protocol::losses::{ListLosses, ReportLosses};
 use tidewater_protocol::node::{BadMap, SetMap};
 use tidewater_protocol::registry::{
@@ -34,6 +35,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     });
     answer(node, router, |_, survey, call: GetVolumes| survey.volumes(&call));
     answer(node, router, |_, survey, call: VolumeChanges| survey.changes(&call));
+    answer(node, router, |_, survey, call: ListGenerations| survey.generations(&call));
     answer(node, router, |_, survey, ListDisks(region)| survey.disks(region));
     answer(node, router, |node, survey, call: OpenVolumes| {
         survey.opening(&call, node.env.random())

@@ -150,6 +150,7 @@ methods! {
     67 Drain: Admin,
     68 Succeed: Meta | Storage,
     70 ListRevoked: Admin | Storage,
+    71 ListGenerations: Admin | Storage,
     73 ProbedHealth: Reader,
     74 ConfirmSite: Meta | Storage,
     75 AcceptDisks: Admin,
@@ -171,6 +172,7 @@ methods! {
     90 ConfirmBlock: Meta | Storage,
     91 TryReadBlock: Reader | Storage,
     92 BorrowBlock: Reader | Storage,
+    93 IsRolledBack: Meta | Storage,
 }
 
 impl Method {

@@ -28,6 +28,7 @@ mod entry;
 mod error;
 pub mod fetch;
 pub mod format;
+pub mod generation;
 mod ids;
 pub mod inspect;
 pub mod lease;

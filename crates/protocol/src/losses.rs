@@ -1,7 +1,7 @@
 //! What a region has lost, as the registry logs it.
 //!
 //! Repair does not wait for a span that it cannot rebuild. It reports the span as *lost*, and goes on. A
-//! volume that was repaired after it had lost more disks than it has parity is reported as *suspect*: a
+//! volume is reported as *suspect* if more of its disks than it has parity were lost or rolled back: a
 //! span that was only on those disks has left no trace on the others, and only the records of files can
 //! tell. A lost span is not given up. It is tried again until it is back, or its file is purged.
 
@@ -18,8 +18,17 @@ use crate::{FileId, Layout, RegionId, ShardId, Time, Timed, VolumeId, call};
 pub struct Losses {
     /// Spans of saved files that the region can read neither from its own disks nor from another region.
     pub spans: BTreeSet<SpanId>,
-    /// Volumes that may have more such spans, each with the epoch in which that was last reported.
-    pub suspect: BTreeMap<VolumeId, Epoch>,
+    /// Volumes that may have more such spans.
+    pub suspect: BTreeMap<VolumeId, Suspicion>,
+}
+
+/// The last report that a volume is suspect. An audit that began before it does not clear it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspicion {
+    /// The epoch of the volume's site at the time.
+    pub epoch: Epoch,
+    /// How many reports came before it. Disks can be rolled back twice in one epoch.
+    pub repeats: u32,
 }
 
 impl Losses {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::generation::Generation;
 use crate::volume::{DiskAt, Epoch, Volume};
 use crate::{ClusterMap, DiskId, NodeId, RegionId, VolumeId, call};
 
@@ -78,8 +79,10 @@ pub struct DiskReport {
     pub used_bytes: u64,
     /// How much writers may still add. The rest is kept for repair.
     pub room_bytes: u64,
-    /// Whether it has compared its blocks with its peers' since it booted.
+    /// Whether it has compared its blocks with its peers' since it booted, or was rolled back.
     pub checked: bool,
+    /// Its generation, which is durable.
+    pub generation: Generation,
     /// The longest that any of its volumes has gone without a scrub.
     pub scrub_age: Duration,
     /// How many blocks it holds that the disks which took its places lack, and could not be given.
@@ -89,9 +92,16 @@ pub struct DiskReport {
 impl DiskReport {
     /// That of a disk which holds nothing, and has just booted.
     pub fn empty(id: DiskId, capacity_bytes: u64) -> DiskReport {
-        let (used_bytes, checked, scrub_age, owed_blocks) = Default::default();
-        let room_bytes = capacity_bytes;
-        DiskReport { id, capacity_bytes, used_bytes, room_bytes, checked, scrub_age, owed_blocks }
+        DiskReport {
+            id,
+            capacity_bytes,
+            used_bytes: 0,
+            room_bytes: capacity_bytes,
+            checked: false,
+            generation: Generation::default(),
+            scrub_age: Duration::ZERO,
+            owed_blocks: 0,
+        }
     }
 }
 

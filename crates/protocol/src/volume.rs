@@ -90,7 +90,7 @@ pub struct Volume {
     pub sites: BTreeMap<RegionId, Site>,
 }
 
-/// The disks of one volume in one region, all on different machines.
+/// The disks of one volume in one region, all on different machines unless an operator has moved some.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
     /// All blocks of a span must be acknowledged under one epoch.
@@ -130,6 +130,13 @@ impl Site {
     /// Whether `disk` should hold the blocks with that `index`.
     pub fn places(&self, disk: DiskId, index: u8) -> bool {
         self.holders().any(|(place, at)| (place, at.disk) == (index.into(), disk))
+    }
+
+    /// The pairs of disks that hold different blocks of a span, and yet are in one machine.
+    pub fn colocated(&self) -> impl Iterator<Item = [(usize, DiskAt); 2]> {
+        let with_earlier = move |(n, a)| self.holders().take(n).map(move |b| [b, a]);
+        let pairs = self.holders().enumerate().flat_map(with_earlier);
+        pairs.filter(|[(i, a), (j, b)]| i != j && a.node == b.node)
     }
 
     /// Whether `disk` is listed, or is a successor.
@@ -228,7 +235,8 @@ pub struct RegionHealth {
     pub available_bytes: u64,
     /// How many volumes have a site here.
     pub volumes: u32,
-    /// How many of those list a disk that is silent, or has not checked its blocks since it booted.
+    /// How many of those list a disk that is silent, or has not checked its blocks since it booted or
+    /// was rolled back, or was carried to the machine of another of the volume's disks.
     pub degraded_volumes: u32,
     /// How many of the degraded ones have lost as many disks as they can bear, or more.
     pub endangered_volumes: u32,

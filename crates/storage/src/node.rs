@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tidewater_blocks::{Disk, FileSystem, LocalDirectory, OpenError, Usage};
 use tidewater_net::Env;
 use tidewater_protocol::block::{BlockId, Refusal};
+use tidewater_protocol::generation::Generation;
 use tidewater_protocol::{ClusterId, DiskId, RegionId};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -170,6 +171,16 @@ impl Storage {
     /// Every disk that was opened, working or not.
     pub fn disks(&self) -> Vec<DiskId> {
         self.drives.keys().copied().collect()
+    }
+
+    /// The generation of one of [`Storage::disks`].
+    pub fn generation(&self, disk: DiskId) -> Generation {
+        self.drives[&disk].disk.generation()
+    }
+
+    /// Whether one of [`Storage::disks`] has acknowledged a block since its generation last advanced.
+    pub fn is_written(&self, disk: DiskId) -> bool {
+        self.drives[&disk].disk.is_written()
     }
 
     /// How many reads and writes users have asked for. Background work slows down while it rises.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewater_client::Client;
 use tidewater_protocol::node::Status;
-use tidewater_protocol::registry::ListDisks;
+use tidewater_protocol::registry::{DiskReport, DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{Duties, NodeVitals, Vitals};
 use tidewater_protocol::volume::{DiskAt, OpenVolumes, Probe, ProbedHealth, RegionHealth};
 use tidewater_protocol::{Failure, GroupId, NodeId, NodeKind, RegionId};
@@ -23,6 +23,8 @@ pub struct Storage {
     pub with_new_disks: BTreeSet<NodeId>,
     /// The region's health without the nodes and disks that were not found just now.
     probed: Option<RegionHealth>,
+    /// At least this many volumes are on a disk that has started, and has yet to check its blocks.
+    unchecked_volumes: u32,
     /// Whether a writer would be told that there is no space.
     pub is_full: bool,
 }
@@ -41,10 +43,8 @@ impl Storage {
             let is_absent =
                 matches!(status, Err(Failure::Unreachable | Failure::Lost | Failure::Untrusted(_)));
             let working = match vitals {
-                Ok(NodeVitals { duties: Duties::Storage { disks, .. }, .. }) => {
-                    Some(disks.iter().map(|disk| disk.id).collect())
-                }
-                _ => is_absent.then(BTreeSet::new),
+                Ok(NodeVitals { duties: Duties::Storage { disks, .. }, .. }) => Some(disks),
+                _ => is_absent.then(Vec::new),
             };
             (id, is_absent, working)
         });
@@ -57,8 +57,14 @@ impl Storage {
         );
         let absent =
             nodes.iter().filter(|(_, is_absent, _)| *is_absent).map(|(id, ..)| *id).collect();
-        let probe =
-            Probe(nodes.into_iter().filter_map(|(id, _, disks)| Some((id, disks?))).collect());
+        let reports = || nodes.iter().filter_map(|(id, _, disks)| Some((*id, disks.as_ref()?)));
+        let ids = |(id, disks): (_, &Vec<DiskReport>)| (id, disks.iter().map(|it| it.id).collect());
+        let probe = Probe(reports().map(ids).collect());
+        let unchecked: BTreeSet<_> = reports()
+            .flat_map(|(node, disks)| disks.iter().map(move |disk| (node, disk)))
+            .filter_map(|(node, disk)| (!disk.checked).then_some(DiskAt { node, disk: disk.id }))
+            .collect();
+        let unchecked = |disk: &&DiskStatus| unchecked.contains(&disk.at);
         let (call, disks) = (ProbedHealth { region, probe }, disks.unwrap_or_default());
         let silent = disks.iter().filter(|disk| disk.is_silent() || call.probe.misses(disk.at));
         let new = disks.iter().filter(|disk| disk.is_unaccepted && !call.probe.misses(disk.at));
@@ -67,6 +73,12 @@ impl Storage {
             silent_disks: silent.filter(|disk| disk.volumes > 0).map(|disk| disk.at).collect(),
             with_new_disks: new.map(|disk| disk.at.node).collect(),
             probed: client.call_replica(GroupId::Registry, &call).await.ok(),
+            unchecked_volumes: disks
+                .iter()
+                .filter(unchecked)
+                .map(|it| it.volumes)
+                .max()
+                .unwrap_or(0),
             is_full: opening.is_ok_and(|opening| opening.full),
         }
     }
@@ -74,6 +86,7 @@ impl Storage {
     /// Counts what was not found as lost. Without this, whoever waits for a repair could see the loss at
     /// one replica of the registry, and then take another's not having noticed yet for the repair's end.
     pub fn correct(&self, health: &mut RegionHealth) {
+        health.degraded_volumes = health.degraded_volumes.max(self.unchecked_volumes);
         let Some(probed) = &self.probed else { return };
         health.degraded_volumes = health.degraded_volumes.max(probed.degraded_volumes);
         health.endangered_volumes = health.endangered_volumes.max(probed.endangered_volumes);

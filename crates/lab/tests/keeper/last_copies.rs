@@ -19,7 +19,7 @@ use crate::shelf::{Shelf, contents, violation};
 use crate::{EAST, Outcome, WEST, check, pass_s, shape};
 
 /// Reboots each node with that disk, and returns the disks that they had.
-fn swap_disks(shelf: &Shelf, nodes: &[Node], disks: &[Files]) -> Vec<Files> {
+pub fn swap_disks(shelf: &Shelf, nodes: &[Node], disks: &[Files]) -> Vec<Files> {
     let swap = |(node, disk): (&Node, &Files)| {
         node.machine.stop(Death::PowerCut);
         let before = shelf.disk(node).copy();
@@ -35,7 +35,7 @@ fn unmount(shelf: &Shelf, nodes: &[Node]) -> Vec<Files> {
     swap_disks(shelf, nodes, &Vec::from_iter(nodes.iter().map(|_| Files::new(0))))
 }
 
-async fn until_health(
+pub async fn until_health(
     shelf: &Shelf<'_>,
     region: RegionId,
     holds: fn(&RegionHealth) -> bool,
@@ -77,11 +77,11 @@ async fn save_a_bad_span_in_every_volume(shelf: &Shelf<'_>) -> Outcome {
     saved.value.map(drop).map_err(violation)
 }
 
-fn is_without_losses(health: &RegionHealth) -> bool {
+pub fn is_without_losses(health: &RegionHealth) -> bool {
     (health.lost_spans, health.suspect_volumes) == (0, 0)
 }
 
-fn forgetful(shape: Shape) -> Shape {
+pub fn forgetful(shape: Shape) -> Shape {
     Shape { retention: Duration::from_secs(1), ..shape }
 }
 

@@ -12,6 +12,7 @@ mod lending;
 mod narrow_links;
 mod reaping;
 mod replacements;
+mod returning_disks;
 mod shelf;
 
 use std::ops::{ControlFlow, Range};

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::generation::Generation;
 use tidewater_protocol::losses::{Losses, ReportLosses};
 use tidewater_protocol::registry::{AcceptDisks, ConfirmSite, Drain, Succeed};
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Successor, Volume};
@@ -45,6 +46,10 @@ pub enum Amendment {
     ReportLosses(ReportLosses),
     /// Ends the probation of a disk.
     Trust(DiskId),
+    /// Notes that a disk has reached a generation.
+    Advance(DiskId, Generation),
+    /// Notes that a disk, which had reached `generation`, is now in another machine of its region.
+    Relocate { to: DiskAt, generation: Generation },
 }
 
 /// What applying an [`Amendment`] came to.
@@ -67,6 +72,15 @@ pub(super) struct Disk {
     /// Whether it came while another disk of its node was missing, and not long ago. If the other was
     /// only not mounted, this one will vanish when that is put right.
     pub on_probation: bool,
+    /// A generation that it has reached. A replica may have heard of a later one.
+    pub generation: Generation,
+}
+
+impl Disk {
+    pub fn new(at: DiskAt, region: RegionId, capacity_bytes: u64, on_probation: bool) -> Disk {
+        let generation = Generation::default();
+        Disk { at, region, capacity_bytes, draining: false, on_probation, generation }
+    }
 }
 
 /// The volumes that involve one disk.
@@ -94,6 +108,8 @@ pub struct Catalog {
     sites: BTreeMap<(RegionId, Geometry), usize>,
     /// The sites that have successors.
     moving: BTreeSet<(RegionId, VolumeId)>,
+    /// The sites that have two blocks of a span in one machine.
+    colocated: BTreeSet<(RegionId, VolumeId)>,
 }
 
 impl Catalog {
@@ -116,15 +132,14 @@ impl Catalog {
     /// Applies one amendment, here and in `state`.
     pub fn apply(&mut self, state: &mut dyn State, amendment: Amendment) -> Amended {
         let result = match amendment {
-            Amendment::Enrol { at, region, capacity_bytes, on_probation } => self
-                .enrol(state, Disk { at, region, capacity_bytes, draining: false, on_probation }),
-            Amendment::Trust(id) => match self.disks.get(&id) {
-                Some(&disk) => {
-                    self.store_disk(state, Disk { on_probation: false, ..disk });
-                    Ok(())
-                }
-                None => Err(format!("there is no disk {id}")),
-            },
+            Amendment::Enrol { at, region, capacity_bytes, on_probation } => {
+                self.enrol(state, Disk::new(at, region, capacity_bytes, on_probation))
+            }
+            Amendment::Trust(id) => self.change_disk(state, id, |disk| disk.on_probation = false),
+            Amendment::Advance(id, generation) => self.advance(state, id, generation),
+            Amendment::Relocate { to, generation } => {
+                self.advance(state, to.disk, generation).and_then(|()| self.relocate(state, to))
+            }
             Amendment::Forget(disk) => self.forget(state, disk),
             Amendment::Open { id, geometry } => self.open(state, id, geometry),
             Amendment::Place { volume, region, disks } => {
@@ -164,13 +179,45 @@ impl Catalog {
     }
 
     fn enrol(&mut self, state: &mut dyn State, disk: Disk) -> Result<(), String> {
-        // A disk that was carried to another machine could put two blocks of a span on one. It is
-        // treated as dead, and enrolled afresh once it has been forgotten.
         if self.disks.contains_key(&disk.at.disk) {
             return Err(format!("disk {} is enrolled already", disk.at.disk));
         }
         self.accept(state, disk.at);
         self.store_disk(state, disk);
+        Ok(())
+    }
+
+    fn change_disk(
+        &mut self,
+        state: &mut dyn State,
+        id: DiskId,
+        change: impl FnOnce(&mut Disk),
+    ) -> Result<(), String> {
+        let mut disk = *self.disks.get(&id).ok_or_else(|| format!("there is no disk {id}"))?;
+        change(&mut disk);
+        self.store_disk(state, disk);
+        Ok(())
+    }
+
+    fn advance(&mut self, state: &mut dyn State, id: DiskId, to: Generation) -> Result<(), String> {
+        self.change_disk(state, id, |disk| disk.generation = disk.generation.max(to))
+    }
+
+    /// The disk keeps its places, even if a machine then has two blocks of a span. To refuse it would
+    /// only keep its blocks from readers and from repair.
+    fn relocate(&mut self, state: &mut dyn State, to: DiskAt) -> Result<(), String> {
+        self.change_disk(state, to.disk, |disk| disk.at = to)?;
+        self.accept(state, to);
+        for id in self.load_of(to.disk).volumes.clone() {
+            let mut volume = self.volumes[id.0 as usize].1.clone();
+            for site in volume.sites.values_mut().filter(|site| site.involves(to.disk)) {
+                site.epoch = site.epoch.next();
+                let successors = site.successors.iter_mut().map(|next| &mut next.at);
+                let holders = site.disks.iter_mut().chain(successors);
+                holders.filter(|at| at.disk == to.disk).for_each(|at| *at = to);
+            }
+            self.store_volume(state, volume);
+        }
         Ok(())
     }
 
@@ -216,7 +263,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// Every change to a site comes through here, so each gets a new epoch and the same checks.
+    /// Every choice of disks for a site comes through here, so each gets a new epoch and the same checks.
     fn change_site(
         &mut self,
         state: &mut dyn State,
@@ -232,7 +279,7 @@ impl Catalog {
         let enrolled = |at: DiskAt| {
             self.disks.get(&at.disk).is_some_and(|disk| disk.at == at && disk.region == region)
         };
-        if !site.holders().all(|(_, at)| enrolled(at)) || !is_sound(&site, volume.geometry) {
+        if !site.holders().all(|(_, at)| enrolled(at)) || !is_sound(&site, old, volume.geometry) {
             return Err(
                 "a site needs a disk of its region for each block, on distinct machines".into()
             );
@@ -279,7 +326,7 @@ impl Catalog {
     }
 
     fn store_volume(&mut self, state: &mut dyn State, volume: Volume) {
-        let version = self.by_version.last_key_value().map_or(0, |(&version, _)| version) + 1;
+        let version = self.version() + 1;
         VOLUMES.put(state, &volume.id, &(version, volume.clone()));
         self.insert(version, volume);
     }
@@ -310,6 +357,8 @@ impl Catalog {
                 (region, volume.id),
                 sign > 0 && !site.successors.is_empty(),
             );
+            let is_colocated = sign > 0 && site.colocated().next().is_some();
+            set_member(&mut self.colocated, (region, volume.id), is_colocated);
             for (index, at) in site.holders() {
                 let load = self.loads.entry(at.disk).or_default();
                 let successor = site.successor(index).map(|next| next.at);
@@ -325,6 +374,11 @@ impl Catalog {
                 }
             }
         }
+    }
+
+    /// The version of the last change to a volume.
+    pub(super) fn version(&self) -> u64 {
+        self.by_version.last_key_value().map_or(0, |(&version, _)| version)
     }
 
     /// The volumes that changed after `version`, each with the version that it changed in.
@@ -356,14 +410,19 @@ impl Catalog {
 
     /// The volumes whose site in `region` has successors.
     pub(super) fn moving(&self, region: RegionId) -> impl Iterator<Item = VolumeId> {
-        self.moving.range((region, VolumeId(0))..=(region, VolumeId(u32::MAX))).map(|&(_, id)| id)
+        volumes_in(&self.moving, region)
+    }
+
+    /// The volumes whose site in `region` has two blocks of a span in one machine.
+    pub(super) fn colocated(&self, region: RegionId) -> impl Iterator<Item = VolumeId> {
+        volumes_in(&self.colocated, region)
     }
 
     pub(super) fn disk(&self, id: DiskId) -> Option<&Disk> {
         self.disks.get(&id)
     }
 
-    pub(super) fn disks(&self) -> impl Iterator<Item = &Disk> {
+    pub(super) fn disks(&self) -> impl ExactSizeIterator<Item = &Disk> {
         self.disks.values()
     }
 
@@ -391,16 +450,24 @@ fn succeed(
     Ok((disks, successors))
 }
 
-/// Whether no machine holds two different blocks of a span, now or after any successor is listed.
-fn is_sound(site: &Site, geometry: Geometry) -> bool {
-    let clash = |(i, a): (usize, DiskAt), (j, b): (usize, DiskAt)| {
-        a.disk == b.disk || (i != j && a.node == b.node)
-    };
+/// Whether no machine holds two different blocks of a span, now or after any successor is listed,
+/// other than on disks that were both in the `old` site.
+fn is_sound(site: &Site, old: Option<&Site>, geometry: Geometry) -> bool {
+    let is_old = |holder| old.is_some_and(|old| old.holders().any(|it| it == holder));
+    let disks: BTreeSet<_> = site.holders().map(|(_, at)| at.disk).collect();
     let indexes: BTreeSet<_> = site.successors.iter().map(|next| next.index).collect();
     site.disks.len() == geometry.width()
         && indexes.len() == site.successors.len()
         && indexes.iter().all(|&index| usize::from(index) < geometry.width())
-        && site.holders().enumerate().all(|(n, a)| site.holders().take(n).all(|b| !clash(a, b)))
+        && disks.len() == site.holders().count()
+        && site.colocated().flatten().all(is_old)
+}
+
+fn volumes_in(
+    sites: &BTreeSet<(RegionId, VolumeId)>,
+    region: RegionId,
+) -> impl Iterator<Item = VolumeId> {
+    sites.range((region, VolumeId(0))..=(region, VolumeId(u32::MAX))).map(|&(_, id)| id)
 }
 
 fn set_member<T: Ord>(set: &mut BTreeSet<T>, value: T, member: bool) {

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidewater_protocol::generation::Generation;
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{ClusterMap, DiskId, HashMap, NodeId, NodeKind, RegionId};
@@ -40,6 +41,8 @@ pub struct Census {
 pub(super) struct Heard {
     /// Its last report, unless there has been none since this replica started.
     pub report: Option<DiskReport>,
+    /// The highest generation in any of its reports.
+    pub generation: Generation,
     /// Whether its node was started with an operator's word that new disks are to be enrolled.
     pub is_accepted: bool,
     /// For how long this replica has known of it.
@@ -91,8 +94,9 @@ impl Census {
         self.last_heartbeats.insert(node, reports.clone().map(|report| report.id).collect());
         for &report in reports {
             let (at, is_accepted) = (DiskAt { node, disk: report.id }, heartbeat.accepts_new_disks);
-            let known_for = self.heard(at).known_for;
-            let heard = Heard { report: Some(report), is_accepted, known_for, ..Heard::default() };
+            let Heard { known_for, generation, .. } = self.heard(at);
+            let (generation, report) = (generation.max(report.generation), Some(report));
+            let heard = Heard { report, generation, is_accepted, known_for, ..Heard::default() };
             if self.disks.insert(at, heard).is_none() {
                 self.regions.entry(region).or_default().since_new_disk = Duration::ZERO;
             }

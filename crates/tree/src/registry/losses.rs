@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::block::SpanId;
-use tidewater_protocol::losses::{Losses, ReportLosses};
+use tidewater_protocol::losses::{Losses, ReportLosses, Suspicion};
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{RegionId, VolumeId};
 use tidewater_store::{Fault, State};
@@ -11,7 +11,7 @@ use tidewater_store::{Fault, State};
 use crate::table::Table;
 
 const LOST: Table<RegionId, BTreeSet<SpanId>> = Table::new(b'l');
-const SUSPECT: Table<(RegionId, VolumeId), Epoch> = Table::new(b's');
+const SUSPECT: Table<(RegionId, VolumeId), Suspicion> = Table::new(b's');
 
 /// The losses of every region that has any.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -25,8 +25,8 @@ impl LossTable {
             regions.entry(region).or_default().spans = spans;
         }
         for row in SUSPECT.all(state) {
-            let ((region, volume), epoch) = row?;
-            regions.entry(region).or_default().suspect.insert(volume, epoch);
+            let ((region, volume), suspicion) = row?;
+            regions.entry(region).or_default().suspect.insert(volume, suspicion);
         }
         Ok(LossTable(regions))
     }
@@ -55,16 +55,18 @@ impl LossTable {
             }
             LOST.put(state, &region, &losses.spans);
         }
-        for (volume, epoch) in cleared.suspect {
+        for (volume, audited) in cleared.suspect {
             // A volume that was reported again meanwhile may have lost what the audit had just seen.
-            if losses.suspect.get(&volume) == Some(&epoch) {
+            if losses.suspect.get(&volume) == Some(&audited) {
                 losses.suspect.remove(&volume);
                 SUSPECT.delete(state, &(region, volume));
             }
         }
         for (volume, epoch) in suspect.into_iter().filter_map(|id| Some((id, epoch_of(id)?))) {
-            losses.suspect.insert(volume, epoch);
-            SUSPECT.put(state, &(region, volume), &epoch);
+            let repeats = losses.suspect.get(&volume).map_or(0, |it| it.repeats.wrapping_add(1));
+            let suspicion = Suspicion { epoch, repeats };
+            losses.suspect.insert(volume, suspicion);
+            SUSPECT.put(state, &(region, volume), &suspicion);
         }
         if *losses == Losses::default() {
             self.0.remove(&region);

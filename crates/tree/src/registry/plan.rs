@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidewater_protocol::volume::{DiskAt, Geometry, Site, Successor};
 use tidewater_protocol::{NodeId, RegionId, VolumeId};
 
+use super::catalog::Disk;
 use super::pool::{Member, Pool};
 use super::survey::SPARE_MACHINES;
 use super::{Amendment, Survey};
@@ -37,10 +38,16 @@ const CROWDED_MARGIN: f64 = 0.1;
 /// disks at once. It is a guess at how long a mount can be overlooked: a weekend.
 pub(super) const PROBATION: Duration = Duration::from_secs(3 * 24 * 60 * 60);
 
+/// A disk that is being written has its generation logged once in as many heartbeats as there are disks,
+/// divided by this. So a cluster of any size logs 8 generations a second at most, apart from starts and
+/// stops. That is a guess at what costs nothing.
+const GENERATIONS_PER_HEARTBEAT: usize = 4;
+
 impl Survey<'_> {
     /// The amendments to log next, the most urgent first. `seed` makes its random choices.
     pub fn plan(&self, seed: u64) -> Vec<Amendment> {
         let mut plan = Plan { survey: *self, amendments: Vec::new(), touched: BTreeSet::new() };
+        plan.relocate();
         plan.enrol();
         // Disks that have just been heard should get their share of whatever is placed.
         if !plan.amendments.is_empty() {
@@ -51,6 +58,7 @@ impl Survey<'_> {
         let mut pools: Vec<_> = regions.map(|region| Pool::new(self, region, seed)).collect();
         for pool in &mut pools {
             plan.rebuild(pool);
+            plan.separate(pool);
             plan.place_missing(pool);
             plan.shed(pool);
             if pool.is_nearly_whole {
@@ -58,6 +66,7 @@ impl Survey<'_> {
             }
         }
         plan.open(&mut pools);
+        plan.log_generations();
         plan.amendments
     }
 }
@@ -72,6 +81,40 @@ struct Plan<'a> {
 impl<'a> Plan<'a> {
     fn is_full(&self) -> bool {
         self.amendments.len() >= MAX_AMENDMENTS
+    }
+
+    /// Follows the disks that have fallen silent, and are heard from another machine of their region.
+    fn relocate(&mut self) {
+        let survey @ Survey { map, catalog, census } = self.survey;
+        let moved = census.reports().filter_map(|(to, _)| {
+            let disk = catalog.disk(to.disk).filter(|disk| disk.at != to)?;
+            let is_moved =
+                census.heard(disk.at).is_silent() && map.nodes.get(&to.node)?.region == disk.region;
+            is_moved.then(|| (to, survey.generation(disk)))
+        });
+        let moved: BTreeSet<_> = moved.collect();
+        // Each rewrites every volume of its disk.
+        let moved = moved.into_iter().take(MAX_AMENDMENTS / (CODED_PLACES + COPIES_PLACES));
+        self.amendments
+            .extend(moved.map(|(to, generation)| Amendment::Relocate { to, generation }));
+    }
+
+    /// Logs what heartbeats have told of generations, for when every replica has been restarted. It is
+    /// done when a disk has started or stopped, which is when disks are copied and put back, and seldom
+    /// in between.
+    fn log_generations(&mut self) {
+        let Survey { catalog, census, .. } = self.survey;
+        let step = (catalog.disks().len() / GENERATIONS_PER_HEARTBEAT) as u32;
+        let advance = |disk: &Disk| {
+            let (heard, logged) = (census.heard(disk.at), disk.generation);
+            let is_due = heard.is_silent()
+                || heard.generation.starts > logged.starts
+                || heard.generation.writes >= logged.writes.saturating_add(step);
+            (heard.generation > logged && is_due)
+                .then_some(Amendment::Advance(disk.at.disk, heard.generation))
+        };
+        let room = MAX_AMENDMENTS.saturating_sub(self.amendments.len());
+        self.amendments.extend(catalog.disks().filter_map(advance).take(room));
     }
 
     /// Takes in the new disks that may be, and forgets dead ones that no volume involves.
@@ -142,6 +185,22 @@ impl<'a> Plan<'a> {
             }
             if next != *site && !self.is_full() {
                 self.appoint(pool, id, site, next.successors);
+            }
+        }
+    }
+
+    /// Relieves one of two disks of a site that have come to be in one machine.
+    fn separate(&mut self, pool: &mut Pool) {
+        let Survey { catalog, census, .. } = self.survey;
+        for id in catalog.colocated(pool.region) {
+            let Some((_, geometry, site)) = self.site(pool, id) else { continue };
+            // A disk that is silent is dead, or has been moved too.
+            let answers = |&(_, at): &(_, DiskAt)| !census.heard(at).is_silent();
+            if self.may_move(pool, id, site)
+                && let Some([_, (index, _)]) = site.colocated().find(|two| two.iter().all(answers))
+                && let Some(to) = pool.successor(geometry, |new| fits(site, index, new.at))
+            {
+                self.appoint(pool, id, site, vec![successor(site, index, to, false)]);
             }
         }
     }

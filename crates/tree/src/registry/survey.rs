@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use tidewater_protocol::generation::{Generation, Generations, ListGenerations};
 use tidewater_protocol::losses::Losses;
-use tidewater_protocol::registry::{Changes, DiskReport, DiskStatus, Drain, VolumeChanges};
+use tidewater_protocol::registry::{
+    Changes, DiskReport, DiskStatus, Drain, Heartbeat, VolumeChanges,
+};
 use tidewater_protocol::volume::{
     DiskAt, Geometry, GetVolumes, OpenVolumes, Opening, Probe, RegionHealth, Site, Volume,
 };
@@ -44,6 +47,7 @@ impl Survey<'_> {
         let answers = |at: &DiskAt| {
             !nodes.contains(&at.node) && !disks.contains(&at.disk) && self.is_in_service(*at)
         };
+        let colocated: BTreeSet<_> = self.catalog.colocated(call.region).collect();
         let sample = |geometry| {
             let all = self.catalog.volumes_of(geometry);
             let (before, after) = all.split_at(random as usize % all.len().max(1));
@@ -55,6 +59,7 @@ impl Survey<'_> {
                 open
             };
             let open: Vec<_> = (after.iter().chain(before).take(MAX_SCANNED))
+                .filter(|id| !colocated.contains(id))
                 .filter(|&&id| self.catalog.site(id, call.region).is_some_and(&mut is_open))
                 .filter_map(|&id| self.seen_from(call.region, id))
                 .take(OpenVolumes::SAMPLE)
@@ -95,7 +100,7 @@ impl Survey<'_> {
             is_here && !self.may_enrol(at)
         });
         let unaccepted = unaccepted.map(|(at, DiskReport { capacity_bytes, .. })| {
-            status(&Disk { at, region, capacity_bytes, draining: false, on_probation: true })
+            status(&Disk::new(at, region, capacity_bytes, true))
         });
         self.catalog.disks_in(region).map(status).chain(unaccepted).collect()
     }
@@ -103,6 +108,18 @@ impl Survey<'_> {
     /// Whether a disk needs no further word from an operator.
     pub(super) fn may_enrol(&self, at: DiskAt) -> bool {
         self.census.heard(at).is_accepted || self.catalog.welcomes(at)
+    }
+
+    /// Answers [`ListGenerations`].
+    pub fn generations(&self, ListGenerations(disks): &ListGenerations) -> Generations {
+        let disks = disks.iter().take(Heartbeat::MAX_DISKS).filter_map(|&id| self.catalog.disk(id));
+        let disks = disks.map(|disk| (disk.at.disk, (disk.at.node, self.generation(disk))));
+        Generations { version: self.catalog.version(), disks: disks.collect() }
+    }
+
+    /// The highest generation that the disk is known to have reached.
+    pub(super) fn generation(&self, disk: &Disk) -> Generation {
+        disk.generation.max(self.census.heard(disk.at).generation)
     }
 
     /// Answers [`ListLosses`](tidewater_protocol::losses::ListLosses).
@@ -116,7 +133,7 @@ impl Survey<'_> {
         let cut_off = region != from && !self.census.contact(region).any;
         let answers = |at: DiskAt| self.answers(at, cut_off) && !probe.misses(at);
         let (mut health, mut room_bytes) = (RegionHealth::default(), 0);
-        let mut degraded = BTreeSet::<VolumeId>::new();
+        let mut degraded: BTreeSet<_> = self.catalog.colocated(region).collect();
         for disk in self.catalog.disks_in(region) {
             let heard = self.census.heard(disk.at);
             let answers = answers(disk.at);
@@ -128,7 +145,8 @@ impl Survey<'_> {
                 room_bytes = report.room_bytes.saturating_add(room_bytes);
                 health.scrub_age = health.scrub_age.max(report.scrub_age);
             }
-            if !answers || !heard.report.map_or(cut_off, |report| report.checked) {
+            let is_whole = |it: DiskReport| it.checked && it.generation >= self.generation(disk);
+            if !answers || !heard.report.map_or(cut_off, is_whole) {
                 degraded.extend(&self.catalog.load_of(disk.at.disk).volumes);
             }
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::fetch::claim;
+use tidewater_protocol::generation::{Generation, ListGenerations};
 use tidewater_protocol::losses::{Losses, ReportLosses};
 use tidewater_protocol::registry::{
     AcceptDisks, Care, ConfirmSite, DiskReport, Drain, Heartbeat, Succeed, VolumeChanges,
@@ -314,6 +315,70 @@ fn a_volume_stays_suspect_if_it_is_reported_again_or_has_more_lost_spans_than_fi
     assert_eq!(report(&mut world, clearing(audited)), (0, 1));
     let audited = world.survey().losses(EAST);
     assert_eq!(report(&mut world, clearing(audited)), (0, 0));
+}
+
+#[test]
+fn an_audit_does_not_clear_a_volume_that_was_reported_again_in_the_same_epoch() {
+    let mut world = World::started(&[8]);
+    let report = ReportLosses { suspect: [VolumeId(0)].into(), ..ReportLosses::new(EAST) };
+    world.apply(Amendment::ReportLosses(report.clone()));
+    let cleared = world.survey().losses(EAST);
+    world.apply(Amendment::ReportLosses(report));
+    world.apply(Amendment::ReportLosses(ReportLosses { cleared, ..ReportLosses::new(EAST) }));
+    assert_eq!(world.health(EAST).suspect_volumes, 1);
+}
+
+#[test]
+fn generations_are_logged_at_starts_and_stops_and_seldom_in_between() {
+    let mut world = World::started(&[200]);
+    let advance = |world: &mut World, next: fn(Generation) -> Generation| {
+        world.nodes.values_mut().flatten().for_each(|it| it.generation = next(it.generation));
+        world.tick()
+    };
+    world.run(5);
+    assert_eq!(advance(&mut world, Generation::after_start), 400);
+    let logged: usize = (0..150).map(|_| advance(&mut world, Generation::after_write)).sum();
+    assert!((1..=150 * 4).contains(&logged), "{logged}");
+    world.silence([1]);
+    assert_eq!(world.wait(3), 2);
+
+    world.census = Census::default();
+    let disk = world.nodes[&NodeId(1)][0];
+    let remembered = world.survey().generations(&ListGenerations(vec![disk.id])).disks;
+    assert_eq!(remembered[&disk.id], (NodeId(1), disk.generation));
+    world.silence([]);
+    world.tick();
+    assert_eq!(world.health(EAST).degraded_volumes, 0);
+    world.nodes.get_mut(&NodeId(1)).unwrap()[0].generation.writes -= 1;
+    world.tick();
+    assert!(world.health(EAST).degraded_volumes > 0);
+}
+
+#[test]
+fn disks_that_are_carried_to_one_machine_keep_their_places_until_their_volumes_are_spread_again() {
+    let mut world = World::started(&[8]);
+    let carried = world.nodes.insert(NodeId(1), Vec::new()).unwrap();
+    let places = world.places_on(1) + world.places_on(2);
+    world.nodes.get_mut(&NodeId(2)).unwrap().extend(carried);
+    world.wait(3);
+    let doubled = |world: &World| {
+        let on_second = |site: &Site| site.disks.iter().filter(|at| at.node.0 == 2).count();
+        world.sites(EAST).filter(|(_, site)| on_second(site) > 1).count()
+    };
+    assert!(world.places_on(2) == places && doubled(&world) > 0);
+    assert_eq!(world.health(EAST).degraded_volumes as usize, doubled(&world));
+    assert_eq!(Catalog::load(&world.state).unwrap(), world.catalog);
+    world.run(2);
+    assert_eq!((doubled(&world), world.health(EAST).degraded_volumes), (0, 0));
+}
+
+#[test]
+fn a_copy_of_a_disk_that_still_answers_takes_none_of_its_places() {
+    let mut world = World::started(&[8]);
+    let (places, copy) = (world.places_on(1), world.nodes[&NodeId(1)][0]);
+    world.nodes.get_mut(&NodeId(2)).unwrap().push(copy);
+    world.run(15);
+    assert_eq!(world.places_on(1), places);
 }
 
 #[test]

@@ -1,0 +1,145 @@
+//! Disks that come back with their own ids, but older than they were, or in other machines.
+
+use std::ops::Range;
+
+use tidewater_lab::cluster::Node;
+use tidewater_lab::sim::{Death, Files};
+use tidewater_protocol::volume::RegionHealth;
+use tidewater_protocol::{NodeKind, RegionId};
+
+use crate::last_copies::{is_without_losses, swap_disks, until_health};
+use crate::shelf::{Shelf, violation};
+use crate::{EAST, Outcome, WEST, check, pass_s, shape};
+
+/// Copies the disks of running nodes, as a snapshot of a virtual machine does.
+fn snapshot(shelf: &Shelf, nodes: &[Node]) -> Vec<Files> {
+    nodes.iter().map(|node| shelf.disk(node).copy()).collect()
+}
+
+fn reboot(nodes: &[Node]) {
+    nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+    nodes.iter().for_each(Node::start);
+}
+
+fn is_sound(health: &RegionHealth) -> bool {
+    health.degraded_volumes == 0 && is_without_losses(health)
+}
+
+/// Checks that `holds` of the region's health all through that many seconds, whenever it is told.
+async fn watch(
+    shelf: &Shelf<'_>,
+    region: RegionId,
+    seconds: u64,
+    holds: fn(&RegionHealth) -> bool,
+) -> Outcome {
+    for _ in 0..seconds * 20 {
+        match shelf.client(region).space().await {
+            Ok(health) if !holds(&health) => return Err(violation(health)),
+            _ => tokio::time::sleep(shelf.world.draw_ms(50..51)).await,
+        }
+    }
+    Ok(())
+}
+
+/// Checks that just `count` spans are said to be lost, and that all is well once the `newer` disks are back.
+async fn lose_and_regain(shelf: &Shelf<'_>, count: u32, newer: &[Files]) -> Outcome {
+    pass_s(2).await;
+    watch(shelf, EAST, 20, |health| !is_sound(health)).await?;
+    let health = shelf.client(EAST).space().await.map_err(violation)?;
+    assert_eq!((health.lost_spans, health.suspect_volumes), (count, 0));
+    swap_disks(shelf, &shelf.nodes(EAST), newer);
+    until_health(shelf, EAST, is_sound).await
+}
+
+#[test]
+fn a_region_whose_disks_all_went_back_counts_what_it_lost() {
+    check(0..3, shape(1, 6), async |shelf| {
+        let nodes = shelf.nodes(EAST);
+        shelf.add(EAST, 10).await?;
+        pass_s(2).await;
+        let older = snapshot(shelf, &nodes);
+        shelf.add(EAST, 10).await?;
+        pass_s(2).await;
+        lose_and_regain(shelf, 10, &swap_disks(shelf, &nodes, &older)).await
+    });
+}
+
+#[test]
+fn so_does_one_whose_registry_was_rebooted_too() {
+    check(0..3, shape(1, 6), async |shelf| {
+        let nodes = shelf.nodes(EAST);
+        let older = snapshot(shelf, &nodes);
+        reboot(&nodes);
+        pass_s(3).await;
+        shelf.add(EAST, 10).await?;
+        reboot(&shelf.cluster.nodes(EAST, NodeKind::Meta));
+        let newer = swap_disks(shelf, &nodes, &older);
+        until_health(shelf, EAST, |health| health.lost_spans > 0).await?;
+        lose_and_regain(shelf, 10, &newer).await
+    });
+}
+
+#[test]
+fn so_does_one_whose_older_disks_are_in_other_machines() {
+    check(0..3, shape(1, 6), async |shelf| {
+        let nodes = shelf.nodes(EAST);
+        let mut older = snapshot(shelf, &nodes);
+        shelf.add(EAST, 10).await?;
+        pass_s(2).await;
+        older.rotate_left(1);
+        lose_and_regain(shelf, 10, &swap_disks(shelf, &nodes, &older)).await
+    });
+}
+
+#[test]
+fn what_older_disks_lack_is_fetched_from_another_region_unasked() {
+    check(0..2, shape(2, 6), async |shelf| {
+        let nodes = shelf.nodes(WEST);
+        let older = snapshot(shelf, &nodes);
+        shelf.add(EAST, 6).await?;
+        shelf.add(WEST, 6).await?;
+        pass_s(5).await;
+        let whole = shelf.blocks(WEST);
+        swap_disks(shelf, &nodes, &older);
+        pass_s(30).await;
+        assert_eq!(shelf.blocks(WEST), whole);
+        until_health(shelf, WEST, is_sound).await
+    });
+}
+
+#[test]
+fn no_records_are_audited_after_a_power_cut_or_while_the_parity_covers_what_went_back() {
+    const WENT_BACK: [Range<usize>; 3] = [0..0, 0..2, 2..4];
+    check(0..3, shape(1, 6), async |shelf| {
+        let nodes = shelf.nodes(EAST);
+        for some in WENT_BACK.map(|range| &nodes[range]) {
+            let older = snapshot(shelf, some);
+            shelf.add(EAST, 10).await?;
+            pass_s(2).await;
+            shelf.add(EAST, 3).await?;
+            swap_disks(shelf, some, &older);
+            reboot(&nodes);
+            watch(shelf, EAST, 10, is_without_losses).await?;
+            until_health(shelf, EAST, is_sound).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn disks_serve_from_their_neighbours_machines() {
+    check(0..3, shape(1, 8), async |shelf| {
+        shelf.add(EAST, 30).await?;
+        let nodes = shelf.nodes(EAST);
+        for node in &nodes {
+            shelf.cluster.set_accepts_new_disks(node.id, false);
+            node.machine.stop(Death::PowerCut);
+        }
+        let mut disks = snapshot(shelf, &nodes);
+        disks.rotate_left(1);
+        swap_disks(shelf, &nodes, &disks);
+        watch(shelf, EAST, 10, is_without_losses).await?;
+        shelf.read_all(EAST).await?;
+        shelf.add(EAST, 6).await.map(drop)
+    });
+}
