@@ -35,6 +35,11 @@ might then hold two blocks of a span, but to refuse a block is worse than to hav
 takes no new files, and has one of the two disks relieved. A disk is compared with its generation only once the registry has it in that machine. Otherwise an old
 copy in a new machine would find that it has no places to check, and pass.
 
+## Measured
+
+On real processes, on one busy machine: with all six disks put back, `status` said FAILING when first asked, and then counted 8 lost spans for the 8 unreadable
+files. It said OK 5 s after the newer disks had returned. Eight disks in their neighbours' machines served every file after 3 s. What the renames cost a busy hard disk has not been measured.
+
 ## What the tests found besides
 
 - `admin drain` said that a returning disk could be switched off while it held the only reachable copy of a file. In its first second a disk had not looked

@@ -72,8 +72,8 @@ pub struct DiskProgress {
     pub checked: Option<Occasion>,
     /// When the volume that has waited longest for its scrub had its last one.
     pub oldest_scrub: Option<Time>,
-    /// How many strays the disk has been unable to hand back.
-    pub owed_blocks: u32,
+    /// How many strays the disk has been unable to hand back, once it has looked at all.
+    pub owed_blocks: Option<u32>,
 }
 
 impl DiskProgress {

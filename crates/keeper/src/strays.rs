@@ -52,7 +52,8 @@ struct Visit {
     epoch: Option<Epoch>,
     at: Instant,
     pause: Duration,
-    owed: u32,
+    /// As of the last visit that was completed, if any was.
+    owed: Option<u32>,
 }
 
 impl Keeper {
@@ -66,28 +67,33 @@ impl Keeper {
         let mut visits = BTreeMap::<VolumeId, Visit>::new();
         loop {
             sleep(TICK).await;
-            for volume in self.on_disk(disk, |disk| disk.volumes()).await.unwrap_or_default() {
+            let Ok(volumes) = self.on_disk(disk, |disk| disk.volumes()).await else { continue };
+            visits.retain(|volume, _| volumes.binary_search(volume).is_ok());
+            for volume in volumes {
                 let site = self.mirror.site(volume, self.region).ok().map(|(_, site)| site);
                 let epoch = site.as_ref().map(|site| site.epoch);
                 let last = visits.get(&volume).filter(|last| last.epoch == epoch);
                 if last.is_some_and(|last| last.at.elapsed() < last.pause) {
                     continue;
                 }
-                let left =
-                    self.visit(disk, volume, site.as_ref()).await.unwrap_or_else(|setback| {
+                let (any_left, owed) = match self.visit(disk, volume, site.as_ref()).await {
+                    Ok(Left { any, owed }) => (any, Some(owed)),
+                    Err(setback) => {
                         tracing::debug!(%disk, %volume, %setback, "strays have to wait");
-                        Left { any: true, owed: visits.get(&volume).map_or(0, |last| last.owed) }
-                    });
+                        (true, visits.get(&volume).and_then(|last| last.owed))
+                    }
+                };
                 let care = self.client.map().care;
-                let pause = match left.any {
+                let pause = match any_left {
                     true => last.map_or(TICK, |last| last.pause * 2).min(care.repair_grace),
                     // A copy that was sent by an old list of disks may still land here.
                     false => self.sweep_period(),
                 };
-                visits.insert(volume, Visit { epoch, at: Instant::now(), pause, owed: left.owed });
-                let owed = visits.values().map(|visit| visit.owed).fold(0, u32::saturating_add);
-                self.progress.lock().entry(disk).or_default().owed_blocks = owed;
+                visits.insert(volume, Visit { epoch, at: Instant::now(), pause, owed });
             }
+            let add = |sum: u32, visit: &Visit| Some(sum.saturating_add(visit.owed?));
+            let owed = visits.values().try_fold(0, add);
+            self.progress.lock().entry(disk).or_default().owed_blocks = owed;
         }
     }
 

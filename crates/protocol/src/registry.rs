@@ -85,8 +85,9 @@ pub struct DiskReport {
     pub generation: Generation,
     /// The longest that any of its volumes has gone without a scrub.
     pub scrub_age: Duration,
-    /// How many blocks it holds that the disks which took its places lack, and could not be given.
-    pub owed_blocks: u32,
+    /// How many blocks it holds that the disks which took its places lack, and could not be given. It is
+    /// `None` until the disk has looked, since it booted.
+    pub owed_blocks: Option<u32>,
 }
 
 impl DiskReport {
@@ -100,7 +101,7 @@ impl DiskReport {
             checked: false,
             generation: Generation::default(),
             scrub_age: Duration::ZERO,
-            owed_blocks: 0,
+            owed_blocks: None,
         }
     }
 }
@@ -149,8 +150,8 @@ pub struct DiskStatus {
     pub draining: bool,
     /// How many volumes involve it. At zero, a draining disk can be switched off.
     pub volumes: u32,
-    /// As in its last [`DiskReport`]. A disk that owes any must not be thrown away.
-    pub owed_blocks: u32,
+    /// As in its last [`DiskReport`]. A disk that owes any, or is still looking, must not be thrown away.
+    pub owed_blocks: Option<u32>,
     /// Whether it is new, and waits for [`AcceptDisks`].
     pub is_unaccepted: bool,
 }

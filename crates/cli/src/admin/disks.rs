@@ -54,7 +54,7 @@ impl Disks {
 fn describe(map: &ClusterMap, disk: &DiskStatus) -> Described {
     let state = match disk {
         DiskStatus { is_unaccepted: true, .. } => "new",
-        DiskStatus { draining: true, volumes: 0, owed_blocks: 0, .. } => "drained",
+        DiskStatus { draining: true, volumes: 0, owed_blocks: Some(0), .. } => "drained",
         _ if disk.is_silent() => "silent",
         DiskStatus { draining: true, .. } => "draining",
         _ => "up",
@@ -168,10 +168,13 @@ impl Drain {
             let mut disks = cluster.disks().await?;
             disks.retain(|it| call.disks.contains(&it.at.disk));
             let left: u32 = disks.iter().map(|disk| disk.volumes + u32::from(!disk.draining)).sum();
-            let owed: u64 = disks.iter().map(|disk| u64::from(disk.owed_blocks)).sum();
+            let owed: Option<u64> = disks.iter().map(|disk| disk.owed_blocks.map(u64::from)).sum();
             Ok(match (left, owed) {
-                (0, 0) => None,
-                (0, _) => Some(format!("{owed} blocks that no other disk has are left to move")),
+                (0, Some(0)) => None,
+                (0, None) => Some("looking for blocks that no other disk has".into()),
+                (0, Some(owed)) => {
+                    Some(format!("{owed} blocks that no other disk has are left to move"))
+                }
                 _ => Some(format!("{left} volumes are left to move")),
             })
         })

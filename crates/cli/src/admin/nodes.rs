@@ -213,7 +213,7 @@ impl Cluster<'_> {
         let in_use = match map.nodes[&id].kind {
             NodeKind::Storage => {
                 let mut disks = self.disks().await?.into_iter().filter(|disk| disk.at.node == id);
-                let is_needed = disks.any(|disk| disk.volumes > 0 || disk.owed_blocks > 0);
+                let is_needed = disks.any(|disk| disk.volumes > 0 || disk.owed_blocks != Some(0));
                 is_needed.then_some("has volumes; drain it first")
             }
             NodeKind::Meta => {

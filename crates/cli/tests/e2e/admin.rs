@@ -1,6 +1,6 @@
 //! Growing, shrinking and renewing a cluster while it is written to.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -9,6 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tidewater_protocol::node::SetMap;
 use tidewater_protocol::{ClusterMap, GroupId};
+use walkdir::WalkDir;
 
 use crate::harness::{Cluster, eventually, noise};
 
@@ -139,6 +140,44 @@ fn new_storage_takes_its_share_and_drained_storage_can_be_switched_off() {
         cluster.ok("admin remove east-storage-1");
         cluster.kill("east-storage-1");
     });
+}
+
+#[test]
+fn a_drain_waits_until_the_last_copies_on_a_returning_disk_are_handed_back() {
+    let cluster = Cluster::up("--regions 1 --storage-nodes 10 --shards 4 --repair-grace 3s");
+    let contents = noise(1, 3000);
+    cluster.put("/f", &contents);
+    let holders = || -> Vec<String> {
+        let has_copy = |file: Vec<u8>| file.windows(64).any(|it| it == &contents[..64]);
+        let mut nodes = cluster.dev.nodes();
+        nodes.retain(|node| {
+            let files = WalkDir::new(&node.data_dir).into_iter().flatten();
+            let mut files = files.filter_map(|it| std::fs::read(it.path()).ok());
+            node.name.contains("storage") && files.any(has_copy)
+        });
+        nodes.into_iter().map(|node| node.name).collect()
+    };
+    let returning = holders().remove(0);
+    cluster.kill(&returning);
+    eventually("its disk is forgotten, and the file has three other copies", || {
+        disks_of(&cluster, &returning).is_empty() && holders().len() == 4
+    });
+    cluster.ok("admin set --repair-grace 1h");
+    let others = Vec::from_iter(holders().into_iter().filter(|it| *it != returning));
+    others.iter().for_each(|name| cluster.kill(name));
+    cluster.start(&returning);
+    eventually("its disk is back", || !disks_of(&cluster, &returning).is_empty());
+
+    let mut drain = cluster.command(&format!("admin drain {returning}"));
+    let mut drain = drain.stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(drain.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.contains("1 blocks that no other disk has")), "it did not wait");
+    cluster.fails(&format!("admin remove {returning}"), 1, "drain it first");
+    assert!(drain.try_wait().unwrap().is_none());
+    others.iter().for_each(|name| cluster.start(name));
+    assert!(drain.wait().unwrap().success());
+    cluster.kill(&returning);
+    assert!(cluster.get("/f") == contents);
 }
 
 #[test]

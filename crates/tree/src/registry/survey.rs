@@ -92,7 +92,12 @@ impl Survey<'_> {
             silence: self.census.heard(disk.at).silence,
             draining: disk.draining,
             volumes: self.catalog.load_of(disk.at.disk).volumes.len() as u32,
-            owed_blocks: self.report(disk).owed_blocks,
+            // A silent disk will never finish looking.
+            owed_blocks: (self.report(disk).owed_blocks).or(self
+                .census
+                .heard(disk.at)
+                .is_silent()
+                .then_some(0)),
             is_unaccepted: self.catalog.disk(disk.at.disk).is_none(),
         };
         let unaccepted = self.census.reports().filter(|&(at, _)| {
