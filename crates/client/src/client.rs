@@ -25,6 +25,8 @@ pub struct Client {
     pub(crate) user: Arc<User>,
     /// The time that this view reads at, unless it reads the latest.
     pub(crate) past: Option<Time>,
+    /// Whether the caller asked for that time, and not just for one instant.
+    pub(crate) is_past_named: bool,
     pub(crate) timeout: Duration,
 }
 
@@ -50,7 +52,7 @@ impl Client {
 
     /// A view of the tree as it was at `time`. It cannot write.
     pub fn at(&self, time: Time) -> Client {
-        Client { past: Some(time), ..self.clone() }
+        Client { past: Some(time), is_past_named: true, ..self.clone() }
     }
 
     /// A view whose calls give up after `timeout`.
@@ -65,7 +67,12 @@ impl Client {
         }
         let time = self.call_replica(GroupId::Coordinator, &Instant { seen: self.seen() }).await?;
         self.shared.clock.saw(time);
-        Ok(self.at(time))
+        Ok(self.staying_at(time))
+    }
+
+    /// A view that stays at `time`, which was that of this view or of one of its answers.
+    pub(crate) fn staying_at(&self, time: Time) -> Client {
+        Client { past: Some(time), ..self.clone() }
     }
 
     /// Waits until this region shows all that the primary had at the call, and returns that time.

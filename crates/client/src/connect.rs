@@ -95,7 +95,13 @@ impl Client {
             env,
             peers,
         };
-        let client = Client { shared: Arc::new(shared), user: Arc::new(user), past: None, timeout };
+        let client = Client {
+            shared: Arc::new(shared),
+            user: Arc::new(user),
+            past: None,
+            is_past_named: false,
+            timeout,
+        };
         client.follow_announced_maps();
         if client.region() != RegionId::PRIMARY {
             client.see_tide_mark(deadline).await?;

@@ -61,7 +61,7 @@ impl Client {
     /// The page that follows `page` in the same snapshot, wherever the directory has moved since.
     pub async fn next_page(&self, page: &Listing) -> Result<Option<Listing>> {
         let Some((last, _)) = page.entries.last().filter(|_| page.more) else { return Ok(None) };
-        Box::pin(self.at(page.time).list_page(page.dir, Some(last.clone()))).await.map(Some)
+        Box::pin(self.staying_at(page.time).list_page(page.dir, Some(last.clone()))).await.map(Some)
     }
 
     /// Everything below the directory at `path` at one instant. A directory comes just before what

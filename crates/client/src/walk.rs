@@ -254,7 +254,13 @@ impl<'a> Walk<'a> {
         if !matches!(answer.value, Err(No::Invalid)) {
             self.client.shared.clock.saw(answer.time);
         }
-        answered(answer)
+        match answer.value {
+            // A later instant would do as well, so the caller can try again.
+            Err(No::Pruned) if !self.client.is_past_named => {
+                Err(self.for_purpose(Error::RetryLater(Failure::Behind)))
+            }
+            _ => answered(answer),
+        }
     }
 
     pub async fn send<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply> {

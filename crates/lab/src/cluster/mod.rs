@@ -17,7 +17,7 @@ use tidewater_consensus::memory::MemoryDisks;
 use tidewater_keeper::NewDisks;
 use tidewater_protocol::node::SetMap;
 use tidewater_protocol::volume::Health;
-use tidewater_protocol::{ClusterId, ClusterMap, GroupId, No, NodeId, NodeKind, RegionId};
+use tidewater_protocol::{ClusterId, ClusterMap, GroupId, NodeId, NodeKind, RegionId};
 use tokio::time::sleep;
 
 pub use self::caller::Caller;
@@ -27,7 +27,7 @@ pub use self::observer::{Observer, Survey};
 pub use self::shape::{Shape, add_node};
 use self::storage::StorageServer;
 use crate::check::{self, Violation};
-use crate::history::{Op, Outcome, Record};
+use crate::history::{Outcome, Record};
 use crate::sim::{Detail, Files, Report, World};
 
 /// How long a cluster gets to do anything, once no fault is in its way.
@@ -242,16 +242,7 @@ impl Cluster {
             self.read_everything(&caller).await?;
         }
         self.until_at_rest().await?;
-        let mut history = self.history();
-        if self.map().retention < PATIENCE {
-            // A tree is listed by many requests at one time, which can be pruned before the last.
-            history.retain(|record| {
-                !matches!(
-                    (&record.op, record.result()),
-                    (Op::List { recursive: true, .. }, Some(Err(No::Pruned)))
-                )
-            });
-        }
+        let history = self.history();
         check::all(&history)?;
         self.replicas_agree(history.iter().filter_map(Record::time).max().unwrap_or_default()).await
     }

@@ -313,3 +313,18 @@ fn metadata_nodes_that_run_without_their_disks_make_no_open_file_look_old() {
             .map_err(violation)
     });
 }
+
+#[test]
+fn a_pruned_instant_is_a_definite_no_only_for_a_caller_that_named_it() {
+    check(0..1, forgetful(3), async |shelf| {
+        let east = shelf.client(EAST);
+        east.put("/0/f", "").await.map_err(violation)?;
+        let snapshot = east.snapshot().await.map_err(violation)?;
+        let named = east.at(east.seen());
+        east.remove("/0/f").await.map_err(violation)?;
+        pass_s(10).await;
+        assert!(named.list_tree("/0").await.unwrap_err().is(No::Pruned));
+        assert_eq!(snapshot.list_tree("/0").await.unwrap_err().exit_code(), 75);
+        Ok(())
+    });
+}
