@@ -90,3 +90,4 @@ the code as it was then, and most come from a busy machine.
 - [dev-cluster](dev-cluster.md): three regions on one machine
 - [benchmark](benchmark.md): load that does the same work each time, and checks every answer
 - [baseline](baseline.md): the first version's figures, their noise, and where its time goes
+- [cost-of-safety](cost-of-safety.md): what the safety fixes took from the hot paths, and where it went
