@@ -28,7 +28,7 @@ With the flag taken out the new code gained about 40%, and the old nothing. The 
 **A publish of 2 MB, 37% slower for one process.** It takes 3.9 ms longer, and the claim is about 1 ms of that. We put the rest down to the cross-checksum, which the writer computes before it
 sends a block and each node checks before it answers. The mount was not profiled.
 
-**`lookup`, `create` and the moves, up to 15% slower: no one cause.** Part of it is noise, since the second series showed at most 8%. The rest is spread out:
+**`lookup`, `create` and the moves, up to 15% slower: no one cause.** Part of it is probably noise, since the quietest round showed 2 to 10%. The rest is spread out:
 
 | | Of a call's processor time | What grew | Why, by reading |
 |---|---|---|---|
