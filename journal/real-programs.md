@@ -64,6 +64,10 @@ Each disagreement that was blamed on the model had loosened it, so someone else 
 The first hid three bugs, all where a process opens a name that its child is already writing, so that the child is kin to two drafts. Its append went to the parent's draft and was lost
 at its own close. Its rename published the parent's empty file. Its unlink left the name in place. Each call returned 0. The nearest kin's draft now wins, and an unlink takes all that its caller would find.
 
+On the mount without these fixes the stricter model failed 9 seeds of 192. Three more disagreements, one of them among those nine, were the model's. It did not know that a holder's read of a rewritten
+version fails (seed 611), that a descriptor for the same file by another draft keeps a close from being the last (514), or that a reader may see a claim listed just before a log is saved over it (508).
+About one seed in 500 ends early.
+
 ## What still differs without an error
 
 These follow from the rules, and a local disk would do otherwise.

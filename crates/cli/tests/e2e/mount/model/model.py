@@ -56,6 +56,8 @@ class Open:
     draft: str | None = None
     version: Version | None = None
     file: str | None = None  # Which file its locks are on, once it has asked for one.
+    name: str | None = None  # Where its version was found.
+    is_outdated: bool = False
 
 
 @dataclass
@@ -115,8 +117,12 @@ class World:
         """Rule 3: a log is saved every few seconds. Rule 9: so is a file whose lock has gone with a close, once."""
         is_due = lambda it: self.is_dirty(it) and (it.may_be_saved or it.late_unlocks and not it.is_unfinished)
         while key := next((key for key, it in self.drafts.items() if is_due(it) and self.maybe()), None):
-            self.drafts[key].late_unlocks -= not self.drafts[key].may_be_saved
-            self.quietly(self.save, key)
+            draft = self.drafts[key]
+            if self.meets_claim(draft):
+                self.need_name(draft.name)  # That is a step of its own, and a reader may come before the save.
+            else:
+                draft.late_unlocks -= not draft.may_be_saved
+                self.quietly(self.save, key)
 
     def has_unsaved_logs(self):
         return any(it.mount and it.is_log and self.is_dirty(it) for it in self.drafts.values())
@@ -137,16 +143,22 @@ class World:
     def note(self, draft, change):
         draft.change = max(draft.change, change, key=CHANGES.index)
 
+    def overwrites(self, draft):
+        return draft.change == "emptied" and not (draft.is_exclusive and not draft.is_listed)
+
+    def meets_claim(self, draft):
+        """Whether its next save finds another's claim in the way."""
+        return self.claims.get(draft.name, draft.base) != draft.base and (self.overwrites(draft) or not draft.base)
+
     def save(self, key):
         """Rule 5."""
         draft = self.drafts[key]
         base, is_own_claim = draft.base, draft.base and self.claims.get(draft.name) == draft.base
-        overwrites = draft.change == "emptied" and not (draft.is_exclusive and not draft.is_listed)
-        if not is_own_claim and (overwrites or not base):
+        if self.meets_claim(draft):
             self.need_name(draft.name)
         current = base if is_own_claim else self.names.get(draft.name)
         fresh = Version(current.file if current else f"file {self.number} of {key}", f"{key} {hash(draft.data)}", draft.data)
-        if overwrites or not (base or current):
+        if self.overwrites(draft) or not (base or current):
             saved = fresh._replace(rewrite=f"{fresh.rewrite} after {hash(current)}")
         elif draft.change == "appended" and current and (not base or base.file == current.file):
             saved = current._replace(data=current.data + draft.data[len(base.data) if base else 0 :])
@@ -280,7 +292,7 @@ class World:
         saved = (key for key, it in self.drafts_at(process, name) if it.base == version and self.is_kin(process, it))
         saved = [key for key in saved if not self.drafts[key].change and self.maybe()]
         key = self.choose(process, name, saved + self.own_drafts(process, name))
-        return Open("r", draft=key) if key else Open("r", version=version)
+        return Open("r", draft=key) if key else Open("r", version=version, name=name)
 
     def open_to_write(self, process, name, mode):
         version = self.names.get(name)
@@ -348,6 +360,8 @@ class World:
         it, draft = self.opened(process, fd)
         if draft:
             return draft.data
+        if it.is_outdated:
+            raise Error("ESTALE")
         no_shorter = sorted(data for data in self.growth[it.version.rewrite] if len(data) >= len(it.version.data))
         it.version = it.version._replace(data=self.any_of(no_shorter))
         return it.version.data
@@ -361,6 +375,10 @@ class World:
         del own.fds[fd]
         own.closes_on_exec.discard(fd)
         is_last = death or not self.can_write(process, it.draft)
+        if is_last and not death and it.mode != "r" and draft.base:
+            # It need not count as the last while the process can write to the same file by another draft.
+            others = [key for key, other in self.drafts.items() if other.base and other.base.file == draft.base.file]
+            is_last = not (any(self.can_write(process, key) for key in others) and self.maybe())
         try:
             if it.mode == "r":
                 return
@@ -489,6 +507,18 @@ class World:
         if it.mode != "r" and newest and self.is_of(draft, newest) and newest != draft.base:
             if draft.change in (None, "appended") and draft.data == draft.base.data:
                 self.move_to(draft, newest)
+        if not draft:
+            self.catch_up(it)
+
+    def catch_up(self, it):
+        """A holder that can only read gets all appends, and never a version that has been rewritten. The mount
+        may have lost track of a file that was moved."""
+        for name, newest in self.names.items():
+            if newest.file == it.version.file and (name == it.name or self.maybe()):
+                if newest.rewrite == it.version.rewrite:
+                    it.version = newest
+                else:
+                    it.is_outdated = True
 
     def unlock(self, process, fd, kind):
         it = self.opened(process, fd)[0]
