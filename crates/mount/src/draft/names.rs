@@ -107,6 +107,10 @@ impl Frozen<'_> {
         self.draft.place().as_ref() == Some(place)
     }
 
+    pub fn has_claim(&self) -> bool {
+        self.work.claim.is_some()
+    }
+
     pub async fn sync(&mut self, thread: Pid) -> Result<()> {
         self.draft.sync_with(thread, &mut self.work).await
     }

@@ -289,7 +289,9 @@ impl FileSystem {
         self.desk.inodes.lock().moved((source, &from), (target, to.clone()), time, date);
         for it in &mut drafts {
             let is_own_new = it.draft.is_new_file_of(caller.thread);
-            if it.is_at(&from) && it.draft.is_in_place() {
+            // The name held a file, so a claim that has not been displaced is that file.
+            let is_moved = it.draft.is_in_place() || (is_own_new && it.has_claim());
+            if it.is_at(&from) && is_moved {
                 it.move_to(&to);
             } else if it.is_at(&to) && (it.draft.is_in_place() || is_own_new) {
                 // The rename is done, and a claim that cannot be given up runs out.

@@ -583,3 +583,20 @@ fn a_rename_moves_its_callers_bytes_though_the_parent_has_opened_the_name_since(
         "#,
     );
 }
+
+#[test]
+fn a_draft_whose_claim_has_been_listed_goes_along_with_its_writers_rename() {
+    Machine::new().python(
+        r#"
+        fd = create("a/f")
+        fcntl.flock(fd, fcntl.LOCK_EX), os.write(fd, b"-")
+        write("b/f", b"other")
+        # The rename saves nothing, since a killed writer has emptied the draft.
+        child = Process()
+        child("create('a/f')"), child.kill()
+        os.rename("a/f", "a/moved")
+        os.pwrite(fd, b"mine", 0), os.close(fd)
+        assert not exists("b/f") and read("b/moved") == b"mine"
+        "#,
+    );
+}
