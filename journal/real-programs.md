@@ -66,7 +66,7 @@ at its own close. Its rename published the parent's empty file. Its unlink left 
 
 On the mount without these fixes the stricter model failed 9 seeds of 192. Three more disagreements, one of them among those nine, were the model's. It did not know that a holder's read of a rewritten
 version fails (seed 611), that a descriptor for the same file by another draft keeps a close from being the last (514), or that a reader may see a claim listed just before a log is saved over it (508).
-A fourth was the mount's (228): a draft whose claim another had listed stayed at the old name when its writer renamed the file. About one seed in 500 ends early.
+A fourth was the mount's (228): a draft whose claim another had listed stayed at the old name when its writer renamed the file. So was a fifth (877): a rename that had waited for a log's failing save returned 0. Three seeds of about a thousand ended early.
 
 ## What still differs without an error
 

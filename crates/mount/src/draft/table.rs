@@ -55,11 +55,17 @@ impl Desk {
         }
     }
 
+    /// The drafts at `place` that the thread is kin to, and that can never be saved.
+    pub fn failed_at(&self, place: &Place, thread: Pid) -> Vec<Arc<Draft>> {
+        let mut failed = self.failed.lock().at(place);
+        failed.retain(|draft| draft.is_kin(thread));
+        failed
+    }
+
     /// Gives the error of any draft at `place` that the thread has open and can never save. The kernel repeats a
     /// rename that says `ESTALE`, and the second try must not move the file as if it held the thread's bytes.
     pub async fn require_none_failed(&self, place: &Place, thread: Pid) -> Result<()> {
-        let failed = self.failed.lock().at(place);
-        for draft in failed.iter().filter(|draft| draft.is_kin(thread)) {
+        for draft in self.failed_at(place, thread) {
             let work = draft.work.lock().await;
             if work.holds > 0 {
                 work.require_sound()?;

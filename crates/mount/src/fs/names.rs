@@ -272,6 +272,10 @@ impl FileSystem {
         self.require_no_new_files_within(caller, &to)?;
         let mut drafts = [&from, &to].map(|place| self.desk.drafts.lock().at(place)).concat();
         let mut drafts = Draft::freeze(&mut drafts).await;
+        // A log's periodic save may have failed while this waited for it.
+        if !self.desk.failed_at(&from, caller.thread).is_empty() {
+            return Err(Error::WALK_AGAIN);
+        }
         // The last to be saved wins, and that must be the one that the caller sees.
         drafts.sort_by_cached_key(|it| Reverse(it.draft.generations_to(caller.thread)));
         for own in drafts.iter_mut().filter(|it| it.is_at(&from) && it.draft.is_kin(caller.thread))
