@@ -174,7 +174,7 @@ impl<'a> Retry<'a> {
             self.patience *= 2;
         }
         let resume = Instant::now() + self.pause(&failure, nodes).max(LAGS_OF_PAUSE * self.lag);
-        if self.is_hopeless(&failure, nodes) || resume >= self.deadline {
+        if self.is_hopeless(&failure, nodes) || resume + self.time_to_answer() >= self.deadline {
             return Err(self.final_error(failure));
         }
         if resume > Instant::now() {
@@ -182,6 +182,15 @@ impl<'a> Retry<'a> {
         }
         self.attempt_began = Instant::now();
         Ok(())
+    }
+
+    /// The least time that must be left for another attempt to begin. If the deadline cut an attempt
+    /// short, a write that had certainly been refused would end with an unknown outcome.
+    fn time_to_answer(&self) -> Duration {
+        match self.purpose == Purpose::Write && !self.may_have_applied {
+            true => SILENCE_LIMIT.min((self.deadline - self.began) / 4),
+            false => Duration::ZERO,
+        }
     }
 
     fn is_hopeless(&self, failure: &Failure, nodes: usize) -> bool {

@@ -5,10 +5,10 @@ use std::time::Duration;
 use tidewater_lab::cluster::{Node, Shape};
 use tidewater_lab::history::Outcome;
 use tidewater_lab::sim::Death;
-use tidewater_protocol::{GroupId, ShardId};
+use tidewater_protocol::{GroupId, ShardId, User};
 use tokio::time::{Instant, sleep};
 
-use crate::{WEST, check};
+use crate::{EAST, WEST, check};
 
 /// How long a write that is under way may wait, and how long a later one.
 const NOTICED_WITHIN: Duration = Duration::from_secs(3);
@@ -64,4 +64,20 @@ fn an_election_causes_no_refusal() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_write_that_every_node_turns_down_is_refused_whenever_its_timeout_ends() {
+    check(0..1, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        let away = &cluster.voters(GroupId::Coordinator)[..2];
+        away.iter().for_each(|node| node.machine.stop(Death::Kill));
+        sleep(Duration::from_secs(5)).await;
+        for timeout in (500..1500).step_by(3).map(Duration::from_millis) {
+            let write = caller.call_as(User::ROOT, "mkdir /d".into(), timeout).await;
+            assert_eq!(write.outcome, Outcome::Refused, "{write}");
+        }
+        away.iter().for_each(|node| node.start());
+        Ok(())
+    });
 }
