@@ -67,6 +67,12 @@ An `admin` command that is killed may have sent a map that the nodes have yet to
 again at once, it built on the map before, and was told that the map had changed. Asking the registry's leader first would
 still lose to a change in flight, so the command starts over instead, up to five times.
 
+## The last attempt
+
+A test of a set without a leader once got "outcome unknown" where every node had refused the write. The last attempt had left just before the deadline,
+which then cut it short. With 200 commands at a time and a timeout of 2 s, 8 of 1,200 ended so. A write that is certainly not applied now begins no attempt in its last 300 ms,
+or the last quarter of a shorter timeout, and none of 1,200 did. Letting that attempt run on would also work, but calls would outlast their timeouts.
+
 ## Paths
 
 A stale path first costs the cache, then the coordinator, whose replica may lag and give the same stale answer again. From the
