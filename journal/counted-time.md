@@ -62,6 +62,9 @@ wrong one only if the clocks were wrong for longer than they had been right.
 We first ended each era where the next began. A test then read the wrong version by its own date: the file had been saved between the last
 look at the clocks and their jump. Eras now overlap by that interval.
 
+That test later failed once more. After a restart of the whole cluster that took under half a second, files were still dated by the old era, and the
+correction then claimed those dates for earlier times. A node's first writes now wait for the calendar, for half a second at most.
+
 A mount dates a file before it is saved, so it asks for the date when it creates one, at most once a second.
 
 ## A pause is not silence

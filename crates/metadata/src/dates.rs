@@ -5,6 +5,7 @@
 //! very time of its save. The registry's leader keeps that offset near most voters' wall clocks.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use tidewater_protocol::calendar::{Era, GetCalendar};
 use tidewater_protocol::node::{ClockReading, ReadClock};
 use tidewater_protocol::{DateOffset, Failure, GroupId};
 use tidewater_tree::registry::Command;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::machine::TheRegistry;
 use crate::node::Node;
@@ -27,13 +28,21 @@ const MAX_DRIFT: Duration = Duration::from_millis(100);
 /// A node does not use a calendar that is this far off: it may be from before an outage. A guess.
 const MAX_ERROR: Duration = Duration::from_millis(500);
 
-/// The calendar's offset, as far as this node has heard.
+/// How long a node's first writes wait for the calendar, and how often they look. The registry corrects it
+/// within three periods, and if the registry is down, writes go on without it.
+const FIRST_WAIT: Duration = Duration::from_millis(500);
+const FIRST_WAIT_STEP: Duration = Duration::from_millis(10);
+
 #[derive(Default)]
-pub struct Dates(Mutex<Option<DateOffset>>);
+pub struct Dates {
+    /// The calendar's offset, as far as this node has heard.
+    offset: Mutex<Option<DateOffset>>,
+    has_waited: AtomicBool,
+}
 
 impl Dates {
     pub fn hear(&self, offset: DateOffset) {
-        *self.0.lock() = Some(offset);
+        *self.offset.lock() = Some(offset);
     }
 }
 
@@ -54,9 +63,29 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 impl Node {
     /// What dates the present time.
     pub fn date_offset(&self) -> DateOffset {
-        let known = *self.dates.0.lock();
+        let known = *self.dates.offset.lock();
         let offset = self.correction(known, MAX_ERROR).or(known);
         offset.unwrap_or_else(|| DateOffset::between(self.estimated_now(), self.env.wall_time()))
+    }
+
+    /// Holds this process's first writes to `group` until the calendar is right.
+    ///
+    /// Cluster time stands still in an outage, so the calendar is behind after one. A file that was dated
+    /// before the correction would get a date that the corrected calendar leads to an earlier time.
+    pub async fn until_calendar_is_right(&self, group: GroupId) {
+        if self.dates.has_waited.load(Relaxed) || self.require_leader(group).is_err() {
+            return;
+        }
+        let deadline = Instant::now() + FIRST_WAIT;
+        let is_right = || {
+            let known = *self.dates.offset.lock();
+            self.host.clock().wall_offsets().is_some()
+                && self.correction(known, MAX_DRIFT).is_none()
+        };
+        while !is_right() && Instant::now() < deadline {
+            Box::pin(sleep(FIRST_WAIT_STEP)).await;
+        }
+        self.dates.has_waited.store(true, Relaxed);
     }
 
     /// Fails on a node with an empty disk that has heard from no other. A client would date its

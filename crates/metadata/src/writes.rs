@@ -45,6 +45,7 @@ impl Node {
         if request.id.first_sent > self.now() + HORIZON {
             return self.require_leader(group).and(Err(Failure::Expired));
         }
+        self.until_calendar_is_right(group).await;
         // The write must come after all that its client has seen.
         self.wait_for_clock(request.seen).await?;
         let outcome = match group {
