@@ -111,7 +111,8 @@ impl Survey {
         }
     }
 
-    fn replicas(&self, group: GroupId) -> impl Iterator<Item = &ReplicaStatus> {
+    /// What each node that answered said of its replica of `group`.
+    pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = &ReplicaStatus> {
         let all = self.nodes.values().flat_map(|node| &node.replicas);
         all.filter(move |replica| replica.group == group)
     }

@@ -8,7 +8,7 @@ use tidewater_lab::faults::{Fault, Nemesis};
 use tidewater_lab::seed::Load;
 use tidewater_lab::sim::Death;
 use tidewater_lab::workload::Mix;
-use tidewater_protocol::node::Vouch;
+use tidewater_protocol::node::{ReplicaStatus, Vouch};
 use tidewater_protocol::{GroupId, NodeKind};
 use tokio::time::sleep;
 
@@ -78,9 +78,22 @@ fn and_with_an_operator_if_a_voter_is_destroyed_while_another_is_suspended() {
     check(0..40, Shape { limits, ..shape }, async |cluster| {
         let probe = cluster.caller(EAST).await?.client.with_timeout(Duration::from_secs(8));
         let operator = async {
+            // A suspended voter and one other answer reads, so the operator looks for that case too.
+            let is_stuck = |replica: &ReplicaStatus| {
+                let is_gone = |&voter| {
+                    Some(voter) != replica.suspended && !cluster.node(voter).machine.is_running()
+                };
+                replica.leader.is_none()
+                    && replica.suspended.is_some()
+                    && replica.voters.iter().any(is_gone)
+            };
+            let mut stuck_s = 0;
             loop {
                 sleep(Duration::from_secs(1)).await;
-                if probe.sync().await.is_err() {
+                let survey = cluster.survey().await;
+                let mut replicas = cluster.map().shards.groups().flat_map(|it| survey.replicas(it));
+                stuck_s = if replicas.any(is_stuck) { stuck_s + 1 } else { 0 };
+                if probe.sync().await.is_err() || stuck_s > 8 {
                     for (_, node) in cluster.map().nodes_in(EAST, NodeKind::Meta) {
                         _ = cluster.observer.call(&node.address, &Vouch).await;
                     }
