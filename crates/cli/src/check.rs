@@ -49,6 +49,7 @@ struct Region<'a> {
     directories: u64,
     files: u64,
     blocks: u64,
+    snapshots: u64,
 }
 
 impl Check {
@@ -86,8 +87,8 @@ impl Check {
 
 impl<'a> Report<'a> {
     fn add(&mut self, name: &'a str, findings: Findings) {
-        let Findings { directories, files, blocks, problems, paths } = findings;
-        self.regions.push(Region { name, directories, files, blocks });
+        let Findings { directories, files, snapshots, blocks, problems, paths } = findings;
+        self.regions.push(Region { name, directories, files, blocks, snapshots });
         let described = problems.iter().map(|it| Problem {
             region: name,
             kind: it.kind(),
@@ -104,8 +105,15 @@ impl<'a> Report<'a> {
                 None => format!("{region}: {message}"),
             },
         ))?;
-        output::lines(self.regions.iter().map(|Region { name, directories, files, blocks }| {
-            format!("{name}: checked {directories} directories, {files} files and {blocks} blocks")
+        output::lines(self.regions.iter().map(|region| {
+            let Region { name, directories, files, blocks, snapshots } = *region;
+            let also = match snapshots {
+                0 => String::new(),
+                _ => format!(", and {}", output::count(snapshots as usize, "snapshot")),
+            };
+            format!(
+                "{name}: checked {directories} directories, {files} files and {blocks} blocks{also}"
+            )
         }))
     }
 }

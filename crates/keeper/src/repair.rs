@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable, join_all};
 use futures::stream::FuturesUnordered;
+use tidewater_net::Backoff;
 use tidewater_protocol::block::{EnforceEpoch, Refusal};
 use tidewater_protocol::registry::Succeed;
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Volume};
@@ -26,17 +27,19 @@ use crate::rollback::{Occasion, Standing};
 /// leave half of that free.
 const JOBS: usize = 8;
 
-/// The pause after a job has failed doubles from the first of these to the second.
-const MIN_PAUSE: Duration = Duration::from_millis(500);
-const MAX_PAUSE: Duration = Duration::from_secs(8);
+/// The pause after a job has failed. Guesses.
+const BACKOFF: Backoff =
+    Backoff { min: Duration::from_millis(500), max: Duration::from_secs(8), divisor: 1 };
 
-/// Work on one place.
+/// Work on one place, or one disk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
     /// Fill the successor that was appointed in that epoch, and have it listed.
     Succeed(Place, Epoch),
     /// Compare a listed disk with its peers. It may be an old copy of itself.
     Check(Place, Occasion),
+    /// Report the volumes in which a disk that was restarted has no peer that kept running.
+    ReportRestart(DiskId, Occasion),
 }
 
 /// How soon a job is due. Those that sort first go first.
@@ -44,6 +47,7 @@ enum Job {
 enum Need {
     /// The volume could lose this many more disks.
     Repair(isize),
+    Witness,
     Check,
     Move,
 }
@@ -52,8 +56,8 @@ enum Need {
 #[derive(Default)]
 struct Ledger {
     running: BTreeMap<Job, AbortHandle>,
-    /// When each job that failed may be tried again, and how long it last waited.
-    resting: BTreeMap<Job, (Instant, Duration)>,
+    /// When each job that failed may be tried again, and when it first failed.
+    resting: BTreeMap<Job, (Instant, Instant)>,
     done: BTreeSet<Job>,
 }
 
@@ -80,7 +84,7 @@ impl Keeper {
             }
             tokio::select! {
                 biased;
-                Some(Ok((job, result))) = jobs.next() => ledger.finish(job, result),
+                Some(Ok((job, result))) = jobs.next() => ledger.finish(job, result, self.client.env().random()),
                 () = sleep(POLL_PERIOD) => {}
             }
         }
@@ -100,7 +104,9 @@ impl Keeper {
                 if heir.rebuilds { Need::Repair(margin) } else { Need::Move },
             ))
         };
-        self.mirror.places().into_iter().filter_map(job).collect()
+        let restarted = disks.iter().filter(|(_, occasion)| occasion.starts > 1);
+        let reports = restarted.map(|(&disk, &it)| (Job::ReportRestart(disk, it), Need::Witness));
+        self.mirror.places().into_iter().filter_map(job).chain(reports).collect()
     }
 
     /// How many more of its disks a site could lose.
@@ -121,7 +127,10 @@ impl Keeper {
     ) {
         let undone = wanted.keys().filter(|job| !ledger.done.contains(job));
         let unchecked: BTreeSet<_> = undone
-            .filter_map(|job| if let Job::Check(place, _) = job { Some(place.disk) } else { None })
+            .filter_map(|job| match *job {
+                Job::Check(Place { disk, .. }, _) | Job::ReportRestart(disk, _) => Some(disk),
+                Job::Succeed(..) => None,
+            })
             .collect();
         for (disk, occasion) in disks.into_iter().filter(|(disk, _)| !unchecked.contains(disk)) {
             self.progress.lock().entry(disk).or_default().checked = Some(occasion);
@@ -132,6 +141,7 @@ impl Keeper {
         let result = match job {
             Job::Succeed(place, _) => self.succeed(place).await,
             Job::Check(place, _) => self.check(place, false).await,
+            Job::ReportRestart(disk, _) => self.report_restart(disk).await,
         };
         (job, result)
     }
@@ -262,15 +272,15 @@ impl Ledger {
         has_rested && !self.running.contains_key(job) && !self.done.contains(job)
     }
 
-    fn finish(&mut self, job: Job, result: Result<(), Setback>) {
+    fn finish(&mut self, job: Job, result: Result<(), Setback>, random: u64) {
         self.running.remove(&job);
         let Err(setback) = result else {
             self.done.insert(job);
             return;
         };
-        let pause =
-            self.resting.get(&job).map_or(MIN_PAUSE, |&(_, last)| (last * 2).min(MAX_PAUSE));
-        self.resting.insert(job, (Instant::now() + pause, pause));
+        let now = Instant::now();
+        let (until, first_failed) = self.resting.entry(job).or_insert((now, now));
+        *until = now + BACKOFF.pause(now - *first_failed, random);
         tracing::debug!(?job, %setback, "a repair has to wait");
     }
 }

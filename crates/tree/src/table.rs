@@ -112,11 +112,11 @@ impl<K: Key, V: Value> Table<K, V> {
     }
 
     /// Adds this table's part to `page`, describing each row as `describe` does.
-    pub fn inspect(
+    pub fn inspect<Rows: IntoIterator<Item = Row>>(
         &self,
         state: &dyn State,
         page: &mut Inspection,
-        describe: impl Fn(K, V) -> Result<Option<Row>, Fault>,
+        describe: impl Fn(K, V) -> Result<Rows, Fault>,
     ) -> Result<(), Fault> {
         let Some(start) = page.start_of(self.tag) else { return Ok(()) };
         for row in state.scan(&start, &[self.tag + 1]) {

@@ -16,7 +16,8 @@ use tidewater_protocol::block::{
     WriteBlock, WriteKey, WriterProof,
 };
 use tidewater_protocol::fetch::lenders;
-use tidewater_protocol::volume::{DiskAt, Epoch};
+use tidewater_protocol::receipt::Receipt;
+use tidewater_protocol::volume::{DiskAt, Epoch, GetVolume, Volume};
 use tidewater_protocol::{Call, ClusterMap, Failure, NodeId, RegionId};
 use tokio::time::{Instant, timeout};
 
@@ -67,8 +68,8 @@ pub(super) struct Patience {
 impl Patience {
     const OF_A_USER: Patience = Patience {
         min_hedge: Duration::from_millis(20),
-        read_silence: crate::retry::SILENCE_LIMIT,
-        write_silence: Duration::from_secs(1),
+        read_silence: tidewater_protocol::TIMEOUTS.suspect_after(),
+        write_silence: tidewater_protocol::TIMEOUTS.write_silence,
         call: Duration::from_secs(15),
     };
 
@@ -89,6 +90,7 @@ pub struct BlockIo {
     pub(super) patience: Patience,
     pub(super) latencies: Arc<Latencies>,
     requests: Arc<AtomicU64>,
+    fetched_bytes: Arc<AtomicU64>,
     pub(super) key: WriteKey,
     /// Who is told when the bytes of a call move.
     watchers: Vec<Progress>,
@@ -97,9 +99,19 @@ pub struct BlockIo {
 impl BlockIo {
     /// For a user, who is waiting.
     pub fn new(env: Env, peers: Peers) -> BlockIo {
-        let (latencies, requests, key, watchers) = Default::default();
+        let (latencies, requests, fetched_bytes, key, watchers) = Default::default();
         let patience = Patience::OF_A_USER;
-        BlockIo { env, peers, lanes: 0..2, patience, latencies, requests, key, watchers }
+        BlockIo {
+            env,
+            peers,
+            lanes: 0..2,
+            patience,
+            latencies,
+            requests,
+            fetched_bytes,
+            key,
+            watchers,
+        }
     }
 
     /// Uses these connections to each node: the first for short calls, any other for bulk.
@@ -129,6 +141,11 @@ impl BlockIo {
         self.requests.load(Relaxed)
     }
 
+    /// How many bytes of files they have brought.
+    pub fn fetched_bytes(&self) -> u64 {
+        self.fetched_bytes.load(Relaxed)
+    }
+
     /// Reads a whole block, and checks it.
     pub async fn read_block(
         &self,
@@ -136,8 +153,19 @@ impl BlockIo {
         at: DiskAt,
         block: BlockId,
     ) -> Result<Block, BlockError> {
+        self.read_block_by(map, at, block, |call| call).await
+    }
+
+    /// The same, by a call that wraps a [`ReadBlock`].
+    pub async fn read_block_by<C: Call<Reply = Result<Bytes, Refusal>>>(
+        &self,
+        map: &ClusterMap,
+        at: DiskAt,
+        block: BlockId,
+        call: fn(ReadBlock) -> C,
+    ) -> Result<Block, BlockError> {
         let peer = self.peer(map, at.node, block.span.block_bytes())?;
-        let call = ReadBlock { disk: at.disk, block, pages: block.span.pages() };
+        let call = call(ReadBlock { disk: at.disk, block, pages: block.span.pages() });
         let (sums, data) = self.call(&peer, &call, Bytes::new()).await?;
         Ok(Block::check(block, sums, data)?)
     }
@@ -150,7 +178,7 @@ impl BlockIo {
         epoch: Epoch,
         block: &Block,
     ) -> Result<(), BlockError> {
-        self.put(map, at, epoch, block, None, |call| call).await
+        self.put(map, at, epoch, block, None, |call| call).await.map(drop)
     }
 
     /// Stores a block durably in place of whatever is there. Only a node may do this.
@@ -161,10 +189,10 @@ impl BlockIo {
         epoch: Epoch,
         block: &Block,
     ) -> Result<(), BlockError> {
-        self.put(map, at, epoch, block, None, ReplaceBlock).await
+        self.put(map, at, epoch, block, None, ReplaceBlock).await.map(drop)
     }
 
-    pub(super) async fn put<C: Call<Reply = Result<(), Refusal>>>(
+    pub(super) async fn put<C: Call<Reply = Result<Receipt, Refusal>>>(
         &self,
         map: &ClusterMap,
         at: DiskAt,
@@ -172,13 +200,13 @@ impl BlockIo {
         block: &Block,
         proof: Option<WriterProof>,
         call: fn(WriteBlock) -> C,
-    ) -> Result<(), BlockError> {
+    ) -> Result<Receipt, BlockError> {
         let peer = self.peer(map, at.node, block.data().len())?;
         let (disk, sums) = (at.disk, block.sums().clone());
         let call = call(WriteBlock { disk, epoch, block: block.id(), sums, proof });
         tokio::select! {
             biased;
-            answer = self.call(&peer, &call, block.data().clone()) => answer.map(drop),
+            answer = self.call(&peer, &call, block.data().clone()) => Ok(answer?.0),
             () = peer.until_silent(self.patience.write_silence) => Err(Failure::Lost.into()),
         }
     }
@@ -237,6 +265,17 @@ impl BlockIo {
         Ok(Pages::check(block, call.pages, sums, data)?)
     }
 
+    /// Asks `node` what its mirror of the registry has. The caller bounds the wait.
+    pub(super) async fn get_volume(
+        &self,
+        map: &ClusterMap,
+        node: NodeId,
+        call: &GetVolume,
+    ) -> Result<Option<Volume>, Failure> {
+        self.requests.fetch_add(1, Relaxed);
+        self.peer(map, node, 0)?.call(call).await
+    }
+
     /// The connection for a call that moves that many bytes.
     pub(super) fn peer(
         &self,
@@ -265,6 +304,7 @@ impl BlockIo {
         while still_since.elapsed() < self.patience.call {
             if let Ok(answer) = timeout(LOOK_INTERVAL, &mut answer).await {
                 let (reply, payload) = answer?;
+                self.fetched_bytes.fetch_add(payload.len() as u64, Relaxed);
                 return Ok((reply?, payload));
             }
             if let Some(moved) = turn.moved() {

@@ -6,6 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{Refusal, WriterProof};
+use tidewater_protocol::receipt::Receipt;
 use tidewater_protocol::volume::{DiskAt, Site};
 use tidewater_protocol::{ClusterMap, Failure};
 use tokio::time::{Instant, sleep};
@@ -42,7 +43,7 @@ impl BlockIo {
         map: &ClusterMap,
         site: &Site,
         span: &CodedSpan,
-    ) -> Result<(), Unwritten> {
+    ) -> Result<Receipt, Unwritten> {
         assert_eq!(site.disks.len(), span.blocks().len());
         let (io, progress) = &self.watched();
         let cross_checksum = span.cross_checksum().cloned();
@@ -59,6 +60,7 @@ impl BlockIo {
         let mut answers: FuturesUnordered<_> =
             site.disks.iter().zip(span.blocks()).map(write).collect();
         let (mut waiting, began) = (site.disks.clone(), Instant::now());
+        let mut receipt = Receipt::default();
         while let Some(&straggler) = waiting.first() {
             let patience = match waiting.len() <= span.id().geometry.parity() {
                 true => STRAGGLER_PATIENCE.max(began.elapsed() * STRAGGLER_FACTOR),
@@ -69,9 +71,9 @@ impl BlockIo {
                     Some(answer) => answer.unwrap_or((straggler, Err(Failure::Lost.into()))),
                     None => (straggler, Err(Refusal::Broken.into())),
                 };
-            answer.map_err(|error| Unwritten { at, error })?;
+            receipt = receipt ^ answer.map_err(|error| Unwritten { at, error })?;
             waiting.retain(|&other| other != at);
         }
-        Ok(())
+        Ok(receipt)
     }
 }

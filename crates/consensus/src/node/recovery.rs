@@ -60,14 +60,13 @@ impl<M: Machine> Node<M> {
         header.seals.retain(|(group, seal)| {
             replicas.get_mut(group).map(|replica| replica.trust_seal(&mut cx, *seal)).is_some()
         });
-        let (schedule, voters, partners) =
-            (Schedule::new(header), BTreeSet::new(), BTreeSet::new());
+        let (schedule, partners) = (Schedule::new(header), BTreeSet::new());
         Ok(Node {
             cx,
             replicas,
             active: Vec::new(),
             schedule,
-            voters,
+            feed_at: Default::default(),
             partners,
             farewells: Vec::new(),
         })

@@ -224,3 +224,117 @@ fn a_holder_never_reads_a_version_that_an_earlier_holder_has_replaced() {
         "#,
     );
 }
+
+#[test]
+fn a_grant_finds_the_newest_version_whatever_has_become_of_the_name() {
+    Machine::new().python(
+        r#"
+        def move():
+            os.rename("b/d/f", "b/e/f"), os.rename("b/e/f", "b/e/g"), os.rmdir("b/d"), os.mkdir("b/d")
+
+        def append(path):
+            with open(path, "ab") as file:
+                file.write(b"2")
+
+        def rewrite(path):
+            write(path, b"2")
+
+        def keep(path):
+            pass
+
+        histories = {
+            "moved": lambda change: (move(), change("b/e/g")),
+            "moved and removed": lambda change: (move(), change("b/e/g"), os.unlink("b/e/g")),
+            "removed": lambda change: (change("b/d/f"), os.unlink("b/d/f")),
+            "replaced": lambda change: (change("b/d/f"), write("b/new", b"another"), os.rename("b/new", "b/d/f")),
+        }
+        os.mkdir("a/d"), os.mkdir("a/e")
+        for name, history in histories.items():
+            for change, newest in (keep, b"1"), (append, b"12"), (rewrite, b"2"):
+                for flags in os.O_RDONLY, os.O_RDWR:
+                    write("b/d/f", b"1")
+                    fd = os.open("a/d/f", flags)
+                    assert os.pread(fd, 9, 0) == b"1"
+                    history(change)
+                    fcntl.flock(fd, fcntl.LOCK_EX)
+                    with raises(errno.ESTALE) if (change, flags) == (rewrite, os.O_RDONLY) else contextlib.nullcontext():
+                        assert os.pread(fd, 9, 0) == newest, (name, change, flags)
+                    os.close(fd)
+        "#,
+    );
+}
+
+#[test]
+fn a_grant_brings_a_descriptor_that_reads_a_draft_up_to_date() {
+    Machine::new().python(
+        r#"
+        writer = create("a/f")
+        os.write(writer, b"1")
+        reader = os.open("a/f", os.O_RDONLY)
+        os.close(writer), write("b/f", b"2")
+        fcntl.flock(reader, fcntl.LOCK_EX)
+        assert os.pread(reader, 9, 0) == b"2"
+        "#,
+    );
+}
+
+#[test]
+fn a_holder_reads_nothing_of_a_file_whose_move_has_been_pruned() {
+    Machine::up(&format!("{ONE_REGION} --retention 1s"), &["a", "b"]).python(
+        r#"
+        write("b/f", b"1")
+        reader, writer = os.open("a/f", os.O_RDONLY), os.open("a/f", os.O_RDWR)
+        os.rename("b/f", "b/g"), write("b/g", b"2"), outlast_retention("/")
+        with raises(errno.ESTALE):
+            fcntl.flock(writer, fcntl.LOCK_EX)
+        fcntl.flock(reader, fcntl.LOCK_EX)
+        with raises(errno.ESTALE):
+            os.pread(reader, 9, 0)
+        "#,
+    );
+}
+
+#[test]
+fn a_claim_that_another_mount_has_moved_has_one_name() {
+    Machine::new().python(
+        r#"
+        def claim_and_move(name):
+            fd = create(f"a/{name}", os.O_EXCL)
+            with raises(errno.EEXIST):
+                create(f"b/{name}", os.O_EXCL)
+            os.rename(f"b/{name}", f"b/{name}.moved")
+            return fd
+
+        fd = claim_and_move("back")
+        os.rename("a/back.moved", "a/back"), os.write(fd, b"x"), os.close(fd)
+        assert os.listdir("b") == ["back"] and read("b/back") == b"x"
+
+        fd = claim_and_move("onto")
+        with raises(errno.ENOENT):
+            os.rename("a/onto", "a/onto.moved")
+        assert sorted(os.listdir("a")) == ["back", "onto.moved"]
+        "#,
+    );
+}
+
+/// As on a local disk, a lock is on a file and not on its name, and keeps nobody from replacing the file.
+#[test]
+fn a_file_that_replaces_a_locked_one_has_a_lock_of_its_own() {
+    Machine::new().python(
+        r#"
+        write("source", b"new")
+        rename_over = lambda path: (write(path + ".new", b"new"), os.rename(path + ".new", path))
+        put = lambda _: tidewater("put", "--replace", "source", "/f")
+        for path, other, replace in ("local", "local", rename_over), ("a/f", "b/f", rename_over), ("a/f", "b/f", put):
+            write(path, b"old")
+            with open(path) as holder, open(other) as waiter:
+                fcntl.flock(holder, fcntl.LOCK_EX), replace(other)
+                with raises(errno.EAGAIN):
+                    fcntl.flock(waiter, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                with open(other) as newcomer:
+                    fcntl.flock(newcomer, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    assert os.fstat(newcomer.fileno()).st_ino != os.fstat(holder.fileno()).st_ino
+                    assert (holder.read(), newcomer.read()) == ("old", "new")
+        "#,
+    );
+}

@@ -432,3 +432,53 @@ fn a_million_entries_are_listed_in_bounded_memory() {
     println!("the mount's memory peaked at {peak} KiB");
     assert!(peak.parse::<u64>().unwrap() < MAX_RESIDENT_KIB);
 }
+
+#[test]
+fn a_listing_goes_on_when_its_snapshot_has_been_pruned() {
+    Machine::up("--regions 1 --storage-nodes 0 --shards 8 --retention 1s", &["a"]).python(
+        r#"
+        libc = ctypes.CDLL(None, use_errno=True)
+
+        def entries(fd):
+            """One call's worth of names, each with the position after it."""
+            buffer, at = ctypes.create_string_buffer(4096), 0
+            size = libc.getdents64(fd, buffer, len(buffer))
+            assert size >= 0, os.strerror(ctypes.get_errno())
+            while at < size:
+                number = lambda start, end: int.from_bytes(buffer[at + start : at + end], sys.byteorder)
+                yield buffer[at + 19 :].split(b"\0")[0].decode(), number(8, 16)
+                at += number(16, 18)
+
+        def rest(fd):
+            return [it for some in iter(lambda: list(entries(fd)), []) for it in some]
+
+        names = [f"{n:04}" for n in range(1100)]
+        os.mkdir("local"), [write(f"local/{name}", b"") for name in names], tidewater("put", "-r", "local", "/d")
+        begun, ended = os.open("a/d", os.O_RDONLY), os.open("a/d", os.O_RDONLY)
+        first, whole = list(entries(begun)), rest(ended)
+        outlast_retention("/d")
+        assert [name for name, _ in first + rest(begun)] == [".", "..", *names]
+        os.lseek(ended, whole[9][1], os.SEEK_SET)
+        assert rest(ended) == whole[10:]
+        "#,
+    );
+}
+
+#[test]
+fn a_stat_that_outlasts_the_retention_says_to_retry() {
+    Machine::up("--regions 1 --storage-nodes 0 --shards 8 --retention 1s", &["a"]).python(
+        r#"
+        os.symlink("target", "a/link")
+        # Each link takes two requests, so about half of these are stopped between them.
+        command = [os.environ["TIDEWATER"], "stat", "/missing", *["/link"] * 100_000]
+        stats = [subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) for _ in range(8)]
+        for stat in stats:
+            assert b"missing" in stat.stderr.readline()
+            time.sleep(0.05), stat.send_signal(signal.SIGSTOP)
+        outlast_retention("/")
+        [stat.send_signal(signal.SIGCONT) for stat in stats], time.sleep(1), [stat.kill() for stat in stats]
+        complaints = [line for stat in stats for line in stat.stderr]
+        assert all(b"retry later" in line for line in complaints), complaints
+        "#,
+    );
+}

@@ -1,0 +1,102 @@
+//! `snapshot`.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use jiff::Timestamp;
+use serde::Serialize;
+use tidewater_client::Snapshot as Published;
+
+use crate::options::Options;
+use crate::output;
+
+/// Make, list and delete read-only pictures of subtrees, which every client sees at /.snapshots/NAME/
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater snapshot create /envs/pandas pandas-2.2\n  \
+                        tidewater ls /.snapshots/pandas-2.2")]
+pub struct Snapshot {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a snapshot of a directory. Its files are kept until it is deleted, whatever becomes of them
+    #[command(after_help = "Example:\n  tidewater snapshot create /envs/pandas pandas-2.2")]
+    Create {
+        /// You must be able to list every directory in it
+        path: PathBuf,
+        /// A name that no snapshot has ever had
+        name: OsString,
+    },
+    /// List the snapshots whose sources you could reach
+    #[command(after_help = "Example:\n  tidewater snapshot list --json")]
+    List {
+        /// Print [{"name", "path", "time", "uid", "directories", "files", "bytes"}]
+        #[arg(long)]
+        json: bool,
+    },
+    /// Delete a snapshot that you made, or whose source you owned. Its name is never used again
+    #[command(after_help = "Example:\n  tidewater snapshot delete pandas-2.2")]
+    Delete { name: OsString },
+}
+
+#[derive(Serialize)]
+struct Row {
+    name: String,
+    path: String,
+    time: Timestamp,
+    uid: u32,
+    directories: u64,
+    files: u64,
+    bytes: u64,
+}
+
+impl Snapshot {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        match self.action {
+            Action::Create { path, name } => {
+                let client = options.writer().await?;
+                let created = client.create_snapshot(&path, name.as_encoded_bytes()).await;
+                created.with_context(|| {
+                    format!("snapshot {} of {}", name.display(), path.display())
+                })?;
+            }
+            Action::Delete { name } => {
+                let deleted =
+                    options.writer().await?.delete_snapshot(name.as_encoded_bytes()).await;
+                deleted.with_context(|| format!("snapshot {}", name.display()))?;
+            }
+            Action::List { json } => {
+                let snapshots = options.reader().await?.snapshots().await?.value;
+                let rows: Vec<_> = snapshots.iter().map(Row::of).collect::<Result<_>>()?;
+                let head = ["NAME", "OF", "TAKEN", "UID", "FILES", "BYTES"];
+                match json {
+                    true => output::json(&rows)?,
+                    false => output::table(head, rows.into_iter().map(Row::cells))?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Row {
+    fn of(snapshot: &Published) -> Result<Row> {
+        Ok(Row {
+            name: snapshot.name.to_string(),
+            path: snapshot.source_path(),
+            time: Timestamp::from_nanosecond(snapshot.date.0.into())?,
+            uid: snapshot.creator,
+            directories: snapshot.totals.directories,
+            files: snapshot.totals.files,
+            bytes: snapshot.totals.bytes,
+        })
+    }
+
+    fn cells(self) -> [String; 6] {
+        let Row { name, path, time, uid, files, bytes, .. } = self;
+        [name, path, format!("{time:.0}"), uid.to_string(), files.to_string(), bytes.to_string()]
+    }
+}

@@ -1,0 +1,33 @@
+"""Keeping the servers and the load to cores of their own, and seeing what they use."""
+
+import os
+from pathlib import Path
+
+
+def core_list(text):
+    """The cores in a list such as 0-3,8."""
+    spans = (list(map(int, span.split("-"))) for span in text.split(","))
+    return [core for span in spans for core in range(span[0], span[-1] + 1)]
+
+
+def halves(cores):
+    """The servers' cores, and the load's. A single core is shared."""
+    return cores[: max(1, len(cores) // 2)], cores[len(cores) // 2 :]
+
+
+def pinned(cores, *words):
+    """A command that keeps to those cores, as do its children."""
+    return ["taskset", "-c", ",".join(map(str, cores)), *map(str, words)]
+
+
+def stat_field(pid, number):
+    """Fields are numbered as in proc_pid_stat(5)."""
+    return int(Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()[number - 3])
+
+
+def cpu_seconds(pid):
+    return (stat_field(pid, 14) + stat_field(pid, 15)) / os.sysconf("SC_CLK_TCK")
+
+
+def resident_bytes(pid):
+    return stat_field(pid, 24) * os.sysconf("SC_PAGE_SIZE")
