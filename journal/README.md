@@ -11,12 +11,10 @@ the code as it was then, and most come from a busy machine.
 
 - [multi-raft-host](multi-raft-host.md): heartbeats, elections, reads and snapshots for 258 groups in one process
 - [confirming-reads](confirming-reads.md): one round for all groups, with a bare majority and no clock
-- [quorum-reads](quorum-reads.md): a linearizable read in one round trip, and what it costs the servers
 - [seals](seals.md): moving the time of idle shards without log entries
 - [counted-time](counted-time.md): ages that no wall clock can move, and a calendar for dates
 - [no-majority](no-majority.md): when the other regions count the primary as unreachable
 - [applying](applying.md): where a write waited, and running entries beside the driver
-- [group-commit](group-commit.md): which writes wait for each other, feeding learners in rounds, and flushing groups in turn
 - [the-log-on-disk](the-log-on-disk.md): raft-engine against a ring of our own files, and real disks
 - [failover](failover.md): what a call waits for when a leader dies under load
 - [old-disks](old-disks.md): how a voter that may have forgotten something is proven before it counts
@@ -30,11 +28,9 @@ the code as it was then, and most come from a busy machine.
 - [versions-and-tails](versions-and-tails.md): what identifies a file across versions, and appends that cost only their own bytes
 - [locks-and-claims](locks-and-claims.md): leases in a shard, which fence the saves of a holder that was paused
 - [path-misses](path-misses.md): a read by an unknown path in one request, with no replica set in the middle
-- [directory-ids](directory-ids.md): spreading directories that are published from one name, and forgetting removed ones
 - [history-and-listings](history-and-listings.md): where ended versions go, and what a listing promises
 - [caching-state](caching-state.md): directories cached whole, outcomes in pages, and 50 million files in little memory
 - [little-memory](little-memory.md): what a capped node held, and a target that is still missed
-- [full-size](full-size.md): loading 500 million files, a store that stopped for good, and the longest file
 - [fjall-or-rocksdb](fjall-or-rocksdb.md): the two stores, beyond memory and under power cuts
 - [pinned-formats](pinned-formats.md): samples of every byte that is sent, logged or stored, and why none is written by hand
 - [tide-mark](tide-mark.md): the time at which other regions read, recomputed and leased
@@ -48,45 +44,33 @@ the code as it was then, and most come from a busy machine.
 - [small-files](small-files.md): what publishing and copying one costs, and why the limit for entries stays
 - [crowds](crowds.md): hot files, busy nodes, a budget for hedges, and slow links
 - [volumes](volumes.md): placing blocks, and judging which disks are dead
-- [large-registry](large-registry.md): 78,000 disks without holding up the node, and whom readers ask for a volume
 - [slow-and-dead-disks](slow-and-dead-disks.md): when a reader hedges, and when a writer leaves a volume
 - [chores](chores.md): a queue for each region of what to copy and to purge
 - [absent-regions](absent-regions.md): freeing space while a region is away, its return, and retiring it
-- [snapshots](snapshots.md): a copy of the entries in place of pinned history, and serving it to a crowd
 - [held-versions](held-versions.md): keeping a replaced version until its replacement is in two regions
 - [copying](copying.md): couriers, which bring a span across a link once
 - [healing](healing.md): repair, scrub and reaping, and how they yield to users
 - [returning-disks](returning-disks.md): disks that come back older than they were, or in other machines
 - [last-copies](last-copies.md): disks that return after they were given up, lost spans, and a `status` that tells the truth
-- [flash-and-racks](flash-and-racks.md): new files on flash, volumes that leave it whole, and sites that outlast a rack
-- [slow-disks](slow-disks.md): whole copies of small files, and sharing a spinning disk with repair, measured on capped disks
-- [receipts](receipts.md): telling a lost file from one that its writer never stored
 
 ## Clients and the network
 
 - [calls-over-tls](calls-over-tls.md): frames, pings and certificates
-- [datagrams](datagrams.md): small reads with no connection, taken in batches, and how we nearly threw them away
 - [revocation](revocation.md): a list in the map, and what a node does before it listens
 - [attacks](attacks.md): veiled ids, lesser credentials for storage nodes, and a share of a node for each user
 - [ancestors](ancestors.md): why a directory's id opens nothing, now or in the past
 - [rolling-restarts](rolling-restarts.md): when the next node may go, and what calls waited
 - [threads-and-memory](threads-and-memory.md): where a call runs, on how many threads, and with which allocator
-- [read-replicas](read-replicas.md): keeping the primary's clients from its voters, and what that costs
 - [overload](overload.md): twice the peak, and a network that is short of packets
-- [shedding](shedding.md): a node that sheds by time in its queue, and a client with three mechanisms in place of its rules of thumb
 - [client-retries](client-retries.md): how long a client waits, and when it asks again
 - [many-clients](many-clients.md): what 40,000 clients cost in connections, memory and greetings
 - [forty-thousand-clients](forty-thousand-clients.md): what real machines said of our guesses, twice, and what to try next
 - [file-versions-on-a-mount](file-versions-on-a-mount.md): which closes save, who sees what is unsaved, and what growing a file costs
 - [real-programs](real-programs.md): unchanged programs beside a local disk, random system calls beside a model, and what they found
 - [detecting-close](detecting-close.md): how the first design guessed which close was the last
-- [pending-saves](pending-saves.md): a draft that outlives its descriptors, and a log whose writer ends in a cut
 - [stalled-reads](stalled-reads.md): why a mount waits, rather than say `EAGAIN` from a read
 - [mount-paths](mount-paths.md): one request for each system call, and why leases lost
-- [mount-cache](mount-cache.md): keeping names for a set time, and never against the mount's own changes or locks
 - [mount-speed](mount-speed.md): a mount beside CephFS, what helped, and what the kernel allows
-- [mount-bytes](mount-bytes.md): filling the page cache ahead of a reader, why direct I/O lost, and what writes still cost
-- [disk-cache](disk-cache.md): a circular log on the compute node's disk, and who may share it
 - [mount-inodes](mount-inodes.md): inodes, when files are replaced and the kernel may cache no name
 - [python](python.md): forks, a `with` block that raises, and reads that copy once
 

@@ -33,12 +33,6 @@ While a snapshot goes at *s* bytes a second and the node logs *w*, the log after
 cover the difference. No bound can cover every load below the link's rate, since the time to catch up grows without limit as the two meet. The log is at most `log_size` and four times the state, and never more than the space that it leaves free.
 A follower that cannot keep up is cut off and starts again.
 
-At first it started again as soon as the log was cut past its snapshot, so under a steady load it never got one whole. Two simulator seeds found a write from its region stuck for two minutes,
-and a directed test saw 16 restarts in 30 s. A transfer that is under way is now finished, so the region moves on in steps. That costs the rest of a transfer that another must follow.
-
-That was not enough: an independent check found three seeds of 800 still stuck, since each snapshot was larger than the last. Their 512 bytes a round trip were the limit, not the link.
-A pull is now answered with up to four chunks. A load above four times the rate of that still outruns a follower.
-
 `log_size` is 4 GiB: eight minutes at 8 MB/s. Three rules keep that from being the usual size. A follower that the ring has passed holds nothing back, learners keep nothing for others, and beyond 256 MiB entries stay only if a follower needs them.
 We had overlooked the last. A quiet group's last few entries had always kept the ring full.
 
@@ -71,5 +65,5 @@ group's state. A node with 1.5 GB of log took 3 s to start.
 
 ## What is left
 
-- A snapshot of one group goes at up to 8 MiB a round trip. At 2 MiB, 700 MB took two minutes at 150 ms on a busy machine; that has not been measured again.
+- A snapshot of one group goes at 2 MiB a round trip, so 700 MB take two minutes at 150 ms on a busy machine.
 - Only the leader's log grows for a snapshot. If it dies when more than `log_size` has been written since, the follower needs another.

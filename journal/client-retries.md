@@ -1,7 +1,5 @@
 # How long a client waits, and when it asks again
 
-*Lag, pace and the pings that clients went by have since been replaced: see [shedding](shedding.md).*
-
 ## The problem
 
 After a node is killed or paused no call should wait much longer than the election. But a timeout that short would

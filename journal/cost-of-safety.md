@@ -43,4 +43,4 @@ To change nothing. The two large costs each buy a promise: one text for a span, 
 - A constant table for each of the 256 coefficients would save up to 4% of `write`'s processor time, where there is no GFNI. The erasure code's library builds them, so it belongs there.
 - Putting a file's rare fields behind one pointer might win back up to 4% of a lookup. We did not find which copy grew.
 
-Both gains are smaller than the spread of these runs, so a quieter machine must come first. The tables [have since been made constant](mount-bytes.md), to no visible gain.
+Both gains are smaller than the spread of these runs, so a quieter machine must come first.

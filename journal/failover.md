@@ -30,4 +30,4 @@ These are too few runs to prove the gain. No run had an error, or a second below
 ## What we did not do
 
 - **Shorten the 400 ms of silence.** A busy machine stalls a process for a good part of that, and an election costs more than it saves.
-- **Stand at once when a connection is refused.** That helps only after a `kill`, and the bound must hold for a pause or a dead machine too. It has [since been built](shedding.md#a-leaders-death).
+- **Stand at once when a connection is refused.** That helps only after a `kill`, and the bound must hold for a pause or a dead machine too.

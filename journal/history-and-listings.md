@@ -75,5 +75,3 @@ writes (followers could no longer list).
 So a listing promises one instant of log time, which includes all that finished before the call, and respects
 what every client had seen. With no transaction under way in the directory it is linearizable too. Every
 mutation and every lookup is linearizable without exception.
-
-A mount's listing can be held open until its snapshot is pruned. Programs do not retry `readdir`, so it then goes on after the last name in a new snapshot. POSIX asks no more.

@@ -23,7 +23,6 @@ takes a number, once, from the first of its region's coordinator replicas, and p
 where it is. Asking when a client connects would have sent all 40,000 to one node.
 
 On a busy machine six runs of `lookup` gave 743,000 to 834,000 a second by chance, and ten runs a few minutes later 850,000 to 982,000 with numbers.
-That has since been deleted, since it helped only such benchmarks.
 
 ## What else a client sends
 

@@ -79,10 +79,3 @@ on to the cluster whenever the draft has ended meanwhile, however it ended.
 **And one that removed two things.** The same test failed again on a busy machine, 6 times in 600. If another mount saved the name while an `O_EXCL` draft
 was open, its writer's unlink took the draft *and* that file, by the rule for a draft that replaces one. So a job that gave up a lock file could remove
 the winner's. The rule now holds only for a draft that does replace.
-
-## A false end of file after an append
-
-An audit found that a reader at the end of a file got one empty read after each append, however long ago. The mount drops the last page while it answers that read's `GETATTR`, since the page has zeros beyond the old end.
-But that makes the kernel discard the reply. The mount now also stores the file's last byte, which sets the length. Not dropping the page would let a second reader see the zeros.
-The audit's repeat found that a second reader's reply was still discarded, in 12 to 21% of tries, so every `GETATTR` of the file now waits for that.
-If the byte cannot be had within a second, the read still ends at the old length.

@@ -30,8 +30,3 @@ calls to the registry do not wait for the mark, and need only their own.
 Nothing is refused early there. Its reads need the same majority, so a refusal would free a directory only for calls that then wait themselves, and
 a job that sits out a short outage today would fail. With several sets that is not the whole truth: a write that waits for a lost set holds up a mount's reads
 in a directory whose own set is well. That is left as it is.
-
-## A write just after the primary's death
-
-A forwarded write that was still looking for a leader when the primary was found lost always ended as unknown, although it had been sent to nobody. The runbook's test met that once.
-It is now refused, unless an attempt is under way. With every voter killed and a write 0.3 to 1.0 s later, **one simulated run of eight still ends as unknown**. That answer is safe, but the cause has not been found, and that test is not in the suite.

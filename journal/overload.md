@@ -1,7 +1,5 @@
 # Overload
 
-*Lag, pace and the pings that clients went by have since been replaced: see [shedding](shedding.md).*
-
 The goal: while twice the peak is offered, at least 80% of the peak is still served.
 
 ## Too many calls
@@ -44,7 +42,7 @@ client of a [real crowd](forty-thousand-clients.md) makes a call every 100 ms or
 
 ## A crowd of quiet clients
 
-`scripts/bench-packets` repeats that on one machine: 2,000 clients run the main job on three voters, each of whose links carries 8,000 packets a second each way
+`scripts/bench-crowd` repeats that on one machine: 2,000 clients run the main job on three voters, each of whose links carries 8,000 packets a second each way
 and queues 2,000. The nodes' own messages share those queues. It is full at about 12,000 calls a second. Old (`2ceb71a`) and new (`e1e0440`) took turns on a quiet machine, for 15 s each:
 
 | Three runs each | before | now |

@@ -21,7 +21,6 @@ Only the last was built. The figures for the others are arithmetic.
 A directory keeps its id when it moves, so then the guess is wrong. The node replies with the ids, the client asks the right shard, and it
 remembers the directory that had moved: the lineages below that follow from it as before. The price is that 48 bits of an id are left to keep
 it from being guessed, and that a tree whose lowest directories were all renamed still takes two requests for a miss.
-Directories that are published from one name [are spread all the same](directory-ids.md).
 
 ## Why the node's cache cannot be wrong
 

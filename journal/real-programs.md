@@ -64,9 +64,9 @@ Each disagreement that was blamed on the model had loosened it, so someone else 
 The first hid three bugs, all where a process opens a name that its child is already writing, so that the child is kin to two drafts. Its append went to the parent's draft and was lost
 at its own close. Its rename published the parent's empty file. Its unlink left the name in place. Each call returned 0. The nearest kin's draft now wins, and an unlink takes all that its caller would find.
 
-On the mount without these fixes the stricter model failed 9 seeds of 192. Two more disagreements were the model's. It did not know that a holder's read of a rewritten
-version fails (seed 611), or that a reader may see a claim listed just before a log is saved over it (508).
-Seed 514 was wrongly blamed on it too: [the mount lost a truncation](pending-saves.md). Another was the mount's (228): a draft whose claim another had listed stayed at the old name when its writer renamed the file. So was 877: a rename that had waited for a log's failing save returned 0. Three seeds of about a thousand ended early.
+On the mount without these fixes the stricter model failed 9 seeds of 192. Three more disagreements, one of them among those nine, were the model's. It did not know that a holder's read of a rewritten
+version fails (seed 611), that a descriptor for the same file by another draft keeps a close from being the last (514), or that a reader may see a claim listed just before a log is saved over it (508).
+A fourth was the mount's (228): a draft whose claim another had listed stayed at the old name when its writer renamed the file. So was a fifth (877): a rename that had waited for a log's failing save returned 0. Three seeds of about a thousand ended early.
 
 ## What still differs without an error
 

@@ -16,7 +16,7 @@ is one rename and one sync of a directory, twice a second at most, and no writer
 A disk that is below that has been rolled back, and stays below until it is filled, so a crash in between forgets nothing.
 
 A rolled-back disk is no witness of what a volume holds. A volume with fewer witnesses than data blocks is suspect, as it already was after lost disks,
-and the audit of [last-copies](last-copies.md) fetches or counts what it lacks. Two old disks set off no audit.
+and the audit of [last-copies](last-copies.md) fetches or counts what it lacks. So a power cut sets off no audit, and nor do two old disks.
 
 | Other option (reasoned about, not built) | Why not |
 |---|---|
@@ -27,20 +27,6 @@ and the audit of [last-copies](last-copies.md) fetches or counts what it lacks. 
 
 The leader logs a generation when a disk has started or fallen silent, since disks are copied and put back around a stop. Between those it logs at most 8 a second
 in all: by arithmetic, each busy disk of 78,000 once in 2.7 hours. The log matters only when every replica that heard the heartbeats has been restarted.
-
-## The last second
-
-The registry hears of a generation up to two heartbeat periods after a write. So a copy that lacked only the last second of a node's life passed, and if all disks were such
-copies, `status` said OK. No counter can close that gap unless each write waits for the registry. Only the records of files know of those writes.
-
-So a disk that has been restarted is no witness until it has been compared with its peers. A volume that has no witness is audited, but only for files that can have been open
-at the end: those born no more than `abandon_after` and one sweep before the youngest file on the disk. Records are ordered by birth, so older ones are not read. Meanwhile
-the volume counts as degraded, as it does anyway while its disks are compared. One node's restart, or a rolling one, sets off no audit.
-
-A file that is still open has no record. So each shard logs that an audit begins, and gives any file that was born before then a copy chore for its own region when it is saved.
-
-The price is that a region's power cut now has one node look at a day's files. That has not been timed on a large cluster. The other option, reasoned about, was a chore
-that confirms every new file in its own region: it would cost every publish, and not only a power cut.
 
 ## Moved disks
 
@@ -62,5 +48,8 @@ files. It said OK 5 s after the newer disks had returned. Eight disks in their n
 
 ## Limits
 
+- A generation reaches the registry up to two heartbeat periods after a write, so a copy that lacks only the last second of a node's life passes.
+  So does one that was made file by file while the node ran, if it has a later generation than blocks and nothing was written after it.
+- If every replica dies with the disks, a snapshot of a running node is noticed only if it is older than the last logged generation.
 - The simulator cannot resume a process from a snapshot of its memory, so that path is untested. The node compares every 5 s, and before each advance.
 - A disk that is carried to another region is still enrolled only once it has been forgotten.

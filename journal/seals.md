@@ -28,8 +28,6 @@ Two things came with it:
 - What a leader has for a learner gathers for 10 ms, or until the next seal. No commit waits for a learner, and its mark moves
   only with seals.
 
-[group-commit](group-commit.md) later made that a round for all of a node's groups, and spaced seals 20 ms apart while a crowd writes.
-
 ## What was measured
 
 With this and [one confirmation for all groups](confirming-reads.md), `main.toml` at a tenth of its tree kept every bound at 40,000 calls a

@@ -22,7 +22,7 @@ at 10+4, because the checksums then always spill into one more 4 KiB allocation.
 
 **A span is kept as three copies if its blocks would be under 64 KiB**: under 256 KiB at 4+2, and 640 KiB at 10+4. Below
 that a short read meets more than two disks, and a write pays 6 or 14 fsyncs for a few pages each. The
-worst such tail, after one full span, brings its file to 1.523 or 1.425. For spinning disks the limit has since been [raised](slow-disks.md).
+worst such tail, after one full span, brings its file to 1.523 or 1.425.
 
 **A block's id is its whole description**: volume, file, span number, geometry, span length, span checksum and
 index. It is the name of the block's file, which has no header. So one directory listing tells repair all it needs,

@@ -21,7 +21,7 @@ Reasoning, not measurement.
 - *A judge in each region.* A cut-off region then never looks dead, but its judge must be chosen, and two that
   disagree undo each other's work.
 - *Every replica, in every region* (chosen). One planner, no routing, and `status` is right from anywhere. For
-  3,000 storage nodes that would be 6,000 small notices a second at each replica. [Each takes a few microseconds](large-registry.md).
+  3,000 storage nodes that would be 6,000 small notices a second at each replica. That has not been run.
 
 Silence is counted in ticks, and only in those in which at least half of the disk's region was heard. That one
 rule covers a cut-off region, a replica that is itself cut off or paused, and any clock. Its price: if more than

@@ -13,15 +13,12 @@ use tidewater_protocol::block::{
 };
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::calendar::GetCalendar;
-use tidewater_protocol::node::{CatchUp, Hello, Instant, ReadClock, Status};
+use tidewater_protocol::node::{CatchUp, Hello, Instant, ReadClock, Status, TakeNumber};
 use tidewater_protocol::read::{
-    GetExtents, GetLayout, GetReadVote, GetTailAt, List, ListRemoved, Locate, Lookup, Resolve,
-    StatDir,
+    GetExtents, GetLayout, List, ListRemoved, Lookup, Resolve, StatDir,
 };
-use tidewater_protocol::snapshot::manifest::ReadSnapshot;
-use tidewater_protocol::snapshot::{AwaitSnapshot, FindSnapshot, ListSnapshots};
 use tidewater_protocol::upkeep::AreReplicated;
-use tidewater_protocol::volume::{GetVolume, GetVolumes, Health, OpenVolumes, ProbedHealth};
+use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes, ProbedHealth};
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{Call, Method, NodeKind, RegionId, Role, codec};
 use tokio::time::{sleep, timeout};
@@ -55,19 +52,16 @@ impl Attacker<'_> {
     async fn strike(&mut self) {
         use NodeKind::{Meta, Storage};
         let allowed: Vec<_> = Method::ALL.iter().filter(|it| it.allows(&Role::Host)).collect();
-        // The numbers beyond those are more writes.
-        let number = usize::from(self.dice.byte()) % (allowed.len() + 4);
-        match allowed.get(number).unwrap_or(&&Method::Mutate) {
+        match allowed.get(usize::from(self.dice.byte()) % 32).unwrap_or(&&Method::Mutate) {
             Method::Hello => self.call::<Hello>(Meta).await,
             Method::Status => self.call::<Status>(Meta).await,
             Method::Instant => self.call::<Instant>(Meta).await,
             Method::CatchUp => self.call::<CatchUp>(Meta).await,
+            Method::TakeNumber => self.call::<TakeNumber>(Meta).await,
             Method::Resolve => self.call::<Resolve>(Meta).await,
             Method::LookupByPath => self.call::<ByPath<Lookup>>(Meta).await,
             Method::ListByPath => self.call::<ByPath<List>>(Meta).await,
             Method::Lookup => self.call::<Lookup>(Meta).await,
-            Method::Locate => self.call::<Locate>(Meta).await,
-            Method::GetReadVote => self.call::<GetReadVote>(Meta).await,
             Method::StatDir => self.call::<StatDir>(Meta).await,
             Method::List => self.call::<List>(Meta).await,
             Method::ListRemoved => self.call::<ListRemoved>(Meta).await,
@@ -77,16 +71,10 @@ impl Attacker<'_> {
             Method::OpenVolumes => self.call::<OpenVolumes>(Meta).await,
             Method::Health => self.call::<Health>(Meta).await,
             Method::GetExtents => self.call::<GetExtents>(Meta).await,
-            Method::GetTailAt => self.call::<GetTailAt>(Meta).await,
             Method::ReadClock => self.call::<ReadClock>(Meta).await,
             Method::AreReplicated => self.call::<AreReplicated>(Meta).await,
             Method::GetCalendar => self.call::<GetCalendar>(Meta).await,
             Method::ProbedHealth => self.call::<ProbedHealth>(Meta).await,
-            Method::FindSnapshot => self.call::<FindSnapshot>(Meta).await,
-            Method::ListSnapshots => self.call::<ListSnapshots>(Meta).await,
-            Method::ReadSnapshot => self.call::<ReadSnapshot>(Meta).await,
-            Method::AwaitSnapshot => self.call::<AwaitSnapshot>(Meta).await,
-            Method::GetVolume => self.call::<GetVolume>(Storage).await,
             Method::WriteBlock => self.call::<WriteBlock>(Storage).await,
             Method::ReadBlock => self.call::<ReadBlock>(Storage).await,
             Method::TryReadBlock => self.call::<TryReadBlock>(Storage).await,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_consensus::memory::MemoryDisks;
-use tidewater_consensus::{Config, Disks, GroupWrite, Haste, Host, LogWrite, Machine, Placement};
+use tidewater_consensus::{Config, Disks, GroupWrite, Host, LogWrite, Machine, Placement};
 use tidewater_fuzz::{Dice, Edits};
 use tidewater_lab::cluster::Shape;
 use tidewater_lab::sim::{self, Death, Detail, World};
@@ -87,7 +87,7 @@ fn start(node: NodeId, machine: &sim::Machine, disks: Disks) {
         host.routes(&mut router);
         let _server = serve(&env, &node.to_string(), router).unwrap();
         loop {
-            _ = timeout(PAUSE, host.propose(GROUP, "command".into(), Haste::Prompt)).await;
+            _ = timeout(PAUSE, host.propose(GROUP, "command".into())).await;
             _ = timeout(PAUSE, host.confirm(GROUP)).await;
             sleep(PAUSE / 2).await;
         }

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -26,30 +25,17 @@ pub struct Client {
     file: ClusterFile,
     region: Option<String>,
     timeout: Duration,
-    cache_dir: Option<PathBuf>,
-    cache_size: Option<u64>,
     connected: PerProcess<OnceLock<Connected>>,
 }
 
 #[pymethods]
 impl Client {
     #[new]
-    fn new(
-        cluster: PathBuf,
-        region: Option<String>,
-        timeout: Duration,
-        cache_dir: Option<PathBuf>,
-        cache_size: Option<&str>,
-    ) -> PyResult<Client> {
-        let cache_size = cache_size
-            .map(str::parse)
-            .transpose()
-            .map_err(PyValueError::new_err)?
-            .map(|ByteSize(size)| size);
+    fn new(cluster: PathBuf, region: Option<String>, timeout: Duration) -> PyResult<Client> {
         let file = ClusterFile::load(&cluster)
             .and_then(|file| file.region(region.as_deref()).map(drop).map(|()| file))
             .map_err(|error| PyValueError::new_err(error.to_string()))?;
-        Ok(Client { file, region, timeout, cache_dir, cache_size, connected: PerProcess::new() })
+        Ok(Client { file, region, timeout, connected: PerProcess::new() })
     }
 
     fn stat<'py>(&self, py: Python<'py>, path: OsString, follow: bool) -> PyResult<Info<'py>> {
@@ -93,10 +79,6 @@ impl Client {
         Ok(Writer::new(path, writer))
     }
 
-    fn check_file_len(&self, py: Python<'_>, path: OsString, len: u64) -> PyResult<()> {
-        self.writing(py, &path)?.check_file_len(len).map_err(about(&path))
-    }
-
     fn make_dir(&self, py: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {
         call(py, &path, self.writing(py, &path)?.make_dir(path.as_bytes(), mode)).map(drop)
     }
@@ -135,21 +117,6 @@ impl Client {
         call(py, &path, self.writing(py, &path)?.chmod(path.as_bytes(), mode)).map(drop)
     }
 
-    fn create_snapshot(&self, py: Python<'_>, path: OsString, name: OsString) -> PyResult<()> {
-        let client = self.writing(py, &path)?;
-        call(py, &path, client.create_snapshot(path.as_bytes(), name.as_bytes())).map(drop)
-    }
-
-    fn delete_snapshot(&self, py: Python<'_>, name: OsString) -> PyResult<()> {
-        call(py, &name, self.writing(py, &name)?.delete_snapshot(name.as_bytes())).map(drop)
-    }
-
-    fn snapshots<'py>(&self, py: Python<'py>) -> PyResult<Vec<Info<'py>>> {
-        let path = OsStr::new("/.snapshots");
-        let snapshots = call(py, path, self.reading(py, path)?.snapshots())?.value;
-        snapshots.iter().map(|snapshot| info::of_snapshot(py, snapshot)).collect()
-    }
-
     fn sync(&self, py: Python<'_>) -> PyResult<()> {
         let root = OsStr::new("/");
         call(py, root, self.reading(py, root)?.sync()).map(drop)
@@ -176,10 +143,6 @@ impl Client {
             return Ok(Ok(client.clone()));
         }
         let new = wait(py, Connected::from_file(&self.file, self.region.as_deref(), self.timeout))?;
-        let new = new.and_then(|new| match self.cache_dir.clone() {
-            Some(directory) => new.cache_on_disk(directory, self.cache_size).map(|_| new),
-            None => Ok(new),
-        });
         Ok(new.map(|new| connected.get_or_init(|| new).clone()))
     }
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use tidewater_client::{Id, Kind, Listed, Snapshot, Stat, Time};
+use tidewater_client::{Id, Kind, Listed, Stat, Time};
 
 pub type Info<'py> = Bound<'py, PyDict>;
 
@@ -35,18 +35,6 @@ pub fn of_listed<'py>(
         Listed::Directory(_) => least(py, &path, Kind::Directory, 0),
         Listed::File(file) => of_stat(py, &path, Stat::of_file(file, Time::ZERO)),
     }
-}
-
-pub fn of_snapshot<'py>(py: Python<'py>, snapshot: &Snapshot) -> PyResult<Info<'py>> {
-    let info = PyDict::new(py);
-    info.set_item("name", OsStr::from_bytes(snapshot.name.as_bytes()))?;
-    info.set_item("path", snapshot.source_path())?;
-    info.set_item("time", snapshot.date.0 as f64 / 1e9)?;
-    info.set_item("uid", snapshot.creator)?;
-    info.set_item("directories", snapshot.totals.directories)?;
-    info.set_item("files", snapshot.totals.files)?;
-    info.set_item("bytes", snapshot.totals.bytes)?;
-    Ok(info)
 }
 
 fn least<'py>(py: Python<'py>, path: &OsStr, kind: Kind, size: u64) -> PyResult<Info<'py>> {

@@ -44,7 +44,6 @@ impl Writer {
         };
         wait(py, async {
             let (mut writer, mut slot) = self.take().await?;
-            writer.check_room_for(bytes.len() as u64).map_err(about(&self.path))?;
             for piece in bytes.chunks(PIECE_BYTES) {
                 writer.write(Bytes::copy_from_slice(piece)).await.map_err(about(&self.path))?;
             }

@@ -1,10 +1,8 @@
 """A file is saved whole when its writer means it to be, and otherwise not at all."""
 
 import contextlib
-import errno
 import gc
 import io
-import mmap
 import os
 
 import fsspec
@@ -115,14 +113,3 @@ def test_any_buffer_is_written_as_it_was_at_the_call(fs, path):
         assert sum(map(file.write, parts)) == file.tell() == len(wanted)
         reused[:] = b"changed"
     assert fs.cat(path) == wanted
-
-
-def test_a_file_that_is_too_long_is_refused_at_once(fs, path, tmp_path):
-    with open(tmp_path / "huge", "w+b") as huge:
-        huge.truncate(10**12 + 1)
-        mapped = mmap.mmap(huge.fileno(), 0, prot=mmap.PROT_READ)
-    for save in lambda: fs.put_file(huge.name, path), lambda: fs.pipe_file(path, mapped):
-        with pytest.raises(OSError) as raised:
-            save()
-        assert raised.value.errno == errno.EFBIG
-    assert fs.cat_file(path) == b"old"

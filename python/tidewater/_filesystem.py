@@ -33,14 +33,12 @@ MAX_SHARED_CLIENTS = 16
 
 
 @lru_cache(MAX_SHARED_CLIENTS)
-def _shared_client(
-    cluster: str, region: str | None, timeout: float, cache: tuple[str | None, str | None], _: int
-) -> _native.Client:
+def _shared_client(cluster: str, region: str | None, timeout: float, _: int) -> _native.Client:
     """fsspec makes a file system for each thread, and they should share connections and caches.
 
     The last argument is the cluster file's time, so that a new credential gets a new client.
     """
-    return _native.Client(cluster, region, timedelta(seconds=timeout), *cache)
+    return _native.Client(cluster, region, timedelta(seconds=timeout))
 
 
 class TidewaterFileSystem(AbstractFileSystem):
@@ -56,12 +54,6 @@ class TidewaterFileSystem(AbstractFileSystem):
         For how many seconds each call goes on trying.
     auto_mkdir:
         Whether writing a file makes the directories above it.
-    cache_dir:
-        A local directory that keeps what is read, for all of this Unix user's processes. By default
-        `$TIDEWATER_CACHE_DIR`, or else none.
-    cache_size:
-        The most that it takes, in bytes or as in `"100GiB"`. By default `$TIDEWATER_CACHE_SIZE`, or
-        else as it is, and 10 GiB for a new one. Changing it empties the cache.
     """
 
     protocol = "tidewater"
@@ -73,8 +65,6 @@ class TidewaterFileSystem(AbstractFileSystem):
         region: str | None = None,
         timeout: float = 30,
         auto_mkdir: bool = True,
-        cache_dir: Path | None = None,
-        cache_size: int | str | None = None,
         **options: Any,
     ) -> None:
         super().__init__(**options)
@@ -83,13 +73,7 @@ class TidewaterFileSystem(AbstractFileSystem):
             raise ValueError("no cluster file: pass `cluster`, or set TIDEWATER_CLUSTER")
         cluster = os.path.abspath(cluster)
         region = region or os.environ.get("TIDEWATER_REGION") or None
-        cache_dir = cache_dir or os.environ.get("TIDEWATER_CACHE_DIR")
-        cache_size = cache_size or os.environ.get("TIDEWATER_CACHE_SIZE")
-        cache = (
-            os.path.abspath(cache_dir) if cache_dir else None,
-            str(cache_size) if cache_size else None,
-        )
-        self._client = _shared_client(cluster, region, timeout, cache, os.stat(cluster).st_mtime_ns)
+        self._client = _shared_client(cluster, region, timeout, os.stat(cluster).st_mtime_ns)
         self.auto_mkdir = auto_mkdir
 
     @classmethod
@@ -106,19 +90,6 @@ class TidewaterFileSystem(AbstractFileSystem):
     def sync_replicated(self, path: Path) -> None:
         """Waits until the file at `path`, or every file below it, is whole in a second region."""
         self._client.sync_replicated(self._strip_protocol(path))
-
-    def create_snapshot(self, path: Path, name: str) -> str:
-        """Makes a read-only picture of the directory at `path`, and returns where that is."""
-        self._client.create_snapshot(self._strip_protocol(path), name)
-        return f"/.snapshots/{name}"
-
-    def delete_snapshot(self, name: str) -> None:
-        """Deletes a snapshot. Its name is never used again."""
-        self._client.delete_snapshot(name)
-
-    def snapshots(self) -> list[Info]:
-        """The name, path, time, uid, directories, files and bytes of each snapshot."""
-        return self._client.snapshots()
 
     # Looking. fsspec's own versions take any error for "not there", an outage too.
 
@@ -315,9 +286,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         if os.path.isdir(lpath):
             return self.makedirs(rpath, exist_ok=True)
         with open(lpath, "rb") as source:
-            size = os.fstat(source.fileno()).st_size
-            self._client.check_file_len(self._strip_protocol(rpath), size)
-            callback.set_size(size)
+            callback.set_size(os.fstat(source.fileno()).st_size)
             with self._create(rpath, mode) as target:
                 while piece := source.read(self.blocksize):
                     callback.relative_update(target.write(piece))

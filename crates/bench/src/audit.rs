@@ -43,7 +43,7 @@ pub(crate) async fn audit(world: &World, client: &Client) -> Vec<Fault> {
 
 async fn list_all(world: &World, client: &Client) -> Checked<(Client, Present)> {
     client.sync().await.map_err(Fault::Failed)?;
-    let snapshot = client.at_present().await.map_err(Fault::Failed)?;
+    let snapshot = client.snapshot().await.map_err(Fault::Failed)?;
     let listings: Vec<_> =
         world.directories.iter().map(|path| list_own(&snapshot, path, &world.tag)).collect();
     let listings = stream::iter(listings).buffer_unordered(PARALLEL_CALLS);

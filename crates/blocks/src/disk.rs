@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_protocol::block::{BlockId, Listing, PAGE_BYTES, Refusal};
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::volume::Epoch;
-use tidewater_protocol::{ClusterId, DiskId, Time, VolumeId};
+use tidewater_protocol::{ClusterId, DiskId, VolumeId};
 
 use crate::epochs::Epochs;
 use crate::file_system::forgive;
@@ -84,13 +84,8 @@ impl Disk {
             if self.suspect.swap(false, Relaxed) {
                 forgive(ErrorKind::StorageFull, self.probe())?;
             }
-            self.measure().map(|_| self.space.reported())
+            self.measure()
         })
-    }
-
-    /// What the blocks of one volume take. This does not block.
-    pub fn used_by(&self, volume: VolumeId) -> u64 {
-        self.space.used_by(volume)
     }
 
     fn measure(&self) -> io::Result<Usage> {
@@ -137,7 +132,7 @@ impl Disk {
             Some(&other) => Ok(other.clone()),
             None if self.attempt(|| self.store.contains(id))? => self.read_block(id),
             None => {
-                self.space.take(id, |usage| usage.room_bytes)?;
+                self.space.take(cost_bytes(id), |usage| usage.room_bytes)?;
                 new.push(block);
                 return Ok(());
             }
@@ -157,7 +152,8 @@ impl Disk {
             self.attempt(|| self.store.put(&[block]))?;
         } else {
             self.attempt(|| self.measure())?;
-            self.space.take_for_repair(id)?;
+            let slack = |usage: Usage| usage.capacity_bytes.saturating_sub(usage.used_bytes);
+            self.space.take(cost_bytes(id), slack)?;
             self.add(&[block])?;
         }
         self.acknowledge(id, epoch)
@@ -190,7 +186,7 @@ impl Disk {
         self.attempt(|| self.store.put(blocks)).inspect_err(|_| {
             let is_unstored = |id: &BlockId| !self.store.contains(*id).unwrap_or(false);
             let unstored = blocks.iter().map(|block| block.id()).filter(is_unstored);
-            unstored.for_each(|block| self.space.give_back(block));
+            self.space.give_back(unstored.map(cost_bytes).sum());
         })
     }
 
@@ -237,7 +233,7 @@ impl Disk {
         blocks.sort_by_key(|block| block.span.file);
         for some in blocks.chunks(ERASED_AT_ONCE) {
             let _turns = self.lock(some.iter().copied());
-            let gone = |block| self.space.give_back(block);
+            let gone = |block| self.space.give_back(cost_bytes(block));
             self.attempt(|| self.store.remove(some, gone))?;
         }
         volumes.into_iter().try_for_each(|volume| self.attempt(|| self.store.sync_volume(volume)))
@@ -252,11 +248,6 @@ impl Disk {
     /// Its generation. This does not block.
     pub fn generation(&self) -> Generation {
         self.generation.get()
-    }
-
-    /// When the youngest file was born that it had a block of when it was opened. This does not block.
-    pub fn latest_birth_at_start(&self) -> Time {
-        self.store.latest_birth_at_start
     }
 
     /// Whether it has acknowledged a block since its generation last advanced. This does not block.

@@ -134,13 +134,7 @@ impl FileSystem for LocalDirectory {
     fn open(&self, path: &str, wait: Wait) -> io::Result<Box<dyn OpenFile>> {
         let spares = self.spares.clone();
         if wait == Wait::AsNeeded || self.is_in_memory {
-            // Noting the time of access would cost a seek. Only a file's owner may do without it.
-            let file = match self.open_as(path, OFlags::RDONLY | OFlags::NOATIME) {
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                    self.open_as(path, OFlags::RDONLY)?
-                }
-                opened => opened?,
-            };
+            let file = self.open_as(path, OFlags::RDONLY)?;
             return Ok(Box::new(Reading(file, ReadWriteFlags::empty(), spares)));
         }
         // Keeping the time of access up to date could wait for the journal.

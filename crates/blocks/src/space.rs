@@ -3,11 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
-use tidewater_protocol::block::{BlockId, Refusal};
-use tidewater_protocol::{HashMap, VolumeId};
-
-use crate::store::cost_bytes;
+use tidewater_protocol::block::Refusal;
 
 /// One part in this many of a disk is slack, which only repair may use.
 const SLACK_DIVISOR: u64 = 20;
@@ -30,47 +26,17 @@ pub struct Usage {
 pub(crate) struct Space {
     cap_bytes: u64,
     used_bytes: AtomicU64,
-    by_volume: Mutex<HashMap<VolumeId, u64>>,
-    /// The size of the last block that repair found no room for.
-    refused_bytes: AtomicU64,
     /// What the device had available when it was last asked.
     device_bytes: AtomicU64,
 }
 
 impl Space {
-    pub fn new(cap_bytes: u64, by_volume: HashMap<VolumeId, u64>) -> Space {
-        let used_bytes = by_volume.values().sum::<u64>().into();
-        Space {
-            cap_bytes,
-            used_bytes,
-            by_volume: by_volume.into(),
-            refused_bytes: 0.into(),
-            device_bytes: 0.into(),
-        }
-    }
-
-    pub fn used_by(&self, volume: VolumeId) -> u64 {
-        self.by_volume.lock().get(&volume).copied().unwrap_or(0)
+    pub fn new(cap_bytes: u64, used_bytes: u64) -> Space {
+        Space { cap_bytes, used_bytes: used_bytes.into(), device_bytes: 0.into() }
     }
 
     pub fn note_device(&self, available_bytes: u64) {
         self.device_bytes.store(available_bytes, Relaxed);
-    }
-
-    /// The usage to report. What is too little for a block that repair must store is as good as nothing,
-    /// and the registry then looks for another disk.
-    pub fn reported(&self) -> Usage {
-        let usage @ Usage { capacity_bytes, used_bytes, .. } = self.usage();
-        match capacity_bytes.saturating_sub(used_bytes) < self.refused_bytes.load(Relaxed) {
-            true => Usage { capacity_bytes: used_bytes, used_bytes, room_bytes: 0 },
-            false => usage,
-        }
-    }
-
-    /// Like [`Space::take`], in the slack if need be.
-    pub fn take_for_repair(&self, block: BlockId) -> Result<(), Refusal> {
-        let taken = self.take(block, |it| it.capacity_bytes.saturating_sub(it.used_bytes));
-        taken.inspect_err(|_| self.refused_bytes.store(cost_bytes(block), Relaxed))
     }
 
     pub fn usage(&self) -> Usage {
@@ -86,20 +52,14 @@ impl Space {
         Usage { capacity_bytes, used_bytes, room_bytes: under_cap.min(on_device) }
     }
 
-    /// Counts a block as stored, if what `allowance` makes of the usage has room for it.
-    pub fn take(&self, block: BlockId, allowance: fn(Usage) -> u64) -> Result<(), Refusal> {
-        let bytes = cost_bytes(block);
+    /// Counts `bytes` as used, if what `allowance` makes of the usage has room for them.
+    pub fn take(&self, bytes: u64, allowance: fn(Usage) -> u64) -> Result<(), Refusal> {
         let add = |used| (bytes <= allowance(self.usage_at(used))).then(|| used + bytes);
-        self.used_bytes.fetch_update(Relaxed, Relaxed, add).map_err(|_| Refusal::Full)?;
-        *self.by_volume.lock().entry(block.span.volume).or_default() += bytes;
-        Ok(())
+        self.used_bytes.fetch_update(Relaxed, Relaxed, add).map(drop).map_err(|_| Refusal::Full)
     }
 
-    pub fn give_back(&self, block: BlockId) {
-        let bytes = cost_bytes(block);
+    pub fn give_back(&self, bytes: u64) {
         // A file that somebody put there behind our back was never counted.
         self.used_bytes.update(Relaxed, Relaxed, |used| used.saturating_sub(bytes));
-        let mut by_volume = self.by_volume.lock();
-        by_volume.entry(block.span.volume).and_modify(|used| *used = used.saturating_sub(bytes));
     }
 }

@@ -10,8 +10,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use tidewater_protocol::VolumeId;
 use tidewater_protocol::block::BlockId;
-use tidewater_protocol::{HashMap, Time, VolumeId};
 
 use crate::block_files::BlockFiles;
 use crate::file_system::forgive;
@@ -48,36 +48,24 @@ pub(crate) struct Store {
     max_packed_blocks: usize,
     /// Whether any short block may have a file.
     has_overflowed: AtomicBool,
-    pub latest_birth_at_start: Time,
 }
 
 impl Store {
-    /// Returns the store, and what the blocks of each volume cost.
-    pub fn open(
-        files: Arc<dyn FileSystem>,
-        max_packed_blocks: usize,
-    ) -> io::Result<(Store, HashMap<VolumeId, u64>)> {
+    /// Returns the store, and what its blocks cost.
+    pub fn open(files: Arc<dyn FileSystem>, max_packed_blocks: usize) -> io::Result<(Store, u64)> {
         let (packs, files) = (Packs::open(files.clone())?, BlockFiles::open(files)?);
-        let (mut used_bytes, mut has_overflowed, mut latest_birth_at_start) =
-            (HashMap::default(), false, Time::ZERO);
-        let mut count = |block: BlockId| {
-            *used_bytes.entry(block.span.volume).or_default() += cost_bytes(block);
-            latest_birth_at_start = latest_birth_at_start.max(block.span.file.born());
-        };
+        let (mut used_bytes, mut has_overflowed) = (0, false);
         for volume in packs.volumes() {
-            packs.list(volume).into_iter().for_each(&mut count);
+            used_bytes += packs.list(volume).into_iter().map(cost_bytes).sum::<u64>();
         }
         for volume in files.volumes()? {
             for block in files.list(volume)? {
-                count(block);
+                used_bytes += cost_bytes(block);
                 has_overflowed |= is_packable(block);
             }
         }
         let has_overflowed = has_overflowed.into();
-        Ok((
-            Store { packs, files, max_packed_blocks, has_overflowed, latest_birth_at_start },
-            used_bytes,
-        ))
+        Ok((Store { packs, files, max_packed_blocks, has_overflowed }, used_bytes))
     }
 
     fn may_have_file(&self, block: BlockId) -> bool {
@@ -182,7 +170,7 @@ fn short_blocks_get_files_while_the_index_is_full_and_are_never_in_both() {
     drop(store);
 
     let (store, used_bytes) = open().unwrap();
-    assert!(used_bytes[&volume] == 8192 && !store.surely_lacks(third));
+    assert!(used_bytes == 8192 && !store.surely_lacks(third));
     store.put(&[&blocks[2]]).unwrap();
     assert_eq!(store.list(volume).unwrap(), [second, third]);
     assert_eq!(store.read(third, &(0..1), Wait::AsNeeded).unwrap().1, "short");

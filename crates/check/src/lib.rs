@@ -11,7 +11,6 @@ mod pass;
 mod problem;
 mod rows;
 mod sieve;
-mod snapshots;
 mod sole_copies;
 mod tails;
 mod tree;
@@ -49,8 +48,6 @@ pub struct Findings {
     pub directories: u64,
     /// How many files there are.
     pub files: u64,
-    /// How many snapshots there are. Their directories and files are not counted.
-    pub snapshots: u64,
     /// How many blocks were visited, those of removed files too.
     pub blocks: u64,
     /// What is wrong.

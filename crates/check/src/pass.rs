@@ -7,12 +7,11 @@ use parking_lot::Mutex;
 use tidewater_client::{Client, Result};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
-use tidewater_protocol::{Entry, Extent, FileId, GroupId, Time, User, node};
+use tidewater_protocol::{Entry, Extent, FileId, GroupId, Time, node};
 
 use crate::blocks::Visitor;
 use crate::rows::{Page, Pages};
 use crate::sieve::{Sieve, Suspects};
-use crate::snapshots::SnapshotRows;
 use crate::tree::Tree;
 use crate::{Depth, Findings, Problem};
 
@@ -33,7 +32,6 @@ struct Pass<'a> {
 struct Seen {
     tree: Tree,
     sieve: Sieve,
-    snapshots: SnapshotRows,
     blocks: u64,
     damage: BTreeSet<Problem>,
 }
@@ -44,23 +42,15 @@ pub async fn run(
     depth: Depth,
     suspects: Option<&Suspects>,
 ) -> Result<(Findings, Suspects)> {
-    // Snapshots are read as any client reads them, so permissions apply.
-    let client = &client.as_user(User::ROOT);
-    let snapshots = client.snapshots().await?.value;
     let instant = node::Instant { seen: client.seen() };
     let time = client.call_replica(GroupId::Coordinator, &instant).await?;
     let (tree, sieve) = (Tree::at(time), Sieve::at(time));
-    let (rows, damage) = Default::default();
-    let seen = Mutex::new(Seen { tree, sieve, snapshots: rows, blocks: 0, damage });
+    let seen = Mutex::new(Seen { tree, sieve, blocks: 0, damage: BTreeSet::new() });
     let pass = Pass { client, time, visitor: Visitor::new(client, depth), suspects, seen };
     let groups = client.map().shards.groups().filter(|&group| group != GroupId::Registry);
     let reads = stream::iter(groups).map(|group| pass.read(group));
     reads.buffer_unordered(GROUPS_AT_ONCE).try_collect::<()>().await?;
-    let mut seen = pass.seen.into_inner();
-    let rows = std::mem::take(&mut seen.snapshots);
-    let (mut findings, new_suspects) = seen.conclude();
-    rows.check(client, &snapshots, suspects, &mut findings).await?;
-    Ok((Findings { snapshots: snapshots.len() as u64, ..findings }, new_suspects))
+    Ok(pass.seen.into_inner().conclude())
 }
 
 impl Pass<'_> {
@@ -93,7 +83,6 @@ impl Pass<'_> {
             if self.suspects.is_none() {
                 seen.sieve.add(&row);
             }
-            seen.snapshots.add(&row);
             seen.tree.add(is_suspect(&row), row);
         }
         Ok(())
@@ -103,7 +92,7 @@ impl Pass<'_> {
 fn file_of(row: &Row) -> Option<FileId> {
     match row {
         Row::Entry { found: Found { entry: Entry::File(file), .. }, .. } => Some(file.id),
-        Row::Record { file, .. } | Row::Unrelayed(file) | Row::Pinned { file, .. } => Some(*file),
+        Row::Record { file, .. } | Row::Unrelayed(file) => Some(*file),
         Row::Extent { extent: Extent::Stored(id, _), .. } => Some(*id),
         _ => None,
     }

@@ -1,6 +1,6 @@
 //! All that can be wrong.
 
-use tidewater_protocol::{DirId, FileId, ShardId, SnapshotId, VolumeId};
+use tidewater_protocol::{DirId, FileId, ShardId, VolumeId};
 
 /// One thing that is wrong. A `path` starts with an id where it does not reach the root.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -34,14 +34,6 @@ pub enum Problem {
     TooMany,
     #[error("span {span} of file {file}, in volume {volume}: {damage}")]
     Span { file: FileId, span: usize, volume: VolumeId, damage: Damage },
-    #[error("{path} cannot be listed, though its snapshot has not been deleted")]
-    BrokenSnapshot { path: String },
-    #[error("the files that snapshot {snapshot} has pinned are not those that it shows")]
-    Unpinned { snapshot: String },
-    #[error("shard {shard} counts other pins than its snapshots have")]
-    MiscountedPins { shard: ShardId, by: u128 },
-    #[error("pages or pins are left of snapshot number {id}, which the catalog does not have")]
-    SnapshotLeftover { id: SnapshotId },
 }
 
 /// What is wrong with a span.
@@ -89,9 +81,6 @@ impl Problem {
             Problem::BrokenTail { .. } => "broken-tail",
             Problem::UnlistedTail { .. } => "unlisted-tail",
             Problem::Diverged { .. } => "diverged-node",
-            Problem::BrokenSnapshot { .. } => "broken-snapshot",
-            Problem::Unpinned { .. } | Problem::MiscountedPins { .. } => "bad-pins",
-            Problem::SnapshotLeftover { .. } => "snapshot-leftover",
             Problem::TooMany => "too-many",
             Problem::Garbled { .. } => "garbled-file",
             Problem::Span { damage: Damage::NoSite | Damage::Missing(_), .. } => "missing-block",

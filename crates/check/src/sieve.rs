@@ -29,7 +29,7 @@ enum Note {
     /// An entry of the instant that needs a record.
     Stored(Digest),
     Record(Digest),
-    /// Something that may own a record, at another time or in a snapshot.
+    /// Something that may own a record, at another time.
     Owner,
 }
 
@@ -61,12 +61,11 @@ impl Sieve {
                 let repeated = Some(layout).filter(|it| it.spans.len() <= MAX_REPEATED_SPANS);
                 self.note(*file, Note::Record(digest(layout.size(), repeated)));
             }
-            Row::Unrelayed(file) | Row::Pinned { file, .. } => self.note(*file, Note::Owner),
+            Row::Unrelayed(file) => self.note(*file, Note::Owner),
             Row::Extent { extent: Extent::Stored(id, stored), .. } if id.born() <= self.time => {
                 self.note(*id, Note::Stored(digest(stored.size, stored.layout.as_ref())));
             }
             Row::Extent { .. } | Row::Dir { .. } | Row::Link { .. } => {}
-            Row::Pins { .. } | Row::ManifestPage(_) | Row::Snapshot(_) => {}
         }
     }
 

@@ -14,7 +14,7 @@ struct Seen {
     has_extents: bool,
     /// How far its extents reach without a gap or a garbled one. They are read in order.
     sound_len: u64,
-    /// Whether an entry of any time mentions it, a snapshot pins it, or it is being purged.
+    /// Whether an entry of any time mentions it, or it is being purged.
     is_owned: bool,
     /// Where it is listed at the instant, and how long it is then.
     listed: Option<(Place, u64)>,
@@ -31,7 +31,7 @@ impl Tails {
         }
     }
 
-    pub fn add_owner(&mut self, id: FileId) {
+    pub fn add_purge(&mut self, id: FileId) {
         self.0.entry(id).or_default().is_owned = true;
     }
 

@@ -57,12 +57,11 @@ impl Tree {
             Row::Link { id, parent, name, access, since } => {
                 self.links.insert(id, (since <= self.time).then_some(((parent, name), access)));
             }
-            Row::Pins { .. } | Row::ManifestPage(_) | Row::Snapshot(_) => {}
             Row::Record { .. } if !is_suspect => {}
             Row::Record { file, layout, .. } => drop(self.records.insert(file, layout)),
-            Row::Unrelayed(file) | Row::Pinned { file, .. } => {
+            Row::Unrelayed(file) => {
                 self.owned.extend(is_suspect.then_some(file));
-                self.tails.add_owner(file);
+                self.tails.add_purge(file);
             }
             Row::Extent { tail, end, extent } => {
                 if is_suspect && let Extent::Stored(id, _) = extent {
@@ -117,7 +116,7 @@ impl Tree {
         let suspects = self.suspects.iter().map(|(at, file)| (at, file.id));
         let suspects = suspects.chain(self.tails.suspects().map(|(at, id, _)| (at, id)));
         let paths = suspects.map(|(at, id)| (id, paths.to(at))).collect();
-        Findings { directories, files, problems, paths, ..Findings::default() }
+        Findings { directories, files, blocks: 0, problems, paths }
     }
 
     fn listed_twice(&self, paths: &Paths) -> Vec<Problem> {
@@ -154,7 +153,9 @@ impl Tree {
     }
 
     fn is_recorded(&self, id: FileId, stored: &Stored) -> bool {
-        self.records.get(&id).is_some_and(|layout| stored.fits(layout))
+        self.records.get(&id).is_some_and(|layout| {
+            layout.size() == stored.size && stored.layout.iter().all(|it| it == layout)
+        })
     }
 
     fn check_dirs<'a>(&'a self, paths: &'a Paths) -> impl Iterator<Item = Problem> {

@@ -6,11 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish};
-use tidewater_bench::{
-    self as bench, Flood, Launch, Micro, Mounts, Part, Phase, Plan, Program, Progress, Report,
-    Stage, Start, Workload,
-};
-use tidewater_client::{ClusterFile, Env, Settings};
+use jiff::Timestamp;
+use tidewater_bench::{self as bench, Micro, Part, Phase, Plan, Progress, Report, Stage, Workload};
+use tidewater_client::ClusterFile;
 use tokio::time::{Instant, sleep};
 
 use crate::exit::Exit;
@@ -58,39 +56,6 @@ enum Action {
         #[command(flatten)]
         load: Load,
     },
-    /// Run a workload or a program through system calls, on any file system. Each client is a thread
-    #[command(after_help = "Example:\n  tidewater bench mount workloads/main.toml /mnt/a /mnt/b \
-                            --scale 0.02 --clients 32")]
-    Mount {
-        /// A workload file, or import, loader, build, walk or poll
-        job: String,
-        /// Directories that all show the same files. Threads take them in turn
-        #[arg(required = true)]
-        mounts: Vec<PathBuf>,
-        /// For how long a mount may fail to show what was done through another
-        #[arg(long, default_value = "0s", value_parser = duration)]
-        staleness: Duration,
-        /// Multiplies the counts of files
-        #[arg(long, value_name = "X", default_value_t = 1.0)]
-        scale: f64,
-        /// How long to measure for
-        #[arg(long, default_value = "10s", value_parser = duration)]
-        duration: Duration,
-        #[command(flatten)]
-        load: Load,
-    },
-    /// Have new clients all read the same files at once, as when a program starts on many machines
-    #[command(after_help = "Example:\n  tidewater bench launch files.txt --clients 1000")]
-    Launch {
-        /// A local file with one path a line. Each is looked for, and then listed or read
-        paths: PathBuf,
-        /// How many clients, each with connections and caches of its own
-        #[arg(long, value_name = "N", default_value_t = 1000)]
-        clients: usize,
-        /// Read no more than this of each file [default: all]
-        #[arg(long, value_name = "BYTES")]
-        max_bytes: Option<usize>,
-    },
     /// Add up the JSON reports of the parts of one run
     #[command(after_help = "Example:\n  tidewater bench merge part-1.json part-2.json --json")]
     Merge {
@@ -117,26 +82,7 @@ struct Load {
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     #[command(flatten)]
-    stress: Stress,
-    #[command(flatten)]
     spread: Spread,
-}
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Sudden load")]
-struct Stress {
-    /// Multiply the rate by this for a while
-    #[arg(long, value_name = "X", requires = "rate")]
-    flood: Option<f64>,
-    /// When the flood begins, after the warm-up
-    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = duration)]
-    flood_after: Duration,
-    /// How long it lasts
-    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = duration)]
-    flood_for: Duration,
-    /// Have all clients connect in the load's first second, with nothing cached
-    #[arg(long, requires = "rate")]
-    cold_start: bool,
 }
 
 #[derive(clap::Args)]
@@ -154,47 +100,27 @@ struct Spread {
     /// Threads of this process, if several share a machine [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// Have clients in the primary region confirm their own reads, in one round trip
-    #[arg(long)]
-    quorum_reads: bool,
-    /// When to begin the load, in RFC 3339. `ask` prints "ready" on stderr and reads that from stdin
+    /// When to begin the load, in RFC 3339
     #[arg(long, value_name = "TIME")]
-    start_at: Option<Start>,
+    start_at: Option<Timestamp>,
 }
 
 #[derive(Clone, clap::ValueEnum)]
 enum Only {
     SetUp,
     Load,
-    /// Only the files with contents, once `examples/preload` has stored the others
-    #[value(hide = true)]
-    Contents,
 }
 
 impl Bench {
     pub async fn run(self, options: &Options) -> Result<()> {
         let report = match self.action {
             Action::Run { workload, scale, duration, load } => {
-                run(&load.plan(read_workload(&workload, scale)?, duration, options), options)
-                    .await?
+                let parsed = Workload::parse(&read(&workload)?, scale).map_err(explain);
+                let workload = parsed.with_context(|| workload.display().to_string())?;
+                load.run(workload, duration, options).await?
             }
             Action::Op { name, duration, load } => {
-                run(&load.plan(name.workload(), duration, options), options).await?
-            }
-            Action::Mount { job, mounts: roots, staleness, scale, duration, load } => {
-                let (program, workload) = match Program::named(&job, scale) {
-                    Some(named) => named.map_err(explain)?,
-                    None => (Program::Mix, read_workload(job.as_ref(), scale)?),
-                };
-                let (mounts, plan) =
-                    (Mounts { roots, staleness }, load.plan(workload, duration, options));
-                bench::run_on_mounts(mounts, program, plan).await.map_err(explain)?
-            }
-            Action::Launch { paths, clients, max_bytes } => {
-                let text =
-                    std::fs::read_to_string(&paths).with_context(|| paths.display().to_string())?;
-                let paths = text.lines().map(String::from).collect();
-                return launch(Launch { paths, clients, max_bytes }, options).await;
+                load.run(name.workload(), duration, options).await?
             }
             Action::Merge { reports } => {
                 let parts: Result<Vec<_>> = reports.iter().map(|path| read_report(path)).collect();
@@ -210,23 +136,16 @@ impl Bench {
     }
 }
 
-async fn launch(launch: Launch, options: &Options) -> Result<()> {
-    let file = options.cluster_file()?;
-    let settings = Settings::new(&file, options.region(), options.timeout)?;
-    let report = launch.run(Env::real(&file)?, settings).await.map_err(explain)?;
-    output::json(&report)?;
-    match report.wrong_answers {
-        0 => Ok(()),
-        _ => bail!(Exit::no("the clients did not all see the same")),
-    }
-}
-
 impl Load {
-    fn plan(self, workload: Workload, duration: Duration, options: &Options) -> Plan {
-        let Load { clients, in_flight, rate, warm_up, seed, stress, spread } = self;
-        let during = stress.flood_after..stress.flood_after.saturating_add(stress.flood_for);
+    async fn run(
+        self,
+        workload: Workload,
+        duration: Duration,
+        options: &Options,
+    ) -> Result<Report> {
+        let Load { clients, in_flight, rate, warm_up, seed, spread } = self;
         let usual = Plan::new(workload);
-        Plan {
+        let plan = Plan {
             workload: usual.workload,
             seed: seed.unwrap_or(usual.seed),
             top: spread.top.unwrap_or(usual.top),
@@ -235,25 +154,18 @@ impl Load {
             clients: clients.unwrap_or(usual.clients),
             in_flight,
             rate,
-            flood: stress.flood.map(|factor| Flood { factor, during }),
             region: options.region().map(String::from),
             timeout: options.timeout,
-            quorum_reads: spread.quorum_reads,
             threads: spread.threads,
             part: spread.part.unwrap_or(Part::WHOLE),
             only: spread.only.map(|only| match only {
                 Only::SetUp => Stage::SetUp,
                 Only::Load => Stage::Load,
-                Only::Contents => Stage::Contents,
             }),
-            start: spread.start_at.unwrap_or(Start::AtOnce),
-            cold_start: stress.cold_start,
-        }
+            start_at: spread.start_at.map(Into::into),
+        };
+        run_showing(&options.cluster_file()?, &plan, &Progress::default(), &status_line()).await
     }
-}
-
-async fn run(plan: &Plan, options: &Options) -> Result<Report> {
-    run_showing(&options.cluster_file()?, plan, &Progress::default(), &status_line()).await
 }
 
 /// A line that is drawn only if stderr is a terminal, and leaves nothing behind.
@@ -318,11 +230,6 @@ fn explain(error: bench::Error) -> anyhow::Error {
 fn read(path: &Path) -> Result<String, Exit> {
     std::fs::read_to_string(path)
         .map_err(|error| Exit::usage(format!("{}: {error}", path.display())))
-}
-
-fn read_workload(path: &Path, scale: f64) -> Result<Workload> {
-    let parsed = Workload::parse(&read(path)?, scale).map_err(explain);
-    parsed.with_context(|| path.display().to_string())
 }
 
 fn read_report(path: &Path) -> Result<Report> {

@@ -49,7 +49,6 @@ struct Region<'a> {
     directories: u64,
     files: u64,
     blocks: u64,
-    snapshots: u64,
 }
 
 impl Check {
@@ -87,8 +86,8 @@ impl Check {
 
 impl<'a> Report<'a> {
     fn add(&mut self, name: &'a str, findings: Findings) {
-        let Findings { directories, files, snapshots, blocks, problems, paths } = findings;
-        self.regions.push(Region { name, directories, files, blocks, snapshots });
+        let Findings { directories, files, blocks, problems, paths } = findings;
+        self.regions.push(Region { name, directories, files, blocks });
         let described = problems.iter().map(|it| Problem {
             region: name,
             kind: it.kind(),
@@ -105,15 +104,8 @@ impl<'a> Report<'a> {
                 None => format!("{region}: {message}"),
             },
         ))?;
-        output::lines(self.regions.iter().map(|region| {
-            let Region { name, directories, files, blocks, snapshots } = *region;
-            let also = match snapshots {
-                0 => String::new(),
-                _ => format!(", and {}", output::count(snapshots as usize, "snapshot")),
-            };
-            format!(
-                "{name}: checked {directories} directories, {files} files and {blocks} blocks{also}"
-            )
+        output::lines(self.regions.iter().map(|Region { name, directories, files, blocks }| {
+            format!("{name}: checked {directories} directories, {files} files and {blocks} blocks")
         }))
     }
 }

@@ -1,6 +1,5 @@
 //! The commands for a cluster on one machine.
 
-use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -97,27 +96,15 @@ struct ShapeArgs {
     /// Nodes in a replica set [default: 5 or 3, whichever divides the metadata nodes, or else all]
     #[arg(long, value_name = "N")]
     replicas: Option<usize>,
-    /// Read replicas of each of the primary's replica sets
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    read_replicas: usize,
     /// Storage nodes in each region
     #[arg(long, value_name = "N", default_value_t = Shape::default().storage_nodes)]
     storage_nodes: usize,
-    /// Flash disks in each storage node
+    /// Disks in each storage node
     #[arg(long, value_name = "N", default_value_t = Shape::default().disks)]
     disks: usize,
     /// The size of each disk
     #[arg(long, value_name = "SIZE", default_value_t = Shape::default().disk_size)]
     disk_size: ByteSize,
-    /// Spinning disks in each storage node, besides the flash. They are directories like the others
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    spinning_disks: usize,
-    /// The size of each spinning disk [default: --disk-size]
-    #[arg(long, value_name = "SIZE")]
-    spinning_disk_size: Option<ByteSize>,
-    /// Deal the nodes of each region into this many racks
-    #[arg(long, value_name = "N")]
-    racks: Option<NonZeroUsize>,
     /// Shards of the directory tree
     #[arg(long, value_name = "N", default_value_t = Shape::default().shards)]
     shards: u16,
@@ -153,12 +140,8 @@ impl From<ShapeArgs> for Shape {
             regions: args.regions,
             meta_nodes: args.meta_nodes,
             replicas: args.replicas,
-            read_replicas: args.read_replicas,
             storage_nodes: args.storage_nodes,
             disks: args.disks,
-            spinning_disks: args.spinning_disks,
-            spinning_disk_size: args.spinning_disk_size,
-            racks: args.racks,
             disk_size: args.disk_size,
             shards: args.shards,
             round_trips: args.rtt,

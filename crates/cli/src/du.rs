@@ -71,7 +71,7 @@ struct Visit {
 
 impl Du {
     pub async fn run(self, options: &Options) -> Result<()> {
-        let snapshot = options.reader_at(self.at).await?.at_present().await?;
+        let snapshot = options.reader_at(self.at).await?.snapshot().await?;
         let (mut refusals, mut all) = (Refusals::default(), Vec::new());
         let mut total = Sum { path: "total".into(), ..Sum::default() };
         for path in &self.paths {

@@ -12,7 +12,6 @@ use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use tidewater_client::{Client, Kind, Listed, Reader};
 
-use crate::cache::CacheOptions;
 use crate::exit::Exit;
 use crate::options::Options;
 use crate::paths::{self, Refusals, destination, sources_and_target};
@@ -39,15 +38,12 @@ pub struct Get {
     /// What to copy, then LOCAL: the copy, or - for stdout. A single file or several paths go into it if it is a directory
     #[arg(required = true, value_name = "PATH")]
     operands: Vec<PathBuf>,
-    #[command(flatten)]
-    cache: CacheOptions,
 }
 
 impl Get {
     pub async fn run(self, options: &Options) -> Result<()> {
         sources_and_target(&self.operands)?;
         let client = options.reader_at(self.at).await?;
-        self.cache.apply(&client)?;
         let (stopped, env) = (stop_signal()?, client.env().clone());
         // Ending the task removes the drafts of the files that are not whole yet.
         tokio::select! {
@@ -83,14 +79,11 @@ pub struct Cat {
     at: Option<When>,
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
-    #[command(flatten)]
-    cache: CacheOptions,
 }
 
 impl Cat {
     pub async fn run(self, options: &Options) -> Result<()> {
         let (client, bar) = (options.reader_at(self.at).await?, ProgressBar::hidden());
-        self.cache.apply(&client)?;
         let print = async |path: &Path| stream(client.open(path).await?, stdout()?, &bar).await;
         paths::for_each(&self.paths, print).await
     }
@@ -110,7 +103,7 @@ struct Download {
 impl Download {
     async fn run(&self, client: &Client, recursive: bool) -> Result<()> {
         if recursive && client.stat(&self.path).await?.kind == Kind::Directory {
-            return self.tree(&client.steady_below(&self.path).await?).await;
+            return self.tree(&client.snapshot().await?).await;
         }
         self.single(client.open(&self.path).await?).await
     }

@@ -5,9 +5,9 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_client::{Client, Error, Id, Kind, Listed, No, Stat};
+use tidewater_client::{Client, Id, Kind, Listed, No, Stat};
 
 use crate::options::Options;
 use crate::output::{self, Sizes};
@@ -74,15 +74,9 @@ struct Section {
 impl Ls {
     pub async fn run(self, options: &Options) -> Result<()> {
         let client = options.reader_at(self.at).await?;
-        if let Some(path) = self.only_names_of() {
-            let printed = print_names(&client, path).await;
-            if printed.with_context(|| path.display().to_string())? {
-                return Ok(());
-            }
-        }
         // Further reads must see the same tree as the first.
         let reads_again = self.long || self.by_time || self.paths.len() > 1;
-        let client = if reads_again { client.at_present().await? } else { client };
+        let client = if reads_again { client.snapshot().await? } else { client };
         let mut refusals = Refusals::default();
         let mut sections = vec![Section { dir: None, rows: Vec::new() }];
         for path in &self.paths {
@@ -102,13 +96,6 @@ impl Ls {
             self.print(section, index == 0)?;
         }
         refusals.end()
-    }
-
-    /// The one path, if nothing is wanted of it but its names as they come.
-    fn only_names_of(&self) -> Option<&Path> {
-        let Ls { long, recursive, directory, by_time, by_size, reverse, json, .. } = *self;
-        let wants_more = long || recursive || directory || by_time || by_size || reverse || json;
-        (!wants_more && self.paths.len() == 1).then(|| self.paths[0].as_path())
     }
 
     async fn section(&self, client: &Client, path: &Path) -> Result<Section> {
@@ -186,19 +173,6 @@ impl Ls {
             [before.as_bytes(), name, details.arrow().as_bytes()].concat()
         }))
     }
-}
-
-/// Prints a page at a time, since ten million rows took 3.7 GB. Returns whether `path` could be listed.
-async fn print_names(client: &Client, path: &Path) -> Result<bool> {
-    let mut next = match client.list_page(path, None).await {
-        Err(Error::No(..)) => return Ok(false),
-        page => Some(page?),
-    };
-    while let Some(page) = next {
-        output::lines(page.entries.iter().map(|(name, _)| name.as_bytes()))?;
-        next = client.next_page(&page).await?;
-    }
-    Ok(true)
 }
 
 impl Row {

@@ -5,7 +5,6 @@
 
 mod admin;
 mod bench;
-mod cache;
 mod change;
 mod check;
 mod completions;
@@ -25,11 +24,9 @@ mod node;
 mod options;
 mod output;
 mod paths;
-mod placement;
 mod process;
 mod put;
 mod revoked;
-mod snapshot;
 mod stat;
 mod status;
 mod sync;
@@ -77,7 +74,6 @@ enum Command {
     Put(put::Put),
     Get(get::Get),
     Cat(get::Cat),
-    Warm(cache::Warm),
     Ls(ls::Ls),
     Stat(stat::Stat),
     Du(du::Du),
@@ -90,9 +86,7 @@ enum Command {
     Ln(change::Ln),
     Chmod(change::Chmod),
     Chown(change::Chown),
-    Placement(placement::Placement),
     Touch(change::Touch),
-    Snapshot(snapshot::Snapshot),
     Mount(mount::Mount),
     Sync(sync::Sync),
     Status(status::Status),
@@ -114,7 +108,6 @@ impl Command {
         match self {
             Command::Put(command) => block_on(command.run(options)),
             Command::Get(command) => block_on(command.run(options)),
-            Command::Warm(command) => block_on(command.run(options)),
             Command::Ls(command) => block_on(command.run(options)),
             Command::Stat(command) => block_on(command.run(options)),
             Command::Cat(command) => block_on(command.run(options)),
@@ -127,10 +120,8 @@ impl Command {
             Command::Restore(command) => block_on(command.run(options)),
             Command::Ln(command) => block_on(command.run(options)),
             Command::Chmod(command) => block_on(command.run(options)),
-            Command::Placement(command) => block_on(command.run(options)),
             Command::Chown(command) => block_on(command.run(options)),
             Command::Touch(command) => block_on(command.run(options)),
-            Command::Snapshot(command) => block_on(command.run(options)),
             Command::Mount(command) => command.run(options),
             Command::Sync(command) => block_on(command.run(options)),
             Command::Status(command) => block_on(command.run(options)),

@@ -3,13 +3,11 @@
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidewater_mount as mount;
 use tokio::net::TcpListener;
 
-use crate::cache::CacheOptions;
 use crate::exit::Exit;
 use crate::mount_metrics;
 use crate::options::Options;
@@ -47,21 +45,12 @@ pub struct Mount {
     /// Never read a caller's path from its memory. Each name in a path then costs a request
     #[arg(long)]
     no_prefetch: bool,
-    /// Keep names, attributes and listings for this long, such as 250ms. What other machines change may then show that
-    /// much later. Without it, every call asks the cluster
-    #[arg(long, value_name = "TIME", value_parser = crate::times::duration)]
-    cache: Option<Duration>,
-    /// In the primary region, read in one round trip and not two. It costs the servers more
-    #[arg(long)]
-    quorum_reads: bool,
     /// Whom exclusive locks and O_EXCL exclude
     #[arg(long, value_enum, default_value_t = Locks::Cluster)]
     locks: Locks,
     /// Serve Prometheus metrics at http://ADDRESS/metrics
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<String>,
-    #[command(flatten)]
-    disk_cache: CacheOptions,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -79,19 +68,8 @@ impl Mount {
     }
 
     async fn serve(self, options: &Options) -> Result<()> {
-        let Mount {
-            dir,
-            spool,
-            read_only,
-            no_exec,
-            allow_other,
-            no_prefetch,
-            cache,
-            quorum_reads,
-            locks,
-            metrics,
-            disk_cache,
-        } = self;
+        let Mount { dir, spool, read_only, no_exec, allow_other, no_prefetch, locks, metrics } =
+            self;
         let listener = match metrics {
             Some(address) => {
                 let listener = TcpListener::bind(&address).await;
@@ -103,8 +81,6 @@ impl Mount {
             None => None,
         };
         let (role, client) = (options.cluster_file()?.role()?, options.reader().await?);
-        disk_cache.apply(&client)?;
-        let client = if quorum_reads { client.reading_by_quorum() } else { client };
         let source = std::path::absolute(options.cluster_path()?)?.display().to_string();
         let how = mount::Options {
             source,
@@ -115,7 +91,6 @@ impl Mount {
             no_exec,
             no_prefetch,
             local_locks: locks == Locks::Local,
-            cache: cache.unwrap_or_default(),
         };
         let stop = stop_signal()?;
         let mounted = mount::Mount::new(client, &dir, how).await;
@@ -129,9 +104,7 @@ impl Mount {
             ));
         }
         // Whoever started it may be waiting for this line, or may have stopped listening.
-        let warn = |time| format!(", and up to {time:?} out of date about other machines' changes");
-        let warning = cache.filter(|time| !time.is_zero()).map(warn).unwrap_or_default();
-        drop(writeln!(std::io::stdout(), "mounted at {}{warning}", dir.display()));
+        drop(writeln!(std::io::stdout(), "mounted at {}", dir.display()));
         notify_ready();
         mounted.serve(async { drop(stop.await) }).await.context("the mount failed")
     }

@@ -34,16 +34,5 @@ fn page(dir: &Path, stats: impl Fn() -> Stats) -> String {
         .is(stats.read_retries);
     page.counter("mount_lost_locks_total", "Exclusive locks that were lost while they were held.")
         .is(stats.lost_locks);
-    page.counter(
-        "mount_requests_total",
-        "Requests that were sent to the cluster, repeats included.",
-    )
-    .by("to", [("metadata", stats.metadata_requests), ("storage", stats.block_requests)]);
-    page.counter("mount_fetched_bytes_total", "Bytes that storage nodes have sent.")
-        .is(stats.fetched_bytes);
-    page.counter("mount_disk_cache_hit_bytes_total", "Bytes that were read from --cache-dir.")
-        .is(stats.disk_cache.hit_bytes);
-    page.counter("mount_disk_cache_failures_total", "Times that --cache-dir could not be used.")
-        .is(stats.disk_cache.failures);
     page.finish()
 }

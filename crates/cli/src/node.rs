@@ -113,9 +113,9 @@ async fn serve_metadata(
     use tidewater_metadata::{Config, StartError};
 
     let (node, cache) = (config.id()?, cache_of(config).as_u64());
-    // A ninth is for the store, six for what the machines have read from it, and the rest for paths and snapshots.
+    // A ninth is for the store, six for what the machines have read from it, and the rest for paths.
     let store_bytes = cache / 9;
-    let limits = Limits::with_cache(cache / 9 * 6);
+    let limits = Limits { cache_bytes: cache / 9 * 6, ..Limits::default() };
     let log_bytes = config.log_size.unwrap_or_else(|| log_size_for(ByteSize(cache))).as_u64();
     let cluster = config.cluster.id;
     let disks = match tidewater_consensus::open(data_dir, cluster, node, store_bytes, log_bytes) {
@@ -184,7 +184,7 @@ fn lock(disks: &[Disk]) -> Result<Vec<DiskConfig>, tidewater_storage::StartError
     let mut locked = Vec::new();
     for (index, disk) in disks.iter().enumerate() {
         let is_last_hope = locked.is_empty() && index + 1 == disks.len();
-        match DiskConfig::local(&disk.path, disk.size.as_u64(), disk.class) {
+        match DiskConfig::local(&disk.path, disk.size.as_u64()) {
             Err(error @ tidewater_storage::StartError::Unusable(..)) if !is_last_hope => {
                 tracing::error!(%error, "left out a disk");
             }

@@ -65,9 +65,6 @@ impl Put {
         }
         let total_bytes = items.iter().map(Item::size).reduce(|sum, size| sum + size);
         let client = options.writer().await?;
-        for item in &items {
-            client.check_file_len(item.size()).with_context(|| item.local.display().to_string())?;
-        }
         let upload = Upload { client, replace: self.replace, bar: progress_bar(total_bytes)? };
         if items.is_empty() {
             let saved = upload.stream(std::io::stdin(), 0, STDIN_MODE, target).await;

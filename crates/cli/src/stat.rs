@@ -51,7 +51,7 @@ impl Stat {
             true => client.stat(path).await?,
             false => client.lstat(path).await?,
         };
-        Details::new(&client.staying_at(stat.as_of), path, stat).await
+        Details::new(&client.at(stat.as_of), path, stat).await
     }
 }
 

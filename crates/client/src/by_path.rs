@@ -23,9 +23,6 @@ impl Walk<'_> {
         if self.path.base != DirId::ROOT || self.client.past.is_some() || self.stale_tries > 0 {
             return Ok(None);
         }
-        if self.path.is_read_only() {
-            return Ok(None);
-        }
         let (reached, dir) = self.longest_cached(end);
         if reached == end {
             self.head_start = Some((reached, dir));
@@ -49,7 +46,7 @@ impl Walk<'_> {
         let expected = |parent: DirId, name: &[u8]| parent.child(cluster, name, 0);
         let unknown = self.path.components(known..end).map(|it| self.path.bytes(&it));
         let shard = shared.routing.shards.of(unknown.fold(known_id, expected));
-        let Walked { dirs, answer } = self.read_shard(shard, &call).await?;
+        let Walked { dirs, answer } = self.send(shard.into(), &call).await?;
         shared.clock.saw(dirs.time);
 
         let (mut reached, mut dir) =

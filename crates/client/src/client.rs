@@ -10,12 +10,12 @@ use tidewater_protocol::read::When;
 use tidewater_protocol::{ClientId, ClusterMap, GroupId, RegionId, Time, User};
 
 use crate::Result;
-use crate::attempt::Attempts;
 use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
+use crate::retry::Pace;
 use crate::routing::Routing;
-use crate::snapshots::SnapshotCache;
+use crate::spread::{BUSY_REQUESTS, Spread};
 
 /// A connection to one region of a cluster. Clones and views are cheap, and are the same client:
 /// each sees what the others have done. An idle client sends nothing.
@@ -28,8 +28,6 @@ pub struct Client {
     /// Whether the caller asked for that time, and not just for one instant.
     pub(crate) is_past_named: bool,
     pub(crate) timeout: Duration,
-    pub(crate) fails_fast: bool,
-    pub(crate) reads_by_quorum: bool,
 }
 
 pub(crate) struct Shared {
@@ -40,9 +38,9 @@ pub(crate) struct Shared {
     pub requests: AtomicU64,
     pub clock: Clock,
     pub routing: Routing,
-    pub attempts: Arc<Attempts>,
+    pub spread: Spread,
+    pub pace: Pace,
     pub paths: PathCache,
-    pub snapshots: SnapshotCache,
     pub contents: Contents,
 }
 
@@ -62,22 +60,8 @@ impl Client {
         Client { timeout, ..self.clone() }
     }
 
-    /// A view for a caller whose calls keep coming however long they take, such as a server's. Once an
-    /// overload would keep one waiting for a second, they end at once, with a
-    /// [`Failure::Overloaded`](tidewater_protocol::Failure::Overloaded) that says when to try again.
-    /// Those of other views wait their turn until their timeout.
-    pub fn failing_fast(&self) -> Client {
-        Client { fails_fast: true, ..self.clone() }
-    }
-
-    /// A view whose reads in the primary take one round trip and not two, since it asks a majority of the
-    /// voters itself. They are as linearizable as any, and cost the servers more: see journal/quorum-reads.md.
-    pub fn reading_by_quorum(&self) -> Client {
-        Client { reads_by_quorum: true, ..self.clone() }
-    }
-
     /// A view of the whole tree at one instant: now, or the time that this view is already at.
-    pub async fn at_present(&self) -> Result<Client> {
+    pub async fn snapshot(&self) -> Result<Client> {
         if self.past.is_some() {
             return Ok(self.clone());
         }
@@ -86,9 +70,8 @@ impl Client {
         Ok(self.staying_at(time))
     }
 
-    /// A view that stays at `time`, which was that of this view or of one of its answers. Unlike with
-    /// [`Client::at`], a read that comes too late for that time says to retry, since a later one would do.
-    pub fn staying_at(&self, time: Time) -> Client {
+    /// A view that stays at `time`, which was that of this view or of one of its answers.
+    pub(crate) fn staying_at(&self, time: Time) -> Client {
         Client { past: Some(time), ..self.clone() }
     }
 
@@ -142,26 +125,14 @@ impl Client {
 
     /// How many requests the client has sent, repeats included.
     pub fn requests(&self) -> u64 {
-        self.metadata_requests() + self.block_requests()
-    }
-
-    /// How many of those went to metadata nodes.
-    pub fn metadata_requests(&self) -> u64 {
-        self.shared.requests.load(Ordering::Relaxed)
-    }
-
-    /// How many of those went to storage nodes.
-    pub fn block_requests(&self) -> u64 {
-        self.shared.contents.io.requests()
+        self.shared.requests.load(Ordering::Relaxed) + self.shared.contents.io.requests()
     }
 
     pub(crate) fn count_request(&self) {
-        self.shared.requests.fetch_add(1, Ordering::Relaxed);
-    }
-
-    /// How many bytes of files storage nodes have sent it.
-    pub fn fetched_bytes(&self) -> u64 {
-        self.shared.contents.io.fetched_bytes()
+        let requests = self.shared.requests.fetch_add(1, Ordering::Relaxed) + 1;
+        if requests.is_multiple_of(BUSY_REQUESTS) {
+            self.spread_if_busy();
+        }
     }
 
     pub(crate) fn when(&self) -> When {

@@ -9,16 +9,16 @@ use futures::stream::FuturesUnordered;
 use tidewater_net::{ClusterFile, Env, Peer, Peers};
 use tidewater_protocol::node::{Hello, Welcome};
 use tidewater_protocol::{
-    ClientId, ClusterMap, Failure, GroupId, NodeId, RegionId, Role, TIMEOUTS, Time, User, codec,
+    ClientId, ClusterMap, Failure, GroupId, NodeId, RegionId, Role, Time, User, codec,
 };
 use tokio::time::Instant;
 
-use crate::attempt::{Attempts, Target};
 use crate::client::Shared;
 use crate::clock::{Clock, Reading};
 use crate::contents::Contents;
-use crate::retry::{Purpose, Retry, deadline_after};
+use crate::retry::{Pace, Purpose, Retry, deadline_after};
 use crate::routing::Routing;
+use crate::spread::Spread;
 use crate::{Client, Error, Result};
 
 /// With a reading of the clock this old, a write waits for a new one.
@@ -74,7 +74,7 @@ impl Client {
         let deadline = deadline_after(timeout);
         let peers = Peers::new(env.clone());
         let affinity = env.random() as u16 as usize;
-        let seeds: Vec<_> = addresses.iter().map(|address| peers.at(address).probed()).collect();
+        let seeds: Vec<_> = addresses.iter().map(|address| peers.at(address)).collect();
         let (welcome, reading) = first_welcome(&env, &seeds, affinity, deadline).await?;
         let shared = Shared {
             id: ClientId(env.random()),
@@ -88,9 +88,9 @@ impl Client {
                 affinity,
                 env.revocations().clone(),
             )?,
-            attempts: Attempts::new(env.clone()),
+            spread: Spread::new(),
+            pace: Pace::default(),
             paths: Default::default(),
-            snapshots: Default::default(),
             contents: Contents::new(env.clone(), peers.clone()),
             env,
             peers,
@@ -101,8 +101,6 @@ impl Client {
             past: None,
             is_past_named: false,
             timeout,
-            fails_fast: false,
-            reads_by_quorum: false,
         };
         client.follow_announced_maps();
         if client.region() != RegionId::PRIMARY {
@@ -131,11 +129,6 @@ impl Client {
         Ok(())
     }
 
-    /// Has this client and its clones go to the voters from now on, even where there are read replicas.
-    pub fn avoid_read_replicas(&self) {
-        self.shared.routing.avoid_read_replicas();
-    }
-
     /// Goes by `map` from now on, if it is newer than the client's.
     pub fn take_map(&self, map: ClusterMap) {
         self.shared.routing.take_map(map);
@@ -156,18 +149,22 @@ impl Client {
     /// Asks the next node in turn for the map and the time, while the caller goes on.
     pub(crate) fn refresh_aside(&self) {
         if self.shared.routing.claim_refresh() {
-            self.greet_aside(self.peers().at(&self.shared.routing.next_informant()));
+            self.greet_aside(self.peers().at(&self.shared.routing.next_informant()), None);
         }
     }
 
-    /// Asks `peer` for the map and the time, while the caller goes on.
-    pub(crate) fn greet_aside(&self, peer: Peer) {
-        tracing::debug!(client = ?self.shared.id, "refreshing the map");
+    /// Asks `peer` for the map and the time, while the caller goes on. If it is the node `shunned`,
+    /// this is only a probe, and an answer pardons it.
+    pub(crate) fn greet_aside(&self, peer: Peer, shunned: Option<NodeId>) {
         let client = self.clone();
         self.env().spawn(async move {
             let asked = Instant::now();
-            if let Ok(welcome) = peer.call_within(TIMEOUTS.repeat_after, &client.hello()).await {
-                client.learn(welcome, asked);
+            let retry = client.retry(Purpose::Read, deadline_after(client.timeout));
+            let Ok(welcome) = retry.attempt(&peer, &client.hello()).await else { return };
+            match shunned {
+                // What it knows of leaders may be as old as its trouble.
+                Some(node) => client.shared.routing.pardon(node),
+                None => client.learn(welcome, asked),
             }
         });
     }
@@ -197,10 +194,8 @@ impl Client {
         loop {
             let map = self.map();
             let sets = map.sets(self.region());
-            let set = &sets[(self.shared.routing.affinity + retry.failures()) % sets.len()];
-            let members = set
-                .iter()
-                .map(|&node| Target { node, peer: self.peers().at(&map.nodes[&node].address) });
+            let set = &sets[(self.shared.routing.affinity() + retry.failures()) % sets.len()];
+            let members = set.iter().map(|node| self.peers().at(&map.nodes[node].address));
             match self.mark_of_majority(members.collect(), &retry).await {
                 Ok(mark) => {
                     self.shared.clock.saw(mark);
@@ -211,7 +206,7 @@ impl Client {
         }
     }
 
-    async fn mark_of_majority(&self, set: Vec<Target>, retry: &Retry<'_>) -> Result<Time, Failure> {
+    async fn mark_of_majority(&self, set: Vec<Peer>, retry: &Retry<'_>) -> Result<Time, Failure> {
         let hello = self.hello();
         let mut welcomes: FuturesUnordered<_> =
             set.iter().map(|member| retry.attempt(member, &hello)).collect();
@@ -236,12 +231,10 @@ async fn first_welcome(
     if seeds.is_empty() {
         return Err(Error::Config("there is no address of a metadata node".into()));
     }
-    // The seeds' ids are not known yet, so they go by their places, with a detector of their own.
-    let attempts = Attempts::new(env.clone());
-    let mut retry = Retry::new(&attempts, Purpose::Read, deadline);
+    let pace = Pace::default();
+    let mut retry = Retry::new(env, &pace, Purpose::Read, deadline);
     loop {
-        let place = (affinity + retry.failures()) % seeds.len();
-        let seed = &Target { node: NodeId(place as u32), peer: seeds[place].clone() };
+        let seed = &seeds[(affinity + retry.failures()) % seeds.len()];
         let asked = Instant::now();
         match retry.attempt(seed, &Hello { map_version: 0 }).await {
             Ok(welcome) => {

@@ -13,10 +13,9 @@ pub fn find_diverged(
     earlier: &Statuses,
     later: &Statuses,
 ) -> BTreeMap<NodeId, Vec<GroupId>> {
-    let is_voter =
-        |id: &NodeId| map.nodes[id].region == RegionId::PRIMARY && !map.is_read_replica(*id);
+    let is_primary = |id: &NodeId| map.nodes[id].region == RegionId::PRIMARY;
     let mut in_primary = BTreeMap::<GroupId, BTreeMap<_, _>>::new();
-    for (&id, node) in later.iter().filter(|(id, _)| is_voter(id)) {
+    for (&id, node) in later.iter().filter(|(id, _)| is_primary(id)) {
         for replica in &node.replicas {
             in_primary.entry(replica.group).or_default().insert(id, replica);
         }
@@ -24,7 +23,7 @@ pub fn find_diverged(
     let has_diverged = |learner: &&ReplicaStatus| {
         in_primary.get(&learner.group).is_some_and(|heard| have_lost(heard, learner.log.applied))
     };
-    let learners = earlier.iter().filter(|(id, _)| !is_voter(id)).map(|(&id, node)| {
+    let learners = earlier.iter().filter(|(id, _)| !is_primary(id)).map(|(&id, node)| {
         (id, node.replicas.iter().filter(has_diverged).map(|it| it.group).collect::<Vec<_>>())
     });
     learners.filter(|(_, groups)| !groups.is_empty()).collect()

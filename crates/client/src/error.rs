@@ -83,20 +83,18 @@ impl Error {
 fn errno_of(no: No) -> i32 {
     match no {
         No::NotFound => libc::ENOENT,
-        No::Exists | No::NameUsed => libc::EEXIST,
+        No::Exists => libc::EEXIST,
         No::NotDirectory => libc::ENOTDIR,
         No::IsDirectory => libc::EISDIR,
         No::NotEmpty => libc::ENOTEMPTY,
         No::IntoItself | No::BadName | No::Invalid => libc::EINVAL,
         No::AccessDenied => libc::EACCES,
-        // `EROFS` would say that the primary is out of reach, and that a later try may succeed.
-        No::NotPermitted | No::ReadOnly => libc::EPERM,
+        No::NotPermitted => libc::EPERM,
         No::NameTooLong => libc::ENAMETOOLONG,
         No::SymlinkLoop => libc::ELOOP,
-        No::TooLarge | No::TooManyEntries => libc::EFBIG,
+        No::TooLarge => libc::EFBIG,
         No::NoSpace => libc::ENOSPC,
         No::Pruned | No::Fenced | No::Outdated | No::LeaseLost | No::StalePath => libc::ESTALE,
-        No::SnapshotDeleted => libc::ESTALE,
         No::Locked | No::Claimed => libc::EWOULDBLOCK,
         No::NoXattr => libc::ENODATA,
         No::NeedsCoordinator => libc::EIO,

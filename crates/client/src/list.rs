@@ -76,7 +76,7 @@ impl Client {
         path: impl AsPath,
         levels: usize,
     ) -> Result<Timed<Vec<TreeEntry>>> {
-        let snapshot = self.steady_below(&path).await?;
+        let snapshot = self.snapshot().await?;
         let top = snapshot.list(path).await?;
         let time = top.time;
         let list = |prefix: Vec<u8>, dir: DirId| {
@@ -120,9 +120,6 @@ impl Walk<'_> {
                 let Target::Directory(dir) = self.target(Ending::Name).await? else {
                     unreachable!("the path is walked to its end")
                 };
-                if dir.id.is_read_only() {
-                    return Box::pin(self.list_read_only(dir.id, after)).await;
-                }
                 let call = list(self.scope(dir));
                 let page = self.ask(&call.scope, &call).await?;
                 (call.scope.dir, page)

@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tidewater_net::{Backoff, Env};
+use tidewater_net::Env;
 use tidewater_protocol::write::{Made, Mutate, Op, RequestId};
 use tidewater_protocol::{Failure, No, Place, Timed};
 use tokio::time::{Instant, sleep};
@@ -16,14 +16,15 @@ use crate::retry::Purpose;
 use crate::walk::Walk;
 use crate::{Client, Error, Result};
 
-/// How a client pauses before it asks again for a name or a lock that another holds. Guesses: the least is
-/// a quick publish, and at the most a long wait costs four writes a second.
-const BACKOFF: Backoff =
-    Backoff { min: Duration::from_millis(2), max: Duration::from_millis(250), divisor: 4 };
+/// The least and the most that a client pauses before it asks again for a name or a lock that another
+/// holds. Guesses: the first is a quick publish, and at the second a long wait costs four writes a second.
+const MIN_PAUSE: Duration = Duration::from_millis(2);
+const MAX_PAUSE: Duration = Duration::from_millis(250);
 
-/// How long to pause in a wait that `began` then.
+/// How long to pause in a wait that `began` then: a part of the wait so far, with jitter.
 pub(crate) fn pause_since(env: &Env, began: Instant) -> Duration {
-    BACKOFF.pause(began.elapsed(), env.random())
+    let pause = (began.elapsed() / 4).clamp(MIN_PAUSE, MAX_PAUSE);
+    pause - pause * (env.random() % 256) as u32 / 512
 }
 
 impl Walk<'_> {

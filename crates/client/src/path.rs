@@ -4,7 +4,6 @@ use std::ffi::{OsStr, OsString};
 use std::ops::Range;
 use std::path::PathBuf;
 
-use tidewater_protocol::snapshot::SNAPSHOTS_NAME;
 use tidewater_protocol::{DirId, MAX_DEPTH, MAX_NAME_BYTES, Name, No};
 
 /// Something that names a place in the tree.
@@ -118,12 +117,6 @@ impl Path {
             self.ending = Ending::Name;
         }
         self
-    }
-
-    /// Whether it begins with `/.snapshots`, or at a directory below that.
-    pub fn is_read_only(&self) -> bool {
-        let rest = self.text.strip_prefix(SNAPSHOTS_NAME).filter(|_| self.base == DirId::ROOT);
-        self.base.is_read_only() || rest.is_some_and(|rest| rest.starts_with(b"/"))
     }
 
     pub fn end(&self) -> usize {

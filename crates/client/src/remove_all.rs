@@ -35,9 +35,6 @@ impl Client {
         let Entry::Directory(dir) = found.map_err(Error::before_write)?.value.entry else {
             return self.remove(path).await;
         };
-        if dir.is_read_only() {
-            return Err(No::ReadOnly.into());
-        }
         self.empty_dir(dir).await?;
         self.remove_dir(path).await
     }

@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_protocol::read::{FileStat, Found, GetTailAt, ListRemoved, Listed, RemovedPage};
+use tidewater_protocol::read::{FileStat, ListRemoved, Listed, RemovedPage};
 use tidewater_protocol::write::{Change, Op, Removed};
-use tidewater_protocol::{Access, Date, DirId, Entry, File, Name, No, Resolved, Time, Timed};
+use tidewater_protocol::{Access, Date, DirId, Entry, Name, No, Resolved, Time, Timed};
 
-use crate::error::IsNo;
 use crate::path::Path;
 use crate::retry::Purpose;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Onto, Reader, Result};
+use crate::{AsPath, Client, Error, Onto, Result};
 
 /// How many files of one directory are restored at once.
 const PARALLEL_RESTORES: usize = 128;
@@ -43,82 +42,43 @@ impl Client {
 
     /// Brings back the oldest version of the file at `path` that was removed or replaced after `date`,
     /// which is the one that it had then, if that is still kept. It replaces the file that is there.
-    /// What has been appended since `date` is left out, however long ago that was.
+    /// A file that has only grown since then is cut back to what it held.
     pub async fn restore_as_of(&self, path: impl AsPath, date: Date) -> Result<Time> {
         let then = self.at_date(date).await.map_err(Error::before_write)?;
-        let time = then.past.expect("it is a view of the past");
-        let old = then.file_at(&path).await.map_err(Error::before_write)?;
-        let current = self.file_at(&path).await.map_err(Error::before_write)?;
-        if let (Some(old), Some(current)) = (&old, &current)
-            && old.value.id == current.value.id
-            && let Some(undone) = self.undo_appends(&path, current, time).await?
-        {
-            return Ok(undone);
+        if let Some(time) = self.undo_appends(&path, &then).await.map_err(Error::before_write)? {
+            return Ok(time);
         }
-        let parsed = Path::new(&path)?;
-        let mut walk = self.walk_to_write(&parsed)?;
-        let restored = loop {
+        let (path, time) = (Path::new(&path)?, then.past.expect("it is a view of the past"));
+        let mut walk = self.walk_to_write(&path)?;
+        loop {
             let restored = walk.restore_first_after(time).await;
             if walk.stands(&restored).await? {
-                break restored;
+                return restored;
             }
-        };
-        let file = match restored {
-            Ok(restored) => self.at(restored).file_at(&path).await?,
-            _ if restored.is_no(No::NotFound) => current,
-            _ => None,
-        };
-        match file.filter(|file| file.value.id.born() <= time) {
-            Some(file) => self.undo_appends(&path, &file, time).await?.map_or(restored, Ok),
-            None => restored,
         }
     }
 
-    async fn file_at(&self, path: &impl AsPath) -> Result<Option<Timed<File>>> {
-        match self.lookup(path).await {
-            Ok(Timed { time, value: Found { entry: Entry::File(value), .. } }) => {
-                Ok(Some(Timed { time, value }))
-            }
-            Ok(_) | Err(Error::No(..)) => Ok(None),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Saves what a file held at `time` as its next version, if it has grown since. A shorter version
-    /// shares its tail with the longer ones, so it has to be copied.
-    async fn undo_appends(
-        &self,
-        path: &impl AsPath,
-        file: &Timed<File>,
-        time: Time,
-    ) -> Result<Option<Time>> {
-        let Some(mut reader) = self.open_shorter(file, time).await.map_err(Error::before_write)?
+    /// Saves what the file held `then` as its next version, if it has only grown since. A shorter
+    /// version shares its tail with the longer ones, so it has to be copied.
+    async fn undo_appends(&self, path: &impl AsPath, then: &Client) -> Result<Option<Time>> {
+        let entry = async |view: &Client| match view.lookup(path).await {
+            Err(Error::No(..)) => Ok(None),
+            found => found.map(|found| Some(found.value.entry)),
+        };
+        let (Some(Entry::File(old)), Some(Entry::File(new))) =
+            (entry(then).await?, entry(self).await?)
         else {
             return Ok(None);
         };
-        let mut writer = self.writer(path, Onto::Follow(file.value.version())).await?;
-        while let Some(bytes) = reader.read().await.map_err(Error::before_write)? {
+        if old.id != new.id || old.size() >= new.size() {
+            return Ok(None);
+        }
+        let mut reader = then.open(path).await?;
+        let mut writer = self.writer(path, Onto::Follow(new.version())).await?;
+        while let Some(bytes) = reader.read().await? {
             writer.write(bytes).await?;
         }
         Ok(Some(writer.save().await?.time))
-    }
-
-    /// Opens a file as it was at `time`, unless it has not grown since.
-    async fn open_shorter(&self, file: &Timed<File>, time: Time) -> Result<Option<Reader>> {
-        let Timed { time: seen, value: ref file } = *file;
-        let Some(tail) = file.tail else { return Ok(None) };
-        if !file.access.allows(self.user(), Access::READ) {
-            return Err(Error::No(No::AccessDenied, seen));
-        }
-        let call = GetTailAt { tail, time, seen };
-        let earlier = self.call_replica(tail.id.home().into(), &call).await?;
-        let earlier = earlier.map_err(|no| Error::No(no, seen))?;
-        if earlier == file.tail {
-            return Ok(None);
-        }
-        let entry = Entry::File(File { tail: earlier, ..file.clone() });
-        let found = Found { since: time, ctime: self.date_of(time), entry };
-        self.open_found(Timed { time: seen, value: found }).await.map(Some)
     }
 
     /// One page of what was removed from or replaced in `dir` and is still kept, by name and then
@@ -128,9 +88,6 @@ impl Client {
         dir: DirId,
         after: Option<(Name, Time)>,
     ) -> Result<RemovedPage> {
-        if dir.is_read_only() {
-            return Ok(RemovedPage { entries: Vec::new(), more: false });
-        }
         let path = Path::new(dir)?;
         let walk = Walk::new(self, &path, Purpose::Read);
         let call = ListRemoved { scope: walk.scope(Resolved::handle(dir)), only: None, after };

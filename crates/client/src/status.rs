@@ -30,7 +30,7 @@ pub struct ClusterStatus {
     pub map: Arc<ClusterMap>,
     /// The metadata nodes of all regions, without those that did not answer.
     pub nodes: BTreeMap<NodeId, NodeStatus>,
-    /// The learners that have applied what the primary no longer has, and in which
+    /// The nodes outside the primary that have applied what the primary no longer has, and in which
     /// groups. It has been rolled back, so their trees differ from its own.
     pub diverged: BTreeMap<NodeId, Vec<GroupId>>,
     /// The storage of each region. Empty if the registry did not answer.

@@ -25,8 +25,7 @@ impl Client {
     /// Goes down `path` as far as it leads through directories. It follows no link, and takes no `..`.
     pub async fn trace(&self, path: impl AsPath) -> Result<Trace> {
         let path = Path::new(path)?;
-        let is_live = self.past.is_none() && !path.is_read_only();
-        if path.end() == 0 || path.first_dot_dot().is_some() || !is_live {
+        if path.end() == 0 || path.first_dot_dot().is_some() || self.past.is_some() {
             return Err(No::Invalid.into());
         }
         let mut walk = Walk::new(self, &path, Purpose::Read);

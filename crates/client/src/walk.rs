@@ -22,7 +22,6 @@ use tokio::time::Instant;
 
 use crate::error::{IsNo, answered};
 use crate::path::{Ending, Path};
-use crate::quorum::ShardRead;
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
 
@@ -139,11 +138,9 @@ impl<'a> Walk<'a> {
     }
 
     /// A view of the past takes no shortcut: what is cached was mostly resolved later than its
-    /// time. Nor does a path in a snapshot, whose steps ask nobody.
+    /// time.
     fn may_shortcut(&self) -> bool {
-        self.client.past.is_none()
-            && self.stale_tries < TRIES_WITH_SHORTCUTS
-            && !self.path.is_read_only()
+        self.client.past.is_none() && self.stale_tries < TRIES_WITH_SHORTCUTS
     }
 
     pub fn cached(&self, end: usize) -> Option<Resolved> {
@@ -176,7 +173,7 @@ impl<'a> Walk<'a> {
 
     /// Steps from `parent` into `id`, where the path as far as `end` led at time `at`.
     pub fn descend(&self, parent: Resolved, id: DirId, end: usize, at: Time) -> Resolved {
-        if self.client.past.is_some() || id.is_read_only() {
+        if self.client.past.is_some() {
             return Resolved::handle(id);
         }
         let mut via = parent.via;
@@ -220,18 +217,13 @@ impl<'a> Walk<'a> {
     }
 
     fn note(&mut self, detour: Detour) {
-        let (Detour::Link(Place { dir, .. }, _) | Detour::Climb(dir)) = &detour;
-        if self.purpose == Purpose::Read && self.client.past.is_none() && !dir.id.is_read_only() {
+        if self.purpose == Purpose::Read && self.client.past.is_none() {
             self.detours.push(detour);
         }
     }
 
     /// Reads the entry at `place`, whose directory is the path as far as `end`.
     pub async fn lookup(&self, place: Place, end: usize) -> Result<(Place, Timed<Found>)> {
-        if place.is_read_only() {
-            let found = Box::pin(self.lookup_read_only(&place)).await?;
-            return Ok((place, found));
-        }
         let call = Lookup { scope: self.scope(place.dir), name: place.name };
         let found = self.ask(&call.scope, &call).await?;
         self.redate(&call.scope.dir, end, found.time);
@@ -239,9 +231,6 @@ impl<'a> Walk<'a> {
     }
 
     pub async fn stat_dir(&self, dir: Resolved) -> Result<Timed<Directory>> {
-        if dir.id.is_read_only() {
-            return Box::pin(self.stat_read_only(dir.id)).await;
-        }
         let call = StatDir { scope: self.scope(dir) };
         self.ask(&call.scope, &call).await
     }
@@ -253,10 +242,10 @@ impl<'a> Walk<'a> {
     /// Sends a read to the shard of the directory in `scope`.
     pub async fn ask<T, C>(&self, scope: &Scope, call: &C) -> Result<Timed<T>>
     where
-        C: ShardRead<Reply = Answer<T>>,
+        C: Call<Reply = Answer<T>>,
     {
         let shard = self.client.shared.routing.shards.of(scope.dir.id);
-        self.take_in(self.read_shard(shard, call).await?)
+        self.take_in(self.send(shard.into(), call).await?)
     }
 
     /// Notes the time of an answer as seen, and makes an error of a no.
@@ -279,7 +268,7 @@ impl<'a> Walk<'a> {
         reply.map_err(|error| self.for_purpose(error))
     }
 
-    pub fn for_purpose(&self, error: Error) -> Error {
+    fn for_purpose(&self, error: Error) -> Error {
         if self.purpose == Purpose::Write { error.before_write() } else { error }
     }
 

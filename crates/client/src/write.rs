@@ -99,7 +99,6 @@ impl Walk<'_> {
     /// The entry that the path names. If it names a directory but no entry, the answer is `if_dot`.
     pub(crate) async fn place(&mut self, if_dot: No) -> Result<Place> {
         match self.target(Ending::Dot).await? {
-            Target::Entry(place) if place.is_read_only() => Err(No::ReadOnly.into()),
             Target::Entry(place) => Ok(place),
             Target::Directory(dir) => Err(Error::No(if_dot, self.stat_dir(dir).await?.time)),
         }

@@ -72,13 +72,13 @@ impl Client {
                 break place?;
             }
         };
-        // An extent is kept at its file's home.
-        let home = match onto {
-            Onto::Extend(version) | Onto::Append(Some(version)) => Some(version.home),
-            Onto::Append(None) => Box::pin(self.home_at(&path)).await?,
+        // An extent is kept with the others of its file.
+        let tail_home = match onto {
+            Onto::Extend(version) | Onto::Append(Some(version)) => version.tail_home,
+            Onto::Append(None) => Box::pin(self.tail_home_at(&path)).await?,
             _ => None,
         };
-        let home = home.unwrap_or(self.shared.routing.shards.of(place.dir.id));
+        let home = tail_home.unwrap_or(self.shared.routing.shards.of(place.dir.id));
         let id = FileId::new(
             home,
             self.checked_now(walk.deadline).await?.max(not_before),
@@ -94,16 +94,16 @@ impl Client {
             change: Change::default(),
             xattrs: None,
             lock: None,
-            upload: Upload::new(self.clone(), id, key, place.dir.id),
+            upload: Upload::new(self.clone(), id, key),
             contents: None,
             in_doubt: None,
         })
     }
 
-    /// The home of the file at `path`, which a move does not change.
-    async fn home_at(&self, path: &Path) -> Result<Option<ShardId>> {
+    /// The shard that keeps the tail of the file at `path`. A move does not take the tail along.
+    async fn tail_home_at(&self, path: &Path) -> Result<Option<ShardId>> {
         match self.find(path, LastLink::Keep).await.map(|found| found.value.entry) {
-            Ok(Entry::File(file)) => Ok(Some(file.id.home())),
+            Ok(Entry::File(file)) => Ok(file.version().tail_home),
             Ok(Entry::Directory(_)) | Err(Error::No(..)) => Ok(None),
             Err(Error::RetryLater(failure)) => Err(Error::Refused(failure)),
             Err(error) => Err(error),
@@ -218,11 +218,6 @@ impl Writer {
     pub fn set_change(&mut self, change: Change) -> &mut Writer {
         self.change = change;
         self
-    }
-
-    /// Says at once whether writing `len` more bytes would end in [`No::TooLarge`].
-    pub fn check_room_for(&self, len: u64) -> Result<()> {
-        self.client.check_file_len(self.upload.len().saturating_add(len))
     }
 
     /// Appends `bytes`, which are stored in the background. After an error, or if the future is

@@ -1,6 +1,5 @@
 //! Reading and changing extended attributes. A symbolic link at the end of a path is not followed.
 
-use tidewater_protocol::placement::Placement;
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{Access, Entry, InodeNumber, No, Time, Timed, XattrChange, Xattrs};
 
@@ -33,14 +32,10 @@ impl Client {
         let path = Path::new(path)?;
         let of_dir = |dir| Op::ChangeDirXattr { dir, change: change.clone() };
         let of_file = |at, only| Op::ChangeFileXattr { at, only, change: change.clone() };
-        let changed = match only {
+        match only {
             Some(_) => self.write_file_at(&path, No::IsDirectory, |at| of_file(at, only)).await,
             None => self.change_either(&path, LastLink::Keep, of_dir, of_file).await,
-        };
-        if change.name == Placement::XATTR {
-            self.shared.contents.placements.forget();
         }
-        changed
     }
 }
 

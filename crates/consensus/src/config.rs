@@ -32,12 +32,10 @@ pub struct Limits {
     /// Entries kept for a member that is away. If it misses more, it gets a snapshot. Unless a test
     /// sets this, the size of the node's log is the limit that is met first.
     pub max_log_entries: u64,
-    /// States are flushed to the store in turn, and sooner while all their changes reach this size.
+    /// States are flushed to the store when their changes reach this size, and twice a second.
     pub flush_bytes: usize,
     /// The largest piece of a snapshot.
     pub chunk_bytes: usize,
-    /// How many pieces are sent for one pull, and so in one round trip, if the window has room.
-    pub chunks_per_pull: usize,
     /// No more entries or snapshots are started toward a peer that has this much still to receive.
     pub window_bytes: usize,
     /// How much of the stored states is kept in memory.
@@ -52,14 +50,6 @@ impl Limits {
     /// How many of the largest appends fill a window.
     pub(crate) const APPENDS_PER_WINDOW: usize = 32;
 
-    /// The usual limits of a node with a cache of this size. If that is large, changes wait for the store
-    /// for longer, but no more of them than a restart applies again in about a second.
-    pub fn with_cache(cache_bytes: u64) -> Limits {
-        let usual = Limits::default();
-        let flush_bytes = (cache_bytes as usize / 16).clamp(usual.flush_bytes, 40 << 20);
-        Limits { cache_bytes, flush_bytes, ..usual }
-    }
-
     /// The most that one append carries, unless a single entry is larger.
     pub(crate) fn append_bytes(&self) -> usize {
         self.window_bytes / Self::APPENDS_PER_WINDOW
@@ -73,7 +63,6 @@ impl Default for Limits {
             max_log_entries: 1 << 24,
             flush_bytes: 4 << 20,
             chunk_bytes: 2 << 20,
-            chunks_per_pull: 4,
             // It fills a link of 50 MB/s and 150 ms.
             window_bytes: 8 << 20,
             cache_bytes: 64 << 20,

@@ -1,8 +1,6 @@
 //! The one task that feeds a node its events, and carries out what it asks for.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -10,7 +8,7 @@ use tidewater_net::{Env, Task};
 use tidewater_protocol::NodeId;
 use tidewater_store::Fault;
 use tokio::sync::mpsc::Receiver;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::addresses::Addresses;
 use crate::applier::Progress;
@@ -23,9 +21,6 @@ use crate::{Disks, Machine};
 /// How much one turn takes in.
 const TURN_ENVELOPES: usize = 256;
 const TURN_REQUESTS: usize = 4096;
-
-/// The longest that a patient proposal waits for another request that needs the voters.
-const PATIENCE: Duration = Duration::from_millis(6);
 
 pub struct Driver<M: Machine> {
     env: Env,
@@ -46,34 +41,24 @@ impl<M: Machine> Driver<M> {
     pub async fn run(
         mut self,
         mut requests: Receiver<Request<M>>,
-        mut patient: Receiver<Request<M>>,
         mut envelopes: Receiver<(NodeId, Envelope)>,
     ) -> Result<(), Fault> {
         let mut pulses = interval(PULSE);
         pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        // The first patient proposal is held here. The others stay in their queue, and wake nobody.
-        let (mut waiting, mut patience) = (None, pin!(sleep(PATIENCE)));
         loop {
-            let (mut pulse_is_due, mut is_overdue, mut asked) = (false, false, Vec::new());
-            let feed_in = self.node.next_feed_in();
+            let (mut pulse_is_due, gathering) = (false, self.node.next_envelope_in());
             tokio::select! {
                 biased;
                 _ = pulses.tick() => pulse_is_due = true,
-                () = &mut patience, if waiting.is_some() => is_overdue = true,
-                Some(first) = patient.recv(), if waiting.is_none() => {
-                    waiting = Some(first);
-                    patience.as_mut().reset(Instant::now() + PATIENCE);
-                    continue;
-                }
                 Some(done) = self.jobs.next() => self.node.handle_done(done?)?,
                 Some(progress) = self.batches.next() => self.node.handle_applied(progress?)?,
                 request = requests.recv() => match request {
-                    Some(request) => asked.push(request),
+                    Some(request) => self.node.handle_request(request),
                     None => return Ok(()),
                 },
                 Some(envelope) = envelopes.recv() => self.deliver(envelope),
                 () = std::future::ready(()), if self.node.has_work() => {}
-                () = sleep(feed_in.unwrap_or_default()), if feed_in.is_some() => {}
+                () = sleep(gathering.unwrap_or_default()), if gathering.is_some() => {}
             }
             // Other tasks that are ready to run may have more for this turn, which then shares its
             // packets and its write of the log.
@@ -85,18 +70,9 @@ impl<M: Machine> Driver<M> {
                 self.node.handle_applied(progress?)?;
             }
             drain(&mut envelopes, TURN_ENVELOPES).for_each(|envelope| self.deliver(envelope));
-            asked.extend(drain(&mut requests, TURN_REQUESTS));
-            // They go first, so that a seal among the others covers them.
-            if is_overdue || asked.iter().any(needs_the_voters) {
-                let patient = waiting.take().into_iter().chain(drain(&mut patient, TURN_REQUESTS));
-                patient.for_each(|request| self.node.handle_request(request));
-            }
-            asked.into_iter().for_each(|request| self.node.handle_request(request));
+            drain(&mut requests, TURN_REQUESTS).for_each(|call| self.node.handle_request(call));
             // After the envelopes, so that nobody is thought silent whose beat was waiting here.
             if pulse_is_due {
-                for (&node, peer) in self.addresses.all().iter() {
-                    self.node.handle_dial(node, peer.is_down());
-                }
                 self.node.handle_pulse(self.env.wall_time());
             }
             self.node.turn();
@@ -136,11 +112,6 @@ impl<M: Machine> Driver<M> {
             known.get(&to).map(|peer| peer.notify(&envelope));
         }
     }
-}
-
-/// Whether it takes packets and writes of the logs, which more proposals could share.
-fn needs_the_voters<M: Machine>(request: &Request<M>) -> bool {
-    matches!(request, Request::Propose(..) | Request::Seal(_))
 }
 
 fn drain<T>(queue: &mut Receiver<T>, limit: usize) -> impl Iterator<Item = T> {

@@ -1,6 +1,5 @@
 //! The handle through which a server uses its replicas.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -8,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_net::{Env, Peers, Router, Task};
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::read::ReadVote;
 use tidewater_protocol::{Failure, GroupId, NodeId, Role, Time};
 use tidewater_store::{Fault, Overlay, State};
 use tokio::sync::mpsc::error::TrySendError;
@@ -38,16 +36,6 @@ const MAX_QUEUED_ENVELOPES: usize = 16_384;
 /// How long a node that is stopping tries to find new leaders for its groups.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(2);
 
-/// How soon a proposal should be logged.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Haste {
-    /// At once.
-    Prompt,
-    /// With the next prompt one or the next seal, or else in a few milliseconds. Most of what a lone
-    /// entry costs is the packets, the log writes and the wake-ups that any number can share.
-    Patient,
-}
-
 /// The replicas of one node. Cheap to clone. They run until the last clone is dropped.
 pub struct Host<M: Machine>(Arc<Handles<M>>);
 
@@ -56,7 +44,6 @@ struct Handles<M: Machine> {
     shared: Arc<Shared<M>>,
     addresses: Arc<Addresses>,
     requests: mpsc::Sender<Request<M>>,
-    patient: mpsc::Sender<Request<M>>,
     reads: Arc<Reads>,
     _confirmer: Task,
     envelopes: mpsc::Sender<(NodeId, Envelope)>,
@@ -90,13 +77,11 @@ impl<M: Machine> Host<M> {
         let node = env.blocking(recover).await?;
 
         let (requests, queued_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
-        let (patient, queued_patient) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (envelopes, queued_envelopes) = mpsc::channel(MAX_QUEUED_ENVELOPES);
         let (report, fault) = watch::channel(None);
         let driver = Driver::new(env.clone(), node, disks, addresses.clone());
         env.spawn(async move {
-            if let Err(fault) = driver.run(queued_requests, queued_patient, queued_envelopes).await
-            {
+            if let Err(fault) = driver.run(queued_requests, queued_envelopes).await {
                 tracing::error!(%fault, "the replicas have stopped");
                 report.send_replace(Some(fault));
             }
@@ -108,7 +93,6 @@ impl<M: Machine> Host<M> {
             shared,
             addresses,
             requests,
-            patient,
             reads,
             _confirmer,
             envelopes,
@@ -143,7 +127,6 @@ impl<M: Machine> Host<M> {
         &self,
         group: GroupId,
         command: Bytes,
-        haste: Haste,
     ) -> Result<(M::Output, Time), Failure> {
         if command.len() > MAX_COMMAND_BYTES {
             return Err(Failure::Malformed(format!("{} bytes in one command", command.len())));
@@ -151,8 +134,7 @@ impl<M: Machine> Host<M> {
         let bytes = (command.len() + PROPOSAL_OVERHEAD_BYTES) as u32;
         let room = self.0.proposal_room.clone().try_acquire_many_owned(bytes);
         let (proposal, outcome) = Proposal::new(command, room.map_err(|_| Failure::Busy)?);
-        let queue = if haste == Haste::Prompt { &self.0.requests } else { &self.0.patient };
-        offer(queue, Request::Propose(group, proposal))?;
+        offer(&self.0.requests, Request::Propose(group, proposal))?;
         outcome.await.unwrap_or(Err(Failure::Lost))
     }
 
@@ -164,11 +146,6 @@ impl<M: Machine> Host<M> {
             return Ok(());
         }
         self.0.reads.confirm(group, self.for_reader(group)?).await
-    }
-
-    /// Answers a client that asks a majority itself, where [`Host::confirm`] would ask for it.
-    pub fn read_vote(&self, group: GroupId) -> Result<Option<ReadVote>, Failure> {
-        Ok(self.for_reader(group)?.standing.lock().vote())
     }
 
     /// Shows `read` the machine, its state and its log time, however old they are. The node applies
@@ -225,12 +202,6 @@ impl<M: Machine> Host<M> {
     /// that is left out drops its replica once the leader says that it is no member.
     pub async fn place(&self, group: GroupId, placement: Placement) {
         self.tell(Request::Place(group, placement)).await;
-    }
-
-    /// Names the learners that serve [confirmed](Host::confirm) reads. They are sent entries at once, as
-    /// voters are, while those for other learners are batched.
-    pub async fn feed_promptly(&self, learners: BTreeSet<NodeId>) {
-        self.tell(Request::FeedPromptly(learners)).await;
     }
 
     /// Describes each replica that holds a state.

@@ -42,7 +42,7 @@ pub struct Header {
     pub loss: u64,
     /// The node's clock, which is past every time that it has helped to seal.
     pub clock: Time,
-    /// The latest seals of the groups in which it is a learner, or has been.
+    /// The latest seals of the groups in which it is a learner.
     pub seals: Vec<(GroupId, Seal)>,
 }
 
@@ -135,11 +135,6 @@ pub fn checkpoint_key(group: GroupId) -> Bytes {
 
 pub fn state_prefix(group: GroupId, generation: u32) -> Bytes {
     [&[STATES][..], &group_bytes(group), &generation.to_be_bytes()].concat().into()
-}
-
-/// Where a group's state is kept until its replica first installs a snapshot.
-pub fn first_state_prefix(group: GroupId) -> Bytes {
-    state_prefix(group, Checkpoint::default().generation)
 }
 
 pub fn state_keys(group: GroupId, generation: u32) -> Range<Bytes> {

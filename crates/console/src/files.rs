@@ -14,8 +14,7 @@ const MAX_HISTORY_PAGES: usize = 32;
 #[derive(Serialize)]
 pub struct Directory {
     path: Vec<Label>,
-    /// Nothing in a snapshot, which has no one shard and no history.
-    shard: Option<u16>,
+    shard: u16,
     time: Moment,
     entries: Vec<Entry>,
     /// Whether entries follow these.
@@ -49,10 +48,10 @@ pub async fn directory(client: &Client, path: &[u8], after: Option<Name>) -> Res
     let listing = client.list_page(path, after).await?;
     let calendar = client.calendar().await?;
     let (removed, more_removed) =
-        removals(&client.staying_at(listing.time), &calendar, listing.dir).await?;
+        removals(&client.at(listing.time), &calendar, listing.dir).await?;
     Ok(Directory {
         path: Label::along(path),
-        shard: (!listing.dir.is_read_only()).then(|| client.map().shards.of(listing.dir).0),
+        shard: client.map().shards.of(listing.dir).0,
         time: calendar.date_of(listing.time).into(),
         entries: listing.entries.iter().map(|(name, listed)| Entry::new(name, listed)).collect(),
         more: listing.more,

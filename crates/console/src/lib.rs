@@ -10,7 +10,6 @@ mod overview;
 mod region;
 mod sample;
 mod server;
-mod snapshots;
 mod spans;
 mod traffic;
 mod verdict;

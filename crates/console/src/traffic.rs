@@ -19,14 +19,10 @@ struct Kind {
 const KINDS: [Kind; 5] = [
     Kind {
         name: "Lookups",
-        methods: &[Method::Lookup, Method::LookupByPath, Method::StatDir, Method::Locate],
+        methods: &[Method::Lookup, Method::LookupByPath, Method::StatDir],
         bound_us: Some(10_000),
     },
-    Kind {
-        name: "Listings",
-        methods: &[Method::List, Method::ListByPath, Method::ReadSnapshot],
-        bound_us: Some(20_000),
-    },
+    Kind { name: "Listings", methods: &[Method::List, Method::ListByPath], bound_us: Some(20_000) },
     Kind { name: "Changes", methods: &[Method::Mutate], bound_us: Some(50_000) },
     Kind { name: "Block writes", methods: &[Method::WriteBlock], bound_us: Some(100_000) },
     Kind {

@@ -49,7 +49,7 @@ pub struct Hosts {
 pub struct RegionHosts {
     /// The region's name.
     pub name: String,
-    /// Its nodes. Metadata nodes, read replicas aside, are dealt into replica sets in this order.
+    /// Its nodes. Metadata nodes are dealt into replica sets in this order.
     pub nodes: Vec<Host>,
 }
 
@@ -70,10 +70,6 @@ pub struct Host {
     /// Where it keeps blocks.
     #[serde(default)]
     pub disks: Vec<Disk>,
-    /// The rack that it is in, if it can fail together with other nodes.
-    pub rack: Option<String>,
-    /// Makes a metadata node of the primary a read replica of that replica set, counted from 0.
-    pub read_replica_of_set: Option<u16>,
 }
 
 impl Hosts {
@@ -86,11 +82,6 @@ impl Hosts {
         let hosts: Hosts = read_toml(path).map_err(|error| error.advise(advice))?;
         hosts.map(ClusterId(0)).map_err(|error| ConfigError::file(path, error))?;
         Ok(hosts)
-    }
-
-    /// How many replica sets the primary's nodes make.
-    pub fn replica_sets_of_primary(&self) -> Result<usize, ConfigError> {
-        Ok(self.map(ClusterId(0))?.sets(RegionId::PRIMARY).len())
     }
 
     /// Every node, with its id and its region.
@@ -107,10 +98,7 @@ impl Hosts {
         let mut nodes = BTreeMap::new();
         for (id, region, host) in self.nodes() {
             let (name, address) = (host.name.clone(), host.address.clone());
-            nodes.insert(
-                id,
-                Node { name, region, kind: host.kind()?, address, rack: host.rack.clone() },
-            );
+            nodes.insert(id, Node { name, region, kind: host.kind()?, address });
         }
         let default_shards = Hosts::DEFAULT_SHARDS.try_into().expect("it is within the limit");
         let mut map = ClusterMap {
@@ -124,16 +112,9 @@ impl Hosts {
             revoked: Default::default(),
         };
         for (index, region) in self.regions.iter().enumerate() {
-            let members = self.nodes().filter(|&(id, of, host)| {
-                let is_meta = map.nodes[&id].kind == NodeKind::Meta;
-                usize::from(of.0) == index && is_meta && host.read_replica_of_set.is_none()
-            });
-            let sets = self.sets(&region.name, &Vec::from_iter(members.map(|(id, ..)| id)))?;
+            let meta = map.nodes_in(RegionId(index as u8), NodeKind::Meta).map(|(id, _)| id);
+            let sets = self.sets(&region.name, &meta.collect::<Vec<_>>())?;
             map.regions.push(Region::new(&region.name, sets));
-        }
-        for (id, region, host) in self.nodes() {
-            let of_set = host.read_replica_of_set.map(usize::from);
-            map.regions[usize::from(region.0)].set_read_replica(id, of_set);
         }
         map.validate().map_err(|problem| ConfigError::key("regions", problem))?;
         Ok(map)

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use tidewater_net::{ClusterFile, ConfigError, Format, check_address, read_toml};
-use tidewater_protocol::placement::DiskClass;
 use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId};
 
 use crate::Host;
@@ -59,9 +58,6 @@ pub struct Disk {
     /// The most that its blocks may take.
     #[serde(serialize_with = "exact_size")]
     pub size: ByteSize,
-    /// What kind of device it is. The default is a spinning disk.
-    #[serde(default)]
-    pub class: DiskClass,
 }
 
 /// What a node does, and where.
@@ -99,7 +95,7 @@ impl<'a> Work<'a> {
 }
 
 fn check_disks(node: &str, disks: &[Disk]) -> Result<(), ConfigError> {
-    for (index, Disk { path, size, .. }) in disks.iter().enumerate() {
+    for (index, Disk { path, size }) in disks.iter().enumerate() {
         let disk = format!("{} of {node}", path.display());
         if *size < MIN_DISK_SIZE {
             return Err(ConfigError::key(

@@ -13,7 +13,6 @@ use tidewater_deploy::{
     Deployment, Disk, Host, Hosts, NodeConfig, RegionHosts, Work, cache_within, memory,
 };
 use tidewater_net::ConfigError;
-use tidewater_protocol::placement::DiskClass;
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::{NodeId, NodeKind, ShardCount};
 
@@ -37,18 +36,10 @@ pub struct Shape {
     pub meta_nodes: usize,
     /// The size of a replica set, if not the usual one for that many nodes.
     pub replicas: Option<usize>,
-    /// Read replicas of each of the primary's replica sets.
-    pub read_replicas: usize,
     /// Storage nodes.
     pub storage_nodes: usize,
-    /// Flash disks in each storage node.
+    /// Disks in each storage node.
     pub disks: usize,
-    /// Spinning disks in each storage node.
-    pub spinning_disks: usize,
-    /// The size of each of those, if it is not `disk_size`.
-    pub spinning_disk_size: Option<ByteSize>,
-    /// How many racks the nodes of each kind are dealt into, if any.
-    pub racks: Option<NonZeroUsize>,
     /// The size of each disk.
     pub disk_size: ByteSize,
     /// Shards.
@@ -69,12 +60,8 @@ impl Default for Shape {
             regions: 3,
             meta_nodes: 3,
             replicas: None,
-            read_replicas: 0,
             storage_nodes: 8,
             disks: 1,
-            spinning_disks: 0,
-            spinning_disk_size: None,
-            racks: None,
             disk_size: ByteSize::gib(1),
             shards: 256,
             round_trips: [60, 100, 150].map(Duration::from_millis),
@@ -152,15 +139,12 @@ impl Shape {
         let region = |&name: &&str| {
             let meta = (1..=self.meta_nodes).map(|number| (number, NodeKind::Meta));
             let storage = (1..=self.storage_nodes).map(|number| (number, NodeKind::Storage));
-            let host = |(number, kind)| {
-                let role = if kind == NodeKind::Meta { "meta" } else { "storage" };
-                self.host(format!("{name}-{role}-{number}"), kind, number, addresses)
-            };
+            let host = |(number, kind)| self.host(name, kind, number, addresses);
             let nodes = meta.chain(storage).map(host).collect::<Result<_>>()?;
             Ok(RegionHosts { name: name.into(), nodes })
         };
         let shards = ShardCount::try_from(self.shards);
-        let mut hosts = Hosts {
+        Ok(Hosts {
             shards: Some(shards.map_err(|problem| ConfigError::key("shards", problem))?),
             replicas: self.replicas,
             retention: self.retention,
@@ -169,48 +153,24 @@ impl Shape {
             scrub_period: Some(self.care.scrub_period),
             region_grace: Some(self.care.region_grace),
             regions: REGIONS[..self.regions].iter().map(region).collect::<Result<_>>()?,
-        };
-        let sets = hosts.replica_sets_of_primary()?;
-        for number in 0..sets * self.read_replicas {
-            let name = format!("{}-read-{}", REGIONS[0], number + 1);
-            let host = self.host(name, NodeKind::Meta, number + 1, addresses)?;
-            let read_replica_of_set = Some((number % sets) as u16);
-            hosts.regions[0].nodes.push(Host { read_replica_of_set, ..host });
-        }
-        Ok(hosts)
+        })
     }
 
     fn host(
         &self,
-        name: String,
+        region: &str,
         kind: NodeKind,
         number: usize,
         addresses: &mut Addresses,
     ) -> Result<Host> {
         let is_meta = kind == NodeKind::Meta;
+        let name = format!("{region}-{}-{number}", if is_meta { "meta" } else { "storage" });
         // It is relative to the node's file, so that the whole directory can be moved.
         let data_dir = Path::new("../data").join(&name);
-        let disk = |n| {
-            let (class, size) = match n <= self.disks {
-                true => (DiskClass::Flash, self.disk_size),
-                false => (DiskClass::Spinning, self.spinning_disk_size.unwrap_or(self.disk_size)),
-            };
-            Disk { path: data_dir.join(format!("disk-{n}")), size, class }
-        };
-        let count = if is_meta { 0 } else { self.disks + self.spinning_disks };
-        let disks = (1..=count).map(disk).collect();
-        let rack = self.racks.map(|racks| format!("rack-{}", (number - 1) % racks + 1));
+        let disk = |n| Disk { path: data_dir.join(format!("disk-{n}")), size: self.disk_size };
+        let disks = if is_meta { Vec::new() } else { (1..=self.disks).map(disk).collect() };
         let (address, http) = (addresses.next()?, Some(addresses.next()?));
-        Ok(Host {
-            name,
-            address,
-            listen: None,
-            http,
-            data_dir: is_meta.then_some(data_dir),
-            disks,
-            rack,
-            read_replica_of_set: None,
-        })
+        Ok(Host { name, address, listen: None, http, data_dir: is_meta.then_some(data_dir), disks })
     }
 
     /// A way through the relay from each region to each node of the others.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_blocks::Block;
 use tidewater_client::contents::BlockError;
 use tidewater_net::Peer;
-use tidewater_protocol::block::{BlockId, ReadBehindUsers, Refusal};
+use tidewater_protocol::block::{BlockId, Refusal};
 use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{Call, Failure, NodeId, NodeKind};
 use tokio::time::sleep;
@@ -27,8 +27,6 @@ pub enum Lane {
     Urgent,
     /// Nobody is.
     Background,
-    /// Nobody is, and nothing is lost or piles up if it waits for users.
-    BehindUsers,
 }
 
 impl Keeper {
@@ -69,14 +67,7 @@ impl Keeper {
     ) -> Result<Block, Setback> {
         let io = if lane == Lane::Urgent { &self.urgent } else { &self.background };
         let map = self.client.map();
-        match lane {
-            Lane::BehindUsers => {
-                self.patiently(at, || io.read_block_by(&map, at, block, ReadBehindUsers)).await
-            }
-            Lane::Urgent | Lane::Background => {
-                self.patiently(at, || io.read_block(&map, at, block)).await
-            }
-        }
+        self.patiently(at, || io.read_block(&map, at, block)).await
     }
 
     /// Stores a block that a disk lacks.

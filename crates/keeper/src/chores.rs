@@ -11,11 +11,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_net::Backoff;
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::fetch::claim;
 use tidewater_protocol::upkeep::{Chore, ChoreKind, Chores, Task, Upkeep};
-use tidewater_protocol::{FileId, Layout, NodeId, NodeKind, ShardId, Span};
+use tidewater_protocol::{FileId, NodeId, NodeKind, ShardId, Span};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -47,9 +46,9 @@ const MAX_REPORTED: usize = Task::MAX_ITEMS;
 /// The most finished chores remembered for one shard. Any more are found to be done a second time.
 const MAX_UNREPORTED: usize = 65_536;
 
-/// The pause before failed chores are tried again is about as long as the last pass took.
-const BACKOFF: Backoff =
-    Backoff { min: Duration::from_secs(1), max: Duration::from_secs(10), divisor: 1 };
+/// The pause before failed chores are tried again is this, and as long again as the last pass took.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const MAX_RETRY_PAUSE: Duration = Duration::from_secs(10);
 
 /// How often whole queues are read again.
 const RECHECK_PERIOD: Duration = Duration::from_secs(10);
@@ -151,30 +150,25 @@ impl Keeper {
         map.shards.all().skip(set).step_by(sets).filter(is_mine).collect()
     }
 
-    /// The spans of a file.
-    pub fn spans_of(&self, file: FileId, layout: &Layout) -> Result<Vec<SpanId>, Setback> {
+    /// The spans of a chore's file.
+    pub fn spans_of(&self, chore: &Chore) -> Result<Vec<SpanId>, Setback> {
         let id = |(number, &span): (usize, &Span)| {
             let volume = self.mirror.volume(span.volume).ok_or(Setback::NoSite)?;
-            Ok(SpanId::new(file, number, span, volume.geometry))
+            Ok(SpanId::new(chore.file, number, span, volume.geometry))
         };
-        layout.spans.iter().enumerate().map(id).collect()
+        chore.layout.spans.iter().enumerate().map(id).collect()
     }
 
     /// Copies every span that can be copied. Of those that cannot, it looks into one.
     async fn copy(&self, chore: &Chore) -> Ending {
-        let Ok(spans) = self.spans_of(chore.file, &chore.layout) else { return Ending::Failed };
+        let Ok(spans) = self.spans_of(chore) else { return Ending::Failed };
         let origin = chore.layout.origin;
         let copy = |span| async move { self.send_for(span, origin).await.err().map(|_| span) };
         let failures = stream::iter(spans).map(copy).buffer_unordered(SPANS_AT_ONCE);
         match failures.fold(None, async |first, failed| first.or(failed)).await {
             None => Ending::Done,
             Some(span) if chore.kind == ChoreKind::Copy && self.is_lost(span, origin).await => {
-                // Nothing is owed for a file that its writer never stored.
-                match self.was_stored(chore.file, &chore.layout) {
-                    Ok(true) => Ending::Lost,
-                    Ok(false) => Ending::Done,
-                    Err(_) => Ending::Failed,
-                }
+                Ending::Lost
             }
             Some(_) => Ending::Failed,
         }
@@ -255,7 +249,7 @@ impl Follower {
                     self.start(shard, chores, &self.allowances.failed).await;
                 }
             }
-            sleep(BACKOFF.pause(began.elapsed(), self.keeper.client.env().random())).await;
+            sleep((RETRY_PAUSE + began.elapsed()).min(MAX_RETRY_PAUSE)).await;
         }
     }
 
@@ -332,7 +326,7 @@ impl Follower {
     async fn report_lost(&self) {
         let Keeper { client, region, .. } = &*self.keeper;
         loop {
-            sleep(BACKOFF.min).await;
+            sleep(RETRY_PAUSE).await;
             let calls: Vec<_> = (self.queues.lock().iter_mut())
                 .filter(|(_, queue)| !queue.lost.is_empty())
                 .map(|(&shard, queue)| {

@@ -137,7 +137,8 @@ impl Keeper {
             Ok(()) => Ok(None),
             Err(abroad) if !abroad.is_unreadable() => Err(abroad),
             Err(_) if !setback.is_unreadable() => Err(setback),
-            Err(_) => Ok(self.answers_for(span).await?.then_some(Gap::Lost(span))),
+            // Its file may have been purged meanwhile.
+            Err(_) => Ok(self.origin_if_saved(span).await?.map(|_| Gap::Lost(span))),
         }
     }
 }

@@ -87,7 +87,7 @@ impl Keeper {
     }
 }
 
-/// Every block of a span from those that are `known`, if they are enough and match its checksum or its digest.
+/// Every block of a span from those that are `known`, if they are enough and match its checksum.
 pub fn decode(id: SpanId, mut known: Vec<Option<Bytes>>) -> Result<CodedSpan, Setback> {
     let lost: Vec<_> = (0..id.geometry.data()).filter(|&index| known[index].is_none()).collect();
     if !lost.is_empty() {
@@ -95,6 +95,5 @@ pub fn decode(id: SpanId, mut known: Vec<Option<Bytes>>) -> Result<CodedSpan, Se
         lost.into_iter().zip(rebuilt).for_each(|(index, data)| known[index] = Some(data));
     }
     let padded: Vec<_> = known.into_iter().take(id.geometry.data()).flatten().collect();
-    let span = CodedSpan::from_data_blocks(id, &padded);
-    span.or_else(|_| CodedSpan::as_written(id, &padded)).map_err(|_| Setback::BeyondRepair)
+    CodedSpan::from_data_blocks(id, &padded).map_err(|_| Setback::BeyondRepair)
 }

@@ -36,11 +36,6 @@ impl Holding {
         self.present >= id.geometry.data()
     }
 
-    /// Whether that may be so once all disks answer.
-    pub fn may_be_readable(&self, id: SpanId) -> bool {
-        self.present + self.unable >= id.geometry.data()
-    }
-
     pub fn has_heard_all(&self) -> bool {
         self.unable == 0
     }

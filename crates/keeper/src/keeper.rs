@@ -13,7 +13,6 @@ use tidewater_client::Client;
 use tidewater_client::contents::BlockIo;
 use tidewater_net::Peers;
 use tidewater_protocol::block::Refusal;
-use tidewater_protocol::placement::Placement;
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
 use tidewater_protocol::vitals::Mending;
 use tidewater_protocol::{DiskId, Failure, GroupId, NodeId, RegionId, Time, VolumeId};
@@ -123,7 +122,7 @@ impl Keeper {
             mirror: Mirror::new(node),
             courier: Courier::new(),
             lending: Lending::new(),
-            pace: Pace::new(storage.clone()),
+            pace: Pace::new(&storage.disks()),
             postdated: Postdated::default(),
             working: Mutex::default(),
             progress: Mutex::default(),
@@ -156,15 +155,13 @@ impl Keeper {
 
     async fn beat(self: Arc<Self>, new_disks: NewDisks) {
         let accepts_new_disks = new_disks == NewDisks::Accepted;
-        let mut unreported = Vec::new();
         loop {
             let disks = disk_reports(&self.storage, Some(&self)).await;
             *self.working.lock() = disks.iter().map(|disk| disk.id).collect();
-            let sizes = self.next_sizes(&mut unreported);
-            let heartbeat = Heartbeat { node: self.node, disks, accepts_new_disks, sizes };
+            let heartbeat = Heartbeat { node: self.node, disks, accepts_new_disks };
             let map = self.client.map();
-            let replicas = map.region_ids().flat_map(|id| map.holders(GroupId::Registry, id));
-            for replica in replicas.filter_map(|node| self.peer(node).ok()) {
+            let replicas = map.region_ids().flat_map(|id| map.replicas(GroupId::Registry, id));
+            for replica in replicas.filter_map(|&node| self.peer(node).ok()) {
                 replica.notify(&heartbeat);
             }
             self.courier.expire();
@@ -172,25 +169,6 @@ impl Keeper {
             self.pace.observe(self.storage.user_calls());
             sleep(Heartbeat::PERIOD).await;
         }
-    }
-
-    /// The sizes of the next few of the `unreported` places, which begin again when they run out.
-    fn next_sizes(&self, unreported: &mut Vec<Place>) -> Vec<(VolumeId, u64)> {
-        if unreported.is_empty() {
-            let places = self.mirror.places().into_iter();
-            let tiered = places.filter(|(_, volume)| volume.placement != Placement::Spinning);
-            unreported.extend(tiered.map(|(place, _)| place));
-        }
-        let size = |Place { volume, index, disk }| {
-            // A successor has only a part, and a disk that has been relieved may have nothing.
-            let (_, site) = self.mirror.site(volume, self.region).ok()?;
-            let bytes = self.storage.used_by(disk, volume)?;
-            (site.disks[index].disk == disk).then_some((volume, bytes))
-        };
-        std::iter::from_fn(|| unreported.pop())
-            .filter_map(size)
-            .take(Heartbeat::MAX_SIZES)
-            .collect()
     }
 
     pub fn disks(&self) -> Vec<DiskId> {
@@ -234,7 +212,6 @@ pub async fn disk_reports(storage: &Storage, keeper: Option<&Keeper>) -> Vec<Dis
             generation,
             scrub_age,
             owed_blocks,
-            class: storage.class(id),
         }
     };
     storage.usage().await.into_iter().map(report).collect()

@@ -43,12 +43,10 @@ impl Keeper {
         }
     }
 
-    /// Reports one span that can be read nowhere, if the cluster answers for it.
+    /// Reports one span of a saved file that can be read nowhere.
     pub async fn report_lost(&self, span: SpanId) -> Result<(), Setback> {
         let mut report = ReportLosses::new(self.region);
-        if self.answers_for(span).await? {
-            report.add_lost(span);
-        }
+        report.add_lost(span);
         self.report_losses(&report).await
     }
 
@@ -59,18 +57,17 @@ impl Keeper {
         span: SpanId,
         twin: Option<DiskAt>,
     ) -> Result<(), Setback> {
-        let lane = self.lane_for(place)?;
         let read = async {
             let mut twin_setback = None;
             if let Some(twin) = twin {
-                match self.read_block(twin, span.block(place.index), lane).await {
+                match self.read_block(twin, span.block(place.index), Lane::Background).await {
                     Ok(copy) => return Ok(copy),
                     Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => {}
                     // The twin may still have the block, so the span does not count as unreadable.
                     Err(setback) => twin_setback = Some(setback),
                 }
             }
-            let gathered = self.gather(span, self.region, lane).await;
+            let gathered = self.gather(span, self.region, Lane::Background).await;
             Ok(gathered.map_err(|it| twin_setback.unwrap_or(it))?.blocks()[place.index].clone())
         };
         self.mend(place, span, read).await
@@ -90,7 +87,7 @@ impl Keeper {
         mended
     }
 
-    /// Stores the block that `read` gives.
+    /// Stores the block that `read` gives, behind users unless one more failure would lose data.
     async fn mend(
         &self,
         place: Place,
@@ -105,15 +102,10 @@ impl Keeper {
             mending.restored_bytes += span.block_bytes() as u64;
             Ok(())
         };
-        match self.lane_for(place)? {
-            Lane::BehindUsers => self.pace.behind_users(place.disk, span, work).await,
-            Lane::Urgent | Lane::Background => self.pace.at_once(span, work).await,
-        }
-    }
-
-    /// Mending waits for users, unless one more failure would lose data.
-    fn lane_for(&self, place: Place) -> Result<Lane, Setback> {
         let (geometry, site) = self.mirror.site(place.volume, self.region)?;
-        Ok(if self.margin(geometry, &site) > 0 { Lane::BehindUsers } else { Lane::Background })
+        match self.margin(geometry, &site) {
+            ..=0 => self.pace.at_once(span, work).await,
+            _ => self.pace.behind_users(place.disk, span, work).await,
+        }
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use tidewater_protocol::receipt::ReceiptKey;
 use tidewater_protocol::registry::{Changes, VolumeChanges};
 use tidewater_protocol::volume::{Geometry, Site, Volume};
 use tidewater_protocol::{GroupId, NodeId, RegionId, VolumeId};
@@ -33,7 +32,6 @@ struct State {
     /// The volumes that involve a disk of this node.
     mine: BTreeSet<VolumeId>,
     silent: BTreeSet<NodeId>,
-    receipt_key: Option<ReceiptKey>,
 }
 
 impl Mirror {
@@ -79,12 +77,8 @@ impl Mirror {
         self.state.read().silent.contains(&node)
     }
 
-    pub fn receipt_key(&self) -> Option<ReceiptKey> {
-        self.state.read().receipt_key
-    }
-
     /// Takes in a reply, and says whether it was the last.
-    fn learn(&self, Changes { volumes, version, silent, receipt_key }: Changes) -> bool {
+    fn learn(&self, Changes { volumes, version, silent }: Changes) -> bool {
         let is_last = volumes.len() < VolumeChanges::LIMIT;
         let mut state = self.state.write();
         for volume in volumes {
@@ -96,7 +90,6 @@ impl Mirror {
             state.volumes.insert(volume.id, Arc::new(volume));
         }
         state.version = version;
-        state.receipt_key = receipt_key.or(state.receipt_key);
         // A replica that does not even hear this node is no judge of the others.
         let is_deaf = silent.contains(&self.node);
         state.silent = silent.into_iter().filter(|_| !is_deaf).collect();

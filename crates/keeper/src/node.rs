@@ -7,17 +7,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_client::{Client, Settings};
 use tidewater_net::{Env, Server, Task, Traffic, serve};
-use tidewater_protocol::generation::IsChecked;
 use tidewater_protocol::node::ListRevoked;
 use tidewater_protocol::registry::Summons;
 use tidewater_protocol::vitals::{Duties, NodeVitals, Vitals};
-use tidewater_protocol::volume::GetVolume;
 use tidewater_protocol::{Failure, NodeId, NodeKind, User};
 use tidewater_storage::Storage;
 use tokio::time::sleep;
 
 use crate::keeper::{Keeper, disk_reports};
-use crate::receipts::Receipts;
 
 /// How long one of the keeper's calls to the metadata nodes goes on trying. Its loops try again.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -42,7 +39,7 @@ pub struct StorageNode {
 impl StorageNode {
     /// Serves `storage` at `address`, as node `id` of the region called `region`.
     ///
-    /// Blocks can be read at once. The keeper starts when one of the `metadata` addresses answers,
+    /// Blocks are served at once. The keeper starts when one of the `metadata` addresses answers,
     /// or when a metadata node that has replaced them finds this one.
     pub fn start(
         env: &Env,
@@ -54,7 +51,7 @@ impl StorageNode {
         new_disks: NewDisks,
     ) -> io::Result<StorageNode> {
         let started = Arc::new(OnceLock::<Arc<Keeper>>::new());
-        let mut router = storage.router(Arc::new(Receipts(started.clone())));
+        let mut router = storage.router();
         router.on_with(&started, |started, _, call| async move {
             started.get().ok_or(Failure::Unreachable)?.fetch_block(call).await
         });
@@ -66,13 +63,6 @@ impl StorageNode {
         });
         router.on(&started, |started, _, call| async move {
             Ok(started.get().ok_or(Failure::Unreachable)?.is_rolled_back(call).await)
-        });
-        router.on(&started, |started, _, IsChecked(disk)| async move {
-            Ok(Ok(started.get().is_some_and(|keeper| keeper.progress_of(disk).is_checked())))
-        });
-        router.on(&started, |started, _, GetVolume { region, id }| async move {
-            let volume = started.get().and_then(|keeper| keeper.mirror.volume(id));
-            Ok(volume.map(|volume| volume.seen_from(region)))
         });
         let watched = (env.clone(), router.traffic(), storage.clone(), started.clone());
         router.on(&watched, |(env, traffic, storage, started), _, Vitals| async move {
@@ -123,11 +113,7 @@ async fn connect(env: Env, region: String, addresses: Arc<Mutex<Vec<String>>>) -
         let (region, addresses) = (region.clone(), addresses.lock().clone());
         let settings = Settings { region, addresses, user: User::ROOT, timeout: CALL_TIMEOUT };
         match Client::connect(env.clone(), settings).await {
-            Ok(client) => {
-                // Chores are read without confirming, so a read replica that lagged would hold them up.
-                client.avoid_read_replicas();
-                return client;
-            }
+            Ok(client) => return client,
             Err(error) => tracing::warn!(%error, "the keeper is waiting for the metadata nodes"),
         }
         sleep(RECONNECT_PAUSE).await;

@@ -5,21 +5,15 @@
 //! is spread evenly, so what one node sees of it tells of its peers too.
 //!
 //! The allowances are for each disk, since a node of a hundred disks has a hundred times as much to mend.
-//!
-//! A spinning disk is short of time before its node's link is, and rations that itself, for the reads of other
-//! nodes too. So work on one does not rest for longer when it has been made to wait.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_protocol::DiskId;
 use tidewater_protocol::block::SpanId;
-use tidewater_protocol::placement::DiskClass;
-use tidewater_storage::{Storage, disk_time};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 /// How many bytes of spans may be mended at once for each disk. A longer span goes alone. More would only lengthen
 /// the queues that the next user finds.
@@ -43,12 +37,7 @@ const REST_PER_WORK: u32 = 9;
 /// Work that took long was probably waiting for a node, and not loading it.
 const MAX_REST: Duration = Duration::from_secs(1);
 
-/// While there are users, mending takes at most one part in this many of a spinning disk's time, even if they
-/// want little of that disk. That is 27 MB/s, for which ten times as much crosses the node's link. A guess.
-const SPINNING_PARTS: u32 = 4;
-
 pub struct Pace {
-    storage: Arc<Storage>,
     memory: Semaphore,
     yielding: BTreeMap<DiskId, Semaphore>,
     /// How many calls users have made, and when that count last rose.
@@ -56,14 +45,12 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(storage: Arc<Storage>) -> Pace {
-        let disks = storage.disks();
+    pub fn new(disks: &[DiskId]) -> Pace {
         let allowance = |&disk: &DiskId| (disk, Semaphore::new(YIELDING_BYTES as usize));
         Pace {
             memory: Semaphore::new(MEMORY_BYTES as usize * disks.len().clamp(1, MAX_MEMORIES)),
             yielding: disks.iter().map(allowance).collect(),
             users: Mutex::default(),
-            storage,
         }
     }
 
@@ -93,20 +80,14 @@ impl Pace {
         work: impl Future<Output = T>,
     ) -> T {
         let Some(allowance) = self.yielding.get(&disk) else { return work.await };
-        let spins = self.storage.class(disk) == DiskClass::Spinning;
-        let least = if spins { YIELDING_BYTES } else { MIN_COST_BYTES };
-        let turn = allowance.acquire_many(span.len.clamp(least, YIELDING_BYTES)).await;
+        let turn = allowance.acquire_many(span.len.clamp(MIN_COST_BYTES, YIELDING_BYTES)).await;
         if !self.has_users() {
             drop(turn);
             return self.at_once(span, work).await;
         }
-        self.storage.yield_to_users(disk, span.block_bytes()).await;
         let began = Instant::now();
         let result = self.at_once(span, work).await;
-        match spins {
-            true => sleep_until(began + disk_time(span.block_bytes()) * SPINNING_PARTS).await,
-            false => sleep((began.elapsed() * REST_PER_WORK).min(MAX_REST)).await,
-        }
+        sleep((began.elapsed() * REST_PER_WORK).min(MAX_REST)).await;
         result
     }
 }

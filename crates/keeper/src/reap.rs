@@ -54,8 +54,7 @@ impl Keeper {
         let mut done = vec![true; chores.len()];
         let mut by_disk = BTreeMap::<DiskAt, Vec<(usize, BlockId)>>::new();
         for (position, chore) in chores.iter().enumerate() {
-            let spans =
-                self.spans_of(chore.file, &chore.layout).inspect_err(|_| done[position] = false);
+            let spans = self.spans_of(chore).inspect_err(|_| done[position] = false);
             for span in spans.unwrap_or_default() {
                 // A volume without a site here has never had a block here.
                 let Ok((_, site)) = self.mirror.site(span.volume, self.region) else { continue };

@@ -11,7 +11,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable, join_all};
 use futures::stream::FuturesUnordered;
-use tidewater_net::Backoff;
 use tidewater_protocol::block::{EnforceEpoch, Refusal};
 use tidewater_protocol::registry::Succeed;
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Volume};
@@ -27,19 +26,17 @@ use crate::rollback::{Occasion, Standing};
 /// leave half of that free.
 const JOBS: usize = 8;
 
-/// The pause after a job has failed. Guesses.
-const BACKOFF: Backoff =
-    Backoff { min: Duration::from_millis(500), max: Duration::from_secs(8), divisor: 1 };
+/// The pause after a job has failed doubles from the first of these to the second.
+const MIN_PAUSE: Duration = Duration::from_millis(500);
+const MAX_PAUSE: Duration = Duration::from_secs(8);
 
-/// Work on one place, or one disk.
+/// Work on one place.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
     /// Fill the successor that was appointed in that epoch, and have it listed.
     Succeed(Place, Epoch),
     /// Compare a listed disk with its peers. It may be an old copy of itself.
     Check(Place, Occasion),
-    /// Report the volumes in which a disk that was restarted has no peer that kept running.
-    ReportRestart(DiskId, Occasion),
 }
 
 /// How soon a job is due. Those that sort first go first.
@@ -47,7 +44,6 @@ enum Job {
 enum Need {
     /// The volume could lose this many more disks.
     Repair(isize),
-    Witness,
     Check,
     Move,
 }
@@ -56,8 +52,8 @@ enum Need {
 #[derive(Default)]
 struct Ledger {
     running: BTreeMap<Job, AbortHandle>,
-    /// When each job that failed may be tried again, and when it first failed.
-    resting: BTreeMap<Job, (Instant, Instant)>,
+    /// When each job that failed may be tried again, and how long it last waited.
+    resting: BTreeMap<Job, (Instant, Duration)>,
     done: BTreeSet<Job>,
 }
 
@@ -84,7 +80,7 @@ impl Keeper {
             }
             tokio::select! {
                 biased;
-                Some(Ok((job, result))) = jobs.next() => ledger.finish(job, result, self.client.env().random()),
+                Some(Ok((job, result))) = jobs.next() => ledger.finish(job, result),
                 () = sleep(POLL_PERIOD) => {}
             }
         }
@@ -104,9 +100,7 @@ impl Keeper {
                 if heir.rebuilds { Need::Repair(margin) } else { Need::Move },
             ))
         };
-        let restarted = disks.iter().filter(|(_, occasion)| occasion.starts > 1);
-        let reports = restarted.map(|(&disk, &it)| (Job::ReportRestart(disk, it), Need::Witness));
-        self.mirror.places().into_iter().filter_map(job).chain(reports).collect()
+        self.mirror.places().into_iter().filter_map(job).collect()
     }
 
     /// How many more of its disks a site could lose.
@@ -127,10 +121,7 @@ impl Keeper {
     ) {
         let undone = wanted.keys().filter(|job| !ledger.done.contains(job));
         let unchecked: BTreeSet<_> = undone
-            .filter_map(|job| match *job {
-                Job::Check(Place { disk, .. }, _) | Job::ReportRestart(disk, _) => Some(disk),
-                Job::Succeed(..) => None,
-            })
+            .filter_map(|job| if let Job::Check(place, _) = job { Some(place.disk) } else { None })
             .collect();
         for (disk, occasion) in disks.into_iter().filter(|(disk, _)| !unchecked.contains(disk)) {
             self.progress.lock().entry(disk).or_default().checked = Some(occasion);
@@ -141,7 +132,6 @@ impl Keeper {
         let result = match job {
             Job::Succeed(place, _) => self.succeed(place).await,
             Job::Check(place, _) => self.check(place, false).await,
-            Job::ReportRestart(disk, _) => self.report_restart(disk).await,
         };
         (job, result)
     }
@@ -272,15 +262,15 @@ impl Ledger {
         has_rested && !self.running.contains_key(job) && !self.done.contains(job)
     }
 
-    fn finish(&mut self, job: Job, result: Result<(), Setback>, random: u64) {
+    fn finish(&mut self, job: Job, result: Result<(), Setback>) {
         self.running.remove(&job);
         let Err(setback) = result else {
             self.done.insert(job);
             return;
         };
-        let now = Instant::now();
-        let (until, first_failed) = self.resting.entry(job).or_insert((now, now));
-        *until = now + BACKOFF.pause(now - *first_failed, random);
+        let pause =
+            self.resting.get(&job).map_or(MIN_PAUSE, |&(_, last)| (last * 2).min(MAX_PAUSE));
+        self.resting.insert(job, (Instant::now() + pause, pause));
         tracing::debug!(?job, %setback, "a repair has to wait");
     }
 }

@@ -144,9 +144,8 @@ impl Keeper {
     /// any block that is wrong. Page checksums cannot tell: a faulty writer's agree with its mistake.
     async fn audit(&self, id: SpanId) -> Result<(), Setback> {
         let (_, site) = self.mirror.site(id.volume, self.region)?;
-        let read = |(index, &at): (usize, &DiskAt)| {
-            self.read_block(at, id.block(index), Lane::BehindUsers)
-        };
+        let read =
+            |(index, &at): (usize, &DiskAt)| self.read_block(at, id.block(index), Lane::Background);
         let blocks = join_all(site.disks.iter().enumerate().map(read)).await;
         let found: Vec<_> =
             blocks.into_iter().map(|block| Some(block.ok()?.data().clone())).collect();

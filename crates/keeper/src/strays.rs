@@ -127,7 +127,7 @@ impl Keeper {
         let holding = self.holding(block.span, self.region).await;
         if holding.is_whole()
             && let Some(&replacement) = site.disks.get(usize::from(block.index))
-            && let read = self.read_block(replacement, block, Lane::BehindUsers)
+            && let read = self.read_block(replacement, block, Lane::Background)
             && self.pace.behind_users(disk, block.span, read).await.is_ok()
         {
             return Need::Redundant;

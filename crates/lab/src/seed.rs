@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::archive::Archive;
 use crate::check::Violation;
-use crate::cluster::{Caller, Cluster, PATIENCE, Shape};
+use crate::cluster::{Cluster, PATIENCE, Shape};
 use crate::faults::{Accident, Fault, Nemesis, SHORT_CARE, SHORT_RETENTION};
 use crate::history::{Data, Outcome};
 use crate::sharing;
@@ -56,30 +56,18 @@ const ONE_LONG_IN: u64 = 50;
 /// From this seed on, the clients append to, lock and claim the same files: see [`sharing`].
 pub const FIRST_SHARING: u64 = 3_000_000_000;
 
-/// From this seed on, the primary's replica sets have read replicas. Otherwise they are like the first seeds.
-pub const FIRST_WITH_READ_REPLICAS: u64 = 4_000_000_000;
-
-/// Added to a seed that has storage nodes, this gives them racks, spinning disks and a little flash.
-pub const MIXED_DISKS: u64 = 500_000_000;
-
 /// Runs one seed.
 pub fn run(seed: u64, detail: Detail) -> Report {
-    if (FIRST_SHARING..FIRST_WITH_READ_REPLICAS).contains(&seed) {
+    if seed >= FIRST_SHARING {
         return World::run(seed, detail, run_sharing);
     }
     World::run(seed, detail, async |world| {
         let mut plan = Plan::draw(&world);
-        if seed >= FIRST_WITH_READ_REPLICAS {
-            plan.shape.read_replicas = world.pick(&[1, 2, 2]);
-        }
         match seed {
-            FIRST_LONG..FIRST_SHARING => plan.add_accidents(&world),
-            FIRST_WITH_STORAGE..FIRST_LONG => plan.add_storage(&world),
+            FIRST_LONG.. => plan.add_accidents(&world),
+            FIRST_WITH_STORAGE.. => plan.add_storage(&world),
             _ if seed % ONE_LONG_IN == ONE_LONG_IN - 1 => plan.add_accidents(&world),
             _ => {}
-        }
-        if seed >= FIRST_WITH_STORAGE && seed % FIRST_WITH_STORAGE >= MIXED_DISKS {
-            plan.mix_disks(&world);
         }
         if world.chance(TIGHT_SHARE) {
             plan.shape.tighten(&world);
@@ -147,13 +135,6 @@ impl Plan {
         let longest = if self.shape.storage_nodes > 8 { 1_200_000 } else { 500_000 };
         self.load.mix.sizes = Data::MIN_SIZE..=world.pick(&[10_000, longest]);
         self.add_block_faults(world);
-    }
-
-    fn mix_disks(&mut self, world: &World) {
-        self.shape.racks = world.pick(&[0, 3, 4]);
-        (self.shape.disks, self.shape.spinning_disks) = (world.pick(&[0, 1, 1, 1]), 1);
-        // The load fills this, so volumes are demoted among the faults.
-        self.shape.disk_bytes = world.pick(&[256 << 10, 2 << 20]);
     }
 
     fn add_block_faults(&mut self, world: &World) {
@@ -281,18 +262,9 @@ struct Race<'a> {
 }
 
 impl Race<'_> {
-    /// One in three confirms its own reads.
-    async fn caller(&self, region: RegionId) -> Result<Caller<'_>, Violation> {
-        let mut caller = self.cluster.caller(region).await?;
-        if caller.number.is_multiple_of(3) {
-            caller.client = caller.client.reading_by_quorum();
-        }
-        Ok(caller)
-    }
-
     async fn client(&self, region: RegionId) -> Result<(), Violation> {
         let world = &self.cluster.world;
-        let mut caller = self.caller(region).await?;
+        let mut caller = self.cluster.caller(region).await?;
         while !self.is_over.get() {
             let (user, op) = self.workload.borrow_mut().draw();
             let is_patient = self.unknowns.get() >= MAX_IMPATIENT_UNKNOWNS;
@@ -307,7 +279,7 @@ impl Race<'_> {
                 self.workload.borrow_mut().applied(&record.user, &record.op);
             }
             if world.chance(TURNOVER) {
-                caller = self.caller(region).await?;
+                caller = self.cluster.caller(region).await?;
             }
             // Half of the calls follow the last at once, when what it did is still settling.
             if world.chance(0.5) {

@@ -90,10 +90,7 @@ impl Node {
 
     /// Fails on a node with an empty disk that has heard from no other. A client would date its
     /// requests by that, and then find them all past the horizon.
-    ///
-    /// It also fails on a read replica that is cut off. Clients probe with this, and so stay away.
     pub fn read_clock(&self) -> Result<ClockReading, Failure> {
-        self.require_voters()?;
         let (time, stopped_for) = (self.now(), self.host.clock().stopped_for());
         let reading = ClockReading { time, stopped_for, offset: self.date_offset() };
         (time.0 > 0).then_some(reading).ok_or(Failure::Behind)

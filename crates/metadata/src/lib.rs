@@ -7,45 +7,40 @@
 //! # Reading order
 //!
 //! 1. `node` and `machine`: how a handler reads a replica, and how it logs a command.
-//! 2. `writes`, and their `pace`. One that touches several shards goes on to `transactions`, whose batches `steps`
+//! 2. `writes`. One that touches several shards goes on to `transactions`, whose batches `steps`
 //!    takes to the shards, at the pace of a `window`. `routing` finds their leaders.
 //! 3. `reads`, and `paths` for a client that lacks the directory's id. `fetcher` waits for the
 //!    disk, and `detached` for slow scans. `ancestry` checks the directories above one that a user names by its id.
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
-//!    the `primary`. `present` finds one instant for all shards. A `read_replica` is a learner in the primary.
+//!    the `primary`. `present` finds a time for a snapshot.
 //! 5. In the background: `pruning`, which waits for `replication`, the `upkeep` of blocks, the
-//!    `registry` with its `census` and `map`, `dates` and `founding`.
-//! 6. `snapshots` builds those, and serves them in bulk.
-//! 7. For operators: `status`, `vitals` and `inspect`.
+//!    `registry` and its `map`, `dates` and `founding`.
+//! 6. For operators: `status`, `vitals` and `inspect`.
 
 mod ancestry;
-mod census;
 mod dates;
 mod detached;
 mod fetcher;
 mod founding;
 mod inspect;
+mod leaps;
 mod machine;
 mod map;
 mod node;
-mod pace;
 mod paths;
 mod present;
 mod primary;
 mod pruning;
-mod read_replica;
 mod reads;
 mod registry;
 mod replication;
 mod routing;
 mod seals;
-mod snapshots;
 mod status;
 mod steps;
 mod tide;
 mod transactions;
 mod upkeep;
-mod uptime;
 mod vitals;
 mod window;
 mod writes;
@@ -101,7 +96,7 @@ impl MetadataServer {
         let node = Arc::new(Node::start(env, &config, disks).await?);
 
         let mut router = Router::new();
-        router.announce(node.news.subscribe()).shed_load().take_datagrams();
+        router.announce(node.news.subscribe());
         node.host.routes(&mut router);
         for routes in [
             founding::routes,
@@ -117,7 +112,6 @@ impl MetadataServer {
             upkeep::routes,
             replication::routes,
             registry::routes,
-            snapshots::routes,
             status::routes,
             vitals::routes,
         ] {
@@ -135,17 +129,14 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().seal()));
             tasks.push(env.spawn_owned(node.clone().ask_for_seals()));
             tasks.push(env.spawn_owned(node.clone().coordinate()));
-            tasks.push(env.spawn_owned(node.clone().count_uptime()));
             tasks.push(env.spawn_owned(node.clone().prune()));
             tasks.push(env.spawn_owned(node.clone().plan_volumes()));
-            tasks.push(env.spawn_owned(node.clone().lead_catalog()));
         } else {
             tide::routes(&node, &mut router);
             tasks.push(env.spawn_owned(node.clone().follow_tide(high_water)));
             tasks.push(env.spawn_owned(node.clone().dispel_doubt()));
             tasks.push(env.spawn_owned(node.clone().store_floor(store)));
             tasks.push(env.spawn_owned(node.clone().report_to_primary()));
-            tasks.push(env.spawn_owned(node.clone().stay_connected_to_primary()));
         }
         let server = serve(env, &config.listen, router);
         let server = server.map_err(|error| StartError::Listen(config.listen, error))?;

@@ -62,7 +62,6 @@ impl Node {
     async fn place_groups(&self) {
         let map = self.map();
         metadata_nodes(&map).for_each(|(id, address)| self.host.introduce(id, address));
-        self.host.feed_promptly(map.all_read_replicas().collect()).await;
         for group in map.shards.groups() {
             self.host.place(group, placement(&map, group)).await;
         }
@@ -82,11 +81,10 @@ pub fn host_config(Config { node, map, limits, .. }: &Config) -> tidewater_conse
 
 fn placement(map: &ClusterMap, group: GroupId) -> Placement {
     let others = map.region_ids().filter(|&region| region != RegionId::PRIMARY);
-    let afar = others.flat_map(|region| map.replicas(group, region));
     Placement {
         version: map.version,
         voters: map.replicas(group, RegionId::PRIMARY).iter().copied().collect(),
-        learners: afar.chain(map.read_replicas(group, RegionId::PRIMARY)).copied().collect(),
+        learners: others.flat_map(|region| map.replicas(group, region)).copied().collect(),
         suspended: None,
     }
 }

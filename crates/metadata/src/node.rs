@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tidewater_consensus::{Disks, Haste, Host};
+use tidewater_consensus::{Disks, Host};
 use tidewater_net::{Context, Env, Peer, Peers};
 use tidewater_protocol::node::Past;
 use tidewater_protocol::{
@@ -13,24 +13,21 @@ use tidewater_protocol::{
     codec,
 };
 use tidewater_store::{Fault, Miss, State};
+use tidewater_tree::registry::Census;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::ancestry::AncestorCache;
-use crate::census::CensusTaker;
 use crate::dates::Dates;
 use crate::detached::DetachedSteps;
 use crate::fetcher::{Admission, Fetcher};
 use crate::machine::{Group, Machine};
-use crate::pace::Pace;
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
 use crate::routing::Leaders;
 use crate::seals::Seals;
-use crate::snapshots::Snapshots;
 use crate::tide::Tide;
 use crate::transactions::Requests;
-use crate::uptime::UnloggedUptime;
 use crate::vitals::ShardCounts;
 use crate::{Config, StartError, map};
 
@@ -50,15 +47,10 @@ pub struct Node {
     pub paths: KnownPaths,
     pub ancestors: AncestorCache,
     pub detached_steps: DetachedSteps,
-    pub snapshots: Snapshots,
     pub regions: Regions,
     pub dates: Dates,
-    pub pace: Pace,
     pub seals: Seals,
-    pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
-    /// Follows the time that no read in the region is behind, which changes less often than the rest.
-    pub visible: watch::Sender<Time>,
     pub requests: Requests,
     pub reads: ShardCounts,
     /// What it has found out about the cluster's past, for as long as it holds none itself.
@@ -69,7 +61,7 @@ pub struct Node {
     /// Each new map, encoded, on its way to the clients that are connected.
     pub news: watch::Sender<Bytes>,
     /// What this node has heard from the storage nodes.
-    pub census: CensusTaker,
+    pub census: RwLock<Census>,
     peers: Peers,
     fetcher: Arc<Fetcher>,
     /// A fault that a read ran into. The host reports its own.
@@ -97,28 +89,23 @@ impl Node {
             paths: KnownPaths::new(config.limits.cache_bytes / 3),
             ancestors: AncestorCache::new(config.limits.cache_bytes / 8),
             detached_steps: DetachedSteps::default(),
-            snapshots: Snapshots::new(config.limits.cache_bytes / 16),
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),
-            pace: Pace::default(),
             seals: Seals::default(),
-            uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
-            visible: watch::Sender::default(),
             requests: Requests::default(),
             reads: ShardCounts::new(map.shards),
             may_bootstrap: watch::Sender::new(false),
             past: RwLock::new(Past::UnusedHere),
             map: RwLock::new(map),
             news: watch::Sender::default(),
-            census: CensusTaker::default(),
+            census: RwLock::default(),
             peers,
             fetcher: Fetcher::new(env.clone(), fault.clone()),
             fault,
         })
     }
 
-    /// Whether it is in the primary region, where it may be a voter, a read replica or neither.
     pub fn is_primary(&self) -> bool {
         self.region == RegionId::PRIMARY
     }
@@ -139,7 +126,7 @@ impl Node {
 
     /// Whether the map gives `shard` to this node.
     pub fn holds(&self, shard: ShardId) -> bool {
-        self.map.read().holders(shard.into(), self.region).any(|node| node == self.id)
+        self.map.read().replicas(shard.into(), self.region).contains(&self.id)
     }
 
     pub fn peer(&self, id: NodeId) -> Result<Peer, Failure> {
@@ -223,18 +210,8 @@ impl Node {
         group: G,
         command: &G::Command,
     ) -> Result<G::Output, Failure> {
-        self.propose_with(Haste::Prompt, group, command).await
-    }
-
-    /// Like [`Node::propose`], for a command that may be able to wait for others.
-    pub async fn propose_with<G: Group>(
-        &self,
-        haste: Haste,
-        group: G,
-        command: &G::Command,
-    ) -> Result<G::Output, Failure> {
         let dated = codec::encode(&(self.date_offset(), command));
-        let (output, _) = self.host.propose(group.id(), dated.into(), haste).await?;
+        let (output, _) = self.host.propose(group.id(), dated.into()).await?;
         Ok(G::output(output))
     }
 

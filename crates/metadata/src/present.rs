@@ -33,7 +33,7 @@ impl Node {
     ) -> Result<Time, Failure> {
         match self.in_region(When::Latest { seen })? {
             When::At(mark) => Ok(mark),
-            _ => self.newest_time().await,
+            When::Latest { .. } => self.newest_time().await,
         }
     }
 

@@ -4,27 +4,19 @@
 //! above it. The reply says which groups have a leader. A replica set in which none has had one for
 //! long has lost its majority, and counts as unreachable however many of its nodes answer.
 //!
-//! A primary that is only busy must not pass for one that is cut off. Its nodes answer reports and send
-//! Raft's heartbeats ahead of all that clients ask (`Router::shed_load`).
-//!
 //! Only the time for which this node was running counts as silence. After a pause it knows nothing
 //! of the primary, as after a start, and neither sends a write nor refuses one until it does.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
 use tidewater_net::{Context, Peer, Router};
-use tidewater_protocol::node::ReadClock;
-use tidewater_protocol::{
-    Call, Failure, GroupId, NodeId, RegionId, RegionState, TIMEOUTS, Time, call,
-};
+use tidewater_protocol::{Call, Failure, GroupId, NodeId, RegionId, RegionState, Time, call};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::node::{Node, permit};
@@ -38,14 +30,7 @@ const REPORTS_PER_ROUND: usize = 5;
 const WORRYING_SILENCE: Duration = Duration::from_millis(500);
 
 /// After this long, the writes that need that set are refused unsent. It outlasts an election.
-const MAX_SILENCE: Duration = TIMEOUTS.primary_silence;
-
-/// A reply that is late still shows that the primary is there. One that takes this long has been lost.
-const REPORT_TIMEOUT: Duration = MAX_SILENCE.saturating_mul(4);
-
-/// Reports have a connection to themselves, so that they never queue behind forwarded writes. Consensus
-/// has the two lanes above it.
-const REPORT_LANE: u8 = u8::MAX - 2;
+const MAX_SILENCE: Duration = Duration::from_millis(1500);
 
 /// Tells a node of the primary how far a region has got.
 #[derive(Serialize, Deserialize)]
@@ -57,7 +42,7 @@ call!(RegionMark => News);
 struct News {
     /// Every region's mark.
     marks: Vec<Time>,
-    /// The groups that the node votes in, and whose leader it knows.
+    /// The groups whose leader the node knows.
     led: Vec<GroupId>,
 }
 
@@ -130,7 +115,7 @@ impl Node {
         self.regions.marks.lock().clone()
     }
 
-    /// Sends a write from another region, or from a read replica, to the leader of `group`.
+    /// Sends a write from another region to the leader of `group`.
     pub async fn forward<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply, Failure> {
         self.require_leaders([group])?;
         self.call_leader(group, call).await
@@ -143,10 +128,9 @@ impl Node {
         self.require_leaders(self.shards.all().take(sets).map(GroupId::from))
     }
 
-    /// Runs `work`, and stops waiting for it when the primary is lost. That is a refusal unless it `may_apply`.
+    /// Runs `work`, and stops waiting for it when the primary is lost.
     pub async fn with_primary<T>(
         &self,
-        may_apply: &AtomicBool,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
         self.require_primary()?;
@@ -159,16 +143,11 @@ impl Node {
             while self.require_primary().is_ok() {
                 sleep(REPORT_PERIOD).await;
             }
-            // The work may be waiting for a dial, which a machine whose node is dead is about to refuse.
-            if may_apply.load(Relaxed) {
-                let round_trip = *self.regions.round_trip.lock();
-                sleep(2 * round_trip).await;
-            }
         };
         tokio::select! {
             biased;
             outcome = work => outcome,
-            () = lost => Err(if may_apply.load(Relaxed) { Failure::Lost } else { Failure::PrimaryUnreachable }),
+            () = lost => Err(Failure::Lost),
         }
     }
 
@@ -184,8 +163,7 @@ impl Node {
         permit(self.map().region_state(call.0) != RegionState::Retired)?;
         self.regions.raise(call.0, call.1);
         let led = |seats: &Seats| -> Vec<_> {
-            let led = seats.iter().filter(|(_, seat)| seat.voter && seat.leader.is_some());
-            led.map(|(&group, _)| group).collect()
+            seats.iter().filter_map(|(&group, seat)| seat.leader.and(Some(group))).collect()
         };
         // Bad news can wait for the next report, so that the first leader is heard of at once.
         let mut seats = self.host.seats();
@@ -227,22 +205,9 @@ impl Node {
         silent.flat_map(|(_, set)| set).copied().collect()
     }
 
-    /// Reports have a lane of their own. Without this, the first write that a node passes on, as when
-    /// clients have come to it from one that died, would wait a round trip more for its connection.
-    pub async fn stay_connected_to_primary(self: Arc<Self>) {
-        /// A guess. It matters only after a connection has broken.
-        const PERIOD: Duration = Duration::from_secs(5);
-        loop {
-            let peers = self.peers_in(RegionId::PRIMARY);
-            join_all(peers.iter().map(|(_, peer)| peer.call_within(PERIOD, &ReadClock))).await;
-            sleep(PERIOD).await;
-        }
-    }
-
     async fn report_to(&self, peer: Peer) {
         let (report, sent) = (RegionMark(self.region, self.tide.borrow().mark()), Instant::now());
-        let news = peer.lane(REPORT_LANE).call_within(REPORT_TIMEOUT, &report);
-        if let Ok(News { marks, led }) = news.await {
+        if let Ok(Ok(News { marks, led })) = timeout(MAX_SILENCE, peer.call(&report)).await {
             (0..=u8::MAX)
                 .zip(marks)
                 .for_each(|(region, mark)| self.regions.raise(RegionId(region), mark));

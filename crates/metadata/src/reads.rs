@@ -8,21 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::read::{
-    Answer, GetExtents, GetLayout, GetReadVote, GetTailAt, List, Lookup, StatDir, When,
-};
-use tidewater_protocol::{
-    Extent, Failure, Layout, No, Resolved, Role, ShardId, Tail, Time, Timed, Veil,
-};
+use tidewater_protocol::read::{Answer, GetExtents, GetLayout, List, Lookup, StatDir, When};
+use tidewater_protocol::{Extent, Failure, Layout, No, Resolved, Role, ShardId, Time, Timed, Veil};
 use tidewater_store::{Fault, State};
-use tidewater_tree::Shard;
-use tidewater_tree::shard::{Polled, Query, Reading};
+use tidewater_tree::shard::{Files, Polled, Query, Reading};
 use tokio::time::Instant;
 
 use crate::node::{Node, authorize};
 
 /// How long a read in the primary waits for a leader or an intent. It outlasts an election.
-pub const PATIENCE: Duration = tidewater_protocol::TIMEOUTS.hold;
+pub const PATIENCE: Duration = Duration::from_secs(1);
 
 /// How long a learner keeps a read of a time beyond the mark, which its peers may lack too.
 const LEARNER_PATIENCE: Duration = Duration::from_millis(50);
@@ -41,14 +36,11 @@ const SUSPECT_PATH_AGE: Duration = Duration::from_secs(2);
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router
         .on(node, Node::query_by_id::<Lookup>)
-        .on(node, Node::locate)
         .on(node, Node::query_by_id::<StatDir>)
         .on(node, Node::query_by_id::<List>)
-        .on(node, async |node: Arc<Node>, _, GetReadVote(shard)| node.host.read_vote(shard.into()))
         .on(node, Node::list_removed)
         .on(node, Node::get_layout)
-        .on(node, Node::get_extents)
-        .on(node, Node::get_tail_at);
+        .on(node, Node::get_extents);
 }
 
 impl Node {
@@ -70,19 +62,12 @@ impl Node {
             }
             When::Latest { .. } => self.host.confirm(shard.into()).await?,
             When::At(time) if self.is_primary() => Box::pin(self.bring_to(shard, time)).await?,
-            When::At(_) | When::Tentative { .. } => {}
+            When::At(_) => {}
         }
-        // A read goes by the state that it first saw. A tentative one must answer from that same state,
-        // since its caller confirms only the answer's.
-        let (mut reading, is_tentative) =
-            (Reading::new(when), matches!(when, When::Tentative { .. }));
-        let poll = |it: &_, state: &dyn State, now| match is_tentative {
-            true => Reading::new(when).poll(query, it, state, now),
-            false => reading.poll(query, it, state, now),
-        };
+        let mut reading = Reading::new(when);
+        let poll = |it: &_, state: &dyn State, now| reading.poll(query, it, state, now);
         let mut answer = match self.read_or_fetch(shard, poll).await? {
             Polled::Ready(answer) => answer,
-            _ if is_tentative => Box::pin(self.confirm_and_read(shard, query)).await?,
             // Few reads go on from here, and the others should not have to carry a timer around.
             polled => Box::pin(self.finish_read(query, when, reading, polled)).await?,
         };
@@ -96,16 +81,6 @@ impl Node {
             }
             answer => Ok(answer),
         }
-    }
-
-    async fn confirm_and_read<Q: Query>(
-        &self,
-        shard: ShardId,
-        query: &Q,
-    ) -> Result<Answer<Q::Value>, Failure> {
-        self.host.confirm(shard.into()).await?;
-        let when = When::Latest { seen: Time::ZERO };
-        self.finish_read(query, when, Reading::new(when), Polled::Blocked).await
     }
 
     /// Polls a read until it is ready. The shard's lock and the thread are free between its steps.
@@ -151,7 +126,7 @@ impl Node {
         call: GetLayout,
     ) -> Result<Result<Layout, No>, Failure> {
         let GetLayout { file, seen } = call;
-        self.read_immutable(file.home(), seen, |it, state| it.files().layout(state, file)).await
+        self.read_immutable(file.home(), seen, |files, state| files.layout(state, file)).await
     }
 
     async fn get_extents(
@@ -161,56 +136,34 @@ impl Node {
     ) -> Result<Result<Vec<(u64, Extent)>, No>, Failure> {
         let GetExtents { tail, offset, seen } = call;
         let needs_key = !matches!(*context.role, Role::Meta(_));
-        let read = |shard: &Shard, state: &dyn State| match needs_key
-            && !shard.files().has_tail_key(state, tail)?
+        let read = |files: &Files, state: &dyn State| match needs_key
+            && !files.has_tail_key(state, tail)?
         {
             true => Ok(None),
-            false => shard.files().extents(state, tail, offset),
+            false => files.extents(state, tail, offset),
         };
         self.read_immutable(tail.id.home(), seen, read).await
     }
 
-    async fn get_tail_at(
-        self: Arc<Self>,
-        _: Context,
-        GetTailAt { tail, time, seen }: GetTailAt,
-    ) -> Result<Result<Option<Tail>, No>, Failure> {
-        let home = tail.id.home();
-        if !self.shards.contains(home) {
-            return Ok(Err(No::NotFound));
-        }
-        self.bring_to(home, seen).await?;
-        let earlier =
-            self.read_until(home, self.patience(home, When::At(seen)), |it, state, now| {
-                Ok(match it.safe_time(now) >= seen {
-                    false => None,
-                    true if !it.files().has_tail_key(state, tail)? => Some(Err(No::NotFound)),
-                    true => Some(Ok(it.files().tail_at(state, tail.id, time.min(seen))?)),
-                })
-            });
-        // A key opens nothing that was appended later.
-        Ok(earlier.await?.map(|it| it.map(|it| if it.len < tail.len { it } else { tail })))
-    }
-
     /// Reads a row that was written by the time `seen`. It never changes, so only its absence needs
     /// the replica to be up to date.
-    pub async fn read_immutable<T: Send>(
+    async fn read_immutable<T: Send>(
         &self,
         home: ShardId,
         seen: Time,
-        read: impl Fn(&Shard, &dyn State) -> Result<Option<T>, Fault> + Send + Sync,
+        read: impl Fn(&Files, &dyn State) -> Result<Option<T>, Fault> + Send + Sync,
     ) -> Result<Result<T, No>, Failure> {
         if !self.shards.contains(home) {
             return Ok(Err(No::NotFound));
         }
-        if let Some(row) = self.read(home, |shard, state, _| read(shard, state))? {
+        if let Some(row) = self.read(home, |shard, state, _| read(shard.files(), state))? {
             return Ok(Ok(row));
         }
         self.bring_to(home, seen).await?;
         let row =
             self.read_until(home, self.patience(home, When::At(seen)), |shard, state, now| {
                 let is_final = shard.safe_time(now) >= seen;
-                Ok(read(shard, state)?.map(Ok).or(is_final.then_some(Err(No::NotFound))))
+                Ok(read(shard.files(), state)?.map(Ok).or(is_final.then_some(Err(No::NotFound))))
             });
         let row = row.await?;
         if row.is_err() {
@@ -233,7 +186,7 @@ impl Node {
     /// the latest time that the client has seen, so that it never goes back.
     pub fn in_region(&self, when: When) -> Result<When, Failure> {
         match when {
-            When::Latest { seen } | When::Tentative { seen } if !self.is_primary() => {
+            When::Latest { seen } if !self.is_primary() => {
                 Ok(When::At(self.tide.borrow().mark_for_reads().ok_or(Failure::Behind)?.max(seen)))
             }
             when => Ok(when),

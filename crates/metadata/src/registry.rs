@@ -1,4 +1,4 @@
-//! Calls to the registry, and its leader's planning.
+//! Calls to the registry, the census of disks that each replica takes, and its leader's planning.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,13 +7,12 @@ use tidewater_net::{Context, Router};
 use tidewater_protocol::generation::ListGenerations;
 use tidewater_protocol::losses::{ListLosses, ReportLosses};
 use tidewater_protocol::node::{BadMap, SetMap};
-use tidewater_protocol::receipt::ReceiptKey;
 use tidewater_protocol::registry::{
     AcceptDisks, ConfirmSite, Drain, Heartbeat, ListDisks, Succeed, Summons, VolumeChanges,
 };
-use tidewater_protocol::volume::{GetVolume, GetVolumes, Health, OpenVolumes, ProbedHealth};
+use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes, Probe, ProbedHealth};
 use tidewater_protocol::{Call, Failure, GroupId, Timed};
-use tidewater_tree::registry::{Amended, Amendment, Command, Output, Survey, log_entries};
+use tidewater_tree::registry::{Amended, Amendment, Census, Command, Output, Survey};
 use tokio::time::sleep;
 
 use crate::machine::TheRegistry;
@@ -31,28 +30,28 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::accept_disks).on(node, Node::report_losses);
     router.on(node, |node, _, ListLosses(region)| async move {
         node.read(TheRegistry, |registry, _, time| {
-            Ok(Timed { time, value: registry.survey(&node.census.latest()).losses(region) })
+            Ok(Timed { time, value: registry.survey(&node.census.read()).losses(region) })
         })
     });
-    answer(node, router, |_, survey, GetVolume { region, id }| survey.seen_from(region, id));
     answer(node, router, |_, survey, call: GetVolumes| survey.volumes(&call));
     answer(node, router, |_, survey, call: VolumeChanges| survey.changes(&call));
+    answer(node, router, |_, survey, call: ListGenerations| survey.generations(&call));
+    answer(node, router, |_, survey, ListDisks(region)| survey.disks(region));
     answer(node, router, |node, survey, call: OpenVolumes| {
         survey.opening(&call, node.env.random())
     });
-    router.on(node, |node, _, call: ListGenerations| async move { node.generations(&call) });
-    router.on(node, |node, _, Health| async move { node.health().await });
-    router.on(node, |node, _, ListDisks(region)| async move {
-        node.survey_in_turn(move |survey| survey.disks(region)).await
+    answer(node, router, |node, survey, Health| {
+        let health = |region| survey.health(region, node.region, &Probe::default());
+        node.map().all_region_ids().map(health).collect()
     });
-    router.on(node, |node, _, ProbedHealth { region, probe }| async move {
-        let from = node.region;
-        node.survey_in_turn(move |survey| survey.health(region, from, &probe)).await
+    answer(node, router, |node, survey, ProbedHealth { region, probe }| {
+        survey.health(region, node.region, &probe)
     });
     let node = node.clone();
     router.on_notice(move |context, heartbeat: Heartbeat| {
         if context.role.node() == Some(heartbeat.node) {
-            node.census.hear(heartbeat);
+            let map = node.map();
+            node.census.write().hear(&map, &heartbeat);
         }
     });
 }
@@ -63,10 +62,25 @@ fn answer<C: Call>(node: &Arc<Node>, router: &mut Router, reply: fn(&Node, Surve
 }
 
 impl Node {
+    fn survey<R>(&self, read: impl FnOnce(Survey) -> R) -> Result<R, Failure> {
+        self.read(TheRegistry, |registry, _, _| Ok(read(registry.survey(&self.census.read()))))
+    }
+
+    pub async fn take_census(self: Arc<Self>) {
+        loop {
+            sleep(Census::TICK).await;
+            // A node that holds no replica of the registry has nothing to count.
+            _ = self.read(TheRegistry, |registry, _, _| {
+                registry.tick(&mut self.census.write());
+                Ok(())
+            });
+        }
+    }
+
     pub async fn summon_the_silent(self: Arc<Self>) {
         loop {
             sleep(SUMMONS_PERIOD).await;
-            let (map, mut silent) = (self.map(), self.census.latest().silent_nodes());
+            let (map, mut silent) = (self.map(), self.census.read().silent_nodes());
             silent.retain(|id| map.nodes.get(id).is_some_and(|node| node.region == self.region));
             for peer in silent.into_iter().filter_map(|id| self.peer(id).ok()) {
                 peer.notify(&Summons((*map).clone()));
@@ -85,17 +99,8 @@ impl Node {
 
     async fn log_plan(&self) -> Result<bool, Failure> {
         self.require_leader(GroupId::Registry)?;
-        let seed = self.env.random();
-        let plan = move |survey: Survey| (survey.plan(seed), survey.has_receipt_key());
-        let (mut plan, has_key) = self.survey_aside(plan).await?;
-        if !has_key && !plan.is_empty() {
-            plan.insert(0, Amendment::DrawKey(ReceiptKey([self.env.random(), self.env.random()])));
-        }
-        let mut got_somewhere = false;
-        for entry in log_entries(plan) {
-            got_somewhere |= self.amend(entry).await?.contains(&Amended::Done);
-        }
-        Ok(got_somewhere)
+        let plan = self.survey(|survey| survey.plan(self.env.random()))?;
+        Ok(!plan.is_empty() && self.amend(plan).await?.contains(&Amended::Done))
     }
 
     async fn amend(&self, amendments: Vec<Amendment>) -> Result<Vec<Amended>, Failure> {
@@ -110,7 +115,7 @@ impl Node {
         _: Context,
         call: SetMap,
     ) -> Result<Result<(), BadMap>, Failure> {
-        if self.forwards_writes() {
+        if !self.is_primary() {
             return self.forward(GroupId::Registry, &call).await;
         }
         match self.propose(TheRegistry, &Command::SetMap(call.0)).await? {
@@ -124,12 +129,11 @@ impl Node {
         _: Context,
         call: Drain,
     ) -> Result<Result<(), String>, Failure> {
-        if self.forwards_writes() {
+        if !self.is_primary() {
             return self.forward(GroupId::Registry, &call).await;
         }
         self.require_leader(GroupId::Registry)?;
-        let checked = call.clone();
-        if let Err(objection) = self.survey_in_turn(move |it| it.check_drain(&checked)).await? {
+        if let Err(objection) = self.survey(|survey| survey.check_drain(&call))? {
             return Ok(Err(objection));
         }
         Ok(match self.amend(vec![Amendment::Drain(call)]).await?.pop() {
@@ -172,7 +176,7 @@ impl Node {
         amendment: fn(C) -> Amendment,
         reply: fn(bool) -> C::Reply,
     ) -> Result<C::Reply, Failure> {
-        if self.forwards_writes() {
+        if !self.is_primary() {
             return self.forward(GroupId::Registry, &call).await;
         }
         Ok(reply(self.amend(vec![amendment(call)]).await? == [Amended::Done]))

@@ -1,12 +1,12 @@
 //! Whether files have reached a second region, and releasing the replaced versions that wait for that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::read::GetExtents;
-use tidewater_protocol::upkeep::{AreReplicated, FindTails};
+use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{Call, Failure, FileId, RegionId, RegionState, ShardId, Tail, Time};
 use tidewater_tree::shard::{Command, HeldVersion};
@@ -15,10 +15,8 @@ use crate::node::Node;
 use crate::pruning::MAX_BATCHES;
 use crate::reads::PATIENCE;
 
-const _: () = assert!(HeldVersion::BATCH <= AreReplicated::MAX_FILES);
-
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, Node::are_replicated).on(node, Node::find_tails);
+    router.on(node, Node::are_replicated);
 }
 
 impl Node {
@@ -27,7 +25,17 @@ impl Node {
         _: Context,
         AreReplicated { shard, files, saved_by }: AreReplicated,
     ) -> Result<Vec<bool>, Failure> {
-        self.until_final(shard, files.iter().copied(), saved_by).await?;
+        if files.len() > AreReplicated::MAX_FILES || files.iter().any(|it| it.home() != shard) {
+            return Err(Failure::Malformed("too many files, or not of that shard".into()));
+        }
+        // From then on, a record that is missing has been purged. The leader of a shard also asks about
+        // extents that were appended later, which it has just read.
+        if self.is_primary() {
+            self.host.confirm(shard.into()).await?;
+        }
+        self.bring_to(shard, saved_by).await?;
+        let is_final = |now| (now >= saved_by).then_some(());
+        self.read_until(shard, PATIENCE, |it, _, now| Ok(is_final(it.safe_time(now)))).await?;
 
         let (map, marks) = (self.map(), self.marks());
         let wanted = map.region_ids().count().min(2);
@@ -43,43 +51,6 @@ impl Node {
             );
         }
         Ok(replies)
-    }
-
-    async fn find_tails(
-        self: Arc<Self>,
-        _: Context,
-        FindTails { shard, files }: FindTails,
-    ) -> Result<Vec<Option<Tail>>, Failure> {
-        let latest = files.iter().map(|&(_, time)| time).max().unwrap_or_default();
-        self.until_final(shard, files.iter().map(|&(file, _)| file), latest).await?;
-        let mut tails = Vec::new();
-        for (file, time) in files {
-            let tail = self.read_or_fetch(shard, |it, state, _| {
-                let id = it.files().tail_of(state, file)?;
-                id.map_or(Ok(None), |id| it.files().tail_at(state, id, time))
-            });
-            tails.push(tail.await?);
-        }
-        Ok(tails)
-    }
-
-    /// Waits until this replica of the home of `files` has all that was saved by `time`. From then on,
-    /// what is missing has been purged.
-    async fn until_final(
-        &self,
-        home: ShardId,
-        mut files: impl ExactSizeIterator<Item = FileId>,
-        time: Time,
-    ) -> Result<(), Failure> {
-        if files.len() > AreReplicated::MAX_FILES || files.any(|it| it.home() != home) {
-            return Err(Failure::Malformed("too many files, or not of that shard".into()));
-        }
-        if self.is_primary() {
-            self.host.confirm(home.into()).await?;
-        }
-        self.bring_to(home, time).await?;
-        let is_final = |now| (now >= time).then_some(());
-        self.read_until(home, PATIENCE, |it, _, now| Ok(is_final(it.safe_time(now)))).await
     }
 
     /// Goes through the shard's held versions, beginning at `from`, for as long as that releases
@@ -106,63 +77,51 @@ impl Node {
 
     /// Those of `held` whose replacement is in two regions, is purged, or is about to be.
     async fn releasable(&self, held: Vec<HeldVersion>) -> Vec<Removed> {
-        let mut by_home = BTreeMap::<_, Vec<_>>::new();
-        for (file, version) in held.iter().filter_map(|it| it.waits_for.zip(Some(it))) {
-            by_home.entry(file.home()).or_default().push((file, version));
-        }
-        // A home that does not answer holds back only the versions that wait for its files.
-        let answers = by_home.into_iter().map(|(home, waits)| self.settled_among(home, waits));
-        let answers = join_all(answers).await.into_iter().flat_map(Result::unwrap_or_default);
-        let (settled, mut purged) = (Vec::from_iter(answers), BTreeSet::new());
+        let Some(newest) = held.first() else { return Vec::new() };
+        let saved_by = newest.version.until;
+        let whole = held.iter().filter_map(|it| it.waits_for.whole).collect();
+        let mut settled = self.replicated_among(whole, saved_by).await;
+        let tails = held.iter().filter_map(|it| it.waits_for.tail).map(|it| it.id);
+        let tails = BTreeSet::from_iter(tails).into_iter().map(|tail| async move {
+            (self.is_tail_replicated(tail, saved_by).await == Ok(true)).then_some(tail)
+        });
+        settled.extend(join_all(tails).await.into_iter().flatten());
         let mut released = Vec::new();
-        for HeldVersion { version, owns, waits_for, .. } in held {
-            if waits_for.is_none_or(|file| purged.contains(&file)) || settled.contains(&version) {
-                purged.extend(owns);
+        for HeldVersion { version, owns, waits_for } in held {
+            if waits_for.ids().all(|id| settled.contains(&id)) {
+                settled.extend(owns.ids());
                 released.push(version);
             }
         }
         released
     }
 
-    /// Those of the versions that wait for files of one `home` whose file is in two regions or is purged.
-    async fn settled_among(
-        &self,
-        home: ShardId,
-        waits: Vec<(FileId, &HeldVersion)>,
-    ) -> Result<Vec<Removed>, Failure> {
-        let replaced = waits.iter().map(|(_, held)| held.version.until).max().unwrap_or_default();
-        let files = waits.iter().map(|&(file, _)| file).collect();
-        let call = AreReplicated { shard: home, files, saved_by: replaced };
-        let wholes = self.ask_home(home, &call).await?;
-        let files = waits.iter().map(|(file, held)| (*file, held.since)).collect();
-        let tails = self.ask_home(home, &FindTails { shard: home, files }).await?;
-        let judge = async |((&(_, held), is_whole_safe), tail): ((&(_, &HeldVersion), _), _)| {
-            let is_safe = match tail {
-                Some(tail) if is_whole_safe => {
-                    self.is_tail_replicated(tail, held).await == Ok(true)
-                }
-                _ => is_whole_safe,
-            };
-            is_safe.then(|| held.version.clone())
-        };
-        let verdicts = join_all(waits.iter().zip(wholes).zip(tails).map(judge)).await;
-        Ok(verdicts.into_iter().flatten().collect())
-    }
-
-    /// Whether the tail that a version is `held` for is in two regions or is purged.
-    async fn is_tail_replicated(&self, tail: Tail, held: &HeldVersion) -> Result<bool, Failure> {
-        let (home, mut next) = (tail.id.home(), Some(0));
+    /// Whether a tail is in two regions or is purged, as far as it had grown when the retention of a
+    /// version that was `replaced` at that time ended. A log that never stops would hold it for good.
+    async fn is_tail_replicated(&self, id: FileId, replaced: Time) -> Result<bool, Failure> {
+        let (tail, seen) = (Tail { id, len: u64::MAX, key: 0 }, self.now());
+        let (mut next, retention_ends) = (Some(0), replaced + self.map().retention);
         while let Some(offset) = next {
-            let call = GetExtents { tail, offset, seen: held.since };
-            let Ok(page) = self.ask_home(home, &call).await? else { break };
-            for call in AreReplicated::calls(tail.records_on(&page).collect(), held.since) {
-                if self.ask_home(home, &call).await?.contains(&false) {
-                    return Ok(false);
-                }
+            let call = GetExtents { tail, offset, seen };
+            let Ok(page) = self.ask_home(id.home(), &call).await? else { break };
+            let (records, later): (Vec<_>, Vec<_>) =
+                tail.records_on(&page).partition(|record| record.born() <= retention_ends);
+            if records.len() > self.replicated_among(records, replaced).await.len() {
+                return Ok(false);
             }
-            next = tail.goes_on_at(&page);
+            next = tail.goes_on_at(&page).filter(|_| later.is_empty());
         }
         Ok(true)
+    }
+
+    /// A home that does not answer holds back only the versions that wait for its files.
+    async fn replicated_among(&self, files: Vec<FileId>, saved_by: Time) -> BTreeSet<FileId> {
+        let ask = |call: AreReplicated| async move {
+            let replies = self.ask_home(call.shard, &call).await.unwrap_or_default();
+            call.files.into_iter().zip(replies).filter_map(|(file, yes)| yes.then_some(file))
+        };
+        let calls = AreReplicated::calls(files, saved_by);
+        join_all(calls.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     async fn ask_home<C: Call>(&self, home: ShardId, call: &C) -> Result<C::Reply, Failure> {

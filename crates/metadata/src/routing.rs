@@ -1,17 +1,16 @@
 //! Calls from this node to the groups in the primary region.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_consensus::Seat;
-use tidewater_protocol::{Call, Failure, GroupId, HashMap, NodeId, RegionId, TIMEOUTS};
+use tidewater_protocol::{Call, Failure, GroupId, HashMap, NodeId, RegionId};
 use tokio::time::timeout;
 
 use crate::node::{Node, within};
 
 /// A node that shows no sign of life for this long is given up, about when its groups would replace it.
-const MAX_SILENCE: Duration = TIMEOUTS.node_silence;
+const MAX_SILENCE: Duration = Duration::from_millis(500);
 
 /// The longest wait for a node that is alive. A frame can be lost.
 const MAX_WAIT: Duration = Duration::from_secs(5);
@@ -31,24 +30,12 @@ impl Node {
         group: GroupId,
         call: &C,
     ) -> Result<C::Reply, Failure> {
-        self.call_leader_noting(group, call, &AtomicBool::new(false)).await
-    }
-
-    /// The same, for a caller who may stop waiting, and must then know whether the call `may_apply`.
-    pub async fn call_leader_noting<C: Call>(
-        &self,
-        group: GroupId,
-        call: &C,
-        may_apply: &AtomicBool,
-    ) -> Result<C::Reply, Failure> {
         let mut target = self.likely_leader(group);
         for _ in 0..MAX_TRIES {
-            may_apply.store(true, Relaxed);
             let failure = match self.call_node(target, call).await {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
-            may_apply.store(failure.may_have_applied(), Relaxed);
             target = match failure {
                 Failure::NotLeader { hint: Some(leader) } => leader,
                 Failure::Unreachable => self.successor_of(group, target).await,
@@ -81,16 +68,6 @@ impl Node {
             }
         }
         Err(Failure::Behind)
-    }
-
-    /// The same among the nodes of this region that hold `group`, this one first if it does.
-    pub async fn call_holder<C: Call>(
-        &self,
-        group: GroupId,
-        call: &C,
-    ) -> Result<C::Reply, Failure> {
-        let holders: Vec<_> = self.map().holders(group, self.region).collect();
-        self.call_any(&holders, call).await
     }
 
     /// Another voter of `group`, drawn from those that are not known to be silent.

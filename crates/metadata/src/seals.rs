@@ -24,10 +24,6 @@ const IDLE_PERIOD: Duration = Duration::from_millis(200);
 const EAGER_PERIOD: Duration = Duration::from_millis(10);
 const EAGER_FOR: Duration = Duration::from_millis(300);
 
-/// The same while a crowd writes. Each round costs all regions something for every shard, and a write from
-/// afar has this time to spare. It is a multiple of the other, so that leaders who differ still seal together.
-const CROWDED_PERIOD: Duration = Duration::from_millis(20);
-
 /// How often a node asks again while its callers go on waiting.
 const ASK_PERIOD: Duration = Duration::from_millis(200);
 
@@ -90,11 +86,7 @@ impl Node {
         let (mut owed, mut eager_until) = (self.seals.owed.subscribe(), Instant::now());
         loop {
             let is_eager = Instant::now() < eager_until;
-            let period = match is_eager {
-                true if self.pace.has_crowd() => CROWDED_PERIOD,
-                true => EAGER_PERIOD,
-                false => IDLE_PERIOD,
-            };
+            let period = if is_eager { EAGER_PERIOD } else { IDLE_PERIOD };
             tokio::select! {
                 biased;
                 () = sleep(self.until_next(period)) => {}
@@ -110,7 +102,7 @@ impl Node {
 
     /// All leaders seal at the same multiples of the period, since a mark waits for the last of
     /// them.
-    pub fn until_next(&self, period: Duration) -> Duration {
+    fn until_next(&self, period: Duration) -> Duration {
         period - Duration::from_nanos(self.estimated_now().0 % period.as_nanos() as u64)
     }
 }

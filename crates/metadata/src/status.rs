@@ -1,10 +1,11 @@
 //! What a node says about itself and the cluster.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{
-    Hello, ListRevoked, NodeStatus, ReplicaStatus, Status, Vouch, Welcome,
+    Hello, ListRevoked, NodeStatus, ReplicaStatus, Status, TakeNumber, Vouch, Welcome,
 };
 use tidewater_protocol::{Failure, RegionId};
 
@@ -14,6 +15,9 @@ use crate::node::Node;
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router
         .on(node, Node::hello)
+        .on(&Arc::<AtomicU16>::default(), async |count, _, TakeNumber| {
+            Ok(count.fetch_add(1, Ordering::Relaxed))
+        })
         .on(node, Node::status)
         .on(node, Node::vouch)
         .on(node.env.revocations(), async |known, _, ListRevoked| Ok(known.list()));

@@ -4,22 +4,20 @@
 //! [`Reigning::run`], feeds it requests, votes and verdicts. It takes the driver's batches to the
 //! shards by `steps`, its commands to the coordinator's log, and its answers to the clients.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidewater_consensus::{Haste, MAX_COMMAND_BYTES, Seat, Seats};
+use tidewater_consensus::{MAX_COMMAND_BYTES, Seat, Seats};
 use tidewater_protocol::write::{Mutate, Op, RequestId};
-use tidewater_protocol::{DirId, Failure, GroupId, HashMap, HashSet, codec};
+use tidewater_protocol::{DirId, Failure, GroupId, HashMap, codec};
 use tidewater_tree::coordinator::{Command, Driver, Output, Reply, Txn};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::machine::TheCoordinator;
 use crate::node::{Node, within};
-use crate::pace::TICK;
 use crate::steps::{Deliveries, RETRY_PAUSE};
 use crate::window::Window;
 
@@ -35,7 +33,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// The end of a transaction is logged with the next decision, or on its own after about this long.
 const TIDY_PERIOD: Duration = Duration::from_millis(100);
 
-type Request = (Txn, Haste, oneshot::Sender<Reply>);
+type Request = (Txn, oneshot::Sender<Reply>);
 
 /// The requests on their way from their handlers to the driver.
 pub struct Requests {
@@ -52,14 +50,14 @@ impl Default for Requests {
 
 impl Node {
     /// Hands a request to the driver, and waits for its decision.
-    pub async fn transact(&self, request: Mutate, haste: Haste) -> Reply {
+    pub async fn transact(&self, request: Mutate) -> Reply {
         self.require_leader(GroupId::Coordinator)?;
         if codec::size(&request) > MAX_REQUEST_BYTES {
             return Err(Failure::Malformed("the request is too long".into()));
         }
         let txn = Txn { new_dir: self.new_dir_id(&request.op), request };
         let (waiter, reply) = oneshot::channel();
-        self.requests.sender.try_send((txn, haste, waiter)).map_err(|_| Failure::Busy)?;
+        self.requests.sender.try_send((txn, waiter)).map_err(|_| Failure::Busy)?;
         within(PATIENCE, Failure::Lost, reply.map(|it| it.unwrap_or(Err(Failure::Lost)))).await
     }
 
@@ -106,7 +104,7 @@ impl Node {
         // A node that has just been elected leaves the requests in the queue, for the driver it is
         // about to run.
         while hint != Some(self.id)
-            && let Some((.., waiter)) = requests.recv().await
+            && let Some((_, waiter)) = requests.recv().await
         {
             drop(waiter.send(Err(Failure::NotLeader { hint })));
         }
@@ -135,54 +133,28 @@ struct Reigning<'a> {
     arrived: Vec<Request>,
     /// A repeat takes the place of the first.
     waiters: HashMap<RequestId, oneshot::Sender<Reply>>,
-    /// Those of the waiters that are prompt.
-    prompt: HashSet<RequestId>,
-    /// Whether only patient requests wait. Batches then leave once in a [`TICK`].
-    is_paced: bool,
 }
 
 impl<'a> Reigning<'a> {
     fn new(node: &'a Node, driver: Driver) -> Reigning<'a> {
-        let (window, arrived, waiters, prompt, is_paced) = Default::default();
-        Reigning {
-            node,
-            driver,
-            deliveries: Deliveries::new(node),
-            window,
-            arrived,
-            waiters,
-            prompt,
-            is_paced,
-        }
+        let (window, arrived, waiters) = Default::default();
+        Reigning { node, driver, deliveries: Deliveries::new(node), window, arrived, waiters }
     }
 
     async fn run(mut self, requests: &mut mpsc::Receiver<Request>) -> Result<(), Failure> {
         let mut commands = FuturesUnordered::new();
         let (mut tidy, mut is_time_to_tidy) = (interval(TIDY_PERIOD), false);
         tidy.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut tick, mut has_ticked) = (pin!(sleep(TICK)), false);
         loop {
-            // One command decides on the votes of all of a tick's waves, unless some are late.
-            let is_due = has_ticked || !self.is_paced;
-            if (is_due || self.deliveries.is_idle())
-                && let Some(command) = self.poll_command(std::mem::take(&mut is_time_to_tidy))
-            {
+            if let Some(command) = self.poll_command(std::mem::take(&mut is_time_to_tidy)) {
                 commands.push(self.node.log(command));
             }
-            if is_due {
-                self.deliveries.send(&mut self.driver);
-                has_ticked &= !self.arrived.is_empty();
-            }
+            self.deliveries.send(&mut self.driver);
             let postdated = self.driver.next_decision_in().filter(|wait| !wait.is_zero());
-            let awaits_tick = self.is_paced && !(self.arrived.is_empty() && self.driver.is_idle());
-            let (known, room) = (self.arrived.len(), MAX_QUEUED - self.arrived.len());
+            let room = MAX_QUEUED - self.arrived.len();
             let (mut logged, mut returned) = (None, None);
             tokio::select! {
                 biased;
-                () = &mut tick, if awaits_tick => {
-                    has_ticked = true;
-                    tick.as_mut().reset(Instant::now() + self.node.until_next(TICK));
-                }
                 Some(output) = commands.next() => logged = Some(output?),
                 Some(first) = self.deliveries.next() => returned = Some(first),
                 _ = requests.recv_many(&mut self.arrived, room), if room > 0 => {}
@@ -196,28 +168,15 @@ impl<'a> Reigning<'a> {
             // Those that have come meanwhile share the batches that go out next.
             let room = MAX_QUEUED - self.arrived.len();
             self.arrived.extend(std::iter::from_fn(|| requests.try_recv().ok()).take(room));
-            self.note_haste(known);
             // Starting a transaction reads the coordinator's state, which is locked while a command
             // is being applied. Waiting for that would hold up votes, answers and this thread's
             // other tasks. So it is put off: the command's output will bring the loop back here.
-            if (has_ticked || !self.is_paced)
-                && (commands.is_empty() || !self.node.host.is_applying(GroupId::Coordinator))
-            {
+            if commands.is_empty() || !self.node.host.is_applying(GroupId::Coordinator) {
                 self.start_transactions()?;
             }
             while let Some((request, reply)) = self.driver.poll_answer() {
-                self.prompt.remove(&request);
                 self.waiters.remove(&request).map(|waiter| waiter.send(reply));
             }
-        }
-    }
-
-    /// Sets the pace by the requests that have arrived after the first so many. A prompt one's settle is
-    /// prompt too, since the pace does not change when it is answered.
-    fn note_haste(&mut self, known: usize) {
-        if self.arrived.len() > known {
-            self.is_paced = self.prompt.is_empty()
-                && self.arrived.iter().all(|&(_, haste, _)| haste == Haste::Patient);
         }
     }
 
@@ -234,14 +193,13 @@ impl<'a> Reigning<'a> {
     }
 
     fn start_transactions(&mut self) -> Result<(), Failure> {
-        self.arrived.retain(|(.., waiter)| !waiter.is_closed());
+        self.arrived.retain(|(_, waiter)| !waiter.is_closed());
         if self.arrived.is_empty() && !self.driver.can_move_up() {
             return Ok(());
         }
         self.node.read(TheCoordinator, |coordinator, state, now| {
             self.driver.move_up(state)?;
-            self.arrived.drain(..).try_for_each(|(txn, haste, waiter)| {
-                self.prompt.extend((haste == Haste::Prompt).then_some(txn.request.id));
+            self.arrived.drain(..).try_for_each(|(txn, waiter)| {
                 self.waiters.insert(txn.request.id, waiter);
                 self.driver.handle_request(coordinator, state, now, txn)
             })

@@ -7,7 +7,6 @@ use tidewater_client::{Kind, SetTime, Special, Stat};
 
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, number_of};
-use crate::snapshots::is_in_snapshots;
 
 /// Programs size their buffers by this, and each write of a draft is a request to the mount.
 pub const PREFERRED_IO_BYTES: u32 = 256 << 10;
@@ -22,39 +21,22 @@ pub struct Attributes {
     pub stat: Stat,
     /// False once it is known to have been removed or replaced.
     pub has_name: bool,
-    pub lifetimes: Lifetimes,
-}
-
-/// For how long the kernel may rely on an answer without asking again. By default, not at all.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Lifetimes {
-    /// That the name leads to this inode.
-    pub name: Duration,
-    pub attributes: Duration,
-}
-
-/// The answer to a lookup.
-pub enum Lookup {
-    Found(Attributes),
-    /// There is no such name, and the kernel may rely on that for so long.
-    Absent(Duration),
 }
 
 impl Attributes {
     pub fn new(ino: Ino, stat: Stat) -> Attributes {
-        Attributes { ino, stat, has_name: true, lifetimes: Lifetimes::default() }
+        Attributes { ino, stat, has_name: true }
     }
 
     /// As programs see them: with the number that the entry has on every mount, whichever inode
     /// stands for it here.
     pub fn shown(self) -> FileAttr {
-        let ino = if is_in_snapshots(self.ino) { self.ino } else { number_of(&self.stat) };
-        Attributes { ino, ..self }.into()
+        Attributes { ino: number_of(&self.stat), ..self }.into()
     }
 }
 
 impl From<Attributes> for FileAttr {
-    fn from(Attributes { ino, stat, has_name, .. }: Attributes) -> FileAttr {
+    fn from(Attributes { ino, stat, has_name }: Attributes) -> FileAttr {
         let Stat { kind, size, access, times, .. } = stat;
         let ctime = system_time(stat.ctime.0);
         FileAttr {

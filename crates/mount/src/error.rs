@@ -23,20 +23,11 @@ impl Error {
     /// A read cannot be served now.
     pub const OUT_OF_REACH: Error = Error(libc::EAGAIN);
 
-    /// A write cannot be served now, and has changed nothing.
-    pub const REFUSED: Error = Error(libc::EROFS);
-
-    /// A write may have happened, or may happen yet.
-    pub const OUTCOME_UNKNOWN: Error = Error(libc::ETIMEDOUT);
-
     /// The bytes will never come.
     pub const GONE: Error = Error(libc::EIO);
 
     /// A process was killed while it wrote the file.
     pub const WRITER_KILLED: Error = Error(libc::ECANCELED);
-
-    /// The draft has ended. Only the end of the mount leaves anyone to be told.
-    pub const ENDED: Error = Error(libc::ENOTCONN);
 
     /// The writer is outside the mount's pid namespace.
     pub const WRITER_UNSEEN: Error = Error(libc::ESRCH);

@@ -1,17 +1,15 @@
 //! Tidewater as a Linux file system. `docs/semantics.md` says what each operation does.
 //!
-//! * The kernel is told to remember no name, so it asks for every step of a path. `scout` answers them all with
-//!   one request to the cluster. The kernel does keep contents, which never change. With a `cache` it keeps names too.
+//! * The kernel is told to remember no name and no attribute, so it asks for every step of a path.
+//!   `scout` answers them all with one request to the cluster. The kernel does keep contents, which
+//!   never change.
 //! * A file that is open to write is a `draft`: its last saved version, with this machine's changes. The
 //!   rules in `close` say which calls save it as the next version.
-//! * In `snapshots` nothing changes, so there the kernel keeps everything.
 //! * `locks` exclude between processes and between mounts, and `procfs` is all that looks into other processes.
 //!
 //! `fuse` translates the kernel's requests into calls of `fs`, where they get their meaning.
 
 mod attributes;
-mod begin;
-mod cache;
 mod caller;
 mod changes;
 mod close;
@@ -20,20 +18,16 @@ mod error;
 mod fs;
 mod fuse;
 mod inodes;
-mod kernel;
 mod linger;
 mod listing;
-mod listings;
 mod locks;
 mod mount;
 mod outages;
 mod procfs;
 mod reading;
 mod reply;
-mod rows;
 mod scout;
 mod sightings;
-mod snapshots;
 mod stats;
 
 pub use mount::{Mount, Options};

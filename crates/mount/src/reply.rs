@@ -1,30 +1,27 @@
 //! The outcome of each kind of request, as the kernel is given it.
 
-use std::io::IoSlice;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
     FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite,
-    ReplyXattr,
+    ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
-use tidewater_client::{DirId, Listed, Time};
 use tidewater_protocol::MAX_NAME_BYTES;
 use tidewater_protocol::volume::RegionHealth;
 
-use crate::attributes::{Attributes, Lifetimes, Lookup};
+use crate::attributes::Attributes;
 use crate::error::Result;
-use crate::inodes::stat_of;
 use crate::locks::Lock;
+
+/// For how long the kernel may rely on a name or on attributes.
+const NO_TIME: Duration = Duration::ZERO;
 
 /// The unit in which `df` is told about space.
 const BLOCK_BYTES: u32 = 4096;
 
-/// A log can have more in one read than a system call takes.
-const MAX_STRETCHES: usize = 64;
-
 pub trait Reply: Send + 'static {
-    type Value: Send;
+    type Value;
 
     fn send(self, outcome: Result<Self::Value>);
 }
@@ -47,15 +44,13 @@ macro_rules! replies {
 replies! {
     ReplyEmpty: |reply, (): ()| reply.ok(),
     ReplyDirectory: |reply, (): ()| reply.ok(),
-    ReplyDirectoryPlus: |reply, (): ()| reply.ok(),
-    ReplyData: |reply, stretches: Vec<Bytes>| send_data(reply, &stretches),
+    ReplyData: |reply, bytes: Bytes| reply.data(&bytes),
     ReplyWrite: |reply, len: u32| reply.written(len),
-    ReplyAttr: |reply, found: Attributes| reply.attr(&found.lifetimes.attributes, &found.shown()),
-    ReplyEntry: |reply, found: Lookup| send_entry(reply, found),
+    ReplyAttr: |reply, found: Attributes| reply.attr(&NO_TIME, &found.shown()),
+    ReplyEntry: |reply, found: Attributes| reply.entry(&NO_TIME, &found.into(), Generation(0)),
     ReplyOpen: |reply, (handle, flags): (FileHandle, FopenFlags)| reply.opened(handle, flags),
     ReplyCreate: |reply, (made, (handle, flags)): (Attributes, (FileHandle, FopenFlags))| {
-        let Lifetimes { name, attributes } = made.lifetimes;
-        reply.created_with_ttls(&attributes, &name, &made.into(), Generation(0), handle, flags)
+        reply.created(&NO_TIME, &made.into(), Generation(0), handle, flags)
     },
     ReplyLock: |reply, held: Option<Lock>| match held {
         Some(Lock { first, last, is_exclusive, process, .. }) => {
@@ -70,28 +65,6 @@ replies! {
         _ => reply.data(&bytes),
     },
     ReplyStatfs: |reply, space: RegionHealth| send_space(reply, space),
-}
-
-fn send_data(reply: ReplyData, stretches: &[Bytes]) {
-    match stretches.len() {
-        ..MAX_STRETCHES => {
-            reply.data_vectored(&Vec::from_iter(stretches.iter().map(|it| IoSlice::new(it))))
-        }
-        _ => reply.data(&stretches.concat()),
-    }
-}
-
-fn send_entry(reply: ReplyEntry, lookup: Lookup) {
-    let found = match lookup {
-        Lookup::Found(found) => found,
-        // The kernel takes inode 0 for an absence, and looks at nothing else but its lifetime.
-        Lookup::Absent(name) => Attributes {
-            lifetimes: Lifetimes { name, ..Lifetimes::default() },
-            ..Attributes::new(0, stat_of(Listed::Directory(DirId::ROOT), Time::ZERO))
-        },
-    };
-    let Lifetimes { name, attributes } = found.lifetimes;
-    reply.entry_with_ttls(&attributes, &name, &found.into(), Generation(0));
 }
 
 fn send_space(reply: ReplyStatfs, space: RegionHealth) {

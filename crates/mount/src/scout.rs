@@ -10,7 +10,7 @@
 //! Whatever does not fit ends the trail, and the cluster is asked again.
 
 use std::collections::{HashMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -43,7 +43,8 @@ pub struct Trail {
     window: Window,
     call: SystemCall,
     steps: VecDeque<(Place, Answer)>,
-    pub asked: Stamp,
+    stamp: Stamp,
+    begun_at: Instant,
 }
 
 impl Scout {
@@ -58,31 +59,30 @@ impl Scout {
     }
 
     pub fn drop_old(&self) {
-        self.trails.lock().retain(|_, trail| trail.asked.at.elapsed() < LIFETIME);
+        self.trails.lock().retain(|_, trail| trail.begun_at.elapsed() < LIFETIME);
     }
 
     /// Answers a lookup from the caller's `trail`, or from a new one, unless it must be made alone.
-    pub async fn answer<'a>(
+    pub async fn answer(
         &self,
-        (caller, client): (&Caller, impl Fn() -> &'a Client),
+        caller: &Caller,
         trail: Option<Trail>,
         place: &Place,
         changes: &Changes,
-    ) -> Option<(Answer, Stamp)> {
+    ) -> Option<Answer> {
         let mut trail = match trail.filter(|trail| self.goes_on(trail, place)) {
             Some(trail) => trail,
-            None => self.trace((caller, client), place, changes.stamp()).await?,
+            None => self.trace(caller, place, changes.stamp()).await?,
         };
         let (_, answer) = trail.steps.pop_front()?;
         // The kernel knows of its own changes, and would take an older answer for a newer change.
-        let asked = trail.asked;
-        if changes.may_include(place, asked) {
+        if changes.may_include(place, trail.stamp) {
             return None;
         }
         if answer.is_ok() && !trail.steps.is_empty() {
             self.trails.lock().insert(caller.thread, trail);
         }
-        Some((answer, asked))
+        Some(answer)
     }
 
     fn goes_on(&self, trail: &Trail, place: &Place) -> bool {
@@ -95,22 +95,17 @@ impl Scout {
         window.call()
     }
 
-    async fn trace<'a>(
-        &self,
-        (caller, client): (&Caller, impl Fn() -> &'a Client),
-        from: &Place,
-        asked: Stamp,
-    ) -> Option<Trail> {
+    async fn trace(&self, caller: &Caller, from: &Place, stamp: Stamp) -> Option<Trail> {
         let window = caller.window()?;
         let call = self.call_in(&window)?;
         let routes = routes(&call.paths, from.name.as_bytes());
         if routes.iter().all(|names| names.len() == 1) {
             return None;
         }
-        let client = client().with_timeout(PATIENCE);
+        let client = caller.client().with_timeout(PATIENCE);
         let walks = in_time_order(routes.len(), |n| walk(&client, from, &routes[n])).await.ok()?;
         let steps = in_order(walks.into_iter().zip(routes.iter().map(Vec::len)));
-        Some(Trail { window, call, steps, asked })
+        Some(Trail { window, call, steps, stamp, begun_at: Instant::now() })
     }
 }
 

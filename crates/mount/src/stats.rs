@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use nix::errno::Errno;
 use parking_lot::Mutex;
-use tidewater_client::CacheStats;
 
 use crate::error::Error;
 
@@ -24,14 +23,6 @@ pub struct Stats {
     pub read_retries: u64,
     /// Exclusive locks that were found to be lost when they were given up.
     pub lost_locks: u64,
-    /// Requests that were sent to metadata nodes, repeats included.
-    pub metadata_requests: u64,
-    /// The same for storage nodes.
-    pub block_requests: u64,
-    /// The bytes that those have sent.
-    pub fetched_bytes: u64,
-    /// What it has done with the cache on this machine's disk.
-    pub disk_cache: CacheStats,
 }
 
 #[derive(Default)]

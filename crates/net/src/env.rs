@@ -4,7 +4,6 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use futures::future::BoxFuture;
 use tidewater_protocol::Date;
 use tokio::sync::oneshot;
 
@@ -43,19 +42,17 @@ impl Env {
         &self,
         task: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
-        let (task, handle) = Task::owning(task);
-        self.platform.spawn(task);
-        handle
-    }
-
-    /// Like [`Env::spawn_owned`], for a task that may keep its thread busy, or put it to sleep.
-    pub(crate) fn spawn_on_own_thread(
-        &self,
-        task: impl Future<Output = ()> + Send + 'static,
-    ) -> Task {
-        let (task, handle) = Task::owning(task);
-        self.platform.spawn_on_own_thread(task);
-        handle
+        let (mut result, handle) = oneshot::channel();
+        // Left unboxed, the task's state would be stored twice in the block below.
+        let task = Box::pin(task);
+        self.spawn(async move {
+            tokio::select! {
+                biased;
+                () = result.closed() => {}
+                value = task => drop(result.send(value)),
+            }
+        });
+        Task(Some(handle))
     }
 
     /// Starts work that may block. It runs to its end even if the handle is dropped.
@@ -92,23 +89,6 @@ impl Env {
 /// A running task. Await it for its result.
 #[must_use = "dropping the handle ends the task or discards its result"]
 pub struct Task<T = ()>(Option<oneshot::Receiver<T>>);
-
-impl<T: Send + 'static> Task<T> {
-    /// What to run, and the handle that it ends with.
-    fn owning(task: impl Future<Output = T> + Send + 'static) -> (BoxFuture<'static, ()>, Task<T>) {
-        let (mut result, handle) = oneshot::channel();
-        // Left unboxed, the task's state would be stored twice in the block below.
-        let task = Box::pin(task);
-        let owned = Box::pin(async move {
-            tokio::select! {
-                biased;
-                () = result.closed() => {}
-                value = task => drop(result.send(value)),
-            }
-        });
-        (owned, Task(Some(handle)))
-    }
-}
 
 impl<T> Future for Task<T> {
     type Output = T;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::{Mutex, RwLock};
-use tidewater_protocol::{Call, Failure, HashMap, NodeId, Terms, codec};
+use tidewater_protocol::{Call, Failure, HashMap, NodeId, codec};
 use tokio::time::Instant;
 
 use crate::link::{Audience, Link, PING_INTERVAL, Place, SILENCE, STARVED_SILENCE};
@@ -129,11 +129,16 @@ impl Peer {
         Turn { link: self.link.clone(), place: self.link.place(), began: Instant::now() }
     }
 
-    /// Says that the callers of this connection probe the server themselves, and go elsewhere if it is
-    /// silent. The connection then seldom pings, and is slow to hang up.
-    pub fn probed(self) -> Peer {
-        self.link.set_probed();
+    /// Says that the server is in this region, so that [`Peer::lag`] can be measured. While there
+    /// is some, small calls wait up to a second for others to share their packet.
+    pub fn near(self) -> Peer {
+        self.link.set_near();
         self
+    }
+
+    /// How long pings take to be answered, if they keep taking 10 ms or more. Otherwise zero.
+    pub fn lag(&self) -> Duration {
+        self.link.lag()
     }
 
     /// Queues a call at once, and returns a future for its reply. Dropping that frees its slot.
@@ -141,7 +146,7 @@ impl Peer {
     /// Besides the server's own failures there are [`Failure::Unreachable`], [`Failure::Busy`] and
     /// [`Failure::Untrusted`], after which the call certainly did not run, and [`Failure::Lost`],
     /// after which it may have. A server that is silent for two seconds, or six if it is
-    /// [probed](Peer::probed), fails its calls. One that is alive may take any time to answer.
+    /// [near](Peer::near), fails its calls. One that is alive may take any time to answer.
     pub fn call<C: Call>(
         &self,
         call: &C,
@@ -164,41 +169,19 @@ impl Peer {
         call: &C,
         payload: Bytes,
     ) -> impl Future<Output = Result<(C::Reply, Bytes), Failure>> + Send + use<C> {
-        self.send::<C>(frame(FrameKind::Call, call, payload))
-    }
-
-    /// Like [`Peer::call`], and tells the server the `terms` by which it may shed the call. A small
-    /// read may go by datagram, and may then run more than once. Nothing is sent before the first poll.
-    pub fn call_on<C: Call>(
-        &self,
-        terms: Terms,
-        call: &C,
-    ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + use<C> {
-        let (peer, call) = (self.clone(), frame(FrameKind::Call, call, Bytes::new()));
-        async move {
-            let call = Frame { terms: Some(terms), ..call? };
-            let mut read = C::METHOD.may_go_by_datagram().then(|| peer.link.datagrams.read(&call));
-            if let Some(read) = &mut read
-                && let Some(answer) = read.answer().await
-            {
-                return Ok(decode_answer::<C>(answer)?.0);
-            }
-            Ok(peer.send::<C>(Ok(call)).await?.0)
-        }
-    }
-
-    fn send<C: Call>(
-        &self,
-        frame: Result<Frame, Failure>,
-    ) -> impl Future<Output = Result<(C::Reply, Bytes), Failure>> + Send + use<C> {
-        let opened = frame
+        let opened = frame(FrameKind::Call, call, payload)
             .and_then(|frame| self.link.call(frame))
             .map(|(id, answer)| (Slot { peer: self.clone(), id: Some(id) }, answer));
         async move {
             let (slot, answer) = opened?;
             let answer = answer.await;
             slot.answered();
-            decode_answer::<C>(answer.map_err(|_| Failure::Lost)??)
+            let frame = answer.map_err(|_| Failure::Lost)??;
+            // An answer that cannot be read says nothing about whether the call ran.
+            if frame.kind == FrameKind::Failure {
+                return Err(codec::decode(&frame.message).unwrap_or(Failure::Lost));
+            }
+            Ok((codec::decode(&frame.message).map_err(|_| Failure::Lost)?, frame.payload))
         }
     }
 
@@ -214,17 +197,22 @@ impl Peer {
         frame(FrameKind::Notice, notice, payload).is_ok_and(|frame| self.link.notify(frame))
     }
 
-    /// Whether the last dial failed, as it does at once if the server's process has ended.
-    pub fn is_down(&self) -> bool {
-        self.link.is_down()
-    }
-
     /// How long this connection has waited for a sign of life. Zero if nothing is outstanding.
     ///
     /// For a live server that is at most a round trip, however slow its handlers are. If only
     /// notices are sent, it can be 200 ms more.
     pub fn silence(&self) -> Duration {
         self.link.silent_since().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Like [`Peer::silence`], for a caller who has just read the clock.
+    pub fn silence_at(&self, now: Instant) -> Duration {
+        self.link.silent_since().map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// A count that rises with each sign of life.
+    pub fn heard(&self) -> u64 {
+        self.link.heard()
     }
 
     /// Waits until [`Peer::silence`] reaches `limit`. Racing a call against this gives up on a
@@ -254,15 +242,7 @@ impl Turn {
 fn frame<C: Call>(kind: FrameKind, call: &C, payload: Bytes) -> Result<Frame, Failure> {
     let message = codec::encode_shared(call);
     Frame::check_size(message.len(), payload.len())?;
-    Ok(Frame { kind, method: C::METHOD as u8, id: 0, terms: None, message, payload })
-}
-
-/// An answer that cannot be read says nothing about whether the call ran.
-fn decode_answer<C: Call>(answer: Frame) -> Result<(C::Reply, Bytes), Failure> {
-    if answer.kind == FrameKind::Failure {
-        return Err(codec::decode(&answer.message).unwrap_or(Failure::Lost));
-    }
-    Ok((codec::decode(&answer.message).map_err(|_| Failure::Lost)?, answer.payload))
+    Ok(Frame { kind, method: C::METHOD as u8, id: 0, message, payload })
 }
 
 /// An open call's place on its connection, which it also keeps from closing.

@@ -4,9 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tidewater_protocol::{Date, Failure, Role, Terms, codec};
-
-use crate::{DatagramPort, Ticket};
+use tidewater_protocol::{Date, Failure, Role};
 
 /// The largest encoded call or reply.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -20,11 +18,6 @@ pub const MAX_PAYLOAD_BYTES: usize = 17 << 20;
 pub trait Platform: Send + Sync + 'static {
     /// Runs a task until it ends or the process does.
     fn spawn(&self, task: BoxFuture<'static, ()>);
-
-    /// Runs a task on a thread that does nothing else, where there are threads.
-    fn spawn_on_own_thread(&self, task: BoxFuture<'static, ()>) {
-        self.spawn(task);
-    }
 
     /// Runs work that may block, away from the threads that run tasks.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
@@ -57,9 +50,6 @@ pub trait Listener: Send {
 
     /// Waits for the next connection.
     fn accept(&mut self) -> BoxFuture<'_, Connection>;
-
-    /// Takes datagrams at the same address, and gives a ticket to each who connects from now on.
-    fn bind_datagrams(&mut self) -> io::Result<Vec<Box<dyn DatagramPort>>>;
 }
 
 /// A two-way stream of frames. Dropping both halves closes it.
@@ -70,8 +60,6 @@ pub struct Connection {
     pub sender: Box<dyn FrameSender>,
     /// The half that carries frames from the other end.
     pub receiver: Box<dyn FrameReceiver>,
-    /// For the dialer, if the server takes datagrams.
-    pub ticket: Option<Box<dyn Ticket>>,
 }
 
 /// The sending half of a [`Connection`].
@@ -97,8 +85,6 @@ pub struct Frame {
     pub method: u8,
     /// Pairs an answer with its call. A dialer never uses one twice.
     pub id: u64,
-    /// What a client has said beside its call.
-    pub terms: Option<Terms>,
     /// The encoded call, reply or failure.
     pub message: Bytes,
     /// Raw bytes that travel beside the message.
@@ -120,19 +106,12 @@ pub enum FrameKind {
     Failure = 5,
     /// From the server: a sign of life.
     Pong = 6,
-    /// From the server, in a datagram: only a connection can carry the reply.
-    TooLong = 7,
 }
 
 impl Frame {
     /// A frame with no method, message or payload.
     pub(crate) fn empty(kind: FrameKind, id: u64) -> Frame {
-        Frame { kind, method: 0, id, terms: None, message: Bytes::new(), payload: Bytes::new() }
-    }
-
-    /// The answer to a call that has failed.
-    pub(crate) fn failure(id: u64, failure: &Failure) -> Frame {
-        Frame { message: codec::encode_shared(failure), ..Frame::empty(FrameKind::Failure, id) }
+        Frame { kind, method: 0, id, message: Bytes::new(), payload: Bytes::new() }
     }
 
     /// The bytes in its message and its payload.

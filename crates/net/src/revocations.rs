@@ -36,11 +36,6 @@ impl Revocations {
         self.serials.borrow().clone()
     }
 
-    /// Whether that credential is refused.
-    pub(crate) fn has(&self, serial: Serial) -> bool {
-        self.serials.borrow().contains(&serial)
-    }
-
     /// Follows the list as it grows.
     pub fn subscribe(&self) -> watch::Receiver<BTreeSet<Serial>> {
         self.serials.subscribe()
@@ -49,7 +44,7 @@ impl Revocations {
     /// Ties `stream` to the credential at its other end, or gives it back if that is revoked.
     pub(crate) fn admit<S>(&self, serial: Serial, stream: S) -> Result<Revocable<S>, S> {
         let mut connections = self.connections.lock();
-        if self.has(serial) {
+        if self.serials.borrow().contains(&serial) {
             return Err(stream);
         }
         if connections.len() == connections.capacity() {

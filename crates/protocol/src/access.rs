@@ -60,11 +60,6 @@ impl Access {
         user.is_root() || (self.mode >> shift) & wanted == wanted
     }
 
-    /// Whether everybody may search it.
-    pub fn lets_all_search(self) -> bool {
-        self.mode & 0o111 == 0o111
-    }
-
     /// Whether `user` may do what only an owner may.
     pub fn is_owned_by(self, user: &User) -> bool {
         user.is_root() || user.uid == self.uid

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::receipt::Receipt;
 use crate::volume::{Epoch, Geometry};
 use crate::{DiskId, FileId, RegionId, Span, SpanDigest, VolumeId, call};
 
@@ -112,7 +111,7 @@ pub enum Refusal {
     Damaged,
     #[error("there can be no such block, or no such pages in it")]
     Invalid,
-    #[error("the node is still waiting for the span, or for news of its volume")]
+    #[error("the span is still on its way from another region")]
     Pending,
     #[error("so many want the block that {0} nodes should share its readers")]
     Crowded(u8),
@@ -160,8 +159,7 @@ pub struct WriterProof {
     pub cross_checksum: CrossChecksum,
 }
 
-/// Stores the payload as a block, and answers once that is durable. A repeat is harmless. A node, which
-/// shows no proof, gets the default receipt.
+/// Stores the payload as a block, and answers once that is durable. A repeat is harmless.
 ///
 /// Any epoch is accepted that is not below the one the disk enforces. It is only compared, never
 /// stored, so a writer that makes one up endangers nothing but its own file.
@@ -178,12 +176,12 @@ pub struct WriteBlock {
     /// A node of the disk's region needs none. It passes on only what writers have proved.
     pub proof: Option<WriterProof>,
 }
-call!(WriteBlock => Result<Receipt, Refusal>);
+call!(WriteBlock => Result<(), Refusal>);
 
 /// Like [`WriteBlock`], for repair: it overwrites what is there, and may use the disk's slack.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplaceBlock(pub WriteBlock);
-call!(ReplaceBlock => Result<Receipt, Refusal>);
+call!(ReplaceBlock => Result<(), Refusal>);
 
 /// Acknowledges a block that is there already, as a [`WriteBlock`] of it would. Of one that is not,
 /// it says [`Refusal::Missing`], or [`Refusal::Full`] if writing it would be in vain.
@@ -215,11 +213,6 @@ call!(ReadBlock => Result<Bytes, Refusal>);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TryReadBlock(pub ReadBlock);
 call!(TryReadBlock => Result<Bytes, Refusal>);
-
-/// Like [`ReadBlock`], for repair and scrub. A spinning disk that users are busy with lets it wait.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReadBehindUsers(pub ReadBlock);
-call!(ReadBehindUsers => Result<Bytes, Refusal>);
 
 /// Reads pages of a crowded block from the memory of one of its [`lenders`](crate::fetch::lenders),
 /// which replies as to a [`ReadBlock`]. Its refusal says nothing of the block's disk.

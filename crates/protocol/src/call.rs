@@ -91,10 +91,11 @@ methods! {
     1 Hello: Reader | Storage,
     2 Status: Reader | Storage,
     3 Instant: Reader,
-    4 CatchUp: Reader | Storage,
+    4 CatchUp: Reader,
     5 Vouch: Admin,
     6 FoundEmpty: Admin,
     7 AskPast: Meta,
+    8 TakeNumber: Reader | Storage,
     9 Vitals: Admin | Storage,
 
     // The tree.
@@ -109,9 +110,6 @@ methods! {
     18 ListByPath: Reader,
     19 Trace: Meta,
     26 GetExtents: Reader,
-    58 GetTailAt: Reader,
-    100 Locate: Reader,
-    101 GetReadVote: Reader,
 
     // Between metadata nodes.
     20 Steps: Meta,
@@ -140,7 +138,6 @@ methods! {
     48 AreReplicated: Reader,
     49 ListRecords: Meta | Storage,
     50 CopySpan: Meta | Storage,
-    59 FindTails: Meta,
 
     // The registry: 60 to 79.
     60 SetMap: Admin,
@@ -162,7 +159,7 @@ methods! {
     78 GetCalendar: Reader,
     79 Summons: Meta,
 
-    // Storage nodes: 80 to 99.
+    // Storage nodes: 80 and up.
     80 WriteBlock: Writer | Storage,
     81 ReadBlock: Reader | Storage,
     82 FetchBlock: Reader,
@@ -176,21 +173,6 @@ methods! {
     91 TryReadBlock: Reader | Storage,
     92 BorrowBlock: Reader | Storage,
     93 IsRolledBack: Meta | Storage,
-    94 IsChecked: Meta | Storage,
-    95 ReadBehindUsers: Meta | Storage,
-
-    // Storage nodes and the registry alike.
-    115 GetVolume: Reader | Storage,
-
-    // Snapshots: 130 to 139.
-    130 FindSnapshot: Reader,
-    131 ListSnapshots: Reader,
-    132 ReadSnapshot: Reader,
-    133 AwaitSnapshot: Writer,
-    134 CopyDir: Meta,
-    135 SnapshotStep: Meta,
-    136 ReadCatalog: Meta,
-    137 ReadManifest: Meta,
 }
 
 impl Method {
@@ -199,15 +181,8 @@ impl Method {
         use Method::*;
         let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
         is_listing
-            || matches!(self, Hello | Status | GetCalendar | AreReplicated | GetTailAt)
-            || matches!(self, ListSnapshots | ReadSnapshot)
+            || matches!(self, Hello | Status | GetCalendar | AreReplicated)
             || matches!(self, GetVolumes | OpenVolumes | Health | ProbedHealth)
-    }
-
-    /// Whether this is a read that is mostly short and soon answered, and harmless if it runs twice.
-    pub fn may_go_by_datagram(self) -> bool {
-        use Method::*;
-        matches!(self, Hello | Resolve | Lookup | StatDir | List | LookupByPath | ListByPath)
     }
 
     /// Whether a holder of `role` may make this call.

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::receipt::Receipt;
 use crate::{Access, Date, DirId, FileId, Inode, RegionId, Tail, Time, VolumeId, Xattrs};
 
 /// The largest file that lives in its entry. Listings read past these bytes, so it is small.
@@ -103,13 +102,6 @@ pub struct Stored {
     pub layout: Option<Layout>,
 }
 
-impl Stored {
-    /// Whether it agrees with the `layout` in the file's record.
-    pub fn fits(&self, layout: &Layout) -> bool {
-        layout.size() == self.size && self.layout.iter().all(|own| own == layout)
-    }
-}
-
 /// Where a file's bytes are. It never changes, not even when blocks are rebuilt on other disks.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
@@ -119,16 +111,9 @@ pub struct Layout {
     pub crc: u32,
     /// Its spans, in order.
     pub spans: Vec<Span>,
-    /// What the disks gave its writer for all of their blocks.
-    pub receipt: Receipt,
 }
 
 impl Layout {
-    /// That of a file which has no spans yet.
-    pub fn empty(origin: RegionId) -> Layout {
-        Layout { origin, crc: 0, spans: Vec::new(), receipt: Receipt::default() }
-    }
-
     /// The length of the file.
     pub fn size(&self) -> u64 {
         self.spans.iter().map(|span| u64::from(span.len)).sum()

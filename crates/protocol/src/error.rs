@@ -1,7 +1,5 @@
 //! The two ways not to get what was asked for: a definite no, and no answer.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -61,14 +59,6 @@ pub enum No {
     NeedsCoordinator,
     #[error("the cluster has no second region")]
     OneRegion,
-    #[error("snapshots cannot be changed")]
-    ReadOnly,
-    #[error("the snapshot has been deleted")]
-    SnapshotDeleted,
-    #[error("a deleted snapshot had that name, and a name is never used again")]
-    NameUsed,
-    #[error("too many entries for one snapshot")]
-    TooManyEntries,
 }
 
 /// Why a call got no answer.
@@ -81,7 +71,6 @@ pub enum Failure {
     Lost,
     #[error("the request's date is too far from the cluster's time")]
     Expired,
-    /// Something that this call needs is full. Other calls may still be served.
     #[error("the node is overloaded")]
     Busy,
     #[error("the node does not lead that group")]
@@ -104,20 +93,12 @@ pub enum Failure {
     Unreadable,
     #[error("not everything is whole in a second region yet")]
     NotReplicated,
-    /// The node has too little time for its clients. This one should send it nothing new for a while.
-    #[error("the node is overloaded, and asks for a pause of {retry_after:.1?}")]
-    Overloaded { retry_after: Duration },
 }
 
 impl Failure {
     /// Whether an attempt at a write that failed this way may still take effect, or have done so.
     pub fn may_have_applied(&self) -> bool {
         *self == Failure::Lost
-    }
-
-    /// Whether the node is well, and only has too much to do.
-    pub fn is_overload(&self) -> bool {
-        matches!(self, Failure::Busy | Failure::Overloaded { .. })
     }
 
     /// Whether the same call can succeed later, or at another node.

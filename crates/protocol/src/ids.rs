@@ -45,8 +45,7 @@ id! {
     ShardId(u16), "{}"
 }
 id! {
-    /// A directory. Mostly drawn at random, and not reused while any history of it is kept.
-    /// To know it gives no rights.
+    /// A directory. Never reused, and mostly drawn at random. To know it gives no rights.
     DirId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
 }
 id! {
@@ -61,10 +60,6 @@ id! {
 id! {
     /// One hold on one lock or claim. Drawn at random by its holder, and told to nobody else.
     LeaseId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
-}
-id! {
-    /// One attempt at making a snapshot, and the snapshot if that succeeds. Never zero, and never reused.
-    SnapshotId(u32), "{}"
 }
 id! {
     /// An ordered list of disks in each region.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::read::Found;
-use crate::{Access, DirId, Extent, FileId, GroupId, Layout, Name, SnapshotId, Time, call};
+use crate::{Access, DirId, Extent, FileId, GroupId, Layout, Name, Time, call};
 
 /// Reads one page of the rows of a shard or of the coordinator.
 ///
@@ -50,12 +50,4 @@ pub enum Row {
     Unrelayed(FileId),
     /// A directory as the coordinator has it, unchanged since that time.
     Link { id: DirId, parent: DirId, name: Name, access: Access, since: Time },
-    /// A file or tail that so many snapshots keep from being purged.
-    Pinned { file: FileId, snapshots: u32 },
-    /// Some of the files and tails that one snapshot has pinned.
-    Pins { snapshot: SnapshotId, files: Vec<FileId> },
-    /// A page of a snapshot's manifest.
-    ManifestPage(SnapshotId),
-    /// A snapshot that the catalog has: it is being built, is published, or is being dropped.
-    Snapshot(SnapshotId),
 }

@@ -6,10 +6,9 @@
 //! 1. The nouns: `ids`, `time`, `date` (and the [`calendar`] between the two), `name` (whose
 //!    [`Resolved`] is how a request names a directory) and `entry`. `version` says how a file is
 //!    written again, and [`lease`] how it is locked.
-//! 2. `error`, which tells a definite [`No`] from a [`Failure`] to get any answer. `terms` and
-//!    `timeouts` say how long a caller waits for one.
+//! 2. `error`, which tells a definite [`No`] from a [`Failure`] to get any answer.
 //! 3. What clients ask of the tree: [`read`] and [`write`](mod@write). [`by_path`] and `lineage`
-//!    save a request when the client has never seen the directory. A [`snapshot`] is read in bulk.
+//!    save a request when the client has never seen the directory.
 //! 4. [`txn`]: what the coordinator and the shards say to each other during a move.
 //! 5. Contents: [`volume`] says where blocks are, [`block`] reads and writes them, [`fetch`] brings
 //!    them from another region, and [`upkeep`] says when to copy and erase them.
@@ -39,16 +38,11 @@ mod map;
 mod name;
 pub mod node;
 pub mod permissions;
-pub mod placement;
 pub mod planted;
 pub mod read;
-pub mod receipt;
 pub mod registry;
 mod role;
-pub mod snapshot;
-mod terms;
 mod time;
-mod timeouts;
 pub mod txn;
 pub mod upkeep;
 mod veil;
@@ -68,16 +62,14 @@ pub use entry::{
 pub use error::{Failure, No};
 pub use ids::{
     ClientId, ClusterId, DirId, DiskId, FileId, GroupId, LeaseId, NodeId, RegionId, Reign, Serial,
-    ShardCount, ShardId, SnapshotId, TxnId, VolumeId,
+    ShardCount, ShardId, TxnId, VolumeId,
 };
 pub use map::{ClusterMap, Node, NodeKind, Region, RegionState};
 pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};
 pub use role::Role;
-pub use terms::{Class, Terms};
 pub use time::{Time, Timed};
-pub use timeouts::{TIMEOUTS, Timeouts};
 pub use veil::Veil;
-pub use version::{Extent, Inode, InodeNumber, Tail, Version};
+pub use version::{Extent, Inode, InodeNumber, Records, Tail, Version};
 pub use xattrs::{MAX_XATTR_BYTES, XattrChange, Xattrs};
 
 /// A hash map that iterates in the same order on every run, as the simulator needs.

@@ -3,9 +3,7 @@
 //! Repair does not wait for a span that it cannot rebuild. It reports the span as *lost*, and goes on. A
 //! volume is reported as *suspect* if more of its disks than it has parity were lost or rolled back: a
 //! span that was only on those disks has left no trace on the others, and only the records of files can
-//! tell. If all of its disks were merely restarted, only the records of young files are looked at.
-//!
-//! A lost span is not given up. It is tried again until it is back, or its file is purged.
+//! tell. A lost span is not given up. It is tried again until it is back, or its file is purged.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,8 +29,6 @@ pub struct Suspicion {
     pub epoch: Epoch,
     /// How many reports came before it. Disks can be rolled back twice in one epoch.
     pub repeats: u32,
-    /// If the volume's disks were only restarted, the earliest birth of a file that they may have lost.
-    pub born_from: Option<Time>,
 }
 
 impl Losses {
@@ -56,16 +52,14 @@ pub struct ReportLosses {
     pub suspect: BTreeSet<VolumeId>,
     /// What is over: spans that are back or purged, and volumes that have been compared with the records.
     pub cleared: Losses,
-    /// Volumes whose disks were all restarted, each with its [`Suspicion::born_from`].
-    pub restarted: BTreeMap<VolumeId, Time>,
 }
 call!(ReportLosses => ());
 
 impl ReportLosses {
     /// A report of nothing.
     pub fn new(region: RegionId) -> ReportLosses {
-        let (lost, suspect, cleared, restarted) = Default::default();
-        ReportLosses { region, lost, suspect, cleared, restarted }
+        let (lost, suspect, cleared) = Default::default();
+        ReportLosses { region, lost, suspect, cleared }
     }
 
     /// Names a lost span, or if there are too many, its volume.

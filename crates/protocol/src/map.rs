@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::registry::Care;
-use crate::volume::Geometry;
 use crate::{ClusterId, GroupId, NodeId, RegionId, Role, Serial, ShardCount};
 
 /// The shape of a cluster. The registry keeps it; everyone else caches it.
@@ -39,10 +38,6 @@ pub struct Region {
     pub sets: Vec<Vec<NodeId>>,
     /// Whether it is still part of the cluster.
     pub state: RegionState,
-    /// In the primary, the read replicas of the first few sets: learners that serve a set's clients in
-    /// place of its voters, and count in no majority.
-    #[serde(default)]
-    pub read_replicas: Vec<Vec<NodeId>>,
 }
 
 /// How far a region is on its way out of the cluster.
@@ -61,17 +56,7 @@ pub enum RegionState {
 impl Region {
     /// An active region.
     pub fn new(name: impl Into<String>, sets: Vec<Vec<NodeId>>) -> Region {
-        Region { name: name.into(), sets, state: RegionState::Active, read_replicas: Vec::new() }
-    }
-
-    /// Makes `node` a read replica of the set at that position, or with `None` of no set.
-    pub fn set_read_replica(&mut self, node: NodeId, of_set: Option<usize>) {
-        self.read_replicas.iter_mut().for_each(|nodes| nodes.retain(|&it| it != node));
-        if let Some(set) = of_set {
-            self.read_replicas.resize(self.read_replicas.len().max(set + 1), Vec::new());
-            self.read_replicas[set].push(node);
-        }
-        while self.read_replicas.pop_if(|nodes| nodes.is_empty()).is_some() {}
+        Region { name: name.into(), sets, state: RegionState::Active }
     }
 }
 
@@ -86,9 +71,6 @@ pub struct Node {
     pub kind: NodeKind,
     /// The host and port that it is reached at.
     pub address: String,
-    /// The name that it shares with the nodes of its region that can fail with it, if there are any.
-    #[serde(default)]
-    pub rack: Option<String>,
 }
 
 impl Node {
@@ -114,9 +96,6 @@ pub enum NodeKind {
 impl ClusterMap {
     /// The retention period of a new cluster.
     pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
-
-    /// How many machines of a region may die without stopping its writers.
-    pub const SPARE_MACHINES: usize = 2;
 
     /// The most credentials that can be revoked. Every client is sent them all.
     const MAX_REVOKED: usize = 16_384;
@@ -153,33 +132,11 @@ impl ClusterMap {
     }
 
     /// The nodes of `region` that hold `group`: its voters in the primary, learners elsewhere.
-    /// Majorities are counted among these, so the [read replicas](Self::read_replicas) are left out.
     ///
     /// The coordinator and the registry share the first set with shard 0. So whenever a majority of
     /// each shard survives, a majority of each of them does too.
     pub fn replicas(&self, group: GroupId, region: RegionId) -> &[NodeId] {
         self.sets(region).get(self.set_of(group, region)).map_or(&[], Vec::as_slice)
-    }
-
-    /// The read replicas of `group` in `region`.
-    pub fn read_replicas(&self, group: GroupId, region: RegionId) -> &[NodeId] {
-        let by_set = self.regions.get(usize::from(region.0)).map(|region| &region.read_replicas);
-        by_set.and_then(|it| it.get(self.set_of(group, region))).map_or(&[], Vec::as_slice)
-    }
-
-    /// All nodes of `region` that hold `group`, its read replicas too.
-    pub fn holders(&self, group: GroupId, region: RegionId) -> impl Iterator<Item = NodeId> {
-        self.replicas(group, region).iter().chain(self.read_replicas(group, region)).copied()
-    }
-
-    /// The read replicas of all sets.
-    pub fn all_read_replicas(&self) -> impl Iterator<Item = NodeId> {
-        self.regions.iter().flat_map(|region| &region.read_replicas).flatten().copied()
-    }
-
-    /// Whether `node` is a read replica of some set.
-    pub fn is_read_replica(&self, node: NodeId) -> bool {
-        self.all_read_replicas().any(|it| it == node)
     }
 
     /// Which of the sets of `region` holds `group`.
@@ -198,36 +155,6 @@ impl ClusterMap {
     ) -> impl Iterator<Item = (NodeId, &Node)> {
         let all = self.nodes.iter().map(|(&id, node)| (id, node));
         all.filter(move |(_, node)| node.region == region && node.kind == kind)
-    }
-
-    /// The geometry for large files: the widest that every region can hold. It depends on the map
-    /// alone, so cutting off a region changes nothing. One too small for any volume has no say. The wide code
-    /// is not taken if only the narrow one would outlast the loss of a rack.
-    pub fn code(&self) -> Geometry {
-        let is_too_wide = |region| {
-            self.has_racks_for(region, Geometry::Narrow)
-                && !self.has_racks_for(region, Geometry::Wide)
-        };
-        let machines = self.region_ids().map(|id| self.nodes_in(id, NodeKind::Storage).count());
-        match machines.filter(|&count| count >= Geometry::Copies.width()).min().unwrap_or(0) {
-            fewest
-                if fewest >= Geometry::Wide.width() + Self::SPARE_MACHINES
-                    && !self.region_ids().any(is_too_wide) =>
-            {
-                Geometry::Wide
-            }
-            fewest if fewest >= Geometry::Narrow.width() => Geometry::Narrow,
-            _ => Geometry::Copies,
-        }
-    }
-
-    /// Whether the region can hold a site that outlasts the loss of a rack. A node in no rack fails alone.
-    pub fn has_racks_for(&self, region: RegionId, geometry: Geometry) -> bool {
-        let mut racks = BTreeMap::<_, usize>::new();
-        for (id, node) in self.nodes_in(region, NodeKind::Storage) {
-            *racks.entry(node.rack.as_ref().ok_or(id)).or_default() += 1;
-        }
-        racks.values().map(|&count| count.min(geometry.parity())).sum::<usize>() >= geometry.width()
     }
 
     /// Says what is wrong with the map, if anything is.
@@ -256,20 +183,15 @@ impl ClusterMap {
     }
 
     fn validate_sets(&self, id: RegionId) -> Result<(), String> {
-        let Region { name, sets, state, read_replicas } = &self.regions[usize::from(id.0)];
+        let Region { name, sets, state } = &self.regions[usize::from(id.0)];
         if (sets.is_empty() && *state != RegionState::Retired) || sets.iter().any(Vec::is_empty) {
             return Err(format!("region {name} needs metadata nodes in each replica set"));
         }
         if sets.len() > self.shards.all().len() {
             return Err(format!("region {name} has more replica sets than there are shards"));
         }
-        if read_replicas.len() > if id == RegionId::PRIMARY { sets.len() } else { 0 } {
-            return Err(format!(
-                "region {name} has read replicas of no replica set of the primary"
-            ));
-        }
         let mut unplaced: Vec<_> = self.nodes_in(id, NodeKind::Meta).map(|(id, _)| id).collect();
-        for member in sets.iter().chain(read_replicas).flatten() {
+        for member in sets.iter().flatten() {
             let position = unplaced.iter().position(|node| node == member).ok_or_else(|| {
                 format!("node {member} is in two replica sets, or is no metadata node of {name}")
             })?;

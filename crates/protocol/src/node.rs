@@ -48,6 +48,11 @@ pub struct ClockReading {
     pub offset: DateOffset,
 }
 
+/// Asks a node for the next number of its own count, by which busy clients pick different nodes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakeNumber;
+call!(TakeNumber => u16);
+
 /// Asks for a time at which to read several directories as one snapshot. In the primary it covers
 /// everything that was answered before the call; elsewhere it is the tide mark.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,10 +100,9 @@ impl NodeStatus {
     /// on for: it has no replica, or one that is to vote and is unproven.
     pub fn catching_up(&self, id: NodeId, map: &ClusterMap) -> Vec<GroupId> {
         let Some(region) = map.nodes.get(&id).map(|node| node.region) else { return Vec::new() };
-        let is_learner = region != RegionId::PRIMARY || map.is_read_replica(id);
-        let is_sound = |replica: &ReplicaStatus| replica.proven || is_learner;
+        let is_sound = |replica: &ReplicaStatus| replica.proven || region != RegionId::PRIMARY;
         let holds = |group| self.replicas.iter().any(|it| it.group == group && is_sound(it));
-        let is_given = |group| map.holders(group, region).any(|it| it == id);
+        let is_given = |group| map.replicas(group, region).contains(&id);
         map.shards.groups().filter(|&group| is_given(group) && !holds(group)).collect()
     }
 }

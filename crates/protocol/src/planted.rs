@@ -12,8 +12,6 @@ pub enum Bug {
     VoteWhileUnproven,
     /// A replica answers a read without confirming that it is up to date.
     ReadWithoutConfirming,
-    /// A client takes a tentative answer, whatever the voters say.
-    TrustTentativeRead,
     /// A repeated request is run again.
     ForgetOutcomes,
     /// A read does not wait for the intent on its name.
@@ -36,10 +34,6 @@ pub enum Bug {
     MarkPastIntent,
     /// A save is accepted from a holder whose lock has been given to another.
     SaveWithLostLock,
-    /// History is pruned while a snapshot is being built from it.
-    PruneUnderSnapshot,
-    /// A file is purged although a snapshot has pinned it.
-    PurgePinnedFile,
 }
 
 #[cfg(feature = "planted")]

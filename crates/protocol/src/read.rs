@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Date, DirId, Directory, Entry, Extent, FileId, Inode, InodeNumber, Kind, Layout, Name,
-    No, NodeId, Resolved, ShardId, Tail, Time, Timed, Times, User, call,
+    Access, Date, DirId, Directory, Entry, Extent, FileId, InodeNumber, Kind, Layout, Name, No,
+    Resolved, Tail, Time, Timed, Times, User, call,
 };
 
 /// The answer to a read. In the primary its time is the shard's, which on an idle shard is earlier
@@ -24,29 +24,6 @@ pub enum When {
     },
     /// The state at exactly this time. A path must not have been resolved later than that.
     At(Time),
-    /// Like `Latest`, but in the primary the replica may answer without confirming that it is up to date.
-    /// The caller must do that, by [`GetReadVote`].
-    Tentative {
-        /// As for `Latest`.
-        seen: Time,
-    },
-}
-
-/// Asks a voter how far its log of a shard goes. It gives nothing if it has entries that it has not
-/// applied, or may have forgotten some.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GetReadVote(pub ShardId);
-call!(GetReadVote => Option<ReadVote>);
-
-/// The reply to [`GetReadVote`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReadVote {
-    /// The time of the last command in its log.
-    pub time: Time,
-    /// The entry that set the voters.
-    pub members_index: u64,
-    /// The voters.
-    pub voters: Vec<NodeId>,
 }
 
 /// What all reads of a directory have in common. They go to that directory's shard.
@@ -94,34 +71,6 @@ pub struct Found {
     pub ctime: Date,
     /// The entry.
     pub entry: Entry,
-}
-
-/// Asks what has become of a file that had a name at some time. The answer is [`No::NotFound`] if it
-/// has not had that name since, or left it before the history begins.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Locate {
-    /// Where it was.
-    pub scope: Scope,
-    /// The name that it had.
-    pub name: Name,
-    /// A time no later than when it left that name.
-    pub since: Time,
-    /// The file. Only those who may open it know this.
-    pub inode: Inode,
-    /// The veiled id of one rewrite, if later ones are not wanted.
-    pub only: Option<FileId>,
-}
-call!(Locate => Answer<Whereabouts>);
-
-/// The reply to [`Locate`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Whereabouts {
-    /// It has that name.
-    Here(Found),
-    /// It was removed or replaced there at this time, and this is how it last was.
-    Ended(Found, Time),
-    /// It was moved to this name, at this time.
-    Moved(DirId, Name, Time),
 }
 
 /// Reads a directory's own attributes.
@@ -262,16 +211,3 @@ pub struct GetExtents {
     pub seen: Time,
 }
 call!(GetExtents => Result<Vec<(u64, Extent)>, No>);
-
-/// Asks a tail's home how far it had grown at some time, however long ago. The reply is `None` if the
-/// file's last whole save was all that it had.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GetTailAt {
-    /// The tail, as a later version has it.
-    pub tail: Tail,
-    /// The time.
-    pub time: Time,
-    /// The time of the answer in which the client found that later version.
-    pub seen: Time,
-}
-call!(GetTailAt => Result<Option<Tail>, No>);

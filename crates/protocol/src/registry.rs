@@ -8,8 +8,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::generation::Generation;
-use crate::placement::DiskClass;
-use crate::receipt::ReceiptKey;
 use crate::volume::{DiskAt, Epoch, Volume};
 use crate::{ClusterMap, DiskId, NodeId, RegionId, VolumeId, call};
 
@@ -54,8 +52,6 @@ pub struct Heartbeat {
     pub disks: Vec<DiskReport>,
     /// Whether its operator started it with the word that any new disks of it are to be enrolled.
     pub accepts_new_disks: bool,
-    /// What one disk holds of some volumes that are for flash. Each heartbeat tells of the next few.
-    pub sizes: Vec<(VolumeId, u64)>,
 }
 call!(Heartbeat => ());
 
@@ -64,8 +60,6 @@ impl Heartbeat {
     pub const PERIOD: Duration = Duration::from_millis(500);
     /// The most disks in one node.
     pub const MAX_DISKS: usize = 1024;
-    /// The most sizes in one. With 24 disks in a node, a coded volume's is heard every five seconds.
-    pub const MAX_SIZES: usize = 16;
 }
 
 /// A notice from a replica of the registry to a storage node of its region that it does not hear.
@@ -94,8 +88,6 @@ pub struct DiskReport {
     /// How many blocks it holds that the disks which took its places lack, and could not be given. It is
     /// `None` until the disk has looked, since it booted.
     pub owed_blocks: Option<u32>,
-    /// Its class.
-    pub class: DiskClass,
 }
 
 impl DiskReport {
@@ -110,7 +102,6 @@ impl DiskReport {
             generation: Generation::default(),
             scrub_age: Duration::ZERO,
             owed_blocks: None,
-            class: DiskClass::default(),
         }
     }
 }
@@ -137,8 +128,6 @@ pub struct Changes {
     pub version: u64,
     /// The storage nodes, of any region, that the replica has not heard lately.
     pub silent: Vec<NodeId>,
-    /// The key, which is drawn before the first volume is opened and never changes.
-    pub receipt_key: Option<ReceiptKey>,
 }
 
 /// Lists the disks of a region.
@@ -165,8 +154,6 @@ pub struct DiskStatus {
     pub owed_blocks: Option<u32>,
     /// Whether it is new, and waits for [`AcceptDisks`].
     pub is_unaccepted: bool,
-    /// Its class.
-    pub class: DiskClass,
 }
 
 impl DiskStatus {

@@ -11,7 +11,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{Grant, Leased};
-use crate::placement::Placement;
 use crate::write::{Change, Removed};
 use crate::{
     Access, DateOffset, DirId, Entry, Extent, File, FileId, Inode, Layout, Name, Reign, ShardId,
@@ -91,8 +90,6 @@ pub enum Fact {
     Leased(Leased, Grant),
     /// The directory whose extended attributes are being changed has these.
     Xattrs(Xattrs),
-    /// The directory of a name that is free has this, and not the default.
-    Placement(Placement),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, or if a
@@ -143,7 +140,7 @@ pub enum Effect {
     /// Writes a file's record at its home.
     Record(FileId, Layout),
     /// Makes an empty directory, whose parent is the second.
-    MakeDir(DirId, DirId, Access, Placement),
+    MakeDir(DirId, DirId, Access),
     /// Tells a directory that has been moved that its parent is now the second.
     SetParent(DirId, DirId),
     /// Sets a directory's permissions, and the times in the change.
@@ -154,8 +151,4 @@ pub enum Effect {
     RemoveDir(DirId),
     /// Makes every cached path through a directory stale. Applied wherever those are locked.
     BreakPaths(DirId),
-    /// Gives a file its tail, at their home. If the file lived in its entry, those bytes come first.
-    BeginTail(FileId, Tail, Option<Extent>),
-    /// Ends the entry of a file that lives on under the second name, which the history notes.
-    MoveFile(DirId, Name, DirId, Name),
 }

@@ -26,7 +26,7 @@ pub struct Chore {
 /// What to do about a file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChoreKind {
-    /// It was saved in another region, or was open here during an audit: make it whole here.
+    /// It was saved in another region: copy it here.
     Copy,
     /// It was purged: erase its blocks.
     Erase,
@@ -78,9 +78,6 @@ pub enum Task {
     Purge(Vec<FileId>),
     /// A region has found that the files of these copy chores are lost.
     Lost(RegionId, Vec<u64>),
-    /// A region is about to compare its disks with the records. The files that are open there now will come too
-    /// late for that, so each gets a copy chore for its own region, which finds what it lacks.
-    Audit(RegionId),
 }
 
 impl Task {
@@ -92,7 +89,6 @@ impl Task {
         match self {
             Task::Done(_, chores) | Task::Lost(_, chores) => chores.len(),
             Task::Fence(files) | Task::Purge(files) => files.len(),
-            Task::Audit(_) => 0,
         }
     }
 }
@@ -122,17 +118,6 @@ pub struct AreReplicated {
     pub saved_by: Time,
 }
 call!(AreReplicated => Vec<bool>);
-
-/// Asks the home of some files for their tails. Each is given as it was at the time beside its file's id.
-/// The reply has `None` for a file that had none then, or has been purged.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FindTails {
-    /// The shard.
-    pub shard: ShardId,
-    /// At most [`AreReplicated::MAX_FILES`] files.
-    pub files: Vec<(FileId, Time)>,
-}
-call!(FindTails => Vec<Option<crate::Tail>>);
 
 impl AreReplicated {
     /// The most files in one call. A guess: the node may have to read each record from its disk.

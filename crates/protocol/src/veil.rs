@@ -4,22 +4,17 @@
 //! gets neither the contents nor the id, but a *veiled* id, from which the real one cannot be worked out.
 
 use crate::block::hash;
-use crate::read::{Found, Listed, Page, RemovedPage, Whereabouts};
+use crate::read::{Found, Listed, Page, RemovedPage};
 use crate::{Access, Contents, DirId, Directory, Entry, FileId, Kind, Stored, Time, User, Xattrs};
 
 /// It is the top bit of an id's birth, so no real id has it.
 const VEILED: u128 = 1 << 127;
 
 impl FileId {
-    /// Tells this file from others, and opens nothing. It keeps the home, which a user who may only
-    /// append must know. An id that is veiled already stays as it is.
+    /// Tells this file from others, and opens nothing. An id that is veiled already stays as it is.
     pub fn veiled(self) -> FileId {
         match u128::from_be_bytes(self.0) & VEILED {
-            0 => {
-                let shown =
-                    FileId::new(self.home(), Time::ZERO, hash(&self.random().to_le_bytes()));
-                FileId((VEILED | u128::from_be_bytes(shown.0)).to_be_bytes())
-            }
+            0 => FileId((VEILED | u128::from(hash(&self.random().to_le_bytes()))).to_be_bytes()),
             _ => self,
         }
     }
@@ -59,14 +54,6 @@ impl Veil for Found {
                 (tail.id, tail.key) = (FileId::new(tail.id.home(), Time::ZERO, 0), 0);
             }
             file.xattrs = Xattrs::default();
-        }
-    }
-}
-
-impl Veil for Whereabouts {
-    fn veil(&mut self, user: &User) {
-        if let Whereabouts::Here(found) | Whereabouts::Ended(found, _) = self {
-            found.veil(user);
         }
     }
 }

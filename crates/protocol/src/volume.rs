@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::placement::{DiskClass, Placement};
 use crate::{DiskId, NodeId, RegionId, VolumeId, call};
 
 /// How a span is coded into blocks. Any [`data`](Geometry::data) of them give the span back.
@@ -89,16 +88,6 @@ pub struct Volume {
     pub geometry: Geometry,
     /// Its disks. A region that is cut off or short of machines gets its site later.
     pub sites: BTreeMap<RegionId, Site>,
-    /// Which files it takes, which never changes.
-    pub placement: Placement,
-}
-
-impl Volume {
-    /// The volume with its site in `region` only, if it has one.
-    pub fn seen_from(&self, region: RegionId) -> Volume {
-        let site = self.sites.get(&region).map(|site| (region, site.clone()));
-        Volume { sites: site.into_iter().collect(), ..*self }
-    }
 }
 
 /// The disks of one volume in one region, all on different machines unless an operator has moved some.
@@ -111,8 +100,6 @@ pub struct Site {
     /// The disks that are being filled to take the place of some of those. Readers can ignore them,
     /// and so can writers, who are never given a site that has any.
     pub successors: Vec<Successor>,
-    /// The class that its disks should have, as far as the region has enough of those.
-    pub class: DiskClass,
 }
 
 /// A disk that will be listed in place of another once it holds all of that one's blocks.
@@ -158,17 +145,6 @@ impl Site {
     }
 }
 
-/// Reads one volume, with its site in `region` only. Storage nodes answer this too, from their mirrors
-/// of the table. There is none if it has not reached the answering node yet.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GetVolume {
-    /// The region.
-    pub region: RegionId,
-    /// The volume.
-    pub id: VolumeId,
-}
-call!(GetVolume => Option<Volume>);
-
 /// Reads the volumes whose ids share a page with `around`, with their sites in `region` only.
 /// One that is missing from the reply has not reached this replica yet.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,17 +171,10 @@ pub struct OpenVolumes {
     pub avoid_nodes: Vec<NodeId>,
     /// Disks that have just failed it, or were full.
     pub avoid_disks: Vec<DiskId>,
-    /// What the writer's directory asks for. If there is no flash for that, it gets other volumes.
-    pub placement: Placement,
 }
 call!(OpenVolumes => Opening);
 
 impl OpenVolumes {
-    /// The call of a writer whom nothing has failed.
-    pub fn new(region: RegionId, placement: Placement) -> OpenVolumes {
-        OpenVolumes { region, avoid_nodes: Vec::new(), avoid_disks: Vec::new(), placement }
-    }
-
     /// The most volumes of each geometry in a reply.
     pub const SAMPLE: usize = 128;
     /// The most nodes, and the most disks, that can be avoided. Further ones are ignored.
@@ -222,10 +191,6 @@ pub struct Opening {
     pub coded: Vec<Volume>,
     /// Whether a list is empty because disks are full. Otherwise it is worth asking again soon.
     pub full: bool,
-    /// Whether the region keeps flash apart from spinning disks, so that a placement makes a difference.
-    pub has_flash_tier: bool,
-    /// Whether files that are written to these volumes will be read from spinning disks, now or later.
-    pub is_for_spinning: bool,
 }
 
 /// Asks how the storage of each region is. The reply has one element for each region.
@@ -271,8 +236,7 @@ pub struct RegionHealth {
     /// How many volumes have a site here.
     pub volumes: u32,
     /// How many of those list a disk that is silent, or has not checked its blocks since it booted or
-    /// was rolled back, or was carried to the machine of another of the volume's disks. A volume whose disks
-    /// all booted counts until it has been compared with the records of young files.
+    /// was rolled back, or was carried to the machine of another of the volume's disks.
     pub degraded_volumes: u32,
     /// How many of the degraded ones have lost as many disks as they can bear, or more.
     pub endangered_volumes: u32,
@@ -286,12 +250,4 @@ pub struct RegionHealth {
     pub suspect_volumes: u32,
     /// The longest that any disk that answers has gone without a scrub of one of its volumes.
     pub scrub_age: Duration,
-    /// How many volumes have more disks in one rack than they can lose.
-    pub exposed_volumes: u32,
-    /// Whether the region's racks are too few for the volumes that it opens.
-    pub lacks_racks: bool,
-    /// The size of the disks that answer and are flash.
-    pub flash_capacity_bytes: u64,
-    /// How much of that is used.
-    pub flash_used_bytes: u64,
 }

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::WriteKey;
 use crate::lease::{Lease, Leased};
-use crate::snapshot::CATALOG;
 use crate::{
     ClientId, DirId, FileId, GroupId, Inode, InodeNumber, Layout, LeaseId, Name, No, Place,
     Resolved, ShardCount, Special, Time, Timed, User, Version, XattrChange, Xattrs, call,
@@ -96,11 +95,6 @@ pub enum Op {
     Renew(Lease),
     /// Ends a lock or claim.
     Release(Lease),
-    /// Begins a snapshot of the directory at `source`, a path without links. It ends in
-    /// [`No::Claimed`] while that name, or too many others, are being built.
-    CreateSnapshot { name: Name, source: Vec<Name> },
-    /// Deletes a snapshot, or gives up one that is being built.
-    DeleteSnapshot { name: Name },
 }
 
 /// What a save expects of its name, and what becomes of the file that is there.
@@ -154,7 +148,6 @@ impl Op {
             }
             // The coordinator checks permissions along paths, so it must see them change.
             Op::ChangeDir { change, .. } if change.touches_access() => return GroupId::Coordinator,
-            Op::CreateSnapshot { .. } | Op::DeleteSnapshot { .. } => Some(CATALOG),
             Op::Save { file, onto, .. } => file.needs_home(*onto).then(|| file.id.home()),
             Op::Restore { from, .. } => Some(shards.of(from.dir)),
             _ => None,
@@ -187,9 +180,7 @@ impl Op {
             | Op::ChangeDirXattr { .. }
             | Op::Lock { .. }
             | Op::Renew(_)
-            | Op::Release(_)
-            | Op::CreateSnapshot { .. }
-            | Op::DeleteSnapshot { .. } => [None, None],
+            | Op::Release(_) => [None, None],
         };
         places.into_iter().flatten()
     }
@@ -228,11 +219,7 @@ impl Op {
             | Op::Restore { to: at, .. } => [Some(&mut at.dir), None],
             Op::Move { from, to, .. } => [Some(&mut from.dir), Some(&mut to.dir)],
             Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } => [Some(dir), None],
-            Op::Lock { .. }
-            | Op::Renew(_)
-            | Op::Release(_)
-            | Op::CreateSnapshot { .. }
-            | Op::DeleteSnapshot { .. } => [None, None],
+            Op::Lock { .. } | Op::Renew(_) | Op::Release(_) => [None, None],
         };
         dirs.into_iter().flatten()
     }

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::No;
-use crate::placement::Placement;
 
 /// The most bytes of names and values on one file or directory. ext4 allows about as many.
 pub const MAX_XATTR_BYTES: usize = 4096;
@@ -63,9 +62,6 @@ impl Xattrs {
 impl XattrChange {
     /// Checks what is wrong with it whatever attributes there are.
     pub fn validate(&self) -> Result<(), No> {
-        if let Some(value) = self.value.as_ref().filter(|_| self.name == Placement::XATTR) {
-            Placement::parse(value)?;
-        }
         add(0, &self.name, self.value.as_deref().unwrap_or_default()).map(drop)
     }
 }

@@ -3,18 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use tidewater_blocks::{Block, Disk, cross_checksum, is_packable};
 use tidewater_net::{Context, Router};
+use tidewater_protocol::Failure;
 use tidewater_protocol::block::{
-    BlockId, ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, MAX_BLOCK_BYTES,
-    PAGE_BYTES, ReadBehindUsers, ReadBlock, Refusal, ReplaceBlock, ReportDamage, ReportLeftover,
-    TryReadBlock, WriteBlock,
+    ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, PAGE_BYTES, ReadBlock, Refusal,
+    ReplaceBlock, ReportDamage, ReportLeftover, TryReadBlock, WriteBlock,
 };
 use tidewater_protocol::node::{AskPast, Past};
-use tidewater_protocol::receipt::Receipt;
 use tidewater_protocol::volume::Epoch;
-use tidewater_protocol::{DiskId, Failure};
 use tokio::time::{Instant, timeout};
 
 use crate::node::DISK_PATIENCE;
@@ -31,17 +28,6 @@ enum Existing {
     IsReplaced,
 }
 
-/// Knows which blocks belong on which disks, and makes the [receipts](tidewater_protocol::receipt) for them.
-pub trait Notary: Send + Sync {
-    /// What a writer is to be given once `block` is durable on `disk`, or why it is not to be stored there.
-    fn receipt(
-        &self,
-        disk: DiskId,
-        epoch: Epoch,
-        block: BlockId,
-    ) -> BoxFuture<'_, Result<Receipt, Refusal>>;
-}
-
 type Answer<T> = Result<Result<T, Refusal>, Failure>;
 
 /// Whatever another node asks for is background work.
@@ -51,23 +37,15 @@ fn urgency(context: &Context, of_a_user: Urgency) -> Urgency {
 
 impl Storage {
     /// A router that answers the calls about blocks. The keeper adds its own to it.
-    pub fn router(self: &Arc<Self>, notary: Arc<dyn Notary>) -> Router {
+    pub fn router(self: &Arc<Self>) -> Router {
         let (mut router, for_leftovers, for_damage) = (Router::new(), self.clone(), self.clone());
-        let storing = (self.clone(), notary);
         router
-            .on(&storing, |(storage, notary), context, call| {
-                storage.store(notary, context, call, Existing::Stays)
-            })
-            .on(&storing, |(storage, notary), context, ReplaceBlock(call)| {
-                storage.store(notary, context, call, Existing::IsReplaced)
+            .on(self, |storage, context, call| storage.store(context, call, Existing::Stays))
+            .on(self, |storage, context, ReplaceBlock(call)| {
+                storage.store(context, call, Existing::IsReplaced)
             })
             .on_with(self, Storage::read)
             .on_with(self, Storage::try_read)
-            .on_with(self, |storage, context, ReadBehindUsers(call)| async move {
-                let bytes = call.block.span.block_bytes().min(MAX_BLOCK_BYTES);
-                storage.yield_to_users(call.disk, bytes).await;
-                storage.read(context, call).await
-            })
             .on(self, Storage::confirm)
             .on(self, Storage::enforce)
             .on(self, Storage::list)
@@ -90,20 +68,14 @@ impl Storage {
 
     async fn store(
         self: Arc<Self>,
-        notary: Arc<dyn Notary>,
         context: Context,
         WriteBlock { disk, epoch, block, sums, proof }: WriteBlock,
         existing: Existing,
-    ) -> Answer<Receipt> {
+    ) -> Answer<()> {
         let proof = proof.filter(|proof| proof.key.fits(block.span.file));
         if existing == Existing::IsReplaced || proof.is_none() {
             self.require_keeper(&context)?;
         }
-        let receipt = match proof {
-            Some(_) => notary.receipt(disk, epoch, block).await,
-            None => Ok(Receipt::default()),
-        };
-        let Ok(receipt) = receipt else { return Ok(receipt) };
         let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
         let check = move || {
             let checked = Block::check(block, sums, data)?;
@@ -113,18 +85,15 @@ impl Storage {
             Ok::<_, Refusal>(checked)
         };
         let stored = if existing == Existing::Stays && is_packable(block) {
-            let write = async {
-                let drive = self.drive(disk, urgency)?;
-                let _wanted = urgency.is_of_a_user().then(|| drive.arm.wanted());
-                drive.batches.write(urgency, check()?, epoch).await
-            };
+            let write =
+                async { self.drive(disk, urgency)?.batches.write(urgency, check()?, epoch).await };
             timeout(DISK_PATIENCE, write).await.unwrap_or(Err(Refusal::Broken))
         } else {
             let how = if existing == Existing::Stays { Disk::write } else { Disk::replace };
             self.on_disk(disk, urgency, move |disk| how(disk, &check()?, epoch)).await
         };
         self.leftovers.lock().handle_stored(disk, block);
-        Ok(stored.map(|()| receipt))
+        Ok(stored)
     }
 
     /// Only the nodes of its own region may change what a disk holds, so that one machine in the wrong

@@ -3,7 +3,6 @@
 //! It is deliberately simple. It knows no other node, no registry and no directory; whatever has to
 //! be decided about blocks is decided by writers, and by the keeper that runs beside it.
 
-mod arm;
 mod batches;
 mod calls;
 mod crowds;
@@ -11,8 +10,6 @@ mod leftovers;
 mod node;
 mod suspects;
 
-pub use arm::disk_time;
-pub use calls::Notary;
 pub use node::{DiskConfig, StartError, Storage, Urgency};
 pub use tidewater_blocks::REVOKED_FILE;
 

@@ -14,12 +14,10 @@ use tidewater_blocks::{Disk, FileSystem, LocalDirectory, OpenError, Usage};
 use tidewater_net::Env;
 use tidewater_protocol::block::{BlockId, Refusal};
 use tidewater_protocol::generation::Generation;
-use tidewater_protocol::placement::DiskClass;
-use tidewater_protocol::{ClusterId, DiskId, RegionId, Time, VolumeId};
+use tidewater_protocol::{ClusterId, DiskId, RegionId};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::arm::Arm;
 use crate::batches::Batches;
 use crate::crowds::Crowds;
 use crate::leftovers::Leftovers;
@@ -48,10 +46,6 @@ pub enum Urgency {
 impl Urgency {
     /// How many of each kind run on one disk at once, in the order of the kinds.
     const TURNS: [usize; 4] = [16, 48, 8, 2];
-
-    pub(crate) fn is_of_a_user(self) -> bool {
-        matches!(self, Urgency::Read | Urgency::Write)
-    }
 }
 
 /// A disk that is about to be opened.
@@ -62,16 +56,14 @@ pub struct DiskConfig {
     pub files: Arc<dyn FileSystem>,
     /// The most that its blocks may take.
     pub cap_bytes: u64,
-    /// What kind of device it is.
-    pub class: DiskClass,
 }
 
 impl DiskConfig {
     /// A real directory, which is made if need be, and locked against other processes.
-    pub fn local(path: &Path, cap_bytes: u64, class: DiskClass) -> Result<DiskConfig, StartError> {
+    pub fn local(path: &Path, cap_bytes: u64) -> Result<DiskConfig, StartError> {
         let name = path.display().to_string();
         match LocalDirectory::lock(path) {
-            Ok(files) => Ok(DiskConfig { name, files: Arc::new(files), cap_bytes, class }),
+            Ok(files) => Ok(DiskConfig { name, files: Arc::new(files), cap_bytes }),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StartError::InUse(name)),
             Err(error) => Err(StartError::Unusable(name, error.into())),
         }
@@ -104,8 +96,6 @@ pub struct Storage {
 
 pub(crate) struct Drive {
     pub disk: Arc<Disk>,
-    class: DiskClass,
-    pub arm: Arm,
     pub batches: Batches,
     turns: [Arc<Semaphore>; 4],
 }
@@ -118,24 +108,18 @@ impl Storage {
         region: RegionId,
         disks: Vec<DiskConfig>,
     ) -> Result<Arc<Storage>, StartError> {
-        let opening = disks.into_iter().map(|DiskConfig { name, files, cap_bytes, class }| {
+        let opening = disks.into_iter().map(|DiskConfig { name, files, cap_bytes }| {
             let fresh = DiskId(env.random());
-            env.blocking(move || (name, class, Disk::open(files, cluster, fresh, cap_bytes)))
+            env.blocking(move || (name, Disk::open(files, cluster, fresh, cap_bytes)))
         });
         let mut drives = BTreeMap::new();
-        for (name, class, opened) in join_all(opening).await {
+        for (name, opened) in join_all(opening).await {
             match opened {
                 Ok(disk) => {
                     let turns = Urgency::TURNS.map(|turns| Arc::new(Semaphore::new(turns)));
                     let disk = Arc::new(disk);
                     let batches = Batches::start(env, disk.clone());
-                    if drives
-                        .insert(
-                            disk.id(),
-                            Drive { disk, class, arm: Arm::default(), batches, turns },
-                        )
-                        .is_some()
-                    {
+                    if drives.insert(disk.id(), Drive { disk, batches, turns }).is_some() {
                         return Err(StartError::Duplicate(name));
                     }
                 }
@@ -162,8 +146,7 @@ impl Storage {
         urgency: Urgency,
         work: impl FnOnce(&Disk) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let Drive { disk, turns, arm, .. } = self.drive(disk, urgency)?;
-        let _wanted = urgency.is_of_a_user().then(|| arm.wanted());
+        let Drive { disk, turns, .. } = self.drive(disk, urgency)?;
         let run = async {
             let turn = turns[urgency as usize].clone().acquire_owned().await;
             let disk = disk.clone();
@@ -177,16 +160,9 @@ impl Storage {
         timeout(DISK_PATIENCE, run).await.unwrap_or(Err(Refusal::Broken))
     }
 
-    /// Waits until repair or scrub may move so many bytes on a disk. Only a spinning one makes it wait.
-    pub async fn yield_to_users(&self, disk: DiskId, bytes: usize) {
-        if let Some(drive) = self.drives.get(&disk).filter(|it| it.class == DiskClass::Spinning) {
-            drive.arm.turn(bytes).await;
-        }
-    }
-
     /// Finds a disk for a piece of work, and counts that if it is a user's.
     pub(crate) fn drive(&self, disk: DiskId, urgency: Urgency) -> Result<&Drive, Refusal> {
-        if urgency.is_of_a_user() {
+        if matches!(urgency, Urgency::Read | Urgency::Write) {
             self.user_calls.fetch_add(1, Relaxed);
         }
         self.drives.get(&disk).ok_or(Refusal::NoSuchDisk)
@@ -197,24 +173,9 @@ impl Storage {
         self.drives.keys().copied().collect()
     }
 
-    /// The class of one of [`Storage::disks`].
-    pub fn class(&self, disk: DiskId) -> DiskClass {
-        self.drives[&disk].class
-    }
-
-    /// What the blocks of a volume take of a disk, if that is one of [`Storage::disks`].
-    pub fn used_by(&self, disk: DiskId, volume: VolumeId) -> Option<u64> {
-        self.drives.get(&disk).map(|drive| drive.disk.used_by(volume))
-    }
-
     /// The generation of one of [`Storage::disks`].
     pub fn generation(&self, disk: DiskId) -> Generation {
         self.drives[&disk].disk.generation()
-    }
-
-    /// The [latest birth](Disk::latest_birth_at_start) on one of [`Storage::disks`].
-    pub fn latest_birth_at_start(&self, disk: DiskId) -> Time {
-        self.drives[&disk].disk.latest_birth_at_start()
     }
 
     /// Whether one of [`Storage::disks`] has acknowledged a block since its generation last advanced.

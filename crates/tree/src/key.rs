@@ -4,8 +4,7 @@ use bytes::{Buf, Bytes};
 use tidewater_protocol::lease::Leased;
 use tidewater_protocol::write::RequestId;
 use tidewater_protocol::{
-    ClientId, DirId, DiskId, FileId, Name, RegionId, Reign, SnapshotId, Time, TxnId, VolumeId,
-    codec,
+    ClientId, DirId, DiskId, FileId, Name, RegionId, Reign, Time, TxnId, VolumeId, codec,
 };
 
 /// Room for most keys, so that writing one allocates only once.
@@ -43,13 +42,11 @@ macro_rules! number_keys {
 
 number_keys! {
     u8: u8, std::convert::identity;
-    u32: u32, std::convert::identity;
     u64: u64, std::convert::identity;
     ClientId: u64, ClientId, 0;
     DirId: u64, DirId, 0;
     DiskId: u64, DiskId, 0;
     RegionId: u8, RegionId, 0;
-    SnapshotId: u32, SnapshotId, 0;
     Time: u64, Time, 0;
     Reign: u64, Reign, 0;
     VolumeId: u32, VolumeId, 0;

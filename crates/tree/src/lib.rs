@@ -23,8 +23,7 @@
 //!    twice.
 //! 6. `shard::history` and `shard::files`: blocks are erased only when the version that *owns* a
 //!    file is pruned. The version that a move leaves behind owns nothing, and one that was replaced
-//!    is `held` until its replacement is in a second region. A file that a snapshot has pinned
-//!    outlives its owner: see `shard::snapshots`.
+//!    is `held` until its replacement is in a second region.
 //!
 //! Moving a directory also makes cached paths stale: see `coordinator::reach` and `shard::breaks`.
 //! `outcomes` is why a repeated request is not run twice. `table` and `key` lay all of this out in
@@ -37,7 +36,6 @@ pub mod coordinator;
 mod inspection;
 mod key;
 mod locks;
-pub mod manifest;
 mod outcomes;
 pub mod registry;
 mod rules;

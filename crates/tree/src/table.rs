@@ -112,11 +112,11 @@ impl<K: Key, V: Value> Table<K, V> {
     }
 
     /// Adds this table's part to `page`, describing each row as `describe` does.
-    pub fn inspect<Rows: IntoIterator<Item = Row>>(
+    pub fn inspect(
         &self,
         state: &dyn State,
         page: &mut Inspection,
-        describe: impl Fn(K, V) -> Result<Rows, Fault>,
+        describe: impl Fn(K, V) -> Result<Option<Row>, Fault>,
     ) -> Result<(), Fault> {
         let Some(start) = page.start_of(self.tag) else { return Ok(()) };
         for row in state.scan(&start, &[self.tag + 1]) {

@@ -106,9 +106,6 @@ impl Stage {
         for (name, _) in self.observer.list("/").await?.entries {
             self.observer.remove_all(format!("/{name}")).await?;
         }
-        for snapshot in self.observer.snapshots().await?.value {
-            self.observer.delete_snapshot(snapshot.name.as_bytes()).await?;
-        }
         // The runbook's recipe for a full cluster.
         self.run(&["admin", "set", "--retention", "1s"]).await?;
         for node in self.nodes.iter().filter(|node| node.role == NodeKind::Storage) {

@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
-use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -35,18 +34,6 @@ pub enum Line {
     },
     /// The last. A record without it has lost the rounds that were still open.
     End,
-    Snapshot(SnapshotRound),
-}
-
-/// A snapshot that was made, and what was read of it.
-#[derive(Serialize, Deserialize)]
-pub struct SnapshotRound {
-    /// The calls that made its source and changed it.
-    pub writes: Round,
-    /// When the call that made it began and ended.
-    pub created: Range<Duration>,
-    /// Their paths are below `/.snapshots`.
-    pub reads: Round,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -37,7 +37,7 @@ fn two_minutes_of_faults_break_no_promise() {
         passes("run --seed 1 --duration 2m --rate 200 --scale 0.002 --pace 0.3 --shards 8");
     let report = std::fs::read(dir.path().join("report.json")).unwrap();
     let report: Value = serde_json::from_slice(&report).unwrap();
-    for promise in ["P1", "P2", "P3", "P4", "P5", "P6", "P7", "Snapshots", "MainJob"] {
+    for promise in ["P1", "P2", "P3", "P4", "P5", "P6", "P7", "MainJob"] {
         let examined = report["promises"][promise]["examined"].as_object().expect(promise);
         assert!(examined.values().any(|count| count.as_u64() > Some(0)), "{promise}");
     }

@@ -6,7 +6,6 @@ use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_deploy::{Deployment, Disk};
-use tidewater_protocol::placement::DiskClass;
 use tidewater_protocol::registry::{self, DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{Duties, Vitals};
 use tidewater_protocol::volume::DiskAt;
@@ -33,8 +32,6 @@ struct Described {
     used_bytes: u64,
     capacity_bytes: u64,
     volumes: u32,
-    class: DiskClass,
-    rack: Option<String>,
 }
 
 impl Disks {
@@ -48,21 +45,9 @@ impl Disks {
         let rows = disks.into_iter().map(|it| {
             let [used, capacity] =
                 [it.used_bytes, it.capacity_bytes].map(|it| ByteSize(it).to_string());
-            [
-                it.id,
-                it.node,
-                it.state.into(),
-                used,
-                capacity,
-                it.volumes.to_string(),
-                it.class.to_string(),
-                output::or_dash(it.rack),
-            ]
+            [it.id, it.node, it.state.into(), used, capacity, it.volumes.to_string()]
         });
-        output::table(
-            ["DISK", "NODE", "STATE", "USED", "CAPACITY", "VOLUMES", "CLASS", "RACK"],
-            rows,
-        )
+        output::table(["DISK", "NODE", "STATE", "USED", "CAPACITY", "VOLUMES"], rows)
     }
 }
 
@@ -81,8 +66,6 @@ fn describe(map: &ClusterMap, disk: &DiskStatus) -> Described {
         used_bytes: disk.used_bytes,
         capacity_bytes: disk.capacity_bytes,
         volumes: disk.volumes,
-        class: disk.class,
-        rack: map.nodes.get(&disk.at.node).and_then(|node| node.rack.clone()),
     }
 }
 
@@ -92,7 +75,7 @@ fn describe(map: &ClusterMap, disk: &DiskStatus) -> Described {
 pub struct AddDisk {
     /// The node
     node: String,
-    /// A directory on the disk, how much of it to use, and :flash unless it spins
+    /// A directory on the disk, and how much of it to use
     #[arg(value_name = "PATH:SIZE", value_parser = disk)]
     disk: Disk,
 }
@@ -141,13 +124,10 @@ impl AcceptDisks {
     }
 }
 
-/// Parses `PATH:SIZE`, which may be followed by a class.
+/// Parses `PATH:SIZE`.
 pub fn disk(text: &str) -> Result<Disk> {
-    let classed = |class| Some((text.strip_suffix(&format!(":{class}"))?, class));
-    let classed = [DiskClass::Flash, DiskClass::Spinning].into_iter().find_map(classed);
-    let (text, class) = classed.unwrap_or((text, DiskClass::default()));
     let (path, size) = text.rsplit_once(':').context("expected PATH:SIZE, such as /mnt/d:8TiB")?;
-    Ok(Disk { path: PathBuf::from(path), size: size.parse().map_err(anyhow::Error::msg)?, class })
+    Ok(Disk { path: PathBuf::from(path), size: size.parse().map_err(anyhow::Error::msg)? })
 }
 
 /// Move everything off a storage node or a disk, and wait until it can be switched off

@@ -1,4 +1,4 @@
-//! `admin add`, `set-rack`, `replace`, `place`, `read-replica`, `remove` and `vouch`.
+//! `admin add`, `replace`, `place`, `remove` and `vouch`.
 //!
 //! These change only the map. The leader of each group then moves toward it one member at a time, and
 //! makes a node a voter only once it has caught up, so no command here can cost a group its majority.
@@ -23,8 +23,8 @@ const MIN_VOTERS: usize = 3;
 
 /// Add a node to the region named by --region, and write its configuration
 ///
-/// A storage node takes its share once it is started. A metadata node stands by until `replace`,
-/// `place` or `read-replica` gives it work.
+/// A storage node takes its share once it is started. A metadata node stands by until `replace` or
+/// `place` gives it work.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Examples:\n  tidewater admin add s9 10.0.0.9:7200 --disk /mnt/a:8TiB\n  \
                         tidewater admin add m4 10.0.0.4:7100 --data-dir /var/lib/tidewater")]
@@ -42,62 +42,28 @@ pub struct Add {
     /// For a metadata node, where it keeps its replicas
     #[arg(long, value_name = "PATH", required_unless_present = "disk", conflicts_with = "disk")]
     data_dir: Option<PathBuf>,
-    /// For a storage node, each of its disks. One is taken to spin unless it ends in :flash
+    /// For a storage node, each of its disks
     #[arg(long, value_name = "PATH:SIZE", value_parser = disks::disk)]
     disk: Vec<Disk>,
-    /// The rack that it is in
-    #[arg(long, value_name = "NAME")]
-    rack: Option<String>,
 }
 
 impl Add {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let Add { name, address, listen, http, data_dir, disk: disks, rack } = self;
-        let host = Host {
-            name: name.clone(),
-            address: address.clone(),
-            listen,
-            http,
-            data_dir,
-            disks,
-            rack: rack.clone(),
-            read_replica_of_set: None,
-        };
+        let Add { name, address, listen, http, data_dir, disk: disks } = self;
+        let host =
+            Host { name: name.clone(), address: address.clone(), listen, http, data_dir, disks };
         let (deployment, mut map) = (deployment(cluster.options)?, cluster.next_map().await?);
         if let Some(node) = map.nodes.values().find(|it| it.name == name || it.address == address) {
             bail!(Exit::no(format!("there is a node {} at {} already", node.name, node.address)));
         }
         let id = NodeId(FIRST_ADDED_ID + map.version as u32);
         let (region, kind) = (cluster.client.region(), host.kind()?);
-        map.nodes.insert(id, Node { name, region, kind, address, rack });
+        map.nodes.insert(id, Node { name, region, kind, address });
         cluster.set_map(map.clone()).await?;
         deployment.add_node(id, &host, &map)?;
         deployment.follow(&map)?;
         let config = deployment.node_config(&host.name);
         output::lines([format!("Start it with `tidewater node {}`.", config.display())])
-    }
-}
-
-/// Say which rack some nodes are in. Volumes then move until each outlasts the loss of any one rack
-#[derive(Clone, clap::Args)]
-#[command(after_help = "Example:\n  tidewater admin set-rack r7 s13 s14")]
-pub struct SetRack {
-    /// The rack's name, or - for none
-    rack: String,
-    /// The nodes
-    #[arg(required = true)]
-    nodes: Vec<String>,
-}
-
-impl SetRack {
-    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let mut map = cluster.next_map().await?;
-        let rack = Some(self.rack).filter(|rack| rack != "-");
-        for name in &self.nodes {
-            let id = node_named(&map, name)?;
-            map.nodes.entry(id).and_modify(|node| node.rack.clone_from(&rack));
-        }
-        cluster.set_map(map).await
     }
 }
 
@@ -155,46 +121,7 @@ impl Place {
     }
 }
 
-/// Make a metadata node that stands by a read replica, and wait until it has caught up
-///
-/// The primary's clients then talk to their replica set's read replicas, and to its voters only when none
-/// of those answers. `remove` takes one out again, at any time.
-#[derive(Clone, clap::Args)]
-#[command(after_help = "Example:\n  tidewater admin read-replica r1 --of m1")]
-pub struct ReadReplica {
-    /// The node
-    node: String,
-    /// Any voter of the replica set that it is to follow
-    #[arg(long, value_name = "NODE")]
-    of: String,
-}
-
-impl ReadReplica {
-    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let mut map = cluster.next_map().await?;
-        let (node, voter) = (node_named(&map, &self.node)?, node_named(&map, &self.of)?);
-        let Some(set) = map.sets(RegionId::PRIMARY).iter().position(|it| it.contains(&voter))
-        else {
-            bail!(Exit::no(format!("{} is no voter of the primary region", self.of)));
-        };
-        if !cluster.client.status().await?.nodes.contains_key(&node) {
-            bail!(Exit::no(format!("{} does not answer; start it first", self.node)));
-        }
-        map.regions[usize::from(RegionId::PRIMARY.0)].set_read_replica(node, Some(set));
-        cluster.set_map(map).await?;
-        wait(async || {
-            let ClusterStatus { map, nodes, .. } = cluster.client.status().await?;
-            Ok(match nodes.get(&node).map(|said| said.catching_up(node, &map).len()) {
-                Some(0) => None,
-                Some(left) => Some(format!("{left} groups are left to copy")),
-                None => Some(format!("{} does not answer", self.node)),
-            })
-        })
-        .await
-    }
-}
-
-/// Take a read replica, or a node that holds nothing, out of the cluster
+/// Take a node that holds nothing out of the cluster
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin drain s3 && tidewater admin remove s3")]
 pub struct Remove {
@@ -289,7 +216,6 @@ impl Cluster<'_> {
                 let is_needed = disks.any(|disk| disk.volumes > 0 || disk.owed_blocks != Some(0));
                 is_needed.then_some("has volumes; drain it first")
             }
-            NodeKind::Meta if map.is_read_replica(id) => None,
             NodeKind::Meta => {
                 let (status, region) = (self.client.status().await?, map.nodes[&id].region);
                 let is_placed = map.sets(region).concat().contains(&id);
@@ -302,7 +228,6 @@ impl Cluster<'_> {
             bail!(Exit::no(format!("{name} {reason}")));
         }
         map.nodes.remove(&id);
-        map.regions.iter_mut().for_each(|region| region.set_read_replica(id, None));
         self.set_map(map.clone()).await?;
         self.update_files(&map)?;
         output::lines([format!(

@@ -67,16 +67,11 @@ struct Region<'a> {
     disks: Option<u32>,
     used_bytes: Option<u64>,
     capacity_bytes: Option<u64>,
-    flash_used_bytes: Option<u64>,
-    flash_capacity_bytes: Option<u64>,
-    /// Volumes that would not outlast the loss of a rack.
-    exposed_volumes: Option<u32>,
 }
 
 #[derive(Serialize)]
 struct MetaNode<'a> {
     name: &'a str,
-    read_replica: bool,
     answers: bool,
     replicas: usize,
     leading: usize,
@@ -189,9 +184,6 @@ impl Region<'_> {
             disks: storage.map(|storage| storage.disks),
             used_bytes: storage.map(|storage| storage.used_bytes),
             capacity_bytes: storage.map(|storage| storage.capacity_bytes),
-            flash_used_bytes: storage.map(|storage| storage.flash_used_bytes),
-            flash_capacity_bytes: storage.map(|storage| storage.flash_capacity_bytes),
-            exposed_volumes: storage.map(|storage| storage.exposed_volumes),
         }
     }
 
@@ -215,7 +207,6 @@ impl MetaNode<'_> {
         let replicas = said.map_or(&[][..], |said| &said.replicas);
         MetaNode {
             name: &node.name,
-            read_replica: status.map.is_read_replica(id),
             answers: said.is_some(),
             replicas: replicas.len(),
             leading: replicas.iter().filter(|replica| replica.leader == Some(id)).count(),
@@ -231,8 +222,6 @@ impl MetaNode<'_> {
             MetaNode { unproven: 1.., .. } => "catching up",
             _ => "up",
         };
-        let leading =
-            if self.read_replica { "read replica".into() } else { self.leading.to_string() };
-        [self.name.into(), state.into(), self.replicas.to_string(), leading]
+        [self.name.into(), state.into(), self.replicas.to_string(), self.leading.to_string()]
     }
 }

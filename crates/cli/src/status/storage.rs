@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewater_client::Client;
 use tidewater_protocol::node::Status;
-use tidewater_protocol::placement::Placement;
 use tidewater_protocol::registry::{DiskReport, DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{Duties, NodeVitals, Vitals};
 use tidewater_protocol::volume::{DiskAt, OpenVolumes, Probe, ProbedHealth, RegionHealth};
@@ -50,7 +49,7 @@ impl Storage {
             (id, is_absent, working)
         });
         let list = ListDisks(region);
-        let open = OpenVolumes::new(region, Placement::Auto);
+        let open = OpenVolumes { region, avoid_nodes: Vec::new(), avoid_disks: Vec::new() };
         let (nodes, disks, opening) = tokio::join!(
             join_all(roll_call),
             client.call_replica(GroupId::Registry, &list),

@@ -60,7 +60,6 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
         }
         if region == RegionId::PRIMARY {
             doctor.leaders();
-            doctor.read_replicas();
         } else {
             doctor.secondary(region);
         }
@@ -69,7 +68,6 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
         doctor.storage_nodes(region, storage);
         doctor.room(region, storage);
         doctor.lost_files(region);
-        doctor.racks(region);
     }
     doctor.troubles.sort_by_key(|trouble| std::cmp::Reverse(trouble.verdict));
     doctor.troubles
@@ -90,10 +88,8 @@ impl Doctor<'_> {
         self.status.nodes.contains_key(node)
     }
 
-    /// The region's metadata nodes, read replicas aside.
     fn meta(&self, region: RegionId) -> impl Iterator<Item = NodeId> {
-        let all = self.status.map.nodes_in(region, NodeKind::Meta).map(|(id, _)| id);
-        all.filter(|&id| !self.status.map.is_read_replica(id))
+        self.status.map.nodes_in(region, NodeKind::Meta).map(|(id, _)| id)
     }
 
     fn name(&self, region: RegionId) -> String {
@@ -231,24 +227,6 @@ impl Doctor<'_> {
     fn is_catching_up(&self, node: NodeId) -> bool {
         let said = self.status.nodes.get(&node);
         said.is_some_and(|said| !said.catching_up(node, &self.status.map).is_empty())
-    }
-
-    fn read_replicas(&mut self) {
-        let all = || self.status.map.all_read_replicas();
-        let diverged = self.names(all().filter(|it| self.status.diverged.contains_key(it)));
-        let absent = self.names(all().filter(|it| !self.answers(it) || self.is_catching_up(*it)));
-        if !diverged.is_empty() {
-            let what = format!("DIVERGED: the read replicas {}.", some_of(&diverged));
-            let remedy = "They have writes that the voters have lost. Stop them at once, empty their data directories, and start them.";
-            self.note(Failing, "a-diverged-region", what, remedy);
-        }
-        if let [first, ..] = &absent[..] {
-            let what = format!("Read replicas are down or catching up: {}.", some_of(&absent));
-            let remedy = format!(
-                "Others serve their clients, and no majority is smaller for it. Restart what is down, or run `tidewater admin remove {first}`."
-            );
-            self.note(Degraded, "a-dead-metadata-node", what, remedy);
-        }
     }
 
     fn secondary(&mut self, region: RegionId) {
@@ -414,36 +392,6 @@ impl Doctor<'_> {
                 ),
             };
             self.note(Degraded, "a-dead-storage-node", what, remedy);
-        }
-    }
-
-    fn racks(&mut self, region: RegionId) {
-        let (name, map) = (self.name(region), &self.status.map);
-        if let Some(health) = self.status.storage.get(usize::from(region.0))
-            && health.exposed_volumes > 0
-        {
-            let volumes = count(health.exposed_volumes as usize, "volume");
-            let what = format!("{name} has {volumes} that would not outlast the loss of a rack.");
-            let remedy = match health.lacks_racks {
-                true => {
-                    "It has too few racks: large files need three, with two storage nodes in each. Add nodes in another rack."
-                }
-                false => {
-                    "They are being moved. If this lasts, the other racks lack working nodes or room."
-                }
-            };
-            self.note(Degraded, "racks", what, remedy);
-        }
-        let rack_of = |node: &NodeId| map.nodes.get(node)?.rack.as_ref();
-        let in_one_rack = map.sets(region).iter().filter(|set| set.len() > 1).find_map(|set| {
-            let racks = || set.iter().filter_map(rack_of);
-            racks()
-                .find(|rack| 2 * racks().filter(|other| other == rack).count() >= set.len().max(3))
-        });
-        if let Some(rack) = in_one_rack {
-            let what = format!("A replica set of {name} would lose its majority with rack {rack}.");
-            let remedy = "Add a metadata node in another rack, and run `tidewater admin replace`.";
-            self.note(Degraded, "racks", what, remedy);
         }
     }
 

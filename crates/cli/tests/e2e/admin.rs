@@ -23,7 +23,7 @@ fn add(cluster: &Cluster, name: &str, options: &str) {
     cluster.ok(&format!("admin add {name} {} {options}", addresses.find(is_free).unwrap()));
 }
 
-pub fn add_meta(cluster: &Cluster, name: &str) {
+fn add_meta(cluster: &Cluster, name: &str) {
     add(cluster, name, &format!("--data-dir ../data/{name}"));
     cluster.start(name);
 }

@@ -186,7 +186,7 @@ fn each_kind_of_damage_to_the_tree_is_reported() {
         ("dangling-entry", vec![put(b, Entry::Directory(DirId(7)))], vec![take(b, "x")]),
         (
             "unreachable-directory",
-            vec![Effect::MakeDir(DirId(8), DirId::ROOT, access, Default::default())],
+            vec![Effect::MakeDir(DirId(8), DirId::ROOT, access)],
             vec![Effect::RemoveDir(DirId(8))],
         ),
         (

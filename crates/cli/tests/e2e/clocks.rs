@@ -4,14 +4,11 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 
 use crate::harness::{Cluster, eventually, noise, run};
 
 const YEAR_S: i64 = 365 * 24 * 60 * 60;
-
-/// How far the calendar may be from the wall clocks before it is corrected.
-const ALLOWED_ERROR: SignedDuration = SignedDuration::from_millis(100);
 
 /// The wall clocks of all of a cluster's nodes.
 pub struct Clocks<'a> {
@@ -42,17 +39,14 @@ impl Clocks<'_> {
         self.error.write_all_at(&error_s.to_ne_bytes(), 0).unwrap();
     }
 
-    /// Saves `path` until its date is from during that save by a clock that is `error_s` off, and returns it.
+    /// Saves `path` until its date is `error_s` off, to within a minute, and returns that date.
     fn save_dated(&self, path: &str, error_s: i64) -> Timestamp {
         let mut date = Timestamp::MIN;
         eventually(&format!("a new file is dated {error_s} s from now"), || {
-            let now = || Timestamp::now() + SignedDuration::from_secs(error_s);
-            let before = now() - ALLOWED_ERROR;
             self.cluster.put(&format!("--replace {path}"), error_s.to_string());
-            let after = now() + ALLOWED_ERROR;
             let stat = self.cluster.json(&format!("stat {path}"));
             date = stat["mtime"].as_str().unwrap().parse().unwrap();
-            (before..=after).contains(&date)
+            (date.as_second() - Timestamp::now().as_second() - error_s).abs() < 60
         });
         date
     }

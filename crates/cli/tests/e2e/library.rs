@@ -4,10 +4,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidewater_client::{
-    Change, Client, DirId, Error, Id, Kind, Listed, Name, No, Onto, Result, Special, User,
-};
-use tidewater_protocol::{Inode, codec};
+use tidewater_client::{Client, DirId, Error, Id, Kind, Listed, No, Result, Special, User};
 
 use crate::harness::Cluster;
 
@@ -304,36 +301,4 @@ fn in_another_region_a_new_client_sees_earlier_writes_and_a_cut_refuses_only_wri
     cluster.block_on(cluster.dev.heal()).unwrap();
     cluster.block_on(west.sync()).unwrap();
     assert_no(cluster.block_on(west.stat(refused)), No::NotFound);
-}
-
-#[test]
-fn a_file_is_located_after_many_changes_and_moves_but_only_by_its_secret() {
-    with_two_clients(async |writer, reader| {
-        let dir = writer.make_dir("/d", 0o755).await?.value;
-        let saved = writer.writer("/d/f", Onto::Overwrite).await?.save().await?;
-        let (name, inode) = (Name::new("f")?, saved.value.inode);
-        let locate = |inode| reader.locate((dir, &name), saved.time, inode, None);
-        assert!(locate(inode).await?.is_in_place);
-
-        // More versions than the shard passes over in one step.
-        let chmod = |mode| Change { mode: Some(mode), ..Change::default() };
-        try_join_all((0..1100).map(|_| writer.change("/d/f", chmod(0o644)))).await?;
-        writer.rename("/d/f", "/g").await?;
-        writer.create("/d/f").await?.close().await?;
-        writer.change("/g", chmod(0o600)).await?;
-        let newest = writer.lookup("/g").await?.value;
-        for is_removed in [false, true] {
-            if is_removed {
-                writer.remove("/g").await?;
-            }
-            let located = locate(inode).await?;
-            assert_eq!((&located.found.value, located.is_in_place), (&newest, false));
-        }
-        let mut guess = codec::encode(&inode).to_vec();
-        *guess.last_mut().unwrap() ^= 1;
-        let guess: Inode = codec::decode(&guess).unwrap();
-        assert_eq!(guess.number(), inode.number());
-        assert_no(locate(guess).await, No::NotFound);
-        Ok(())
-    });
 }

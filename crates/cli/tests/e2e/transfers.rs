@@ -71,12 +71,3 @@ fn a_get_that_fails_leaves_no_partial_file_and_keeps_the_old_one() {
     assert_eq!(fs::read_dir(cluster.local("out")).unwrap().count(), 1);
     assert_eq!(fs::read(cluster.local("out/old")).unwrap(), b"old");
 }
-
-#[test]
-fn a_file_that_is_too_long_is_refused_before_anything_is_sent() {
-    let cluster = with_storage();
-    fs::create_dir(cluster.local("tree")).unwrap();
-    fs::File::create(cluster.local("tree/huge")).unwrap().set_len(1_000_000_000_001).unwrap();
-    cluster.fails("put -r tree /tree", 1, "tree/huge: file too large");
-    assert!(cluster.paths("/").is_empty());
-}

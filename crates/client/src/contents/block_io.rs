@@ -16,8 +16,7 @@ use tidewater_protocol::block::{
     WriteBlock, WriteKey, WriterProof,
 };
 use tidewater_protocol::fetch::lenders;
-use tidewater_protocol::receipt::Receipt;
-use tidewater_protocol::volume::{DiskAt, Epoch, GetVolume, Volume};
+use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{Call, ClusterMap, Failure, NodeId, RegionId};
 use tokio::time::{Instant, timeout};
 
@@ -68,8 +67,8 @@ pub(super) struct Patience {
 impl Patience {
     const OF_A_USER: Patience = Patience {
         min_hedge: Duration::from_millis(20),
-        read_silence: tidewater_protocol::TIMEOUTS.suspect_after(),
-        write_silence: tidewater_protocol::TIMEOUTS.write_silence,
+        read_silence: crate::retry::SILENCE_LIMIT,
+        write_silence: Duration::from_secs(1),
         call: Duration::from_secs(15),
     };
 
@@ -90,7 +89,6 @@ pub struct BlockIo {
     pub(super) patience: Patience,
     pub(super) latencies: Arc<Latencies>,
     requests: Arc<AtomicU64>,
-    fetched_bytes: Arc<AtomicU64>,
     pub(super) key: WriteKey,
     /// Who is told when the bytes of a call move.
     watchers: Vec<Progress>,
@@ -99,19 +97,9 @@ pub struct BlockIo {
 impl BlockIo {
     /// For a user, who is waiting.
     pub fn new(env: Env, peers: Peers) -> BlockIo {
-        let (latencies, requests, fetched_bytes, key, watchers) = Default::default();
+        let (latencies, requests, key, watchers) = Default::default();
         let patience = Patience::OF_A_USER;
-        BlockIo {
-            env,
-            peers,
-            lanes: 0..2,
-            patience,
-            latencies,
-            requests,
-            fetched_bytes,
-            key,
-            watchers,
-        }
+        BlockIo { env, peers, lanes: 0..2, patience, latencies, requests, key, watchers }
     }
 
     /// Uses these connections to each node: the first for short calls, any other for bulk.
@@ -141,11 +129,6 @@ impl BlockIo {
         self.requests.load(Relaxed)
     }
 
-    /// How many bytes of files they have brought.
-    pub fn fetched_bytes(&self) -> u64 {
-        self.fetched_bytes.load(Relaxed)
-    }
-
     /// Reads a whole block, and checks it.
     pub async fn read_block(
         &self,
@@ -153,19 +136,8 @@ impl BlockIo {
         at: DiskAt,
         block: BlockId,
     ) -> Result<Block, BlockError> {
-        self.read_block_by(map, at, block, |call| call).await
-    }
-
-    /// The same, by a call that wraps a [`ReadBlock`].
-    pub async fn read_block_by<C: Call<Reply = Result<Bytes, Refusal>>>(
-        &self,
-        map: &ClusterMap,
-        at: DiskAt,
-        block: BlockId,
-        call: fn(ReadBlock) -> C,
-    ) -> Result<Block, BlockError> {
         let peer = self.peer(map, at.node, block.span.block_bytes())?;
-        let call = call(ReadBlock { disk: at.disk, block, pages: block.span.pages() });
+        let call = ReadBlock { disk: at.disk, block, pages: block.span.pages() };
         let (sums, data) = self.call(&peer, &call, Bytes::new()).await?;
         Ok(Block::check(block, sums, data)?)
     }
@@ -178,7 +150,7 @@ impl BlockIo {
         epoch: Epoch,
         block: &Block,
     ) -> Result<(), BlockError> {
-        self.put(map, at, epoch, block, None, |call| call).await.map(drop)
+        self.put(map, at, epoch, block, None, |call| call).await
     }
 
     /// Stores a block durably in place of whatever is there. Only a node may do this.
@@ -189,10 +161,10 @@ impl BlockIo {
         epoch: Epoch,
         block: &Block,
     ) -> Result<(), BlockError> {
-        self.put(map, at, epoch, block, None, ReplaceBlock).await.map(drop)
+        self.put(map, at, epoch, block, None, ReplaceBlock).await
     }
 
-    pub(super) async fn put<C: Call<Reply = Result<Receipt, Refusal>>>(
+    pub(super) async fn put<C: Call<Reply = Result<(), Refusal>>>(
         &self,
         map: &ClusterMap,
         at: DiskAt,
@@ -200,13 +172,13 @@ impl BlockIo {
         block: &Block,
         proof: Option<WriterProof>,
         call: fn(WriteBlock) -> C,
-    ) -> Result<Receipt, BlockError> {
+    ) -> Result<(), BlockError> {
         let peer = self.peer(map, at.node, block.data().len())?;
         let (disk, sums) = (at.disk, block.sums().clone());
         let call = call(WriteBlock { disk, epoch, block: block.id(), sums, proof });
         tokio::select! {
             biased;
-            answer = self.call(&peer, &call, block.data().clone()) => Ok(answer?.0),
+            answer = self.call(&peer, &call, block.data().clone()) => answer.map(drop),
             () = peer.until_silent(self.patience.write_silence) => Err(Failure::Lost.into()),
         }
     }
@@ -265,17 +237,6 @@ impl BlockIo {
         Ok(Pages::check(block, call.pages, sums, data)?)
     }
 
-    /// Asks `node` what its mirror of the registry has. The caller bounds the wait.
-    pub(super) async fn get_volume(
-        &self,
-        map: &ClusterMap,
-        node: NodeId,
-        call: &GetVolume,
-    ) -> Result<Option<Volume>, Failure> {
-        self.requests.fetch_add(1, Relaxed);
-        self.peer(map, node, 0)?.call(call).await
-    }
-
     /// The connection for a call that moves that many bytes.
     pub(super) fn peer(
         &self,
@@ -304,7 +265,6 @@ impl BlockIo {
         while still_since.elapsed() < self.patience.call {
             if let Ok(answer) = timeout(LOOK_INTERVAL, &mut answer).await {
                 let (reply, payload) = answer?;
-                self.fetched_bytes.fetch_add(payload.len() as u64, Relaxed);
                 return Ok((reply?, payload));
             }
             if let Some(moved) = turn.moved() {

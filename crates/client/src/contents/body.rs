@@ -32,21 +32,8 @@ impl Body {
         Ok(Body::Stored(Download::new(client.clone(), file, layout, stored.size)?, seen))
     }
 
-    pub fn download(&self) -> Option<&Download> {
-        match self {
-            Body::Inline(_) => None,
-            Body::Stored(download, _) => Some(download),
-        }
-    }
-
     /// Reads a range that is within it, and gives its chunks to `take` in order.
-    pub async fn read_at(&self, range: Range<u64>, take: impl FnMut(Bytes)) -> Result<()> {
-        self.download().inspect(|download| download.follow(&range));
-        self.peek(range, take).await
-    }
-
-    /// The same, with no effect on reading ahead.
-    pub async fn peek(&self, range: Range<u64>, mut take: impl FnMut(Bytes)) -> Result<()> {
+    pub async fn read_at(&self, range: Range<u64>, mut take: impl FnMut(Bytes)) -> Result<()> {
         match self {
             Body::Inline(bytes) => take(bytes.slice(range.start as usize..range.end as usize)),
             Body::Stored(download, seen) => {

@@ -26,10 +26,8 @@ const AHEAD_FACTOR: u64 = 32;
 /// The most that one file is read ahead: two of the longest spans that writers make.
 const MAX_AHEAD_BYTES: u64 = 80 << 20;
 
-/// A kernel sends the reads of a run a little out of order, and leaves out what it has. One this near the run's end
-/// still belongs to it. A longer run allows more: its own length, up to the second of these.
-const MIN_SLACK_BYTES: u64 = 2 << 20;
-pub(crate) const MAX_SLACK_BYTES: u64 = 8 << 20;
+/// A kernel sends the reads of a run a little out of order. One this near its end still belongs to it.
+const RUN_SLACK_BYTES: u64 = 2 << 20;
 
 /// How many spans one long read fetches at a time.
 const PARALLEL_SPANS: usize = 4;
@@ -79,6 +77,7 @@ impl Download {
         if range.is_empty() {
             return Ok(());
         }
+        self.follow(&range);
         let numbers = self.number_at(range.start)..=self.number_at(range.end - 1);
         let parts = stream::iter(numbers).map(|number| self.read_part(number, range.clone()));
         let mut parts = parts.buffered(PARALLEL_SPANS);
@@ -113,28 +112,10 @@ impl Download {
         Ok(stretch)
     }
 
-    /// Reads ahead from the start, without waiting for a run to earn that.
-    pub fn begin_run(&self) {
-        self.read_ahead(&mut self.ahead.lock(), 0, MAX_AHEAD_BYTES);
-    }
-
-    /// How far the bytes from `offset` on are here or on their way.
-    pub fn fetching_until(&self, offset: u64) -> u64 {
-        let ahead = self.ahead.lock();
-        let numbers =
-            (self.number_at(offset)..).take_while(|number| ahead.spans.contains_key(number));
-        numbers.last().map_or(offset, |last| self.ends[last])
-    }
-
     /// Takes note of a read, and reads ahead of it as far as its run has earned.
-    pub fn follow(&self, read: &Range<u64>) {
-        if read.is_empty() {
-            return;
-        }
+    fn follow(&self, read: &Range<u64>) {
         let (mut ahead, first) = (self.ahead.lock(), self.number_at(read.start));
-        let earned_slack =
-            (ahead.run.end - ahead.run.start).clamp(MIN_SLACK_BYTES, MAX_SLACK_BYTES);
-        let slack = if ahead.is_running { earned_slack } else { 0 };
+        let slack = if ahead.is_running { RUN_SLACK_BYTES } else { 0 };
         ahead.is_running = !ahead.run.is_empty() && read.start.abs_diff(ahead.run.end) <= slack;
         ahead.forget_before(first);
         if !ahead.is_running {
@@ -162,7 +143,7 @@ impl Download {
 
     fn begin(&self, number: usize) -> WholeSpan {
         let (file, all) = (self.file.clone(), self.within(number, 0..u64::MAX));
-        let read = async move { read_span(&file, number, all).await };
+        let read = async move { file.read_span(number, all).await };
         self.file.client.env().spawn_owned(read).shared()
     }
 
@@ -172,7 +153,7 @@ impl Download {
         let whole = self.ahead.lock().spans.get(&number).map(|(whole, _)| whole.clone());
         match whole {
             Some(whole) => Ok(cut(&whole.await?, range)),
-            None => read_span(&self.file, number, range).await,
+            None => self.file.read_span(number, range).await,
         }
     }
 
@@ -200,15 +181,6 @@ impl Ahead {
         self.spans
             .retain(|&number, (whole, _)| number > first || number == first && !has_failed(whole));
     }
-}
-
-/// Reads part of a span, by way of the cache on this machine's disk if there is one.
-async fn read_span(file: &StoredFile, number: usize, range: Range<usize>) -> Result<Vec<Bytes>> {
-    let fetch = |range| file.read_span(number, range);
-    let Some(cache) = file.client.disk_cache() else {
-        return fetch(range).await;
-    };
-    Box::pin(cache.read_through((file.id, number, file.layout.spans[number]), range, fetch)).await
 }
 
 /// The error for a file whose parts are each sound, but do not add up to what its entry says.

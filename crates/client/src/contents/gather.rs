@@ -17,9 +17,6 @@ use tidewater_protocol::volume::Geometry;
 /// A node is spared if it is this many times as slow as usual, and as the one that would stand in for it.
 const BUSY_SLOWNESS: f32 = 2.0;
 
-/// Only for spinning disks is so long a span kept as copies.
-const MIN_LONG_COPY_BYTES: u32 = 640 << 10;
-
 /// One read of one block.
 pub(super) struct Ask {
     pub index: usize,
@@ -68,10 +65,7 @@ impl Gather {
     /// `slowness` says, for each block, how many times as long as usual its node has been taking.
     pub fn new(span: SpanId, range: Range<usize>, slowness: &[f32], random: u64) -> Gather {
         let (geometry, width) = (span.geometry, span.geometry.width());
-        // Among those that are not busy it is left to chance, so that readers spread over all disks. But they
-        // agree on one long copy, or three nodes would each have to seek to it and keep it in memory.
-        let is_long_copy = geometry == Geometry::Copies && span.len >= MIN_LONG_COPY_BYTES;
-        let random = if is_long_copy { span.file.random() } else { random };
+        // Among those that are not busy it is left to chance, so that readers spread over all disks.
         let mut preference: Vec<_> =
             (0..width).map(|n| (random as usize % width + n) % width).collect();
         let busyness = |index: usize| slowness[index].max(BUSY_SLOWNESS);

@@ -6,12 +6,9 @@
 
 mod block_io;
 mod body;
-mod dir_placements;
-mod disk_cache;
 mod download;
 mod gather;
 mod latency;
-mod limit;
 mod open_volumes;
 mod placing;
 mod progress;
@@ -23,18 +20,13 @@ mod tail;
 mod upload;
 mod volumes;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tidewater_net::{Env, Peers};
-use tidewater_protocol::placement::Placement;
-use tidewater_protocol::volume::Geometry;
 use tokio::sync::Semaphore;
 
 pub use block_io::{BlockError, BlockIo};
 pub(crate) use body::Body;
-pub use disk_cache::{CacheStats, DiskCache};
-pub(crate) use download::MAX_SLACK_BYTES;
 pub use span_read::Unreadable;
 pub use span_write::Unwritten;
 pub(crate) use stretches::append;
@@ -51,12 +43,7 @@ const MAX_READ_AHEAD_BYTES: usize = 256 << 20;
 pub(crate) struct Contents {
     pub io: BlockIo,
     volumes: volumes::Volumes,
-    /// For each placement.
-    open: [open_volumes::Open; Placement::ALL.len()],
-    pub placements: dir_placements::DirPlacements,
-    disk_cache: OnceLock<DiskCache>,
-    /// A version of the map and its code, which takes a pass over all nodes to work out.
-    code: Mutex<Option<(u64, Geometry)>>,
+    open: open_volumes::Open,
     uploading: Arc<Semaphore>,
     reading_ahead: Arc<Semaphore>,
 }
@@ -67,9 +54,6 @@ impl Contents {
             io: BlockIo::new(env, peers),
             volumes: Default::default(),
             open: Default::default(),
-            placements: Default::default(),
-            disk_cache: OnceLock::new(),
-            code: Mutex::default(),
             uploading: Arc::new(Semaphore::new(MAX_UPLOADING_BYTES)),
             reading_ahead: Arc::new(Semaphore::new(MAX_READ_AHEAD_BYTES)),
         }

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_protocol::block::{MAX_BLOCK_BYTES, Refusal};
-use tidewater_protocol::placement::Placement;
 use tidewater_protocol::volume::{DiskAt, Geometry, OpenVolumes, Opening, Site, Volume};
 use tidewater_protocol::{DiskId, GroupId, No, NodeId, VolumeId};
 use tokio::time::Instant;
@@ -21,10 +20,6 @@ use crate::{Client, Result};
 /// A span is kept as copies if its blocks would be shorter than this. Then no read of this length
 /// meets more than two disks, and small files cost three writes and one read whatever the code.
 const MIN_CODED_BLOCK_BYTES: usize = 64 << 10;
-
-/// For spinning disks a span is kept as copies up to this length too, so that reading it costs one seek and
-/// not ten. journal/slow-disks.md has what that costs in room, and other lengths.
-const MAX_WHOLE_BYTES: usize = 4 << 20;
 
 /// For how long a sample is used.
 const SAMPLE_LIFE: Duration = Duration::from_secs(30);
@@ -50,8 +45,7 @@ struct State {
     /// Until when the sample is used, unless it is spent.
     expires: Option<Instant>,
     failed_nodes: BTreeMap<NodeId, Instant>,
-    /// When each failed, and whether that showed a want of room.
-    failed_disks: BTreeMap<DiskId, (Instant, bool)>,
+    failed_disks: BTreeMap<DiskId, (Instant, Refusal)>,
 }
 
 /// A volume to write to.
@@ -66,11 +60,10 @@ impl Client {
     /// There is none if too few nodes answer just now.
     pub(super) async fn choose_volume(
         &self,
-        placement: Placement,
         len: Option<usize>,
         deadline: Instant,
     ) -> Result<Option<Choice>> {
-        let (open, random) = (&self.shared.contents.open[placement as usize], self.env().random());
+        let (open, random) = (&self.shared.contents.open, self.env().random());
         let seen = {
             let state = open.state.lock();
             if state.expires > Some(Instant::now())
@@ -83,11 +76,11 @@ impl Client {
         let _alone = open.asking.lock().await;
         if open.state.lock().samples == seen {
             let (avoid_nodes, avoid_disks) = open.state.lock().avoided();
-            let call = OpenVolumes { region: self.region(), avoid_nodes, avoid_disks, placement };
+            let call = OpenVolumes { region: self.region(), avoid_nodes, avoid_disks };
             let sample = self.call(Purpose::Read, GroupId::Registry, &call, deadline).await?;
             self.learn_of_nodes(&sample.copies, deadline).await?;
             self.learn_of_nodes(&sample.coded, deadline).await?;
-            open.state.lock().take_in(sample, self.map().code());
+            open.state.lock().take_in(sample);
         }
         let state = open.state.lock();
         match state.choose(len, random) {
@@ -95,15 +88,6 @@ impl Client {
             None if state.sample.full => Err(No::NoSpace.into()),
             choice => Ok(choice),
         }
-    }
-
-    /// Whether one placement may give other volumes than another. Once that is so, it stays so.
-    pub(super) async fn has_flash_tier(&self, deadline: Instant) -> Result<bool> {
-        let state = &self.shared.contents.open[Placement::Auto as usize].state;
-        if !state.lock().sample.has_flash_tier {
-            self.choose_volume(Placement::Auto, Some(1), deadline).await?;
-        }
-        Ok(state.lock().sample.has_flash_tier)
     }
 }
 
@@ -114,10 +98,7 @@ impl Open {
         match *error {
             BlockError::Failed(_) => drop(state.failed_nodes.insert(at.node, now)),
             BlockError::Refused(why @ (Refusal::Full | Refusal::Broken | Refusal::NoSuchDisk)) => {
-                // Flash that is full says nothing of the spinning disks behind it.
-                let is_for_flash = (state.sample.copies.iter().chain(&state.sample.coded))
-                    .any(|it| it.id == volume && it.placement != Placement::Spinning);
-                state.failed_disks.insert(at.disk, (now, why == Refusal::Full && !is_for_flash));
+                state.failed_disks.insert(at.disk, (now, why));
             }
             BlockError::Refused(_) => {}
         }
@@ -140,10 +121,7 @@ impl State {
             })
         };
         let is_short = |coded: &Choice| {
-            let saves_seeks = |len| self.sample.is_for_spinning && len <= MAX_WHOLE_BYTES;
-            len.is_some_and(|len| {
-                len < coded.geometry.data() * MIN_CODED_BLOCK_BYTES || saves_seeks(len)
-            })
+            len.is_some_and(|len| len < coded.geometry.data() * MIN_CODED_BLOCK_BYTES)
         };
         let is_small = len.is_some_and(|len| len < Geometry::Narrow.data() * MIN_CODED_BLOCK_BYTES);
         match pick(&self.sample.coded) {
@@ -163,13 +141,11 @@ impl State {
         (self.failed_nodes.keys().copied().collect(), self.failed_disks.keys().copied().collect())
     }
 
-    /// `code` is what the cluster has for large files, which in a small one is copies too.
-    fn take_in(&mut self, sample: Opening, code: Geometry) {
-        let lacks_any = sample.copies.is_empty() || sample.coded.is_empty();
-        let is_poor = lacks_any && (sample.copies.is_empty() || code != Geometry::Copies);
+    fn take_in(&mut self, sample: Opening) {
+        let is_poor = sample.copies.is_empty() || sample.coded.is_empty();
         // The registry hears that a disk is full a moment after the writer does.
-        let met_full = self.failed_disks.values().any(|&(_, is_full)| is_full);
-        self.sample = Opening { full: sample.full || lacks_any && met_full, ..sample };
+        let met_full = self.failed_disks.values().any(|&(_, why)| why == Refusal::Full);
+        self.sample = Opening { full: sample.full || is_poor && met_full, ..sample };
         self.samples += 1;
         self.expires = Some(Instant::now() + if is_poor { POOR_SAMPLE_LIFE } else { SAMPLE_LIFE });
         self.strike_out(None);

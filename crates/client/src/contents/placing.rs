@@ -3,8 +3,6 @@
 use bytes::Bytes;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{BlockId, WriteKey};
-use tidewater_protocol::placement::Placement;
-use tidewater_protocol::receipt::Receipt;
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{Failure, FileId, Span};
 
@@ -19,21 +17,16 @@ const PROMPT_TRIES: usize = 8;
 /// A span that is stored, and where blocks of it may be in the volumes that it tried first.
 pub(super) struct Placed {
     pub span: Span,
-    pub receipt: Receipt,
     pub left_behind: Vec<(DiskAt, BlockId)>,
 }
 
 impl Client {
     /// How many full blocks make a span, in the volumes that are open now.
-    pub(super) async fn blocks_in_a_span(&self, placement: Placement) -> Result<usize> {
+    pub(super) async fn blocks_in_a_span(&self) -> Result<usize> {
         let deadline = deadline_after(self.timeout);
         let mut retry = self.retry(Purpose::Read, deadline);
         loop {
-            match self
-                .choose_volume(placement, None, deadline)
-                .await
-                .map_err(Error::before_write)?
-            {
+            match self.choose_volume(None, deadline).await.map_err(Error::before_write)? {
                 Some(choice) => return Ok(choice.geometry.data()),
                 None => retry.recover(Failure::NoVolume, 1).await.map_err(Error::before_write)?,
             }
@@ -44,7 +37,6 @@ impl Client {
     pub(super) async fn store_span(
         &self,
         (file, key): (FileId, WriteKey),
-        placement: Placement,
         number: u32,
         stretches: Vec<Bytes>,
         len: usize,
@@ -55,7 +47,7 @@ impl Client {
         let mut retry = self.retry(Purpose::Read, deadline);
         loop {
             let Some(Choice { volume, geometry, site }) =
-                self.choose_volume(placement, Some(len), deadline).await?
+                self.choose_volume(Some(len), deadline).await?
             else {
                 retry.recover(Failure::NoVolume, 1).await?;
                 continue;
@@ -65,13 +57,12 @@ impl Client {
             let span = contents.io.compute(len, code).await.expect("the volume was chosen to fit");
             let (map, late) = (self.map(), Error::Refused(Failure::NoVolume));
             let written = progress.wait(deadline, self.timeout, io.write_span(&map, &site, &span));
-            let unwritten = match written.await.ok_or(late)? {
-                Ok(receipt) => return Ok(Placed { span: span.id().span(), receipt, left_behind }),
-                Err(unwritten) => unwritten,
+            let Err(unwritten) = written.await.ok_or(late)? else {
+                return Ok(Placed { span: span.id().span(), left_behind });
             };
             left_behind.extend(site.holders().map(|(index, at)| (at, span.id().block(index))));
             tracing::debug!(%file, number, %volume, %unwritten, "a span goes to another volume");
-            contents.open[placement as usize].failed(volume, &unwritten);
+            contents.open.failed(volume, &unwritten);
             let failure = match unwritten.error {
                 BlockError::Failed(failure) if !failure.is_transient() => failure,
                 _ => Failure::NoVolume,

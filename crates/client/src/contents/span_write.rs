@@ -6,7 +6,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{Refusal, WriterProof};
-use tidewater_protocol::receipt::Receipt;
 use tidewater_protocol::volume::{DiskAt, Site};
 use tidewater_protocol::{ClusterMap, Failure};
 use tokio::time::{Instant, sleep};
@@ -43,7 +42,7 @@ impl BlockIo {
         map: &ClusterMap,
         site: &Site,
         span: &CodedSpan,
-    ) -> Result<Receipt, Unwritten> {
+    ) -> Result<(), Unwritten> {
         assert_eq!(site.disks.len(), span.blocks().len());
         let (io, progress) = &self.watched();
         let cross_checksum = span.cross_checksum().cloned();
@@ -60,7 +59,6 @@ impl BlockIo {
         let mut answers: FuturesUnordered<_> =
             site.disks.iter().zip(span.blocks()).map(write).collect();
         let (mut waiting, began) = (site.disks.clone(), Instant::now());
-        let mut receipt = Receipt::default();
         while let Some(&straggler) = waiting.first() {
             let patience = match waiting.len() <= span.id().geometry.parity() {
                 true => STRAGGLER_PATIENCE.max(began.elapsed() * STRAGGLER_FACTOR),
@@ -71,9 +69,9 @@ impl BlockIo {
                     Some(answer) => answer.unwrap_or((straggler, Err(Failure::Lost.into()))),
                     None => (straggler, Err(Refusal::Broken.into())),
                 };
-            receipt = receipt ^ answer.map_err(|error| Unwritten { at, error })?;
+            answer.map_err(|error| Unwritten { at, error })?;
             waiting.retain(|&other| other != at);
         }
-        Ok(receipt)
+        Ok(())
     }
 }

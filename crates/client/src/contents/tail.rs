@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::read::GetExtents;
-use tidewater_protocol::{Extent, File, FileId, Tail, Time, Timed};
+use tidewater_protocol::{Extent, File, FileId, Tail, Time};
 
 use super::body::Body;
 use super::download::mismatch;
@@ -24,6 +24,8 @@ type Page = Vec<(Range<u64>, Extent)>;
 pub(crate) struct TailReader {
     client: Client,
     id: FileId,
+    /// The longest version of it that is known.
+    longest: Mutex<Tail>,
     /// Where in the file the tail begins.
     start: u64,
     /// The page that was fetched last.
@@ -35,22 +37,35 @@ pub(crate) struct TailReader {
 impl TailReader {
     /// The reader of the tail of `file`, if it has one.
     pub fn of(client: &Client, file: &File) -> Option<TailReader> {
-        let (id, start, client) = (file.tail?.id, file.contents.size(), client.clone());
-        Some(TailReader { client, id, start, page: Mutex::default(), current: Mutex::default() })
+        let (tail, start, client) = (file.tail?, file.contents.size(), client.clone());
+        let (id, longest) = (tail.id, Mutex::new(tail));
+        Some(TailReader {
+            client,
+            id,
+            longest,
+            start,
+            page: Mutex::default(),
+            current: Mutex::default(),
+        })
     }
 
-    /// Reads what the tail holds of a range of one version, and gives its chunks to `take`. The version comes with
-    /// the time at which it was found: a replica that has reached that time and lacks it says that it is purged.
+    /// Takes in a later version of the same tail.
+    pub fn grow(&self, file: &File) {
+        let mut longest = self.longest.lock();
+        *longest = file.tail.filter(|tail| tail.len > longest.len).unwrap_or(*longest);
+    }
+
+    /// Reads what the tail holds of a range of a version that was found at the time `seen`, and gives its chunks to `take`.
     pub async fn read_at(
         &self,
         range: Range<u64>,
-        Timed { time: seen, value: tail }: Timed<Tail>,
+        seen: Time,
         mut take: impl FnMut(Bytes),
     ) -> Result<()> {
         let mut range =
             range.start.saturating_sub(self.start)..range.end.saturating_sub(self.start);
         while !range.is_empty() {
-            let page = self.page_at(tail, range.start, seen).await?;
+            let page = self.page_at(range.start, seen).await?;
             let first = page.partition_point(|(covers, _)| covers.end <= range.start);
             let last = page.partition_point(|(covers, _)| covers.start < range.end) - 1;
             let read = |number: usize| self.read_extent(&page[number], range.clone(), seen);
@@ -65,7 +80,7 @@ impl TailReader {
     }
 
     /// A page that covers `offset`.
-    async fn page_at(&self, tail: Tail, offset: u64, seen: Time) -> Result<Arc<Page>> {
+    async fn page_at(&self, offset: u64, seen: Time) -> Result<Arc<Page>> {
         let covers = |page: &Page| {
             let ends = page.first().zip(page.last());
             ends.is_some_and(|(first, last)| (first.0.start..last.0.end).contains(&offset))
@@ -74,7 +89,7 @@ impl TailReader {
         if covers(&known) {
             return Ok(known);
         }
-        let call = GetExtents { tail, offset, seen };
+        let call = GetExtents { tail: *self.longest.lock(), offset, seen };
         let extents = self.client.call_replica(self.id.home().into(), &call).await?;
         let extents = extents.map_err(|no| Error::No(no, seen))?.into_iter();
         let page: Option<Page> =

@@ -9,10 +9,9 @@ use futures::FutureExt;
 use tidewater_blocks::crc32c_extend;
 use tidewater_net::Task;
 use tidewater_protocol::block::{BlockId, ReportLeftover, WriteKey};
-use tidewater_protocol::placement::Placement;
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::write::NewContents;
-use tidewater_protocol::{DirId, Failure, FileId, Layout, MAX_INLINE_BYTES, MAX_SPANS, No};
+use tidewater_protocol::{Failure, FileId, Layout, MAX_INLINE_BYTES, MAX_SPANS, No};
 use tokio::time::Instant;
 
 use super::append;
@@ -21,7 +20,7 @@ use crate::{Client, Error, Result};
 
 /// The length of each block of a full span. It takes a spinning disk several times as long to move
 /// as to seek to, and is short enough that a failure or a hedge wastes little.
-pub(super) const FULL_BLOCK_BYTES: usize = 4 << 20;
+const FULL_BLOCK_BYTES: usize = 4 << 20;
 
 /// A file has one more span on its way for each that is stored promptly, and half as many for each
 /// that is slow. Otherwise a slow cluster would be sent so much at once that all of it timed out.
@@ -34,9 +33,6 @@ pub(crate) struct Upload {
     client: Client,
     file: FileId,
     key: WriteKey,
-    /// The directory that the file was begun in, and its placement once a span has needed that.
-    dir: DirId,
-    placement: Option<Placement>,
     /// The next span: whole blocks' worth of bytes, and the beginning of another.
     full: Vec<Bytes>,
     partial: Bytes,
@@ -53,18 +49,16 @@ pub(crate) struct Upload {
 }
 
 impl Upload {
-    pub fn new(client: Client, file: FileId, key: WriteKey, dir: DirId) -> Upload {
+    pub fn new(client: Client, file: FileId, key: WriteKey) -> Upload {
         Upload {
             file,
             key,
-            dir,
-            placement: None,
             full: Vec::new(),
             partial: Bytes::new(),
             digest: Digest::new(CrcAlgorithm::Crc32Iscsi),
             storing: VecDeque::new(),
             window: FIRST_WINDOW,
-            stored: Layout::empty(client.region()),
+            stored: Layout { origin: client.region(), crc: 0, spans: Vec::new() },
             left_behind: Vec::new(),
             broken: None,
             client,
@@ -82,19 +76,14 @@ impl Upload {
     }
 
     async fn take(&mut self, mut bytes: Bytes) -> Result<()> {
-        self.client.check_file_len(self.len() + bytes.len() as u64)?;
         while !bytes.is_empty() {
-            if self.stored.spans.len() + self.storing.len() == MAX_SPANS {
-                return Err(No::TooLarge.into());
-            }
             let part = bytes.split_to(bytes.len().min(FULL_BLOCK_BYTES - self.partial.len()));
             let is_long = self.digest.get_amount() >= FULL_BLOCK_BYTES as u64;
             self.digest.update(&part);
             append(&mut self.partial, part, if is_long { FULL_BLOCK_BYTES } else { 0 });
             if self.partial.len() == FULL_BLOCK_BYTES {
                 self.full.push(std::mem::take(&mut self.partial));
-                let placement = self.placement().await?;
-                if self.full.len() >= self.client.blocks_in_a_span(placement).await? {
+                if self.full.len() >= self.client.blocks_in_a_span().await? {
                     self.send_span().await?;
                 }
             }
@@ -136,28 +125,23 @@ impl Upload {
         }
     }
 
-    async fn placement(&mut self) -> Result<Placement> {
-        match self.placement {
-            Some(placement) => Ok(placement),
-            None => Ok(*self.placement.insert(self.client.placement_in(self.dir).await?)),
-        }
-    }
-
     async fn send_span(&mut self) -> Result<()> {
-        let placement = self.placement().await?;
         while let Some(stored) = self.storing.front_mut().and_then(FutureExt::now_or_never) {
             self.storing.pop_front();
             self.record(stored?);
         }
         self.wait_for_all_but(self.window - 1).await?;
         let number = self.stored.spans.len() + self.storing.len();
+        if number == MAX_SPANS {
+            return Err(No::TooLarge.into());
+        }
         let (client, file, stretches) =
             (self.client.clone(), (self.file, self.key), std::mem::take(&mut self.full));
         let len: usize = stretches.iter().map(Bytes::len).sum();
         let room = client.shared.contents.uploading.clone().acquire_many_owned(len as u32).await;
         self.storing.push_back(self.client.env().spawn_owned(async move {
             let (_room, began) = (room, Instant::now());
-            let span = client.store_span(file, placement, number as u32, stretches, len).await;
+            let span = client.store_span(file, number as u32, stretches, len).await;
             Ok((span.map_err(Error::before_write)?, began.elapsed()))
         }));
         Ok(())
@@ -172,11 +156,10 @@ impl Upload {
         Ok(())
     }
 
-    fn record(&mut self, (Placed { span, receipt, left_behind }, took): (Placed, Duration)) {
+    fn record(&mut self, (Placed { span, left_behind }, took): (Placed, Duration)) {
         self.left_behind.extend(left_behind);
         self.stored.crc = crc32c_extend(self.stored.crc, span);
         self.stored.spans.push(span);
-        self.stored.receipt = self.stored.receipt ^ receipt;
         let window = if took < SLOW_SPAN { self.window + 1 } else { self.window / 2 };
         self.window = window.clamp(1, MAX_WINDOW);
     }

@@ -18,11 +18,6 @@ use crate::replica::{Context, Proposal, Replica};
 use crate::{Machine, Placement, Status};
 use schedule::Schedule;
 
-/// The time between two rounds of feeding. After a request for seals it is longer than a busy server
-/// takes to make the next, so that each round has seals in it.
-const FEED_GAP: Duration = Duration::from_millis(10);
-const FEED_GAP_AFTER_SEAL: Duration = Duration::from_millis(30);
-
 /// What a [`Host`](crate::Host) asks of its node. Each is described at the method that sends it.
 pub enum Request<M: Machine> {
     Propose(GroupId, Proposal<M>),
@@ -30,7 +25,6 @@ pub enum Request<M: Machine> {
     Hurry(GroupId),
     Seal(Time),
     Place(GroupId, Placement),
-    FeedPromptly(BTreeSet<NodeId>),
     Status(oneshot::Sender<Vec<Status>>),
     Vouch,
     AllowFounding,
@@ -43,10 +37,9 @@ pub struct Node<M: Machine> {
     /// The groups that this turn will advance.
     active: Vec<GroupId>,
     schedule: Schedule,
-    /// When learners are next fed if no seal has brought that about, by [`Clock::uptime`](crate::Clock).
-    feed_at: Duration,
-    /// The nodes that get beats: the voters of the groups held here, and the learners of those that this
-    /// node votes in.
+    /// The voters of the groups held here.
+    voters: BTreeSet<NodeId>,
+    /// The nodes that get beats: those voters, and the learners of the groups that this node votes in.
     partners: BTreeSet<NodeId>,
     /// Those who wait for the node to have handed over.
     farewells: Vec<oneshot::Sender<()>>,
@@ -66,7 +59,6 @@ impl<M: Machine> Node<M> {
             }
             Request::Seal(at_least) => self.seal(at_least),
             Request::Place(group, placement) => self.place(group, placement),
-            Request::FeedPromptly(learners) => self.cx.prompt_learners = learners,
             Request::Status(reply) => {
                 let mut all: Vec<_> = self.replicas.values().filter_map(|r| r.status()).collect();
                 all.sort_by_key(|status| status.group);
@@ -103,11 +95,6 @@ impl<M: Machine> Node<M> {
         }
     }
 
-    /// Says whether a peer's last dial failed. A process that has ended need not be waited for.
-    pub fn handle_dial(&mut self, node: NodeId, is_down: bool) {
-        self.cx.links.handle_dial(node, is_down);
-    }
-
     /// Runs the timers. `wall` is this machine's own wall clock.
     pub fn handle_pulse(&mut self, wall: Date) {
         self.cx.pulse += 1;
@@ -120,7 +107,7 @@ impl<M: Machine> Node<M> {
         }
         self.drive_clock(wall);
         if self.cx.pulse % BEAT_PULSES == 1 {
-            self.cx.links.beat(&self.partners);
+            self.cx.links.beat(&self.partners, &self.voters);
             self.wake_all(Replica::announce);
         }
         self.wake_all(Replica::handle_pulse);
@@ -139,10 +126,6 @@ impl<M: Machine> Node<M> {
             replica.advance(&mut self.cx);
             self.schedule.note(&self.cx, group, replica);
         }
-        let are_seals_in = self.cx.has_unannounced_seals && self.cx.open_motions == 0;
-        if are_seals_in || self.next_feed_in() == Some(Duration::ZERO) {
-            self.feed();
-        }
         if std::mem::take(&mut self.cx.has_applied) {
             self.cx.shared.applied.send_replace(());
         }
@@ -157,11 +140,9 @@ impl<M: Machine> Node<M> {
         self.cx.links.poll_envelope(&self.cx.shared.clock, wall, self.cx.willing)
     }
 
-    /// How long until a turn would feed the learners, if there is anything for them.
-    pub fn next_feed_in(&self) -> Option<Duration> {
-        let Context { has_news_for_learners, has_unannounced_seals, shared, .. } = &self.cx;
-        (*has_news_for_learners || *has_unannounced_seals)
-            .then(|| self.feed_at.saturating_sub(shared.clock.uptime()))
+    /// How long until an envelope that is being gathered will be due.
+    pub fn next_envelope_in(&self) -> Option<Duration> {
+        Some(self.cx.links.next_due()?.saturating_sub(self.cx.shared.clock.uptime()))
     }
 
     /// Makes a blank replica if there is none, since a node learns from the other members that it
@@ -179,30 +160,10 @@ impl<M: Machine> Node<M> {
         replica.handle_message(&mut self.cx, from, message);
     }
 
-    /// A mark waits for the last group, so the seals are announced together once all motions are
-    /// carried. Those that wait for a slow one go with the next request, or after a while.
     fn seal(&mut self, at_least: Time) {
-        if self.cx.has_unannounced_seals {
-            self.feed();
-        }
         self.cx.shared.clock.observe(at_least);
         self.cx.seal_wanted = at_least.max(self.cx.seal_wanted);
-        let mut motions = 0;
-        for replica in self.replicas.values_mut() {
-            replica.pursue_seal(&mut self.cx);
-            motions += usize::from(replica.has_motion());
-        }
-        self.cx.open_motions = motions;
-        self.feed_at = self.cx.shared.clock.uptime() + FEED_GAP_AFTER_SEAL;
-    }
-
-    /// A round of sending to learners (see `replica/feeding.rs`).
-    fn feed(&mut self) {
-        (self.cx.has_news_for_learners, self.cx.has_unannounced_seals) = (false, false);
-        self.feed_at = self.feed_at.max(self.cx.shared.clock.uptime() + FEED_GAP);
-        for replica in self.replicas.values_mut() {
-            replica.feed(&mut self.cx);
-        }
+        self.replicas.values_mut().for_each(|replica| replica.pursue_seal(&mut self.cx));
     }
 
     fn place(&mut self, group: GroupId, placement: Placement) {
@@ -214,8 +175,10 @@ impl<M: Machine> Node<M> {
     }
 
     fn find_partners(&mut self) {
+        self.voters.clear();
         self.partners.clear();
         for members in self.replicas.values().filter_map(|replica| replica.held_members()) {
+            self.voters.extend(&members.voters);
             self.partners.extend(&members.voters);
             if members.voters.contains(&self.cx.me) {
                 self.partners.extend(&members.learners);

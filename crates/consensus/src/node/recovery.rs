@@ -60,13 +60,14 @@ impl<M: Machine> Node<M> {
         header.seals.retain(|(group, seal)| {
             replicas.get_mut(group).map(|replica| replica.trust_seal(&mut cx, *seal)).is_some()
         });
-        let (schedule, partners) = (Schedule::new(header), BTreeSet::new());
+        let (schedule, voters, partners) =
+            (Schedule::new(header), BTreeSet::new(), BTreeSet::new());
         Ok(Node {
             cx,
             replicas,
             active: Vec::new(),
             schedule,
-            feed_at: Default::default(),
+            voters,
             partners,
             farewells: Vec::new(),
         })

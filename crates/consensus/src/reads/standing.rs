@@ -10,12 +10,10 @@
 //!   answered. The reader waits until it is applied here, and so never waits for a write in flight.
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::read::ReadVote;
-use tidewater_protocol::{Failure, NodeId, Time};
+use tidewater_protocol::{Failure, NodeId};
 
 use crate::layout::Applied;
 use crate::members::Members;
-use crate::replica::SKIPPED_TERMS;
 
 /// What a replica tells readers elsewhere.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,8 +50,6 @@ pub struct Standing {
     pub members: Members,
     /// Zero while the replica is blank.
     pub applied: u64,
-    pub applied_term: u64,
-    pub applied_time: Time,
     pub other_leader: Option<NodeId>,
     /// Whether it is an unproven voter, or is pulling a snapshot.
     pub is_behind: bool,
@@ -66,8 +62,7 @@ impl<T: Iterator<Item = (NodeId, Stance)> + Clone> Stances for T {}
 impl Standing {
     /// The members must change in the same step as the index, or a reader could count former voters.
     pub fn follow(&mut self, applied: &Applied) {
-        (self.applied, self.applied_term) = (applied.position.index, applied.position.term);
-        self.applied_time = applied.time;
+        self.applied = applied.position.index;
         if self.members.index != applied.members.index {
             self.members = applied.members.clone();
         }
@@ -82,23 +77,8 @@ impl Standing {
         }
     }
 
-    /// What it tells a client that confirms a read itself, by the first of the two findings.
-    pub fn vote(&self) -> Option<ReadVote> {
-        (self.admit_reader().is_ok() && self.has_applied_all_of(&self.stance)).then(|| ReadVote {
-            time: self.applied_time,
-            members_index: self.members.index,
-            voters: self.members.placement.voters.iter().copied().collect(),
-        })
-    }
-
     /// The index that the reader has to wait for, if the stances settle that.
     pub fn needed_index(&self, stances: impl Stances) -> Option<u64> {
-        // The voters have given up writes, which a learner may have applied. Its indexes then mean
-        // other entries than theirs, unless it has applied one from after the leap.
-        let leap = self.applied_term.saturating_add(SKIPPED_TERMS);
-        if stances.clone().any(|(_, stance)| stance.term >= Some(leap)) {
-            return None;
-        }
         if self.most_of(stances.clone(), |stance| self.has_applied_all_of(stance)) {
             return Some(self.applied);
         }

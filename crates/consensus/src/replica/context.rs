@@ -1,6 +1,6 @@
 //! What the replicas of one node have in common.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use super::download::MAX_DOWNLOADS;
 use crate::group::Shared;
 use crate::job::{Fetch, Job};
-use crate::layout::{Header, Seal};
+use crate::layout::Header;
 use crate::links::Links;
 use crate::machine::Loader;
 use crate::message::Message;
@@ -49,13 +49,8 @@ pub struct Context<M> {
     pub lagging_until: u64,
     /// Where each group should be.
     pub wanted: HashMap<GroupId, Placement>,
-    /// The learners whose readers wait for each commit.
-    pub prompt_learners: BTreeSet<NodeId>,
     /// Leaders seal times until they have reached this one.
     pub seal_wanted: Time,
-    /// How many of their motions the next round of feeding waits for, and whether any has been carried.
-    pub open_motions: usize,
-    pub has_unannounced_seals: bool,
     pub download_slots: Arc<Semaphore>,
 
     /// Entries to be read back from the log: at most one fetch for each follower of each group.
@@ -66,13 +61,12 @@ pub struct Context<M> {
     pub garbage: VecDeque<Range<Bytes>>,
     /// Messages that wait until a write of the log has stored the clock.
     pub after_clock_is_written: Vec<(NodeId, GroupId, Message)>,
-    /// The seals that learners have heard, and the log's header lacks.
-    pub unwritten_seals: HashMap<GroupId, Seal>,
-    /// The size of the changes that no flush has taken yet.
+    /// Whether a learner has heard a seal that the log's header lacks.
+    pub has_unwritten_seals: bool,
+    /// The size of the changes that the next flush will take.
     pub dirty_bytes: usize,
 
     /// News for the node, which clears them when it has acted.
-    pub has_news_for_learners: bool,
     pub has_applied: bool,
     pub members_changed: bool,
 }
@@ -110,18 +104,14 @@ impl<M> Context<M> {
             is_log_stalled: false,
             lagging_until: 0,
             wanted: HashMap::default(),
-            prompt_learners: BTreeSet::new(),
             seal_wanted: Time::ZERO,
-            open_motions: 0,
-            has_unannounced_seals: false,
             download_slots: Arc::new(Semaphore::new(MAX_DOWNLOADS)),
             fetches: VecDeque::new(),
             ready_jobs: VecDeque::new(),
             garbage: VecDeque::new(),
             after_clock_is_written: Vec::new(),
-            unwritten_seals: HashMap::default(),
+            has_unwritten_seals: false,
             dirty_bytes: 0,
-            has_news_for_learners: false,
             has_applied: false,
             members_changed: true,
         }

@@ -54,9 +54,6 @@ impl<M: Machine> Replica<M> {
             return;
         }
         self.timers.silent_pulses += 1;
-        if self.leader().is_some_and(|it| cx.links.is_ending(it) && !cx.links.is_in_touch(it)) {
-            self.timers.silent_pulses = self.timers.silent_pulses.max(SILENCE_PULSES);
-        }
         self.timers.wait_pulses = self.timers.wait_pulses.saturating_sub(1);
         if self.timers.silent_pulses < SILENCE_PULSES {
             return;
@@ -101,7 +98,7 @@ impl<M: Machine> Replica<M> {
     /// Gives Raft a message about an election, unless this replica must stay out of it.
     pub(super) fn handle_ballot(&mut self, cx: &mut Context<M>, from: NodeId, message: Message) {
         let takes_part = match message {
-            Message::Canvass { trial: true, .. } if self.is_loyal(cx) => false,
+            Message::Canvass { trial: true, .. } if self.is_loyal() => false,
             Message::Canvass { last, .. } if !self.may_vote_for(last) => {
                 // This replica may not even know that it is a voter, or who the others are. The
                 // candidate's report starts its survey.
@@ -149,10 +146,9 @@ impl<M: Machine> Replica<M> {
             && self.download.is_none()
     }
 
-    fn is_loyal(&self, cx: &Context<M>) -> bool {
+    fn is_loyal(&self) -> bool {
         self.raft.state == StateRole::Leader
-            || (self.leader().is_some_and(|it| !cx.links.is_ending(it))
-                && self.timers.silent_pulses < LOYAL_PULSES)
+            || (self.leader().is_some() && self.timers.silent_pulses < LOYAL_PULSES)
     }
 
     /// Voters that are willing to lead go first, and those that cannot stand take no turn.

@@ -16,35 +16,23 @@ pub struct Flushes {
     /// The applied index as last given to the store, and as last synced.
     given_index: u64,
     synced_index: u64,
-    /// Its share of [`Context::dirty_bytes`].
-    dirty_bytes: usize,
 }
 
 impl Flushes {
     /// For a state that the store has whole, as of `index`.
     pub fn at(index: u64) -> Flushes {
-        Flushes { given_index: index, synced_index: index, dirty_bytes: 0 }
-    }
-
-    pub fn add_dirty_bytes<M>(&mut self, cx: &mut Context<M>, bytes: usize) {
-        self.dirty_bytes += bytes;
-        cx.dirty_bytes += bytes;
-    }
-
-    pub fn clear_dirty_bytes<M>(&mut self, cx: &mut Context<M>) {
-        cx.dirty_bytes -= std::mem::take(&mut self.dirty_bytes);
+        Flushes { given_index: index, synced_index: index }
     }
 }
 
 impl<M: Machine> Replica<M> {
     pub fn needs_flush(&self) -> bool {
-        self.flushes.given_index < self.applied_index() || self.flushes.dirty_bytes > 0
+        self.flushes.given_index < self.applied_index() || self.awaits_install()
     }
 
     /// What the next flush writes for this group. The checkpoint that installs a snapshot goes this
     /// way too, with no changes, so that the store gets a group's checkpoints in order.
     pub fn take_flush(&mut self, cx: &mut Context<M>) -> Option<(Checkpoint, Option<Changes>)> {
-        self.flushes.clear_dirty_bytes(cx);
         if let Some(checkpoint) = self.begin_install(cx) {
             return Some((checkpoint, None));
         }

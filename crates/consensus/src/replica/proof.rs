@@ -30,7 +30,7 @@ use crate::payload::Payload;
 const RESURVEY_PULSES: u64 = 10;
 
 /// More terms than any lost stretch of a log has had.
-pub const SKIPPED_TERMS: u64 = 1 << 20;
+const SKIPPED_TERMS: u64 = 1 << 20;
 
 impl<M: Machine> Replica<M> {
     pub(super) fn may_vote_for(&self, last: Position) -> bool {

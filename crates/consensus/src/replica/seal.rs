@@ -12,7 +12,7 @@
 //!
 //! A seal is true for good, whoever has heard of it. So it can be lost, repeated or stored.
 
-use tidewater_protocol::{NodeId, Time};
+use tidewater_protocol::{GroupId, NodeId, Time};
 
 use super::{Context, Replica};
 use crate::Machine;
@@ -40,11 +40,8 @@ pub struct Seals {
 }
 
 impl<M: Machine> Replica<M> {
-    /// Moves to seal the time now, if that is wanted. Notes a seal that has become certain.
+    /// Moves to seal the time now, if that is wanted. Announces a seal that has become certain.
     pub fn pursue_seal(&mut self, cx: &mut Context<M>) {
-        if self.reign.is_none() {
-            return;
-        }
         self.conclude_motion(cx);
         let (is_established, index) = (self.is_established(), self.tail().last().index);
         let Some(reign) = self.reign.as_mut().filter(|_| is_established) else { return };
@@ -64,10 +61,6 @@ impl<M: Machine> Replica<M> {
                 false => cx.links.send(voter, self.group, Message::Motion { term, time }),
             }
         }
-    }
-
-    pub fn has_motion(&self) -> bool {
-        self.reign.as_ref().is_some_and(|reign| reign.motion.is_some())
     }
 
     pub(super) fn handle_motion(&self, cx: &mut Context<M>, from: NodeId, term: u64, time: Time) {
@@ -103,21 +96,12 @@ impl<M: Machine> Replica<M> {
                 && members.has_majority(|voter| motion.upheld_by.contains(&voter))
         };
         let Some(Motion { seal, .. }) = reign.motion.take_if(is_carried) else { return };
-        (reign.sealed, reign.unannounced) = (seal.time, Some(seal));
-        cx.open_motions = cx.open_motions.saturating_sub(1);
-        cx.has_unannounced_seals = true;
-        self.handle_sealed(cx, self.raft.term, seal);
-    }
-
-    /// It must follow the entries and the commit index that it speaks of.
-    pub(super) fn announce_seal(&mut self, cx: &mut Context<M>) {
-        if let Some(reign) = &mut self.reign
-            && let Some(seal) = reign.unannounced.take()
-        {
-            for &node in reign.followers.keys() {
-                cx.links.send(node, self.group, Message::Sealed { term: self.raft.term, seal });
-            }
+        reign.sealed = seal.time;
+        let term = self.raft.term;
+        for &node in reign.followers.keys() {
+            cx.links.send(node, self.group, Message::Sealed { term, seal });
         }
+        self.handle_sealed(cx, term, seal);
     }
 
     /// A replica that lacks entries has no use for a seal. Those entries will move its time.
@@ -131,9 +115,15 @@ impl<M: Machine> Replica<M> {
             self.seals.heard = seal;
             match self.is_voter() {
                 true => self.trust_seal(cx, seal),
-                false => drop(cx.unwritten_seals.insert(self.group, seal)),
+                false => cx.has_unwritten_seals = true,
             }
         }
+    }
+
+    /// The seal that a learner needs to have written.
+    pub fn seal_to_write(&self) -> Option<(GroupId, Seal)> {
+        let seal = self.seals.heard;
+        (seal.time > Time::ZERO && !self.is_voter()).then_some((self.group, seal))
     }
 
     /// Takes a seal that has been written, or need not be.

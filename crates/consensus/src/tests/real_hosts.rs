@@ -13,7 +13,7 @@ use super::cluster::{TINY, placement};
 use super::ledger::{Ledger, Witness, lines};
 use super::real_disks::Site;
 use super::script::FIRST;
-use crate::{Config, Haste, Host, MAX_COMMAND_BYTES, OpenError, is_damaged};
+use crate::{Config, Host, MAX_COMMAND_BYTES, OpenError, is_damaged};
 
 struct Hosts {
     authority: Authority,
@@ -91,10 +91,8 @@ impl Hosts {
     }
 
     async fn write(&self, line: &'static str) -> (usize, Time) {
-        eventually(async || {
-            self.host(self.leader().await).propose(FIRST, line.into(), Haste::Patient).await.ok()
-        })
-        .await
+        eventually(async || self.host(self.leader().await).propose(FIRST, line.into()).await.ok())
+            .await
     }
 
     async fn expect_all(&self, id: u32, count: usize) {
@@ -112,10 +110,7 @@ async fn hosts_write_read_wait_hand_over_and_restart() {
         tokio::join!(hosts.host(2).wait_past(FIRST, first), hosts.write("second"));
     assert!(woken.unwrap() > first && second > first);
     let huge = vec![0; MAX_COMMAND_BYTES + 1].into();
-    assert!(matches!(
-        hosts.host(1).propose(FIRST, huge, Haste::Prompt).await,
-        Err(Failure::Malformed(_))
-    ));
+    assert!(matches!(hosts.host(1).propose(FIRST, huge).await, Err(Failure::Malformed(_))));
 
     let leader = hosts.leader().await;
     hosts.host(leader).hand_over().await;

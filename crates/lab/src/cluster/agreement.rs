@@ -12,10 +12,11 @@ impl Cluster {
         let (map, mut dirs) = (self.map(), vec![DirId::ROOT]);
         while let Some(dir) = dirs.pop() {
             let shard = map.shards.of(dir).into();
-            let replicas: Vec<_> = map.region_ids().flat_map(|it| map.holders(shard, it)).collect();
-            let first = self.list_at(replicas[0], dir, time).await?;
+            let replicas: Vec<_> =
+                map.region_ids().flat_map(|it| map.replicas(shard, it)).collect();
+            let first = self.list_at(*replicas[0], dir, time).await?;
             for &other in &replicas[1..] {
-                let page = self.list_at(other, dir, time).await?;
+                let page = self.list_at(*other, dir, time).await?;
                 if page != first {
                     return Err(Violation(format!("node {other} has {page:?}, not {first:?}")));
                 }

@@ -20,7 +20,7 @@ pub struct Caller<'a> {
     pub client: Client,
     cluster: &'a Cluster,
     env: Env,
-    pub(crate) number: u32,
+    number: u32,
 }
 
 impl Cluster {

@@ -16,7 +16,6 @@ use parking_lot::Mutex;
 use tidewater_consensus::memory::MemoryDisks;
 use tidewater_keeper::NewDisks;
 use tidewater_protocol::node::SetMap;
-use tidewater_protocol::placement::DiskClass;
 use tidewater_protocol::volume::Health;
 use tidewater_protocol::{ClusterId, ClusterMap, GroupId, NodeId, NodeKind, RegionId};
 use tokio::time::sleep;
@@ -294,14 +293,13 @@ impl Cluster {
 
     fn program(&self, id: NodeId, map: &ClusterMap) -> Arc<dyn Program> {
         if map.nodes[&id].kind == NodeKind::Storage {
-            let flash = vec![(DiskClass::Flash, self.shape.disk_bytes); self.shape.disks];
-            let spinning = vec![(DiskClass::Spinning, 1 << 30); self.shape.spinning_disks];
-            let new_disk = |(class, cap)| (Files::new(self.world.draw(0..=u64::MAX)), class, cap);
-            let disks: Vec<_> = flash.into_iter().chain(spinning).map(new_disk).collect();
-            self.storage_disks.lock().insert(id, disks.iter().map(|it| it.0.clone()).collect());
+            let new_disk = |_| Files::new(self.world.draw(0..=u64::MAX));
+            let disks: Vec<_> = (0..self.shape.disks).map(new_disk).collect();
+            self.storage_disks.lock().insert(id, disks.clone());
+            let disk_bytes = self.shape.disk_bytes;
             let new_disks = Arc::new(Mutex::new(NewDisks::Accepted));
             self.new_disks.lock().insert(id, new_disks.clone());
-            return Arc::new(StorageServer { id, map: map.clone(), disks, new_disks });
+            return Arc::new(StorageServer { id, map: map.clone(), disks, disk_bytes, new_disks });
         }
         let disks = self.meta_disks.lock().entry(id).or_default().clone();
         disks.set_slow(self.shape.slow_reads);

@@ -65,16 +65,14 @@ impl Survey {
     /// replica had `earlier`. Where the map gives it no replica, it must have ceased to vote.
     pub fn has_caught_up(&self, node: NodeId, earlier: &Survey) -> Result<(), String> {
         self.map.shards.groups().try_for_each(|group| {
-            let holds = |&region: &RegionId| self.map.holders(group, region).any(|it| it == node);
+            let holds = |&region: &RegionId| self.map.replicas(group, region).contains(&node);
             let Some(region) = self.map.region_ids().find(holds) else {
                 return self.has_no_vote(node, group);
             };
             let replica = self.replica(node, group)?;
             let voters = self.map.replicas(group, RegionId::PRIMARY);
             let is_in_step = BTreeSet::from_iter(&replica.voters) == BTreeSet::from_iter(voters)
-                && (replica.proven
-                    || region != RegionId::PRIMARY
-                    || self.map.is_read_replica(node))
+                && (replica.proven || region != RegionId::PRIMARY)
                 && replica.leader.is_some()
                 && earlier.replicas(group).all(|other| other.time <= replica.time);
             is_in_step.then_some(()).ok_or_else(|| format!("node {node} is behind: {replica:?}"))

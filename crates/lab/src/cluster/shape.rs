@@ -20,21 +20,15 @@ pub struct Shape {
     pub sets: usize,
     /// How many nodes each of the primary's sets has.
     pub voters: usize,
-    /// How many read replicas each of those sets has.
-    pub read_replicas: usize,
     /// How many replica sets each other region has.
     pub learner_sets: usize,
     /// How many nodes each of those has.
     pub learners: usize,
     /// How many storage nodes each region has. Without any, files must fit in their entries.
     pub storage_nodes: usize,
-    /// How many racks those are dealt into, or none.
-    pub racks: usize,
-    /// How many spinning disks of 1 GiB each of them has, after its flash.
-    pub spinning_disks: usize,
-    /// How many flash disks each of them has.
+    /// How many disks each of those has.
     pub disks: usize,
-    /// The cap of each flash disk.
+    /// The cap of each disk.
     pub disk_bytes: u64,
     /// How long a server's healthy disk takes for a sync, or for any other work.
     pub disk_latency_ms: RangeInclusive<u64>,
@@ -59,12 +53,9 @@ impl Default for Shape {
             regions: 1,
             sets: 1,
             voters: 3,
-            read_replicas: 0,
             learner_sets: 1,
             learners: 3,
             storage_nodes: 0,
-            racks: 0,
-            spinning_disks: 0,
             disks: 1,
             disk_bytes: 1 << 30,
             disk_latency_ms: Machine::DISK_LATENCY_MS,
@@ -78,7 +69,6 @@ impl Default for Shape {
                 max_log_entries: 8,
                 flush_bytes: 2048,
                 chunk_bytes: 1024,
-                chunks_per_pull: 4,
                 cache_bytes: 4096,
                 inline_entries: 2,
                 ..Limits::default()
@@ -104,7 +94,6 @@ impl Shape {
                 max_log_entries: min_log_entries * world.pick(&[2, 8, 100]),
                 flush_bytes: world.pick(&[256, 4096, 1 << 20]),
                 chunk_bytes: world.pick(&[512, 4096, 1 << 20]),
-                chunks_per_pull: 4,
                 // From room for a few rows to room for all.
                 cache_bytes: 1024 * min_log_entries.pow(2),
                 inline_entries: min_log_entries as usize / 4,
@@ -145,15 +134,9 @@ impl Shape {
                 let set = (0..size).map(|_| add_node(&mut map, region, NodeKind::Meta)).collect();
                 map.regions[usize::from(region.0)].sets.push(set);
             }
-            for number in 0..self.storage_nodes {
-                let id = add_node(&mut map, region, NodeKind::Storage);
-                let rack = number.checked_rem(self.racks).map(|rack| rack.to_string());
-                map.nodes.entry(id).and_modify(|node| node.rack = rack);
+            for _ in 0..self.storage_nodes {
+                add_node(&mut map, region, NodeKind::Storage);
             }
-        }
-        for number in 0..self.sets * self.read_replicas {
-            let id = add_node(&mut map, RegionId::PRIMARY, NodeKind::Meta);
-            map.regions[0].set_read_replica(id, Some(number % self.sets));
         }
         map
     }
@@ -163,6 +146,6 @@ impl Shape {
 pub fn add_node(map: &mut ClusterMap, region: RegionId, kind: NodeKind) -> NodeId {
     let id = NodeId(map.nodes.keys().last().map_or(1, |last| last.0 + 1));
     let name = format!("{}-{id}", map.region_name(region));
-    map.nodes.insert(id, Node { address: name.clone(), name, region, kind, rack: None });
+    map.nodes.insert(id, Node { address: name.clone(), name, region, kind });
     id
 }

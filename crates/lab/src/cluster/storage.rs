@@ -6,7 +6,6 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_keeper::{NewDisks, StorageNode};
 use tidewater_net::Env;
-use tidewater_protocol::placement::DiskClass;
 use tidewater_protocol::{ClusterMap, NodeId, NodeKind};
 use tidewater_storage::{DiskConfig, Storage};
 
@@ -17,20 +16,15 @@ use crate::sim::Files;
 pub struct StorageServer {
     pub id: NodeId,
     pub map: ClusterMap,
-    /// Each with its class and its cap.
-    pub disks: Vec<(Files, DiskClass, u64)>,
+    pub disks: Vec<Files>,
+    pub disk_bytes: u64,
     pub new_disks: Arc<Mutex<NewDisks>>,
 }
 
 impl StorageServer {
     async fn start(self, env: &Env) -> Result<StorageNode, String> {
-        let StorageServer { id, map, disks, new_disks } = self;
-        let disk = |(files, class, cap_bytes)| DiskConfig {
-            name: "disk".into(),
-            files: Arc::new(files),
-            cap_bytes,
-            class,
-        };
+        let StorageServer { id, map, disks, disk_bytes: cap_bytes, new_disks } = self;
+        let disk = |files| DiskConfig { name: "disk".into(), files: Arc::new(files), cap_bytes };
         let (node, disks) = (&map.nodes[&id], disks.into_iter().map(disk).collect());
         let storage = Storage::open(env, map.cluster, node.region, disks).await;
         let storage = storage.map_err(|error| error.to_string())?;
@@ -62,6 +56,6 @@ impl Program for StorageServer {
     }
 
     fn power_cut(&self) {
-        self.disks.iter().for_each(|(files, ..)| files.cut_power());
+        self.disks.iter().for_each(Files::cut_power);
     }
 }

@@ -76,10 +76,7 @@ impl Nemesis<'_> {
     /// A killed process leaves its high-water mark behind, and a power cut does not.
     async fn swap_disk(&self, claim: Claim<'_>, image: Image, age: &str) -> Struck {
         let machine = &claim.node.machine;
-        // Any number of read replicas may lose their data.
-        let losses = u32::from(!self.cluster.map().is_read_replica(claim.node.id));
-        let Ok(_loss) = self.losses[usize::from(machine.region().0)].try_acquire_many(losses)
-        else {
+        let Ok(_loss) = self.losses[usize::from(machine.region().0)].try_acquire() else {
             return Ok(());
         };
         let Ok(_unproven) = self.unproven.try_read() else { return Ok(()) };

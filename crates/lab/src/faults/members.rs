@@ -1,6 +1,6 @@
 //! Nodes that join and leave.
 
-use tidewater_protocol::{ClusterMap, NodeId, NodeKind, Region, RegionId};
+use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId};
 
 use super::{Nemesis, Struck};
 use crate::cluster::add_node;
@@ -13,9 +13,6 @@ impl Nemesis<'_> {
         let Ok(_changing) = self.changing_map.try_lock() else { return Ok(()) };
         let (node, mut map) = (self.victim().await, self.cluster.map());
         let region = node.machine.region();
-        if map.is_read_replica(node.id) {
-            return self.replace(node.id).await;
-        }
         let Some(set) = set_of(&map, region, node.id) else { return Ok(()) };
         let mut sets = map.sets(region).to_vec();
         let mut add = || add_node(&mut map, region, NodeKind::Meta);
@@ -44,8 +41,7 @@ impl Nemesis<'_> {
         let (mut map, region) = (self.cluster.map(), self.cluster.node(old).machine.region());
         let new = add_node(&mut map, region, NodeKind::Meta);
         map.nodes.remove(&old);
-        let Region { sets, read_replicas, .. } = &mut map.regions[usize::from(region.0)];
-        let members = sets.iter_mut().chain(read_replicas).flatten();
+        let members = map.regions[usize::from(region.0)].sets.iter_mut().flatten();
         members.filter(|member| **member == old).for_each(|member| *member = new);
         self.change_to(map).await
     }

@@ -8,20 +8,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use tidewater_net::{
-    Connection, DatagramPort, Frame, FrameKind, FrameReceiver, FrameSender, Listener,
-};
+use tidewater_net::{Connection, Frame, FrameKind, FrameReceiver, FrameSender, Listener};
 use tidewater_protocol::Failure;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::datagrams;
 use super::machine::Machine;
 use super::network::{Network, Trouble};
 use super::process::Process;
 
 /// For how many milliseconds a stalled batch is held up: often longer than a caller's patience.
-pub const STALL_MS: std::ops::Range<u64> = 200..5_000;
+const STALL_MS: std::ops::Range<u64> = 200..5_000;
 
 /// Connections take turns on a narrow link with this much each. A batch that is no longer slips through.
 const STRETCH_BYTES: usize = 8 << 10;
@@ -32,7 +29,7 @@ type Dial = (Arc<Process>, oneshot::Sender<Connection>);
 
 pub fn listen(process: Arc<Process>) -> (Port, Box<dyn Listener>) {
     let (port, dials) = mpsc::unbounded_channel();
-    (port, Box::new(Listening { process, dials, datagrams: None }))
+    (port, Box::new(Listening { process, dials }))
 }
 
 pub async fn connect(dialer: Arc<Process>, address: &str) -> Result<Connection, Failure> {
@@ -56,18 +53,11 @@ async fn travel(from: &Machine, to: &Machine) {
 struct Listening {
     process: Arc<Process>,
     dials: mpsc::UnboundedReceiver<Dial>,
-    datagrams: Option<datagrams::Server>,
 }
 
 impl Listener for Listening {
     fn address(&self) -> String {
         self.process.machine.to_string()
-    }
-
-    fn bind_datagrams(&mut self) -> io::Result<Vec<Box<dyn DatagramPort>>> {
-        let (server, port) = datagrams::bind(self.process.clone());
-        self.datagrams = Some(server);
-        Ok(vec![port])
     }
 
     fn accept(&mut self) -> BoxFuture<'_, Connection> {
@@ -78,29 +68,16 @@ impl Listener for Listening {
             let (to_dialer, from_server) = pipe(&self.process, &dialer);
             let (to_server, from_dialer) = pipe(&dialer, &self.process);
             let role = self.process.role.clone();
-            let ticket = self.datagrams.as_ref().map(|server| server.ticket_for(&dialer));
-            drop(handshake.send(Connection {
-                role,
-                sender: to_server,
-                receiver: from_server,
-                ticket,
-            }));
-            Connection {
-                role: dialer.role.clone(),
-                sender: to_dialer,
-                receiver: from_dialer,
-                ticket: None,
-            }
+            drop(handshake.send(Connection { role, sender: to_server, receiver: from_server }));
+            Connection { role: dialer.role.clone(), sender: to_dialer, receiver: from_dialer }
         })
     }
 }
 
 fn pipe(from: &Arc<Process>, to: &Arc<Process>) -> (Box<dyn FrameSender>, Box<dyn FrameReceiver>) {
     let (sent, on_the_way) = mpsc::unbounded_channel();
-    let has_client = from.role.node().is_none() || to.role.node().is_none();
-    let sending = Sending { process: from.clone(), to: to.machine.clone(), sent, has_client };
-    let receiving =
-        Receiving { process: to.clone(), from: from.machine.clone(), on_the_way, has_client };
+    let sending = Sending { process: from.clone(), to: to.machine.clone(), sent };
+    let receiving = Receiving { process: to.clone(), from: from.machine.clone(), on_the_way };
     (Box::new(sending), Box::new(receiving))
 }
 
@@ -111,7 +88,6 @@ struct Sending {
     process: Arc<Process>,
     to: Machine,
     sent: mpsc::UnboundedSender<Batch>,
-    has_client: bool,
 }
 
 impl Sending {
@@ -139,7 +115,6 @@ impl FrameSender for Sending {
         Box::pin(async move {
             self.process.step().await;
             let (from, world) = (&self.process.machine, self.to.world());
-            from.core().filter(|_| self.has_client).inspect(|core| core.charge(&frames));
             frames.iter().for_each(|frame| world.trace().frame(from, &self.to, frame));
             for reply in frames.iter().filter(|frame| frame.kind == FrameKind::Reply) {
                 world.network().carry(from.region(), self.to.region(), reply.payload.len());
@@ -184,7 +159,6 @@ struct Receiving {
     process: Arc<Process>,
     from: Machine,
     on_the_way: mpsc::UnboundedReceiver<Batch>,
-    has_client: bool,
 }
 
 impl FrameReceiver for Receiving {
@@ -202,7 +176,6 @@ impl FrameReceiver for Receiving {
                 network.until_open(from, to).await;
             }
             self.process.step().await;
-            to.core().filter(|_| self.has_client).inspect(|core| core.charge(&frames));
             Ok(to.take_in(frames))
         })
     }

@@ -9,7 +9,6 @@ use tidewater_net::{Env, Frame};
 use tidewater_protocol::{Date, RegionId, Role};
 use tokio::time::Instant;
 
-use super::core::{Core, Costs};
 use super::process::Process;
 use super::world::World;
 
@@ -40,7 +39,6 @@ struct State {
     tamper: Option<Tamper>,
     clock_error_ns: i64,
     disk_latency_ms: RangeInclusive<u64>,
-    core: Option<Arc<Core>>,
 }
 
 /// How a process ends.
@@ -65,7 +63,6 @@ impl Machine {
             tamper: None,
             clock_error_ns: 0,
             disk_latency_ms: Self::DISK_LATENCY_MS,
-            core: None,
         });
         Machine(Arc::new(Shared { world, index, name: name.into(), region, state }))
     }
@@ -131,15 +128,6 @@ impl Machine {
     pub fn set_disk_latency(&self, latency_ms: RangeInclusive<u64>) {
         self.world().note(format_args!("{self}'s disk takes {latency_ms:?} ms"));
         self.0.state.lock().disk_latency_ms = latency_ms;
-    }
-
-    /// Makes the calls of clients take time on its one core. Until then all work is instant.
-    pub fn set_costs(&self, costs: Costs) {
-        self.0.state.lock().core = Some(Arc::new(Core::new(costs)));
-    }
-
-    pub(super) fn core(&self) -> Option<Arc<Core>> {
-        self.0.state.lock().core.clone()
     }
 
     /// Whether it has a process, paused or not.

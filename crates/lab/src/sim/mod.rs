@@ -1,8 +1,6 @@
 //! The simulator: the real servers and clients, on machines and a network that a seed controls.
 
 mod connection;
-mod core;
-mod datagrams;
 mod files;
 mod machine;
 mod network;
@@ -10,7 +8,6 @@ mod process;
 mod trace;
 mod world;
 
-pub use self::core::Costs;
 pub use files::{Files, Harm};
 pub use machine::{Death, Machine};
 pub use network::{ABOVE_IT_ALL, Route, Side, Trouble, TroubleId};

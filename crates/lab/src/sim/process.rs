@@ -62,17 +62,12 @@ impl Process {
 
     /// Comes before each effect on the world. If the process is dead, or dies here, it never ends.
     pub async fn step(&self) {
-        if !self.try_step() {
-            std::future::pending().await
-        }
-    }
-
-    /// Like [`Process::step`], for an effect that does not wait. It must not happen if this says no.
-    pub fn try_step(&self) -> bool {
         if !self.state.lock().is_dead {
             self.machine.burn_fuse();
         }
-        !self.state.lock().is_dead
+        if self.state.lock().is_dead {
+            std::future::pending().await
+        }
     }
 
     fn spawn(self: &Arc<Self>, mut task: BoxFuture<'static, ()>) {
@@ -83,28 +78,10 @@ impl Process {
         state.spawned += 1;
         let (process, number) = (self.clone(), state.spawned);
         let running = tokio::spawn(async move {
-            process.run(&mut task).await;
+            poll_fn(|context| process.poll(&mut task, context)).await;
             process.state.lock().tasks.remove(&number);
         });
         state.tasks.insert(number, running.abort_handle());
-    }
-
-    /// Polls a task each time that it is woken, once it has the machine's core if that is limited.
-    async fn run(&self, task: &mut BoxFuture<'static, ()>) {
-        loop {
-            let core = self.machine.core();
-            let turn = match &core {
-                Some(core) => Some(core.take().await),
-                None => None,
-            };
-            if poll_fn(|context| Poll::Ready(self.poll(task, context))).await.is_ready() {
-                return;
-            }
-            drop(turn);
-            // The task has arranged to be woken.
-            let mut polls = [Poll::Pending, Poll::Ready(())].into_iter();
-            poll_fn(|_| polls.next().expect("it ends at the second")).await;
-        }
     }
 
     fn poll(&self, task: &mut BoxFuture<'static, ()>, context: &mut Context<'_>) -> Poll<()> {

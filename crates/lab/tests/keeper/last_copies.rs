@@ -2,14 +2,19 @@
 
 use std::time::Duration;
 
-use tidewater_blocks::Block;
+use tidewater_blocks::{Block, CodedSpan};
+use tidewater_client::contents::BlockIo;
 use tidewater_lab::cluster::{Node, PATIENCE, Shape};
 use tidewater_lab::sim::{Death, Files, Harm};
+use tidewater_protocol::block::SpanId;
 use tidewater_protocol::registry::Care;
-use tidewater_protocol::volume::{Epoch, RegionHealth};
-use tidewater_protocol::{NodeId, RegionId, Role};
+use tidewater_protocol::volume::{Epoch, GetVolumes, RegionHealth};
+use tidewater_protocol::write::{Mutate, NewContents, NewFile, Onto, Op, RequestId};
+use tidewater_protocol::{
+    ClientId, DirId, FileId, GroupId, Layout, Name, NodeId, Place, RegionId, Resolved, Role, Time,
+    User, VolumeId,
+};
 
-use crate::bad_writers::Handmade;
 use crate::shelf::{Shelf, contents, violation};
 use crate::{EAST, Outcome, WEST, check, pass_s, shape};
 
@@ -42,21 +47,34 @@ pub async fn until_health(
     shelf.world.until(PATIENCE, look).await
 }
 
-/// Saves `/bad`, with a span in every volume, and then changes each block so that its pages match their
-/// checksums but the span does not.
+/// Saves `/bad`, with a span in every volume whose pages match their checksums but not the span's CRC.
 async fn save_a_bad_span_in_every_volume(shelf: &Shelf<'_>) -> Outcome {
-    let mut writer = Handmade::new(shelf, Role::Meta(NodeId(99))).await?;
-    for volume in writer.volumes().await? {
-        let span = writer.code(&volume, contents(0).slice(..1));
-        writer.store(&volume.sites[&EAST], &span).await?;
-        for (block, &at) in span.blocks().iter().zip(&volume.sites[&EAST].disks) {
-            let rotten = Block::seal(block.id(), block.data().iter().map(|byte| !byte).collect());
-            let map = writer.client.map();
-            writer.io.replace_block(&map, at, Epoch::ANY, &rotten).await.map_err(violation)?;
+    let client = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
+    let (key, map) = (client.new_key(), client.map());
+    let id = FileId::new(map.shards.of(DirId::ROOT), client.now(), key.id_part());
+    let call = GetVolumes { region: EAST, around: VolumeId(0) };
+    let (io, mut spans) = (BlockIo::new(client.env().clone(), client.peers().clone()), Vec::new());
+    for volume in client.call_replica(GroupId::Registry, &call).await.map_err(violation)? {
+        let (number, text) = (spans.len() as u32, [contents(0).slice(..1)]);
+        let span = CodedSpan::new(volume.id, volume.geometry, id, number, &text).unwrap();
+        let bad = SpanId { crc: !span.id().crc, ..span.id() };
+        for (index, at) in volume.sites[&EAST].holders() {
+            let block = Block::seal(bad.block(index), span.blocks()[index].data().clone());
+            io.write_block(&map, at, Epoch::ANY, &block).await.map_err(violation)?;
         }
-        writer.layout.spans.push(span.id().span());
+        spans.push(bad.span());
     }
-    writer.save("bad").await
+    let contents = NewContents::Stored(Layout { origin: EAST, crc: 0, spans });
+    let file = NewFile { key: Some(key), ..NewFile::new(id, contents) };
+    let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("bad").unwrap() };
+    let save = Mutate {
+        id: RequestId { first_sent: client.now(), client: ClientId(1), sequence: 0 },
+        seen: Time::ZERO,
+        user: User::ROOT,
+        op: Op::Save { at, file, onto: Onto::Nothing, lock: None },
+    };
+    let saved = client.call_leader(id.home().into(), &save).await.map_err(violation)?;
+    saved.value.map(drop).map_err(violation)
 }
 
 pub fn is_without_losses(health: &RegionHealth) -> bool {

@@ -5,10 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewater_client::Client;
-use tidewater_lab::cluster::{Cluster, Shape};
+use tidewater_lab::cluster::Cluster;
 use tidewater_lab::sim::{Detail, Route, Side, Trouble, World};
 use tidewater_protocol::NodeKind;
-use tidewater_protocol::registry::Care;
 use tokio::time::{Instant, sleep};
 
 use crate::{EAST, WEST, shape};
@@ -20,9 +19,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 fn run(regions: usize, scenario: impl AsyncFn(&Cluster, Client, Bytes)) {
     for seed in 0..2 {
         let report = World::run(seed, Detail::from_environment(), async |world| {
-            // A scrub reads every block of the file, which would be counted as the reader's doing.
-            let care = Care { scrub_period: Care::DEFAULT.scrub_period, ..Care::DEV };
-            let cluster = Cluster::found(world, Shape { care, ..shape(regions, 6) }).await?;
+            let cluster = Cluster::found(world, shape(regions, 6)).await?;
             let caller = cluster.caller(EAST).await?;
             let bytes: Vec<_> = (0..FILE_BYTES).map(|offset| (offset % 251) as u8).collect();
             scenario(&cluster, caller.client.with_timeout(TIMEOUT), bytes.into()).await;

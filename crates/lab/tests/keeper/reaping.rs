@@ -319,7 +319,7 @@ fn a_pruned_instant_is_a_definite_no_only_for_a_caller_that_named_it() {
     check(0..1, forgetful(3), async |shelf| {
         let east = shelf.client(EAST);
         east.put("/0/f", "").await.map_err(violation)?;
-        let snapshot = east.at_present().await.map_err(violation)?;
+        let snapshot = east.snapshot().await.map_err(violation)?;
         let named = east.at(east.seen());
         east.remove("/0/f").await.map_err(violation)?;
         pass_s(10).await;

@@ -5,11 +5,10 @@ use std::ops::Range;
 use tidewater_lab::cluster::Node;
 use tidewater_lab::sim::{Death, Files};
 use tidewater_protocol::volume::RegionHealth;
-use tidewater_protocol::{NodeKind, RegionId, Role, User};
+use tidewater_protocol::{NodeKind, RegionId};
 
-use crate::bad_writers::Handmade;
 use crate::last_copies::{is_without_losses, swap_disks, until_health};
-use crate::shelf::{Shelf, contents, violation};
+use crate::shelf::{Shelf, violation};
 use crate::{EAST, Outcome, WEST, check, pass_s, shape};
 
 /// Copies the disks of running nodes, as a snapshot of a virtual machine does.
@@ -17,7 +16,7 @@ fn snapshot(shelf: &Shelf, nodes: &[Node]) -> Vec<Files> {
     nodes.iter().map(|node| shelf.disk(node).copy()).collect()
 }
 
-pub fn reboot(nodes: &[Node]) {
+fn reboot(nodes: &[Node]) {
     nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
     nodes.iter().for_each(Node::start);
 }
@@ -27,7 +26,7 @@ fn is_sound(health: &RegionHealth) -> bool {
 }
 
 /// Checks that `holds` of the region's health all through that many seconds, whenever it is told.
-pub async fn watch(
+async fn watch(
     shelf: &Shelf<'_>,
     region: RegionId,
     seconds: u64,
@@ -63,52 +62,6 @@ fn a_region_whose_disks_all_went_back_counts_what_it_lost() {
         pass_s(2).await;
         lose_and_regain(shelf, 10, &swap_disks(shelf, &nodes, &older)).await
     });
-}
-
-#[test]
-fn so_does_one_whose_disks_lack_only_their_last_moment() {
-    for is_registry_rebooted in [false, true] {
-        check(0..3, shape(1, 6), async |shelf| {
-            let nodes = shelf.nodes(EAST);
-            shelf.add(EAST, 10).await?;
-            pass_s(2).await;
-            let older = snapshot(shelf, &nodes);
-            shelf.add(EAST, 3).await?;
-            if is_registry_rebooted {
-                reboot(&shelf.cluster.nodes(EAST, NodeKind::Meta));
-            }
-            lose_and_regain(shelf, 3, &swap_disks(shelf, &nodes, &older)).await
-        });
-    }
-}
-
-#[test]
-fn a_file_that_is_open_all_through_a_restart_is_looked_at_when_it_is_saved() {
-    for has_lost_it in [false, true] {
-        check(0..2, shape(1, 6), async |shelf| {
-            let (nodes, client) = (shelf.nodes(EAST), shelf.client(EAST));
-            let mut writer = Handmade::new(shelf, Role::User(User::ROOT)).await?;
-            let (volume, older) = (writer.volumes().await?.remove(0), snapshot(shelf, &nodes));
-            let span = writer.code(&volume, contents(0));
-            writer.store(&volume.sites[&EAST], &span).await?;
-            (writer.layout.spans, writer.layout.crc) = (vec![span.id().span()], span.id().crc);
-            let put_back = if has_lost_it { older } else { snapshot(shelf, &nodes) };
-            let newer = swap_disks(shelf, &nodes, &put_back);
-            pass_s(10).await;
-            until_health(shelf, EAST, is_sound).await?;
-            writer.save("open").await?;
-            pass_s(5).await;
-            let status = client.status().await.map_err(violation)?;
-            assert_eq!(
-                (status.lost_files(EAST), status.backlog_bytes(EAST)),
-                (has_lost_it.into(), 0)
-            );
-            swap_disks(shelf, &nodes, &newer);
-            pass_s(20).await;
-            assert_eq!(client.status().await.map_err(violation)?.lost_files(EAST), 0);
-            Ok(())
-        });
-    }
 }
 
 #[test]
@@ -155,7 +108,7 @@ fn what_older_disks_lack_is_fetched_from_another_region_unasked() {
 }
 
 #[test]
-fn no_volume_is_suspect_after_a_power_cut_or_while_the_parity_covers_what_went_back() {
+fn no_records_are_audited_after_a_power_cut_or_while_the_parity_covers_what_went_back() {
     const WENT_BACK: [Range<usize>; 3] = [0..0, 0..2, 2..4];
     check(0..3, shape(1, 6), async |shelf| {
         let nodes = shelf.nodes(EAST);

@@ -9,7 +9,7 @@ use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Cluster, Node, Shape};
 use tidewater_lab::sim::{Death, Detail, World};
 use tidewater_protocol::write::HORIZON;
-use tidewater_protocol::{GroupId, NodeKind, ShardId, Time};
+use tidewater_protocol::{GroupId, NodeKind, ShardId};
 use tokio::time::sleep;
 
 use crate::{EAST, WEST, check};
@@ -163,7 +163,7 @@ fn a_replica_set_that_was_down_beyond_the_horizon_takes_up_the_time_of_the_other
 /// The one way in which cluster time still leaps. The client's reading of the clock is fresh, and far behind.
 #[test]
 fn a_client_that_met_only_the_set_that_was_behind_gets_over_the_leap() {
-    check(0..8, Shape { sets: 2, shards: 2, ..Shape::default() }, async |cluster| {
+    check(0..2, Shape { sets: 2, shards: 2, ..Shape::default() }, async |cluster| {
         let [behind, ahead] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
         behind.iter().for_each(|node| node.machine.stop(Death::Kill));
         sleep(HORIZON + 60 * SECOND).await;
@@ -173,12 +173,6 @@ fn a_client_that_met_only_the_set_that_was_behind_gets_over_the_leap() {
         let caller = cluster.caller(EAST).await?;
         ahead.iter().for_each(Node::start);
         cluster.until_caught_up().await?;
-        // The sets meet when a node happens to ask one of the other for the map.
-        let other = cluster.caller(EAST).await?.client;
-        while other.replace("/x", "").await.map_err(violation)?.time < Time::ZERO + HORIZON {
-            sleep(SECOND / 10).await;
-        }
-        other.remove("/x").await.map_err(violation)?;
         let reckoned = caller.client.now();
         let saved = caller.client.put("/x", "1").await.map_err(violation)?.time;
         assert!(saved.since(reckoned) > HORIZON, "there was no leap");
@@ -208,64 +202,4 @@ fn a_file_that_the_set_removed_before_that_leap_is_kept_for_its_whole_retention(
         assert!(client.restore("/gone").await.is_err_and(|error| error.is(No::NotFound)));
         client.remove("/kept").await.map(drop).map_err(violation)
     });
-}
-
-#[test]
-fn and_also_if_the_set_then_gets_a_leader_that_did_not_see_the_leap() {
-    let shape = Shape { sets: 2, shards: 2, retention: 100 * SECOND, ..Shape::default() };
-    check(0..2, shape, async |cluster| {
-        let [behind, ahead] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
-        behind.iter().for_each(|node| node.machine.stop(Death::Kill));
-        sleep(200 * SECOND).await;
-        ahead.iter().for_each(|node| node.machine.stop(Death::Kill));
-        behind.iter().for_each(Node::start);
-        sleep(2 * SECOND).await;
-        let client = cluster.caller(EAST).await?.client;
-        for path in ["/kept", "/gone"] {
-            client.put(path, "1").await.map_err(violation)?;
-            client.remove(path).await.map_err(violation)?;
-        }
-        ahead.iter().for_each(Node::start);
-        sleep(30 * SECOND).await;
-        behind.iter().for_each(|node| node.machine.stop(Death::Kill));
-        behind.iter().for_each(Node::start);
-        sleep(60 * SECOND).await;
-        client.restore("/kept").await.map_err(violation)?;
-        sleep(20 * SECOND).await;
-        assert!(client.restore("/gone").await.is_err_and(|error| error.is(No::NotFound)));
-        client.remove("/kept").await.map(drop).map_err(violation)
-    });
-}
-
-#[test]
-fn the_outage_of_one_set_does_not_count_toward_the_retention_of_its_files() {
-    for is_pause in [false, true] {
-        let shape = Shape { sets: 2, shards: 2, retention: 60 * SECOND, ..Shape::default() };
-        check(0..1, shape, async |cluster| {
-            let caller = cluster.caller(EAST).await?;
-            caller.mkdir_on("/d", ShardId(1)).await?;
-            let (client, set) = (&caller.client, cluster.voters(ShardId(1).into()));
-            for path in ["/d/kept", "/d/gone"] {
-                client.put(path, "1").await.map_err(violation)?;
-                client.remove(path).await.map_err(violation)?;
-            }
-            sleep(30 * SECOND).await;
-            for node in &set {
-                if is_pause {
-                    node.machine.set_paused(true)
-                } else {
-                    node.machine.stop(Death::Kill)
-                }
-            }
-            sleep(120 * SECOND).await;
-            for node in &set {
-                if is_pause { node.machine.set_paused(false) } else { node.start() }
-            }
-            sleep(25 * SECOND).await;
-            client.restore("/d/kept").await.map_err(violation)?;
-            sleep(20 * SECOND).await;
-            assert!(client.restore("/d/gone").await.is_err_and(|error| error.is(No::NotFound)));
-            client.remove("/d/kept").await.map(drop).map_err(violation)
-        });
-    }
 }

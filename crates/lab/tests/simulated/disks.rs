@@ -68,8 +68,10 @@ fn old_disk_while_the_other_holders_are_away(voters: usize, death: Death) {
         forgetful.start();
         cluster.world.mend(cut);
 
-        let read = caller.call_as(User::ROOT, "get /x".into(), A_WHILE).await;
-        assert!(read.outcome == Outcome::RetryLater, "{read}");
+        assert_eq!(
+            caller.call_as(User::ROOT, "get /x".into(), A_WHILE).await.outcome,
+            Outcome::RetryLater
+        );
         away.iter().for_each(Node::start);
         caller.must("get /x").await.map(drop)
     });

@@ -45,7 +45,7 @@ fn a_span_that_cannot_exist_is_not_saved() {
             crc: 0,
             digest: Default::default(),
         }];
-        let contents = NewContents::Stored(Layout { spans, ..Layout::empty(EAST) });
+        let contents = NewContents::Stored(Layout { origin: EAST, crc: 0, spans });
         let id = FileId::new(ShardId(0), client.now(), 1);
         let file = NewFile::new(id, contents);
         let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("f").unwrap() };

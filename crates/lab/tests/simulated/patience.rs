@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
 use tidewater_lab::cluster::Shape;
-use tidewater_lab::history::{Data, Op};
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
-use tidewater_protocol::{GroupId, NodeKind};
+use tidewater_protocol::GroupId;
 use tokio::time::{Instant, sleep};
 
 use crate::{EAST, check};
@@ -46,42 +44,6 @@ fn a_node_that_is_gone_costs_one_short_wait_however_long_it_stays_away() {
         }
         Ok(())
     });
-}
-
-#[test]
-fn a_leader_whose_process_has_ended_costs_a_write_a_quarter_of_a_second() {
-    check(0..12, Shape::default(), async |cluster| {
-        let caller = cluster.caller(EAST).await?;
-        caller.must("mkdir /before").await?;
-        sleep(cluster.world.draw_ms(0..200)).await;
-        let leader = cluster.leader(GroupId::Coordinator).await?;
-        leader.machine.stop(Death::Kill);
-        let write = caller.call("mkdir /after").await;
-        let took = write.ended - write.began;
-        assert!(write.is_applied() && took < Duration::from_millis(250), "{write}");
-        leader.start();
-        Ok(())
-    });
-}
-
-#[test]
-fn two_storage_machines_that_go_dark_cost_a_save_one_short_wait() {
-    for (storage_nodes, size) in [(5, 5000), (16, 2_000_000)] {
-        check(0..3, Shape { storage_nodes, ..Shape::default() }, async |cluster| {
-            let put = |number| {
-                let (path, data) = (format!("/{number}"), Data { number, size });
-                Op::Save { path, data, mode: 0o644, replace: false }
-            };
-            let callers = try_join_all((0..4).map(|_| cluster.caller(EAST))).await?;
-            let dark = &cluster.nodes(EAST, NodeKind::Storage)[..2];
-            dark.iter().for_each(|node| node.machine.stop(Death::PowerCut));
-            for save in join_all((0..).zip(&callers).map(|(n, caller)| caller.call(put(n)))).await {
-                assert!(save.is_applied() && save.ended - save.began < LONGEST_WAIT, "{save}");
-            }
-            dark.iter().for_each(|node| node.start());
-            Ok(())
-        });
-    }
 }
 
 /// A long round trip and then a ping that is never answered must not pass for a congested network.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewater_client::{Client, Error, No, Onto, Result, User, Version, XattrChange};
 use tidewater_lab::cluster::{Cluster, Shape};
 use tidewater_lab::sim::{Detail, Route, Side, Trouble, World};
-use tidewater_protocol::read::{GetExtents, GetTailAt};
+use tidewater_protocol::read::GetExtents;
 use tidewater_protocol::{Entry, Role, ShardId, Tail};
 
 use crate::{ALICE, EAST, WEST};
@@ -109,18 +109,6 @@ fn an_append_by_name_finds_the_tail_of_a_file_that_has_moved_to_another_shard() 
 }
 
 #[test]
-fn a_user_who_may_only_write_can_make_the_first_append_to_a_file_that_has_moved() {
-    check(async |_, east, _| {
-        east.put("/a/log", "1").await?;
-        east.chmod("/a/log", 0o622).await?;
-        east.rename("/a/log", "/b/log").await?;
-        save(&east.as_user(BOB), "/b/log", Onto::Append(None), "2").await?;
-        assert_eq!(east.get("/b/log").await?, "12");
-        Ok(())
-    });
-}
-
-#[test]
 fn a_reader_follows_appends_and_no_rewrite_and_the_past_keeps_its_length() {
     check(async |_, east, west| {
         let line = |number| format!("{number:700}\n");
@@ -131,7 +119,7 @@ fn a_reader_follows_appends_and_no_rewrite_and_the_past_keeps_its_length() {
         for number in 1..500 {
             save(east, "/a/log", Onto::Append(None), &line(number)).await?;
             text += &line(number);
-            past = past.or(Some((east.at_present().await?, text.clone())));
+            past = past.or(Some((east.snapshot().await?, text.clone())));
         }
         west.sync().await?;
         assert_eq!(reader.read_at(0, usize::MAX).await?, line(0));
@@ -207,7 +195,7 @@ fn extended_attributes_stay_with_their_file_or_directory() {
             assert_no(change(set(None, None)).await, No::NoXattr);
             assert_no(change(set(Some(b"v"), Some(true))).await, No::NoXattr);
             assert_no(change(set(Some(&[0; 5000]), None)).await, No::NoSpace);
-            let before = east.at_present().await?;
+            let before = east.snapshot().await?;
             change(set(Some(b"v"), Some(false))).await?;
             assert_no(change(set(Some(b"w"), Some(false))).await, No::Exists);
             let alice = east.as_user(ALICE);
@@ -235,7 +223,7 @@ fn what_is_appended_after_a_file_was_closed_to_a_user_stays_closed() {
         };
         save(east, "/a/log", Onto::Append(None), "open").await?;
         save(east, "/a/log", Onto::Append(None), " to all").await?;
-        let (alice, while_open) = (alice.as_user(ALICE), east.at_present().await?.seen());
+        let (alice, while_open) = (alice.as_user(ALICE), east.snapshot().await?.seen());
         east.chmod("/a/log", 0o600).await?;
         save(east, "/a/log", Onto::Append(None), ", and a secret").await?;
 
@@ -251,12 +239,6 @@ fn what_is_appended_after_a_file_was_closed_to_a_user_stays_closed() {
             assert_eq!(ends(Tail { len, ..earlier }).await, Err(No::NotFound));
             assert_eq!(ends(Tail { len, id: earlier.id, ..veiled }).await, Err(No::NotFound));
         }
-        let newest = async |tail: Tail| {
-            let call = GetTailAt { tail, time: east.seen(), seen: east.seen() };
-            alice.call_replica(tail.id.home().into(), &call).await.unwrap()
-        };
-        assert_eq!(newest(earlier).await, Ok(Some(earlier)));
-        assert_eq!(newest(Tail { id: earlier.id, ..veiled }).await, Err(No::NotFound));
         Ok(())
     });
 }

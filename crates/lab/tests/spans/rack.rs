@@ -4,21 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use tidewater_blocks::CodedSpan;
 use tidewater_client::contents::{BlockIo, Unreadable, Unwritten};
 use tidewater_lab::sim::{Death, Detail, Files, Harm, Machine, World};
 use tidewater_net::{Peer, Peers, Server, serve};
-use tidewater_protocol::block::{BlockId, Refusal, WriteKey, WriterProof};
-use tidewater_protocol::placement::DiskClass;
-use tidewater_protocol::receipt::Receipt;
+use tidewater_protocol::block::{WriteKey, WriterProof};
 use tidewater_protocol::registry::Care;
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site};
 use tidewater_protocol::{
-    ClusterId, ClusterMap, DiskId, FileId, Node, NodeId, NodeKind, RegionId, Role, ShardId, Time,
-    VolumeId,
+    ClusterId, ClusterMap, FileId, Node, NodeId, NodeKind, RegionId, Role, ShardId, Time, VolumeId,
 };
-use tidewater_storage::{DiskConfig, Notary, Storage};
+use tidewater_storage::{DiskConfig, Storage};
 
 pub const KEY: WriteKey = WriteKey([1, 2]);
 pub const VOLUME: VolumeId = VolumeId(1);
@@ -72,24 +68,11 @@ impl Shelf {
                 doomed.cut_power();
             }
         });
-        let disk = DiskConfig {
-            name: "disk".into(),
-            files: Arc::new(files.clone()),
-            cap_bytes: 1 << 30,
-            class: DiskClass::Flash,
-        };
+        let disk =
+            DiskConfig { name: "disk".into(), files: Arc::new(files.clone()), cap_bytes: 1 << 30 };
         let storage = Storage::open(&env, CLUSTER, RegionId::PRIMARY, vec![disk]).await.unwrap();
-        let _server = serve(&env, machine.name(), storage.router(Arc::new(AnyPlace))).unwrap();
+        let _server = serve(&env, machine.name(), storage.router()).unwrap();
         Shelf { machine, files, storage, _server }
-    }
-}
-
-/// There is no registry here, to say where blocks belong.
-struct AnyPlace;
-
-impl Notary for AnyPlace {
-    fn receipt(&self, _: DiskId, _: Epoch, _: BlockId) -> BoxFuture<'_, Result<Receipt, Refusal>> {
-        Box::pin(async { Ok(Receipt::default()) })
     }
 }
 
@@ -121,10 +104,10 @@ impl Rack {
             let shelf = Shelf::boot(world.add_machine(&name, region), node, files).await;
             disks.push(DiskAt { node, disk: shelf.storage.usage().await[0].0 });
             shelves.push(shelf);
-            map.nodes.insert(node, Node { address: name.clone(), name, region, kind, rack: None });
+            map.nodes.insert(node, Node { address: name.clone(), name, region, kind });
         }
         let env = world.add_machine("client", region).boot(Role::Host, drop);
-        let site = Site { epoch: Epoch(1), disks, successors: Vec::new(), class: DiskClass::Flash };
+        let site = Site { epoch: Epoch(1), disks, successors: Vec::new() };
         Rack { io: BlockIo::new(env.clone(), Peers::new(env)), world, geometry, shelves, site, map }
     }
 
@@ -160,7 +143,7 @@ impl Rack {
     }
 
     pub async fn write(&self, span: &CodedSpan) -> Result<(), Unwritten> {
-        self.io.clone().with_key(KEY).write_span(&self.map, &self.site, span).await.map(drop)
+        self.io.clone().with_key(KEY).write_span(&self.map, &self.site, span).await
     }
 
     pub async fn read(

@@ -50,11 +50,6 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     });
 }
 
-/// Since when all of the links have stood.
-fn newest(links: &[Link]) -> Time {
-    links.iter().map(|link| link.since).max().unwrap_or_default()
-}
-
 impl Node {
     /// This replica may be behind. That is harmless, since the shard checks the path from the
     /// reply's time on.
@@ -74,7 +69,7 @@ impl Node {
     /// No path that is resolved for a read at `when` may be dated later than this.
     fn latest_for_paths(&self, when: When) -> Result<Time, Failure> {
         Ok(match self.in_region(when)? {
-            When::Latest { .. } | When::Tentative { .. } => Time::MAX,
+            When::Latest { .. } => Time::MAX,
             When::At(time) => time,
         })
     }
@@ -90,14 +85,12 @@ impl Node {
             return Err(Failure::Malformed("the path is too deep".into()));
         }
         let latest = self.latest_for_paths(read.scope().when)?;
-        let open = |chain: Timed<Vec<Link>>| {
-            (follow(&chain.value, user, latest.min(chain.time)), newest(&chain.value))
-        };
+        let open = |chain: Timed<Vec<Link>>| follow(&chain.value, user, latest.min(chain.time));
 
         let chain = self.paths.chain(&names);
         let with_siblings = chain.is_none();
         let known = chain.filter(|chain| self.is_worth_trying(chain)).map(open);
-        if let Some(dirs) = known.filter(|(dirs, _)| dirs.value.len() == names.len()) {
+        if let Some(dirs) = known.filter(|dirs| dirs.value.len() == names.len()) {
             let walked = self.read_at_end(&context, &names, dirs, &read).await?;
             if !matches!(walked.answer, Some(Timed { value: Err(No::StalePath), .. })) {
                 return Ok(walked);
@@ -111,21 +104,13 @@ impl Node {
         self: &Arc<Self>,
         context: &Context,
         names: &[Name],
-        (dirs, since): (Timed<Vec<DirId>>, Time),
+        dirs: Timed<Vec<DirId>>,
         read: &R,
     ) -> Result<Walked<R::Found>, Failure> {
         let (dir, mut answer) = (Resolved::along(dirs.clone()), None);
-        let shard = self.shards.of(dir.id);
-        if dirs.value.len() == names.len() && self.holds(shard) {
+        if dirs.value.len() == names.len() && self.holds(self.shards.of(dir.id)) {
             let mut read = read.clone();
-            let scope = read.scope_mut();
-            scope.dir = dir;
-            // The caller's votes may be older than this path, so they do not show that the shard has reached it.
-            if let When::Tentative { seen } = scope.when
-                && self.read(shard, |_, _, now| Ok(now < since))?
-            {
-                scope.when = When::Latest { seen };
-            }
+            read.scope_mut().dir = dir;
             answer = Some(self.query(context, &read).await?);
         }
         Ok(Walked { dirs, answer })
@@ -136,7 +121,7 @@ impl Node {
     /// so it trusts the path only for a part of the time that it had stood when the coordinator
     /// last had it.
     fn is_worth_trying(&self, Timed { time, value: links }: &Timed<Vec<Link>>) -> bool {
-        let since = newest(links);
+        let since = links.iter().map(|link| link.since).max().unwrap_or_default();
         links.last().is_some_and(|last| self.holds(self.shards.of(last.id)))
             || self.now().since(*time) <= time.since(since) / STOOD_PER_TRUSTED
     }

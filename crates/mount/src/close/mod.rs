@@ -65,8 +65,6 @@ struct Writer {
     has_opened: bool,
     has_written: bool,
     has_unsaved_writes: bool,
-    /// Whether its latest close saved nothing only because it has another descriptor for the file.
-    is_closing: bool,
 }
 
 impl Writers {
@@ -120,60 +118,31 @@ impl Writers {
             self.by_process.remove(&closer.process);
             self.known_threads.clear();
         }
-        let (decision, is_closing) = match (closer.life, writer) {
-            _ if !is_dirty => (Decision::Wait, false),
+        let is_last = || !is_alive || self.processes.can_write(thread, self.file) == Some(false);
+        match (closer.life, writer) {
+            _ if !is_dirty => Decision::Wait,
             // A program that has written nothing may be `program > file`, killed before it printed.
             (Life::KilledProgram, _) | (Life::KilledCopy, Some(_)) => {
-                self.is_unfinished = !self.is_log();
-                (if self.is_log { Decision::Save } else { Decision::Wait }, false)
+                self.is_unfinished = !self.is_log;
+                if self.is_log { Decision::Save } else { Decision::Wait }
             }
-            (_, Some(it)) if it.has_unsaved_writes => (self.allow(it), false),
-            (_, Some(it)) if it.has_opened => {
-                match if is_alive {
-                    self.processes.can_write(thread, self.file)
-                } else {
-                    Some(false)
-                } {
-                    Some(false) => (self.allow(it), false),
-                    Some(true) => (Decision::Wait, true),
-                    None => (Decision::Wait, false),
-                }
+            (_, Some(it)) if it.has_unsaved_writes || (it.has_opened && is_last()) => {
+                self.allow(it)
             }
-            _ => (Decision::Wait, false),
-        };
-        self.by_process.entry(closer.process).and_modify(|it| it.is_closing = is_closing);
-        decision
-    }
-
-    /// Whether the thread's close of `other`, which is another draft, may be its last for this one's file.
-    pub fn awaits_close(&self, thread: Pid, other: Numbers) -> bool {
-        let writer = || self.by_process.get(&self.processes.thread(thread)?.process);
-        other.iter().any(|it| self.file.contains(it)) && writer().is_some_and(|it| it.is_closing)
-    }
-
-    /// Whether any opener's last close is still to save it.
-    pub fn awaits_any_close(&self) -> bool {
-        self.by_process.values().any(|it| it.is_closing)
+            _ => Decision::Wait,
+        }
     }
 
     /// Follows each flush. The kernel lets go of a draft only some time after its last close, and until then
     /// a process that has left it unsaved must not find it by name, nor must its children.
     pub fn closed_by(&mut self, thread: Pid, has_failed: bool) {
-        if !has_failed && !self.is_unfinished {
-            return;
-        }
-        let Some(closer) = self.processes.thread(thread) else { return };
-        if self.processes.can_write(thread, self.file) == Some(false) {
+        if (has_failed || self.is_unfinished)
+            && self.processes.can_write(thread, self.file) == Some(false)
+            && let Some(closer) = self.processes.thread(thread)
+        {
             self.by_process.remove(&closer.process);
             self.known_threads.clear();
-        } else if has_failed {
-            self.by_process.entry(closer.process).and_modify(|it| it.is_closing = false);
         }
-    }
-
-    /// A process that closes the file and ends later sends no flush, and its id may be used again.
-    pub fn forget_ended(&mut self) {
-        self.by_process.retain(|&process, _| self.processes.thread(process).is_some());
     }
 
     /// Whether every writer has ended, or has been told that its last close failed.
@@ -205,10 +174,11 @@ impl Writers {
         }
     }
 
-    /// Whether the draft is a log by now. A process may make it its standard error at any time, and the kernel
-    /// does not tell. Nor can it be seen afterwards, since a killed process shows no descriptors.
+    /// Whether the draft is a log by now. A process may make it its standard error at any time.
     pub fn is_log(&mut self) -> bool {
         let Writers { processes, file, by_process, .. } = self;
+        // A process that closes the file and ends later sends no flush, and its id may be used again.
+        by_process.retain(|&process, _| processes.thread(process).is_some());
         self.is_log = self.is_log || by_process.keys().any(|&it| processes.is_stderr(it, *file));
         self.is_log
     }

@@ -130,7 +130,6 @@ fn a_log_is_saved_as_it_grows_and_when_a_writer_is_killed() {
     check("a appends, a writes, a waits = Save, a waits, a writes, a is killed = Save");
     check("s opens, a redirects stderr, a writes, a is killed = Save, s closes");
     check("a opens, a writes, a waits, a redirects stderr, a waits = Save");
-    check("s opens, s writes, s redirects stderr, a inherits, a is killed = Save");
 }
 
 #[test]

@@ -6,28 +6,22 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_client::{Client, Found, No, Reader, Time, Timed, Version};
-use tidewater_protocol::{Access, Entry, File};
+use tidewater_client::{Client, No, Reader, Time, Version};
+use tidewater_protocol::{Access, Entry};
 use tokio::sync::OnceCell;
 
 use super::spool::{Room, Spool};
-use crate::error::Result;
-use crate::inodes::{Place, stat_of_found};
+use crate::error::{Error, Result};
+use crate::inodes::Place;
 
 /// How much is copied at a time. The client does not copy pieces of this size.
 pub const PIECE_BYTES: u64 = 4 << 20;
 
-/// A saved version. It is opened only if its bytes are needed.
-pub enum Base {
-    Found(Box<Timed<Found>>),
-    /// One that the draft has saved. A save does not return the entry.
-    Saved {
-        version: Version,
-        place: Place,
-        time: Time,
-        /// Where this mount has moved the file since, though perhaps as a later version.
-        moved_to: Option<Place>,
-    },
+/// A saved version, and where and when it was seen. It is opened only if its bytes are needed.
+pub struct Base {
+    pub version: Version,
+    pub place: Place,
+    pub time: Time,
 }
 
 pub struct Body {
@@ -51,16 +45,10 @@ impl Body {
 
     /// Makes it the whole of `base`, or empty.
     pub fn reset(&mut self, base: Option<Base>) {
-        (self.kept, self.is_updated_in_place) = (base.as_ref().map_or(0, Base::size), false);
+        (self.kept, self.is_updated_in_place) =
+            (base.as_ref().map_or(0, |it| it.version.size), false);
         (self.base, self.spool) =
             (base.map(|it| (it, OnceCell::new())), Spool::new(self.room.clone()));
-    }
-
-    /// Notes that this mount has moved the file.
-    pub fn move_to(&mut self, new: &Place) {
-        if let Some((Base::Saved { moved_to, .. }, _)) = &mut self.base {
-            *moved_to = Some(new.clone());
-        }
     }
 
     /// Reads exactly `len` bytes.
@@ -98,33 +86,24 @@ impl Body {
 }
 
 impl Base {
-    fn size(&self) -> u64 {
-        match self {
-            Base::Found(found) => stat_of_found(found).size,
-            Base::Saved { version, .. } => version.size,
-        }
-    }
-
+    /// If the name holds something else by now, the version is still there in the past.
     async fn open(&self, client: &Client) -> Result<Reader> {
-        let found = match self {
-            Base::Found(found) => Timed::clone(found),
-            Base::Saved { version, place, time, moved_to } => {
-                let from = async |Place { dir, name }: &Place| {
-                    client.locate((*dir, name), *time, version.inode, Some(version.id)).await
-                };
-                match (from(place).await, moved_to) {
-                    // The move has been pruned from the history.
-                    (Err(tidewater_client::Error::No(..)), Some(place)) => from(place).await?.found,
-                    (located, _) => located?.found,
+        for view in [client.clone(), client.at(self.time)] {
+            let found = match view.lookup(&self.place).await {
+                Err(tidewater_client::Error::No(..)) => continue,
+                found => found?,
+            };
+            if let Entry::File(file) = &found.value.entry
+                && file.version().id == self.version.id
+                && file.size() >= self.version.size
+            {
+                let user = client.user();
+                if !file.access.is_owned_by(user) && !file.access.allows(user, Access::READ) {
+                    return Err(No::AccessDenied.into());
                 }
+                return Ok(client.open_found(found).await?);
             }
-        };
-        if let Entry::File(File { access, .. }) = &found.value.entry
-            && !access.is_owned_by(client.user())
-            && !access.allows(client.user(), Access::READ)
-        {
-            return Err(No::AccessDenied.into());
         }
-        Ok(client.open_found(found).await?)
+        Err(Error::GONE)
     }
 }

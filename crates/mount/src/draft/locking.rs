@@ -1,10 +1,10 @@
 //! What a lock needs of a draft: a file that all mounts agree on, and the newest version of it.
 
-use tidewater_client::{Inode, Located, No};
+use tidewater_client::{Inode, No};
 use tidewater_protocol::{Access, Entry};
 
 use super::{Base, Draft, Origin};
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::inodes::{Place, stat_of_found};
 
 impl Draft {
@@ -49,32 +49,27 @@ impl Draft {
         Ok(())
     }
 
-    /// Moves it to the newest version of its file, wherever that is by now, unless that would undo a write.
-    /// Returns false if there is a newer one and it `may_move` not.
+    /// Moves it to the newest version of its file, unless that would undo a write. Returns false if there is a
+    /// newer one and it `may_move` not.
     pub async fn catch_up(&self, may_move: bool) -> Result<bool> {
         let mut work = self.work.lock().await;
-        let (place, own, placed) = {
-            let outline = self.outline.lock();
-            (outline.place.clone(), outline.version(), outline.placed)
-        };
-        let (Some(place), Some(own)) = (place, own) else { return Ok(true) };
-        let located = self.desk.locate(&place, placed, own.inode, None).await?;
+        let Some(place) = self.place() else { return Ok(true) };
+        let found = self.look_up(&place).await?;
         let mut outline = self.outline.lock();
+        let newest = found.as_ref().and_then(|found| match &found.value.entry {
+            Entry::File(file) if outline.is_of(file) => Some((stat_of_found(found), file)),
+            _ => None,
+        });
+        outline.is_displaced = outline.is_listed() && newest.is_none();
+        let Some((stat, file)) = newest else { return Ok(true) };
         let is_busy = outline.has_unsaved_bytes() || work.unsettled.is_some();
-        let Some(Located { found, is_in_place }) = located else {
-            outline.is_displaced = outline.is_listed();
-            return if outline.is_displaced && !is_busy { Err(Error::CONFLICT) } else { Ok(true) };
-        };
-        outline.is_displaced = !is_in_place;
-        outline.is_claim_listed |= !is_in_place && matches!(outline.origin, Origin::Claimed(_));
-        let Entry::File(file) = &found.value.entry else { return Ok(true) };
-        if is_busy || own == file.version() {
+        if is_busy || outline.version() == Some(file.version()) {
             return Ok(true);
         }
         if may_move {
-            outline.move_to(stat_of_found(&found), file);
+            outline.move_to(stat, file);
+            work.body.reset(Some(Base { version: file.version(), place, time: stat.as_of }));
             work.upload.restart(file.size());
-            work.body.reset(Some(Base::Found(found.into())));
             work.claim = None;
         }
         Ok(may_move)

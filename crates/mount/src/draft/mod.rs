@@ -4,12 +4,11 @@
 //! sees it. Only its writers and their descendants find it by name.
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` keeps those that are local.
-//! `save` and `upload` make it the next version, and `closing` ends it. `names`, `attributes` and `locking` are
-//! the calls that do not write bytes.
+//! `save` and `upload` make it the next version. `names`, `attributes` and `locking` are the calls that do
+//! not write bytes.
 
 mod attributes;
 mod body;
-mod closing;
 mod locking;
 mod names;
 mod outline;
@@ -22,7 +21,6 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Instant;
 
 pub use body::Base;
 use body::Body;
@@ -52,7 +50,6 @@ pub struct Draft {
     writers: Mutex<Writers>,
     /// Whether a periodic save is under way.
     is_ticking: AtomicBool,
-    began: Instant,
 }
 
 struct Work {
@@ -63,8 +60,6 @@ struct Work {
     unsettled: Option<Unsettled>,
     /// Why the last save failed, if it did.
     last_failure: Option<Error>,
-    /// Whether it is a log that is saved after an outage, even if it has been closed by then.
-    is_riding_out: bool,
     /// Why the draft can never be saved.
     failure: Option<Error>,
 }
@@ -72,16 +67,6 @@ struct Work {
 impl Work {
     fn require_sound(&self) -> Result<()> {
         self.failure.map_or(Ok(()), Err)
-    }
-
-    /// Whether its last save failed only because of an outage.
-    fn is_held_up(&self) -> bool {
-        self.failure.is_none()
-            && matches!(self.last_failure, Some(Error::REFUSED | Error::OUTCOME_UNKNOWN))
-    }
-
-    fn has_ended(&self) -> bool {
-        self.failure == Some(Error::ENDED)
     }
 }
 
@@ -134,9 +119,8 @@ impl Draft {
             (Body::new(outline.client.clone(), desk.room.clone()), Upload::default());
         body.reset(base);
         upload.restart(body.kept);
-        let (unsettled, last_failure, is_riding_out, failure) = Default::default();
-        let work =
-            Work { holds: 1, body, upload, claim, unsettled, last_failure, is_riding_out, failure };
+        let (unsettled, last_failure, failure) = Default::default();
+        let work = Work { holds: 1, body, upload, claim, unsettled, last_failure, failure };
         let (place, mut writers) =
             (outline.place.clone(), Writers::new(desk.processes.clone(), [ino, number]));
         writers.opened_by(opener, false);
@@ -147,7 +131,6 @@ impl Draft {
             work: work.into(),
             writers: Mutex::new(writers),
             is_ticking: AtomicBool::new(false),
-            began: Instant::now(),
         });
         desk.drafts.lock().insert(place.expect("a draft begins with a name"), draft.clone());
         Hold { draft, is_released: AtomicBool::new(false) }
@@ -157,9 +140,20 @@ impl Draft {
     pub async fn hold(self: &Arc<Draft>) -> Option<Hold> {
         let mut work = self.work.lock().await;
         work.failure.is_none().then(|| {
+            assert!(work.holds > 0, "a draft that nothing holds has ended");
             work.holds += 1;
             Hold { draft: self.clone(), is_released: AtomicBool::new(false) }
         })
+    }
+
+    async fn release(self: Arc<Draft>) {
+        let mut work = self.work.lock().await;
+        work.holds -= 1;
+        if work.holds == 0 {
+            let decision = self.writers.lock().released();
+            tracing::debug!(ino = self.ino, ?decision, "released");
+            self.end(&mut work, decision).await;
+        }
     }
 
     pub fn attributes(&self) -> Attributes {
@@ -188,13 +182,10 @@ impl Draft {
         }
     }
 
-    /// Opens it for writing, with the flags of `open`. The open shares the draft from when it took its hold,
-    /// so a failure since then is for its later calls to report.
-    pub async fn open(&self, thread: Pid, flags: i32) {
+    /// Opens it for writing, with the flags of `open`.
+    pub async fn open(&self, thread: Pid, flags: i32) -> Result<()> {
         let mut work = self.work.lock().await;
-        if work.failure.is_some() {
-            return;
-        }
+        work.require_sound().map_err(|_| Error::WALK_AGAIN)?;
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);
         self.writers.lock().opened_by(thread, appends);
@@ -204,6 +195,7 @@ impl Draft {
             work.upload.restart(0);
             self.writers.lock().start_afresh();
         }
+        Ok(())
     }
 
     fn leave_table(&self) {
@@ -232,7 +224,6 @@ impl Draft {
         self.writers.lock().written_by(thread, appends);
         let written = async {
             require_seen(thread)?;
-            self.desk.client.check_file_len(size.max(offset + len))?;
             if offset < work.body.kept {
                 work.body = self.desk.outages.ride_out(thread, || work.body.copy(size)).await?;
             }
@@ -257,7 +248,6 @@ impl Draft {
         work.require_sound()?;
         let (old, size) = (self.size(), new_size(self.size()));
         if size != old {
-            self.desk.client.check_file_len(size)?;
             work.body.resize(size).await?;
             work.upload.touch(size);
             self.writers.lock().written_by(thread, false);

@@ -6,7 +6,7 @@ use tidewater_client::{Found, Kind, Time, Timed};
 use tidewater_protocol::{Entry, File};
 use tokio::sync::MutexGuard;
 
-use super::{Draft, Origin, Outline, Work};
+use super::{Draft, Outline, Work};
 use crate::caller::Caller;
 use crate::error::Result;
 use crate::inodes::Place;
@@ -69,15 +69,6 @@ impl Draft {
         }
     }
 
-    /// Takes in that its file has been found at `place`. Another mount may have listed and moved its claim, and
-    /// then its writers must not find the file under both names.
-    pub fn note_found_at(&self, place: &Place) {
-        let mut outline = self.outline.lock();
-        if outline.place.as_ref() != Some(place) && matches!(outline.origin, Origin::Claimed(_)) {
-            (outline.is_claim_listed, outline.is_displaced) = (true, true);
-        }
-    }
-
     /// Whether an open to write shares this draft. `found` is what the name held at some time, if anything.
     pub fn is_shared_with(
         &self,
@@ -124,8 +115,7 @@ impl Frozen<'_> {
         self.draft.sync_with(thread, &mut self.work).await
     }
 
-    pub fn move_to(&mut self, place: &Place) {
-        self.work.body.move_to(place);
+    pub fn move_to(&self, place: &Place) {
         self.draft.leave_table();
         self.draft.outline.lock().place = Some(place.clone());
         self.draft.desk.drafts.lock().insert(place.clone(), self.draft.clone());

@@ -51,11 +51,7 @@ pub struct Outline {
     pub place: Option<Place>,
     /// Whether its name has been seen to hold another file, or none.
     pub is_displaced: bool,
-    /// A time no later than when its file left that name, if it has.
-    pub placed: Time,
     pub origin: Origin,
-    /// Whether the file of its claim is known to have been listed, because it has left that name.
-    pub is_claim_listed: bool,
     /// How long the draft was when it was opened, or last saved.
     pub saved_len: u64,
     pub unsaved: Option<Unsaved>,
@@ -89,8 +85,7 @@ impl Outline {
             ctime: now,
         };
         let unsaved = Some(Unsaved { from: 0, only_appends: true, overwrites: false });
-        let (stat, placed) = (Stat::of_file(file, Time::ZERO), caller.client().seen());
-        Outline { unsaved, key, placed, ..Outline::new(caller, place, stat) }
+        Outline { unsaved, key, ..Outline::new(caller, place, Stat::of_file(file, Time::ZERO)) }
     }
 
     pub fn of_saved_file(caller: &Caller, place: Place, stat: Stat, file: &File) -> Outline {
@@ -105,9 +100,7 @@ impl Outline {
             xattrs: Xattrs::default(),
             place: Some(place),
             is_displaced: false,
-            placed: stat.as_of,
             origin: Origin::Free,
-            is_claim_listed: false,
             saved_len: 0,
             unsaved: None,
             being_saved: None,
@@ -146,7 +139,7 @@ impl Outline {
 
     /// Whether the cluster is known to list its file.
     pub fn is_listed(&self) -> bool {
-        matches!(self.origin, Origin::Saved(_)) || self.is_claim_listed
+        matches!(self.origin, Origin::Saved(_))
     }
 
     /// Whether the cluster may lack any of its changes.
@@ -212,13 +205,6 @@ impl Outline {
         Some(plan(self.origin, self.is_exclusive, self.unsaved?, self.saved_len))
     }
 
-    /// Has its next save follow the version that it knows. One that comes long after the close must not replace
-    /// what another has saved since. Returns false if such a save is on its way already.
-    pub fn forgo_overwriting(&mut self) -> bool {
-        self.unsaved = self.unsaved.map(|it| Unsaved { overwrites: false, ..it });
-        !self.being_saved.is_some_and(|it| it.overwrites)
-    }
-
     /// Whether its claim was made only for the sake of a lock, and it may overwrite whatever has come of that.
     pub fn may_overwrite_claim(&self) -> bool {
         let overwrites = self.unsaved.is_some_and(|it| it.overwrites);
@@ -227,8 +213,7 @@ impl Outline {
 
     /// The claim's file may have been listed and moved, and it keeps the inode number that the old key gives.
     pub fn give_up_claim(&mut self) {
-        (self.origin, self.is_claim_listed) = (Origin::Free, false);
-        self.key = self.client.new_key();
+        (self.origin, self.key) = (Origin::Free, self.client.new_key());
     }
 
     /// Makes it a draft of `file` as that was while still empty. Another has created it, so this need not.

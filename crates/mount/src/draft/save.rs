@@ -10,10 +10,10 @@ use tidewater_protocol::{Entry, Failure};
 
 use super::body::Base;
 use super::upload::Sending;
-use super::{Draft, Origin, Outline, Work};
+use super::{Draft, Origin, Work};
 use crate::close::Decision;
 use crate::error::{Error, Result};
-use crate::inodes::{Place, Retired};
+use crate::inodes::Place;
 use crate::procfs::Pid;
 
 /// A save whose outcome is unknown. It is sent again before any other, so that an append is neither lost
@@ -31,6 +31,16 @@ struct Attempt {
 }
 
 impl Draft {
+    /// One descriptor has been closed. This is the answer to that close.
+    pub async fn flush(&self, thread: Pid) -> Result<()> {
+        let mut work = self.work.lock().await;
+        let decision = self.writers.lock().flushed_by(thread, self.is_dirty());
+        tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
+        let outcome = self.act_on(decision, &mut work).await;
+        self.writers.lock().closed_by(thread, outcome.is_err());
+        outcome
+    }
+
     /// Saves it now, for an `fsync` or an unlock.
     pub async fn sync(&self, thread: Pid) -> Result<()> {
         self.sync_with(thread, &mut *self.work.lock().await).await
@@ -50,28 +60,27 @@ impl Draft {
 
     /// Saves it if it is a log, unless it is being saved already. Nobody is there to be told of a failure.
     pub async fn save_if_log(self: Arc<Draft>) {
-        if !self.is_dirty() {
-            return;
-        }
-        self.writers.lock().forget_ended();
-        if !self.writers.lock().is_log() || self.is_ticking.swap(true, super::SeqCst) {
+        if !self.is_dirty()
+            || !self.writers.lock().is_log()
+            || self.is_ticking.swap(true, super::SeqCst)
+        {
             return;
         }
         let mut work = self.work.lock().await;
-        // This may have waited behind the last close. If that was refused, its caller may append the same again.
+        // This may have waited behind the last close. If that failed, its caller may append the same again.
         let is_given_up = work.last_failure.is_some() && self.writers.lock().are_all_gone();
-        if work.is_riding_out || !is_given_up {
+        if !is_given_up {
             let _ = self.act_on(Decision::Save, &mut work).await;
         }
         self.is_ticking.store(false, super::SeqCst);
     }
 
-    pub(super) fn is_dirty(&self) -> bool {
+    fn is_dirty(&self) -> bool {
         let outline = self.outline.lock();
         outline.place.is_some() && outline.is_dirty()
     }
 
-    pub(super) async fn act_on(&self, decision: Decision, work: &mut Work) -> Result<()> {
+    async fn act_on(&self, decision: Decision, work: &mut Work) -> Result<()> {
         work.require_sound()?;
         match decision {
             _ if !self.is_dirty() => Ok(()),
@@ -84,7 +93,7 @@ impl Draft {
     pub(super) async fn save(&self, work: &mut Work) -> Result<()> {
         let outcome = self.try_to_save(work).await.map_err(|error| match error {
             // The bytes that it keeps of the last version could not be read.
-            Error::OUT_OF_REACH => Error::REFUSED,
+            Error::OUT_OF_REACH => Error(libc::EROFS),
             error => error,
         });
         if let Err(error) = outcome {
@@ -95,7 +104,6 @@ impl Draft {
             }
         }
         work.last_failure = outcome.err();
-        work.is_riding_out &= work.is_held_up();
         outcome
     }
 
@@ -127,7 +135,7 @@ impl Draft {
                 Err(error) => error,
             };
             self.note_not_saved();
-            if error.is(No::Outdated) && self.find_home(onto, sending.writer.id()).await? {
+            if error.is(No::Outdated) && self.find_tail(onto, sending.writer.id()).await? {
                 continue;
             }
             let may_overwrite_claim = self.outline.lock().may_overwrite_claim();
@@ -151,19 +159,19 @@ impl Draft {
         Ok(())
     }
 
-    /// An append is refused if the file's home has become another shard than that of its `extent`. This
+    /// An append is refused if the file has got a tail on another shard than that of its `extent`. This
     /// returns whether that was so, and then the next attempt goes to the right shard.
-    async fn find_home(&self, onto: Onto, extent: FileId) -> Result<bool> {
+    async fn find_tail(&self, onto: Onto, extent: FileId) -> Result<bool> {
         let (Onto::Append(_), Some(place)) = (onto, self.place()) else { return Ok(false) };
         let found = self.look_up(&place).await?.map(|found| found.value.entry);
         let mut outline = self.outline.lock();
-        let home = match found {
-            Some(Entry::File(file)) if outline.is_of(&file) => file.id.home(),
-            _ => return Ok(false),
+        let tail_home = match found {
+            Some(Entry::File(file)) if outline.is_of(&file) => file.version().tail_home,
+            _ => None,
         };
-        let is_elsewhere = home != extent.home();
+        let is_elsewhere = tail_home.is_some_and(|home| home != extent.home());
         if is_elsewhere && let Origin::Saved(last) | Origin::Claimed(last) = &mut outline.origin {
-            last.home = home;
+            last.tail_home = tail_home;
         }
         Ok(is_elsewhere)
     }
@@ -181,7 +189,7 @@ impl Draft {
                 }
                 None
             }
-            Err(_) => return Err(Error::OUTCOME_UNKNOWN),
+            Err(_) => return Err(Error(libc::ETIMEDOUT)),
         };
         let attempt = work.unsettled.take().expect("it was there a moment ago").attempt;
         match saved {
@@ -192,7 +200,7 @@ impl Draft {
     }
 
     async fn is_as_it_was(&self, place: &Place) -> Result<bool> {
-        self.desk.client.sync().await.map_err(|_| Error::OUTCOME_UNKNOWN)?;
+        self.desk.client.sync().await.map_err(|_| Error(libc::ETIMEDOUT))?;
         let found = self.look_up(place).await?;
         let outline = self.outline.lock();
         Ok(match found.map(|found| found.value.entry) {
@@ -209,12 +217,12 @@ impl Draft {
     fn note_saved(&self, work: &mut Work, attempt: Attempt, saved: Timed<Version>) {
         let (Attempt { place, from, size }, Timed { time, value: version }) = (attempt, saved);
         self.desk.stats.count_save(size - from);
-        self.desk.inodes.lock().changed(&place);
+        self.desk.changes.note(&place);
         if let Some(claim) = work.claim.take() {
             claim.saved();
         }
         let mut outline = self.outline.lock();
-        (outline.being_saved, outline.stat.as_of, outline.placed) = (None, time, time);
+        (outline.being_saved, outline.stat.as_of) = (None, time);
         if outline.unsaved.is_some() {
             // It has been written to while this save was unsettled, and keeps its own offsets. If another
             // machine's appends came in between, no version has this length, and only an append can follow.
@@ -226,7 +234,7 @@ impl Draft {
             outline.stat.ctime = outline.client.date_of(time);
             (outline.pending, outline.has_pending_xattrs, outline.is_reopened) = Default::default();
             if !work.body.is_updated_in_place || from != 0 || version.size != size {
-                work.body.reset(Some(Base::Saved { version, place, time, moved_to: None }));
+                work.body.reset(Some(Base { version, place, time }));
             }
             work.upload.restart(version.size);
             self.writers.lock().start_afresh();
@@ -256,24 +264,17 @@ impl Draft {
         let why = work.failure.or(work.last_failure).unwrap_or(Error::WRITER_KILLED);
         if self.is_dirty() && is_in_use {
             self.keep_unsaved(work, why).await;
-        } else if let Some(saved) = self.as_saved() {
-            self.desk.inodes.lock().retire(self.ino, saved);
+        } else if let Some(place) = self.place().filter(|_| !self.is_dirty()) {
+            self.desk.inodes.lock().retire(self.ino, place, self.attributes().stat);
         }
-        work.failure = Some(Error::ENDED);
+        // Only the end of the mount leaves anyone to be told.
+        work.failure = Some(Error(libc::ENOTCONN));
         self.leave_table();
         work.body.reset(None);
         work.upload.restart(0);
         if let Some(claim) = work.claim.take() {
             drop(claim.release().await);
         }
-    }
-
-    /// Nothing unless it has a name, and all of it is saved.
-    fn as_saved(&self) -> Option<Retired> {
-        let outline = self.outline.lock();
-        let Outline { stat, placed, is_displaced, .. } = *outline;
-        let version = outline.version().filter(|_| !outline.is_dirty())?;
-        Some(Retired { stat, version, place: outline.place.clone()?, placed, is_displaced })
     }
 
     async fn keep_unsaved(&self, work: &mut Work, why: Error) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_client::{Client, DirId, FileId, Inode, Located, Name, Time};
+use tidewater_client::{Client, DirId, Name};
 use tokio::runtime::Handle as Runtime;
 
 use super::upload::Turns;
@@ -13,8 +13,7 @@ use super::{Draft, Room};
 use crate::changes::Changes;
 use crate::close::Decision;
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Inodes, Place};
-use crate::kernel::Kernel;
+use crate::inodes::{Inodes, Place};
 use crate::locks::Locks;
 use crate::outages::Outages;
 use crate::procfs::{Pid, Processes};
@@ -26,11 +25,8 @@ pub struct Desk {
     pub drafts: Mutex<Drafts>,
     /// Those that are still open but can never be saved. No name leads to them.
     pub(super) failed: Mutex<Drafts>,
-    /// Those with a pending save, which outlive their descriptors. See `closing`.
-    pub(super) pending: Mutex<BTreeMap<Ino, Arc<Draft>>>,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
-    pub kernel: Kernel,
     pub locks: Locks,
     pub outages: Outages,
     pub processes: Arc<dyn Processes>,
@@ -43,15 +39,12 @@ pub struct Desk {
 impl Desk {
     pub fn new(client: Client, room: Room, locks: Locks, processes: Arc<dyn Processes>) -> Desk {
         let (changes, stats) = (Arc::new(Changes::new()), Arc::new(Counters::default()));
-        let kernel = Kernel::default();
         Desk {
             client,
             drafts: Mutex::default(),
             failed: Mutex::default(),
-            pending: Mutex::default(),
-            inodes: Mutex::new(Inodes::new(changes.clone(), kernel.clone())),
+            inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
-            kernel,
             locks,
             outages: Outages::new(processes.clone(), stats.clone()),
             processes,
@@ -59,24 +52,6 @@ impl Desk {
             stats,
             runtime: Runtime::current(),
             turns: Turns::new(),
-        }
-    }
-
-    pub(super) fn pending_drafts(&self) -> Vec<Arc<Draft>> {
-        self.pending.lock().values().cloned().collect()
-    }
-
-    /// See [`Client::locate`]. Nothing if the file's trail has been pruned, or leads through a closed directory.
-    pub async fn locate(
-        &self,
-        Place { dir, name }: &Place,
-        since: Time,
-        file: Inode,
-        only: Option<FileId>,
-    ) -> Result<Option<Located>> {
-        match self.client.locate((*dir, name), since, file, only).await {
-            Err(tidewater_client::Error::No(..)) => Ok(None),
-            located => Ok(Some(located?)),
         }
     }
 
@@ -99,14 +74,6 @@ impl Desk {
         Ok(())
     }
 
-    /// Notes which drafts with unsaved bytes have become a writer's standard error.
-    pub fn look_for_logs(&self) {
-        let drafts = self.drafts.lock().all();
-        for draft in drafts.iter().filter(|draft| draft.is_dirty()) {
-            draft.writers.lock().is_log();
-        }
-    }
-
     /// Begins to save each log that has grown, and keeps the date fresh for files that stay open.
     pub fn tend_drafts(&self) {
         let (drafts, client) = (self.drafts.lock().all(), self.client.clone());
@@ -114,7 +81,6 @@ impl Desk {
             self.runtime.spawn(async move { client.refresh_date().await });
         }
         drafts.into_iter().for_each(|draft| drop(self.runtime.spawn(draft.save_if_log())));
-        self.pending_drafts().into_iter().for_each(|it| drop(self.runtime.spawn(it.review())));
     }
 
     /// Waits for the saves that are under way, saves the logs, and keeps what is unsaved of the other drafts.
@@ -122,7 +88,7 @@ impl Desk {
         let end = async |draft: Arc<Draft>| {
             let mut work = draft.work.lock().await;
             let is_log = draft.writers.lock().is_log();
-            work.last_failure = (!is_log).then_some(Error::ENDED);
+            work.last_failure = (!is_log).then_some(Error(libc::ENOTCONN));
             draft.end(&mut work, Decision::Save).await;
         };
         let drafts = [&self.drafts, &self.failed].map(|table| table.lock().all()).concat();
@@ -154,10 +120,6 @@ impl Drafts {
 
     pub fn at(&self, place: &Place) -> Vec<Arc<Draft>> {
         self.0.get(&place.dir).and_then(|names| names.get(&place.name)).cloned().unwrap_or_default()
-    }
-
-    pub fn any_at(&self, place: &Place) -> bool {
-        self.0.get(&place.dir).is_some_and(|names| names.contains_key(&place.name))
     }
 
     pub fn within(&self, dir: DirId) -> BTreeMap<Name, Vec<Arc<Draft>>> {

@@ -43,7 +43,7 @@ impl FileSystem {
         interrupted: Option<&Notify>,
     ) -> Result<()> {
         let open = self.files.get(wanted.handle)?;
-        let (file, locks) = self.locks_of(&open).await?;
+        let (file, locks) = self.locks_of(caller, &open).await?;
         let is_flock = matches!(wanted.owner, Owner::Flock(_));
         if is_flock {
             // As on Linux, `flock` gives up a lock of the other type before it waits.
@@ -89,10 +89,7 @@ impl FileSystem {
             (Some(_), Some(true)) => return Err(Error(libc::ENOLCK)),
             (Some(file), None) => match caller.client().try_lock(file).await {
                 Err(error) if error.is(No::Locked) => return Ok(Attempt::Taken),
-                lease => {
-                    *locks.lease.lock() = Some(lease?);
-                    self.cache.note_grant();
-                }
+                lease => *locks.lease.lock() = Some(lease?),
             },
             _ => {}
         }
@@ -125,7 +122,6 @@ impl FileSystem {
             OpenFile::Saved(reading) if wanted.is_exclusive => {
                 self.catch_up(open.ino, reading).await.map(|()| true)?
             }
-            OpenFile::ReadingDraft(draft) if wanted.is_exclusive => draft.catch_up(true).await?,
             _ => true,
         };
         Ok(if is_current { Attempt::Granted } else { Attempt::Outdated })
@@ -134,7 +130,7 @@ impl FileSystem {
     /// The lock that `wanted` would have to wait for. One on another mount covers the whole file.
     pub async fn test_lock(&self, caller: &Caller, wanted: Lock) -> Result<Option<Lock>> {
         let open = self.files.get(wanted.handle)?;
-        let (file, locks) = self.locks_of(&open).await?;
+        let (file, locks) = self.locks_of(caller, &open).await?;
         let table = locks.table.lock().await;
         let (conflict, is_leased) = (table.conflict(&wanted), locks.lease.lock().is_some());
         let Some(file) = file.filter(|_| conflict.is_none() && wanted.is_exclusive && !is_leased)
@@ -212,11 +208,15 @@ impl FileSystem {
     }
 
     /// The file as other mounts know it, unless they have no part in its locks, and the locks on it here.
-    async fn locks_of<'a>(&self, open: &'a Open) -> Result<(Option<Inode>, &'a FileLocks)> {
+    async fn locks_of<'a>(
+        &self,
+        caller: &Caller,
+        open: &'a Open,
+    ) -> Result<(Option<Inode>, &'a FileLocks)> {
         if open.locks.get().is_none() {
             let file = match open.draft() {
                 Some(draft) => draft.identify().await?,
-                None => Some(self.saved_file(open.ino).await?.inode()),
+                None => Some(self.saved_file(caller, open.ino).await?.inode()),
             };
             let locks: Arc<_> = self.desk.locks.get_or_make(self.number(open)?);
             open.locks.get_or_init(|| (file.filter(|_| !self.desk.locks.are_local), locks));

@@ -7,11 +7,10 @@ use bytes::Bytes;
 use tidewater_client::{Id, No, XattrChange, Xattrs};
 use tidewater_protocol::Access;
 
-use super::{FileSystem, require_live};
+use super::FileSystem;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::Ino;
-use crate::snapshots::is_in_snapshots;
 
 const NAMESPACE: &[u8] = b"user.";
 
@@ -34,25 +33,16 @@ impl FileSystem {
     }
 
     async fn xattrs(&self, caller: &Caller, ino: Ino) -> Result<Xattrs> {
-        if is_in_snapshots(ino) {
-            return self.snapshots.xattrs(caller, ino).await;
-        }
         let inode = self.inode(ino)?;
         match (inode.draft, inode.stat.id) {
             (Some(draft), _) => Ok(draft.xattrs()),
             (_, Id::Directory(dir)) => Ok(caller.client().xattrs(dir).await?.value),
-            (_, Id::File(_)) => Ok(self.saved_file(ino).await?.xattrs.clone()),
+            (_, Id::File(_)) => Ok(self.saved_file(caller, ino).await?.xattrs.clone()),
         }
     }
 
     pub async fn change_xattr(&self, caller: &Caller, ino: Ino, change: XattrChange) -> Result<()> {
         require_namespace(&change.name)?;
-        require_live(ino)?;
-        let changed = self.apply_xattr(caller, ino, change).await;
-        self.note_change_of(ino).and(changed)
-    }
-
-    async fn apply_xattr(&self, caller: &Caller, ino: Ino, change: XattrChange) -> Result<()> {
         if let Some(draft) = self.hold_draft(ino).await? {
             return draft.change_xattr(caller, change).await;
         }

@@ -58,11 +58,6 @@ impl Locks {
         self.files.lock().retain(|_, locks| locks.strong_count() > 0);
     }
 
-    /// Whether this mount holds the file's lock in the primary, or believes so.
-    pub fn is_leased(&self, file: Option<InodeNumber>) -> bool {
-        file.and_then(|it| self.get(it)).is_some_and(|locks| locks.lease.lock().is_some())
-    }
-
     /// Makes a save of `file` depend on this mount's lease, if it has taken one.
     pub fn fence(&self, file: Option<InodeNumber>, writer: &mut Writer) -> Option<Fence> {
         let locks = self.get(file?)?;

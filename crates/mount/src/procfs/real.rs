@@ -7,11 +7,8 @@
 use std::cmp::Reverse;
 use std::fs::{File, read_dir};
 use std::io::{self, Read};
-use std::os::fd::AsRawFd;
 use std::str::FromStr;
 use std::sync::OnceLock;
-
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, statx};
 
 use super::{Life, Numbers, Pid, Processes, Thread, Window};
 
@@ -48,7 +45,12 @@ impl Processes for Procfs {
     }
 
     fn can_write(&self, thread: Pid, file: Numbers) -> Option<bool> {
-        let mut looks = descriptors(thread)?.into_iter().map(|it| self.writes_to(thread, it, file));
+        let entries = read_dir(format!("/proc/{thread}/fdinfo")).ok()?;
+        let descriptor = |entry: std::fs::DirEntry| entry.file_name().to_str()?.parse().ok();
+        let mut descriptors: Vec<u32> = entries.flatten().filter_map(descriptor).collect();
+        // A file that is being written tends to be a standard stream, or one of the highest descriptors.
+        descriptors.sort_by_key(|&it| (it >= STANDARD_STREAMS, Reverse(it)));
+        let mut looks = descriptors.into_iter().map(|it| self.writes_to(thread, it, file));
         looks.find(|&look| look != Some(false)).unwrap_or(Some(false))
     }
 
@@ -62,27 +64,6 @@ impl Processes for Procfs {
 }
 
 impl Procfs {
-    /// A descriptor that the thread has for the file, or for one that has its number on another device.
-    pub fn descriptor_for(&self, thread: Pid, file: Numbers) -> Option<u32> {
-        let ino = |it| number(&read_text(&format!("/proc/{thread}/fdinfo/{it}")).ok()?, "ino:");
-        descriptors(thread)?.into_iter().find(|&it| ino(it).is_some_and(|ino| file.contains(&ino)))
-    }
-
-    /// Opens what the descriptor leads to, if that is still the file, and on this mount. Unlike all else here it
-    /// calls into the mount, so it is only for the [pager](crate::reading::Pager).
-    pub fn reopen(&self, thread: Pid, descriptor: u32, file: Numbers) -> Option<File> {
-        // It may be anything by now, and to open a device could do harm.
-        let link = format!("/proc/{thread}/fd/{descriptor}");
-        let pinned = rustix::fs::open(link, OFlags::PATH, Mode::empty()).ok()?;
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let found = statx(&pinned, "", flags, StatxFlags::TYPE | StatxFlags::INO).ok()?;
-        let is_file = *self.device.get()?
-            == format!("{}:{}", found.stx_dev_major, found.stx_dev_minor)
-            && FileType::from_raw_mode(found.stx_mode.into()).is_file()
-            && file.contains(&found.stx_ino);
-        is_file.then(|| File::open(format!("/proc/thread-self/fd/{}", pinned.as_raw_fd())).ok())?
-    }
-
     fn writes_to(&self, thread: Pid, descriptor: u32, file: Numbers) -> Option<bool> {
         let info = match read_text(&format!("/proc/{thread}/fdinfo/{descriptor}")) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Some(false),
@@ -100,15 +81,6 @@ impl Procfs {
         let device = field(&mounts, &format!("{mount_id} ")).and_then(|it| it.split(' ').nth(1));
         device.zip(self.device.get()).is_some_and(|(device, own)| device != own)
     }
-}
-
-/// A file that is in use tends to be a standard stream, or one of the highest descriptors. Those come first.
-fn descriptors(thread: Pid) -> Option<Vec<u32>> {
-    let entries = read_dir(format!("/proc/{thread}/fdinfo")).ok()?;
-    let descriptor = |entry: std::fs::DirEntry| entry.file_name().to_str()?.parse().ok();
-    let mut descriptors: Vec<u32> = entries.flatten().filter_map(descriptor).collect();
-    descriptors.sort_by_key(|&it| (it >= STANDARD_STREAMS, Reverse(it)));
-    Some(descriptors)
 }
 
 /// An exiting thread lets go of its table of descriptors before it closes them. Its own flags do not tell

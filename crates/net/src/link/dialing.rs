@@ -14,7 +14,7 @@ use tidewater_protocol::Failure;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Link;
-use crate::{Backoff, Connection};
+use crate::Connection;
 
 /// Calls wait this long for a first connection.
 const DIAL_PATIENCE: Duration = Duration::from_secs(2);
@@ -25,12 +25,12 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A dial that began while the network was cut may never end, so another one starts beside it.
 const DIAL_OVERLAP: Duration = Duration::from_secs(1);
 
-/// For a client of a metadata node, a slow dial more likely means a crowd's handshakes ahead of it.
-const PROBED_DIAL_OVERLAP: Duration = Duration::from_secs(4);
+/// Inside a region a slow dial more likely means a node with many handshakes to do.
+const NEAR_DIAL_OVERLAP: Duration = Duration::from_secs(4);
 
-/// The pause after a dial that has failed. A node that returns is found within the longest.
-const BACKOFF: Backoff =
-    Backoff { min: Duration::from_millis(10), max: Duration::from_millis(250), divisor: 1 };
+/// The wait after a dial that has failed doubles between these.
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
 
 /// A link that is down rests once nobody has tried it for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(3);
@@ -39,11 +39,10 @@ impl Link {
     /// Dials until there is a connection, or nobody wants one any more.
     pub(super) async fn connect(&self) -> Option<Connection> {
         let mut dials = FuturesUnordered::new();
-        let overlap = if self.state.lock().is_probed { PROBED_DIAL_OVERLAP } else { DIAL_OVERLAP };
+        let overlap = if self.state.lock().is_near { NEAR_DIAL_OVERLAP } else { DIAL_OVERLAP };
         let mut next_dial = pin!(sleep(overlap));
         let mut patience = pin!(sleep(DIAL_PATIENCE));
-        let began = Instant::now();
-        let mut dialed = began;
+        let (mut backoff, mut dialed) = (MIN_BACKOFF, Instant::now());
         dials.push(self.dial());
         loop {
             let is_down = self.state.lock().down.is_some();
@@ -57,8 +56,9 @@ impl Link {
                     Ok(connection) => return Some(connection),
                     Err(failure) => {
                         self.fail_calls(Some(failure));
-                        let pause = BACKOFF.pause(began.elapsed(), self.env.random());
-                        next_dial.as_mut().reset(Instant::now() + pause);
+                        let jitter = backoff * (self.env.random() % 256) as u32 / 512;
+                        next_dial.as_mut().reset(Instant::now() + backoff - jitter);
+                        backoff = MAX_BACKOFF.min(backoff * 2);
                     }
                 },
                 () = &mut patience, if !is_down => self.fail_calls(Some(Failure::Unreachable)),

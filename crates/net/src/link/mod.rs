@@ -1,14 +1,15 @@
 //! One lazily made connection to one server, and the calls that are open on it.
 //!
 //! A link rests until it is used, then gets a connection (`dialing`), and keeps it until it fails or
-//! the server falls silent (`pinging`, `witness`). It also tells callers whether a slow call is only
-//! waiting behind bytes that are moving (`flow`).
+//! the server falls silent (`pinging`, `witness`). It also tells callers how congested the way is
+//! (`lag`), and whether a slow call is only waiting behind bytes that are moving (`flow`).
 //!
 //! When a connection ends, a call that had not left the outbox certainly did not run. One that had
 //! left is [`Failure::Lost`]. Callers rely on that difference to know what is safe to try again.
 
 mod dialing;
 mod flow;
+mod lag;
 mod pinging;
 mod witness;
 
@@ -21,12 +22,13 @@ use tidewater_protocol::{Failure, HashMap, NodeId, Role};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
-use crate::datagram::Channel;
 use crate::exchange::{End, exchange};
 use crate::outbox::Outbox;
 use crate::{Connection, Env, Frame, FrameKind};
 use flow::Flow;
 pub use flow::Place;
+use lag::Lag;
+pub use lag::MAX_GAP;
 pub use pinging::{PING_INTERVAL, SILENCE, STARVED_SILENCE};
 
 /// The most calls that can be open on one connection.
@@ -56,8 +58,6 @@ pub struct Link {
     used: Notify,
     /// Another link to the same server. While that hears from it, this one is only starved.
     witness: OnceLock<Arc<Link>>,
-    /// It gets its ticket from a connection, and goes on without one.
-    pub datagrams: Arc<Channel>,
 }
 
 #[derive(Default)]
@@ -70,11 +70,9 @@ struct State {
     /// Counts signs of life.
     heard: u64,
     flow: Flow,
-    /// Whether its callers find out for themselves that the server has gone, so that it seldom pings.
-    is_probed: bool,
-    /// Whether this connection has carried a notice. If it closes, the link then dials again at once, so
-    /// that its node learns whether the server has ended.
-    has_notified: bool,
+    lag: Lag,
+    /// Whether it measures lag. Far away, a long round trip is only distance.
+    is_near: bool,
     /// Whether the server is a metadata node. No other's news is believed.
     is_meta: bool,
 }
@@ -100,19 +98,7 @@ impl Link {
         audience: Audience,
     ) -> Link {
         let (state, outbox, used, witness) = Default::default();
-        let datagrams = Channel::new(env.clone());
-        Link {
-            env,
-            address,
-            expected,
-            max_silence,
-            audience,
-            state,
-            outbox,
-            used,
-            witness,
-            datagrams,
-        }
+        Link { env, address, expected, max_silence, audience, state, outbox, used, witness }
     }
 
     /// Queues a call, and returns its id and where its answer will arrive.
@@ -123,15 +109,16 @@ impl Link {
             return Err(Failure::Busy);
         }
         let id = self.queue(&mut state, frame)?;
+        if state.is_near && !state.calls.is_empty() {
+            state.lag.handle_overlap(Instant::now());
+        }
         state.calls.insert(id, sender);
         Ok((id, answer))
     }
 
     /// Queues a notice, unless the link is down or backed up.
     pub fn notify(&self, frame: Frame) -> bool {
-        let mut state = self.state.lock();
-        state.has_notified = true;
-        !self.is_backed_up() && self.queue(&mut state, frame).is_ok()
+        !self.is_backed_up() && self.queue(&mut self.state.lock(), frame).is_ok()
     }
 
     /// Frees the slot of a call that nobody waits for any more.
@@ -160,12 +147,16 @@ impl Link {
         state.flow.moved(place).max(witnessed.filter(is_starved))
     }
 
-    pub fn is_down(&self) -> bool {
-        self.state.lock().down.is_some()
+    pub fn heard(&self) -> u64 {
+        self.state.lock().heard
     }
 
-    pub fn set_probed(&self) {
-        self.state.lock().is_probed = true;
+    pub fn lag(&self) -> Duration {
+        self.state.lock().lag.get(Instant::now())
+    }
+
+    pub fn set_near(&self) {
+        self.state.lock().is_near = true;
     }
 
     fn is_backed_up(&self) -> bool {
@@ -190,14 +181,10 @@ impl Link {
 
     /// Connects whenever the link is in use. Never returns.
     pub async fn run(self: Arc<Self>) {
-        let mut redials = false;
         loop {
-            if !take(&mut redials) {
-                self.until_waiting().await;
-            }
+            self.until_waiting().await;
             if let Some(connection) = self.connect().await {
                 self.converse(connection).await;
-                redials = take(&mut self.state.lock().has_notified);
             }
         }
     }
@@ -208,19 +195,20 @@ impl Link {
         }
     }
 
-    async fn converse(&self, mut connection: Connection) {
-        self.datagrams.offer(connection.ticket.take());
+    async fn converse(&self, connection: Connection) {
         {
             let mut state = self.state.lock();
             state.down = None;
             state.silent_since = None;
+            state.lag = Lag::default();
             state.is_meta = matches!(connection.role, Role::Meta(_));
+            self.outbox.set_gap(Duration::ZERO);
         }
         let mut end = self;
         // The connection is gone before any call fails, so that an unsent call stays unsent.
         let down = tokio::select! {
             biased;
-            error = exchange(connection, &self.outbox, None, &mut end) => {
+            error = exchange(connection, &self.outbox, &mut end) => {
                 tracing::debug!(address = %self.address, %error, "connection closed");
                 None
             }
@@ -253,7 +241,7 @@ impl Link {
 }
 
 impl End for &Link {
-    fn deliver(&mut self, frames: Vec<Frame>, _: Option<Instant>) {
+    fn deliver(&mut self, frames: Vec<Frame>) {
         if let Some(hear) = self.audience.get() {
             let news = frames.iter().filter(|frame| frame.kind == FrameKind::Notice);
             news.filter(|_| self.state.lock().is_meta).for_each(|frame| hear(&frame.message));
@@ -262,6 +250,13 @@ impl End for &Link {
         state.silent_since = None;
         state.heard += 1;
         state.flow.handle(&frames, now);
+        for pong in frames.iter().filter(|frame| frame.kind == FrameKind::Pong) {
+            state.lag.handle_pong(pong.id, now);
+            self.outbox.set_gap(state.lag.gap(now));
+            if state.lag.may_have_been_a_stall() {
+                self.ping(&mut state, now);
+            }
+        }
         let answers: Vec<_> = frames
             .into_iter()
             .filter(|frame| matches!(frame.kind, FrameKind::Reply | FrameKind::Failure))

@@ -6,8 +6,8 @@
 use std::mem::replace;
 use std::time::Duration;
 
-use tidewater_protocol::TIMEOUTS;
-use tokio::time::sleep;
+use tidewater_protocol::codec;
+use tokio::time::{Instant, sleep};
 
 use super::{Link, State};
 use crate::{Frame, FrameKind};
@@ -16,44 +16,50 @@ use crate::{Frame, FrameKind};
 pub const PING_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A link hangs up after this long without a sign of life.
-pub const SILENCE: Duration = TIMEOUTS.hang_up;
+pub const SILENCE: Duration = Duration::from_secs(2);
 
 /// The same for a connection that is one of many that fill the network. TCP starves some of those
 /// for seconds.
 pub const STARVED_SILENCE: Duration = Duration::from_secs(15);
 
-/// How often a link pings whose callers probe the server themselves. It has only to find a connection
-/// that is dead for good, and for a crowd each ping is one more call to answer.
-const PROBED_PING_INTERVAL: Duration = TIMEOUTS.client_hang_up.checked_div(6).unwrap();
+/// The same for a client's link to a metadata node. Its calls go elsewhere long before, and a crowd
+/// that hung up on a node for being overloaded would all come back with a handshake.
+const NEAR_SILENCE: Duration = Duration::from_secs(6);
+
+/// Where there is lag, a link waits longer by this many times the lag, since dialing again would
+/// only add to the congestion.
+const LAGS_OF_SILENCE: u32 = 40;
 
 impl Link {
     /// Pings the server while anything is outstanding, and returns if it stops answering.
     pub(super) async fn until_silent(&self) {
         // Adding up the intervals, not reading the clock, keeps a pause of this process from being
         // blamed on the server.
-        let (mut silence, mut heard) = (Duration::ZERO, self.state.lock().heard);
+        let (mut silence, mut heard) = (Duration::ZERO, self.heard());
         loop {
             self.until_waiting().await;
-            let is_probed = self.state.lock().is_probed;
-            let interval = if is_probed { PROBED_PING_INTERVAL } else { PING_INTERVAL };
-            sleep(interval).await;
-            let max_silence =
-                if is_probed { TIMEOUTS.client_hang_up } else { self.consult_witness() };
-            let mut state = self.state.lock();
+            sleep(PING_INTERVAL).await;
+            let max_silence = self.consult_witness();
+            let (mut state, now) = (self.state.lock(), Instant::now());
             let is_alive = replace(&mut heard, state.heard) < state.heard;
-            silence = if is_alive { Duration::ZERO } else { silence + interval };
-            if silence >= max_silence {
+            silence = if is_alive { Duration::ZERO } else { silence + PING_INTERVAL };
+            let max_silence = if state.is_near { NEAR_SILENCE } else { max_silence };
+            if silence >= max_silence + LAGS_OF_SILENCE * state.lag.get(now) {
                 return;
             }
-            if state.is_waiting() && !(is_probed && is_alive) {
-                self.ping(&mut state);
+            self.outbox.set_gap(state.lag.gap(now));
+            if state.is_waiting() && state.lag.is_ping_due(now) && !self.is_backed_up() {
+                self.ping(&mut state, now);
             }
         }
     }
 
-    pub(super) fn ping(&self, state: &mut State) {
-        if !self.is_backed_up() {
-            drop(self.queue(state, Frame::empty(FrameKind::Ping, 0)));
+    /// A ping tells the server the gap, so that it gathers its answers too.
+    pub(super) fn ping(&self, state: &mut State, now: Instant) {
+        let message = codec::encode_shared(&state.lag.gap(now));
+        let queued = self.queue(state, Frame { message, ..Frame::empty(FrameKind::Ping, 0) });
+        if let (Ok(id), true) = (queued, state.is_near) {
+            state.lag.handle_ping(id, now);
         }
     }
 }

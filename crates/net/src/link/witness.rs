@@ -31,8 +31,8 @@ impl Link {
             return self.max_silence;
         };
         let mut state = witness.state.lock();
-        if now >= since + DOUBT {
-            witness.ping(&mut state);
+        if now >= since + DOUBT && state.lag.is_ping_due(now) && !witness.is_backed_up() {
+            witness.ping(&mut state, now);
         }
         let is_alive = state.flow.heard.is_some_and(|heard| now - heard < SILENCE);
         if is_alive { STARVED_SILENCE } else { self.max_silence }

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 /// A connection counts as idle if nothing came on it between two roll calls, which are at least this
-/// far apart. A caller that waits for an answer pings or probes more often than that.
+/// far apart. A caller that waits for an answer pings more often than that.
 const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
 
 /// Roll calls begin when less than one part in this many is free.

@@ -3,17 +3,14 @@
 //! Each connection is a `session`, which has the `router` start a handler for each call, keeps those
 //! that are `waiting`, and counts the `traffic`. It runs no call twice (`repeats`), and shows a caller
 //! with much to send that it is alive (`receipts`). No caller can take more than its share of the
-//! server's memory (`budget`), connections (`crowd`) or time (`turns`), and when clients ask for
-//! more than it has time for, there is `shedding`. Datagrams come to a `port`.
+//! server's memory (`budget`), connections (`crowd`) or time (`turns`).
 
 mod budget;
 mod crowd;
-mod port;
 mod receipts;
 mod repeats;
 mod router;
 mod session;
-mod shedding;
 mod traffic;
 mod turns;
 mod waiting;
@@ -27,8 +24,7 @@ use crate::{Env, Listener, Task};
 use budget::Budget;
 use crowd::Crowd;
 pub use router::{Context, Router};
-use session::{Share, converse};
-use shedding::Shedding;
+use session::converse;
 pub use traffic::Traffic;
 use turns::Turns;
 
@@ -50,7 +46,7 @@ const MAX_CLIENT_CONNECTIONS: usize = 18_000;
 #[must_use = "the server stops when this is dropped"]
 pub struct Server {
     address: String,
-    _tasks: Vec<Task>,
+    _accepting: Task,
 }
 
 impl Server {
@@ -62,15 +58,10 @@ impl Server {
 
 /// Listens at `address` and answers with the router's handlers.
 pub fn serve(env: &Env, address: &str, router: Router) -> io::Result<Server> {
-    let (mut listener, router) = (env.platform().listen(address)?, Arc::new(router));
-    let (address, mut tasks) = (listener.address(), Vec::new());
-    if router.takes_datagrams {
-        for port in listener.bind_datagrams()? {
-            tasks.push(env.spawn_on_own_thread(port::answer_datagrams(port, router.clone())));
-        }
-    }
-    tasks.push(env.spawn_owned(accept_forever(env.clone(), listener, router)));
-    Ok(Server { address, _tasks: tasks })
+    let listener = env.platform().listen(address)?;
+    let address = listener.address();
+    let accepting = env.spawn_owned(accept_forever(env.clone(), listener, Arc::new(router)));
+    Ok(Server { address, _accepting: accepting })
 }
 
 /// The nodes or the clients of one server.
@@ -97,23 +88,13 @@ async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<R
         by_uid: BTreeMap::new(),
         crowd: Crowd::new(limit),
     });
-    let shedding = router.sheds_load.then(Shedding::new);
     loop {
         let connection = listener.accept().await;
-        let is_node = connection.role.node().is_some();
-        let callers = if is_node { &mut nodes } else { &mut clients };
+        let callers = if connection.role.node().is_some() { &mut nodes } else { &mut clients };
         let uid = connection.role.user().map(|user| user.uid);
         let Some(admission) = callers.crowd.admit(uid) else { continue };
         let (shared, turns) = callers.share_of(&env, uid);
         let budget = Budget::new(MAX_OPEN_CALLS, CONNECTION_BYTES, Some(shared));
-        let shedding = shedding.as_ref().filter(|_| !is_node);
-        let (gate, reads) = shedding.map(|it| (it.gate(uid), it.reads(uid))).unzip();
-        let share = Share { budget, turns, gate, reads };
-        let session = converse(env.clone(), router.clone(), share, connection, admission);
-        match shedding {
-            // Left unboxed, the session's state would be stored twice.
-            Some(shedding) => env.spawn(shedding.steps(uid).run(Box::pin(session))),
-            None => env.spawn(session),
-        }
+        env.spawn(converse(env.clone(), router.clone(), budget, turns, connection, admission));
     }
 }

@@ -45,8 +45,6 @@ pub struct Router {
     notices: Table<()>,
     pub(crate) news: Option<watch::Receiver<Bytes>>,
     pub(crate) traffic: Arc<Traffic>,
-    pub(crate) sheds_load: bool,
-    pub(crate) takes_datagrams: bool,
 }
 
 impl Router {
@@ -105,19 +103,6 @@ impl Router {
     /// Sends each new value of `news` to every client that is connected at that time. Nodes get none.
     pub fn announce(&mut self, news: watch::Receiver<Bytes>) -> &mut Router {
         self.news = Some(news);
-        self
-    }
-
-    /// Puts the server's own work and the calls of nodes before those of clients, and sheds clients'
-    /// calls that have had to wait. It is for a server whose limit is its cores.
-    pub fn shed_load(&mut self) -> &mut Router {
-        self.sheds_load = true;
-        self
-    }
-
-    /// Answers small reads by datagram too, at the same address.
-    pub fn take_datagrams(&mut self) -> &mut Router {
-        self.takes_datagrams = true;
         self
     }
 

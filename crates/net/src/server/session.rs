@@ -7,9 +7,10 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_protocol::{Failure, Method, Role};
+use tidewater_protocol::{Failure, Method, Role, codec};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -18,13 +19,12 @@ use super::crowd::Admission;
 use super::receipts::Receipts;
 use super::repeats::Repeats;
 use super::router::Handled;
-use super::shedding::Gate;
 use super::traffic::{Answered, Arrival};
 use super::turns::Turns;
 use super::waiting::{Started, Waiting};
 use crate::exchange::{End, exchange};
+use crate::link::MAX_GAP;
 use crate::outbox::Outbox;
-use crate::run_queue::Paced;
 use crate::{Connection, Env, Frame, FrameKind, Router};
 
 /// A connection is not read while this much waits to be sent on it.
@@ -45,22 +45,12 @@ const INLINE_BYTES: usize = 64 << 10;
 /// tasks get a turn.
 const ANSWERS_IN_A_TURN: usize = 32;
 
-/// What bounds one connection's share of the server.
-pub struct Share {
-    pub budget: Arc<Budget>,
-    /// Nothing unless the caller is a user, since only a user's costly calls take turns.
-    pub turns: Option<Turns>,
-    /// Nothing unless the caller is a client, and the server sheds load.
-    pub gate: Option<Gate>,
-    /// Likewise.
-    pub reads: Option<Paced>,
-}
-
 /// Answers calls until the connection fails or loses its `admission`, and lets those end that had begun.
 pub async fn converse(
     env: Env,
     router: Arc<Router>,
-    Share { budget, turns, gate, reads }: Share,
+    budget: Arc<Budget>,
+    turns: Option<Turns>,
     connection: Connection,
     admission: Admission,
 ) {
@@ -80,13 +70,12 @@ pub async fn converse(
         charge: budget.charge(0, 0),
         budget,
         turns,
-        gate,
     };
     tokio::select! {
         biased;
         () = admission.until_dismissed(&is_used) => {}
         () = pass_on(news, &outbox) => {}
-        error = exchange(connection, &outbox, reads, &mut session) => {
+        error = exchange(connection, &outbox, &mut session) => {
             tracing::debug!(role = ?session.role, %error, "connection closed");
         }
     }
@@ -123,14 +112,14 @@ struct Session<'a> {
     is_used: &'a AtomicBool,
     repeats: Repeats,
     receipts: Receipts,
-    waiting: Waiting<Arrival>,
+    waiting: Waiting,
     /// Those of this turn, which are counted together at its end.
     answered: Vec<Answered>,
     budget: Arc<Budget>,
     /// What the calls that are waiting take of the budget.
     charge: Charge,
+    /// Nothing unless the caller is a user, since only a user's costly calls take turns.
     turns: Option<Turns>,
-    gate: Option<Gate>,
 }
 
 impl End for Session<'_> {
@@ -138,15 +127,15 @@ impl End for Session<'_> {
         !is_backed_up(self.outbox)
     }
 
-    fn deliver(&mut self, frames: Vec<Frame>, queued: Option<Instant>) {
+    fn deliver(&mut self, frames: Vec<Frame>) {
         self.is_used.store(true, Ordering::Relaxed);
         if self.receipts.is_due(&frames) {
             self.outbox.push(Frame::empty(FrameKind::Pong, 0));
         }
-        let now = Instant::now();
+        let arrived = Instant::now();
         for frame in frames {
             if self.repeats.is_new(frame.id) {
-                self.handle(frame, queued.unwrap_or(now), now);
+                self.handle(frame, arrived);
             }
         }
     }
@@ -173,25 +162,28 @@ impl Session<'_> {
         self.answered.shrink_to(ANSWERS_IN_A_TURN);
     }
 
-    fn handle(&mut self, frame: Frame, arrived: Instant, now: Instant) {
+    fn handle(&mut self, frame: Frame, arrived: Instant) {
         match frame.kind {
-            FrameKind::Call => self.start(frame, arrived, now),
-            FrameKind::Ping => self.outbox.push(Frame::empty(FrameKind::Pong, frame.id)),
+            FrameKind::Call => self.start(frame, arrived),
+            FrameKind::Ping => self.pong(frame),
             FrameKind::Notice => {
                 if let Err(failure) = self.router.notice(&self.role, frame) {
                     tracing::debug!(role = ?self.role, %failure, "dropped a notice");
                 }
             }
-            FrameKind::Reply | FrameKind::Failure | FrameKind::Pong | FrameKind::TooLong => {}
+            FrameKind::Reply | FrameKind::Failure | FrameKind::Pong => {}
         }
     }
 
-    fn start(&mut self, frame: Frame, arrived: Instant, now: Instant) {
+    /// A caller that gathers its calls says for how long, and its answers are gathered too.
+    fn pong(&mut self, ping: Frame) {
+        let gap: Duration = codec::decode(&ping.message).unwrap_or_default();
+        self.outbox.set_gap(gap.min(MAX_GAP) / 2);
+        self.outbox.push(Frame::empty(FrameKind::Pong, ping.id));
+    }
+
+    fn start(&mut self, frame: Frame, arrived: Instant) {
         let arrival = Arrival { id: frame.id, method: frame.method, arrived };
-        if let Some(Err(failure)) = self.gate.as_ref().map(|it| it.admit(frame.terms, arrived, now))
-        {
-            return self.answer(arrival, Err(failure));
-        }
         let bytes = frame.size_bytes();
         if !self.budget.has_room(bytes) {
             return self.answer(arrival, Err(Failure::Busy));
@@ -223,7 +215,10 @@ impl Session<'_> {
             Ok(Frame { message, payload, ..Frame::empty(FrameKind::Reply, id) })
         });
         self.answered.push(Answered::new(arrival, reply.as_ref().err()));
-        self.outbox.push(reply.unwrap_or_else(|failure| Frame::failure(id, &failure)));
+        self.outbox.push(reply.unwrap_or_else(|failure| Frame {
+            message: codec::encode_shared(&failure),
+            ..Frame::empty(FrameKind::Failure, id)
+        }));
     }
 
     /// Whether a reply must count against the budget. Calls that have begun go on being answered

@@ -39,7 +39,7 @@ impl Answered {
         Answered {
             arrival,
             has_failed: failure.is_some(),
-            was_busy: failure.is_some_and(Failure::is_overload),
+            was_busy: matches!(failure, Some(Failure::Busy)),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The calls of one connection or port whose handlers are waiting.
+//! The calls of one connection whose handlers are waiting.
 //!
 //! `FuturesUnordered` would do, but it allocates for each call, and it wakes its own task whenever it
 //! has polled all that it holds. With one call on a connection that is each time, and wakes another core.
@@ -12,13 +12,14 @@ use parking_lot::Mutex;
 use tokio::task::unconstrained;
 
 use super::router::{Handled, Handling};
+use super::traffic::Arrival;
 
 /// The slots that a burst has left behind are given up beyond this many.
 const IDLE_SLOTS: usize = 256;
 
-/// An `A` is what is needed to answer a call.
-pub struct Waiting<A> {
-    slots: Vec<Slot<A>>,
+#[derive(Default)]
+pub struct Waiting {
+    slots: Vec<Slot>,
     free: Vec<usize>,
     bytes: usize,
     woken: Arc<Mutex<Woken>>,
@@ -27,15 +28,15 @@ pub struct Waiting<A> {
 }
 
 /// A call, its size, and its running handler.
-pub struct Started<A> {
-    pub arrival: A,
+pub struct Started {
+    pub arrival: Arrival,
     pub bytes: usize,
     pub handling: Handling,
 }
 
 /// Later calls use the same waker. A wake that was meant for an earlier one only costs a poll.
-struct Slot<A> {
-    call: Option<Started<A>>,
+struct Slot {
+    call: Option<Started>,
     waker: Waker,
 }
 
@@ -62,14 +63,7 @@ impl Wake for SlotWaker {
     }
 }
 
-impl<A> Default for Waiting<A> {
-    fn default() -> Self {
-        let (slots, free, bytes, woken, due) = Default::default();
-        Waiting { slots, free, bytes, woken, due }
-    }
-}
-
-impl<A> Waiting<A> {
+impl Waiting {
     pub fn calls(&self) -> usize {
         self.slots.len() - self.free.len()
     }
@@ -79,7 +73,7 @@ impl<A> Waiting<A> {
     }
 
     /// Runs the handler until it ends or waits. [`Waiting::poll_next`] must be called after this.
-    pub fn start(&mut self, call: Started<A>) -> Option<(A, Handled)> {
+    pub fn start(&mut self, call: Started) -> Option<(Arrival, Handled)> {
         let slot = self.free.pop().unwrap_or_else(|| {
             let waker = SlotWaker { slot: self.slots.len(), woken: self.woken.clone() };
             self.slots.push(Slot { call: None, waker: Arc::new(waker).into() });
@@ -91,7 +85,7 @@ impl<A> Waiting<A> {
     }
 
     /// The arrival and the result of a call that has ended.
-    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<(A, Handled)> {
+    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<(Arrival, Handled)> {
         if self.due.is_empty() {
             std::mem::swap(&mut self.due, &mut self.woken.lock().slots);
         }
@@ -112,7 +106,7 @@ impl<A> Waiting<A> {
         Poll::Pending
     }
 
-    fn resume(&mut self, slot: usize) -> Option<(A, Handled)> {
+    fn resume(&mut self, slot: usize) -> Option<(Arrival, Handled)> {
         let Slot { call, waker } = &mut self.slots[slot];
         // tokio makes a task yield after so many operations. If handlers used those up, none would be
         // left for sending their answers.

@@ -5,12 +5,6 @@
 //! ```text
 //! kind: u8, method: u8, id: u64, message bytes: u32, payload bytes: u32
 //! ```
-//!
-//! If the kind has its top bit set, the header goes on with the call's terms:
-//!
-//! ```text
-//! timeout in ms: u32, uid: u32, is begun: u8
-//! ```
 
 use std::io;
 use std::sync::Arc;
@@ -19,7 +13,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures::future::BoxFuture;
 use tidewater_buffers::Spares;
-use tidewater_protocol::{Class, Role, Terms};
+use tidewater_protocol::Role;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -28,8 +22,6 @@ use crate::link::PING_INTERVAL;
 use crate::{Connection, Frame, FrameKind, FrameReceiver, FrameSender};
 
 const HEADER_BYTES: usize = 18;
-const TERMS_BYTES: usize = 9;
-const HAS_TERMS: u8 = 0x80;
 
 /// A longer frame is written from where it is, and read into memory of its own. Shorter ones share
 /// buffers, so that many go into one write and come out of one read. This is one TLS record.
@@ -55,77 +47,40 @@ where
     let (reader, writer) = tokio::io::split(stream);
     let rooms = rooms.into_iter().collect();
     let receiver = Receiver { reader, rooms, spares, buffer: BytesMut::new(), long: None };
-    Connection {
-        role,
-        sender: Box::new(Sender(writer)),
-        receiver: Box::new(receiver),
-        ticket: None,
-    }
-}
-
-/// Adds a frame to `bytes`, for a datagram.
-pub fn write_whole(frame: &Frame, bytes: &mut Vec<u8>) {
-    Header::write(frame, bytes);
-    bytes.put_slice(&frame.message);
-    bytes.put_slice(&frame.payload);
-}
-
-/// The frame that takes up all of `bytes`.
-pub fn read_whole(bytes: &[u8]) -> Option<Frame> {
-    let header = Header::parse(bytes).ok()??;
-    let body = &bytes[Header::size_bytes(header.terms.is_some())..];
-    let body = Some(body).filter(|body| body.len() == header.body_bytes())?;
-    let (message, payload) = body.split_at(header.message_bytes);
-    Some(header.with(Bytes::copy_from_slice(message), Bytes::copy_from_slice(payload)))
+    Connection { role, sender: Box::new(Sender(writer)), receiver: Box::new(receiver) }
 }
 
 struct Header {
     kind: FrameKind,
     method: u8,
     id: u64,
-    terms: Option<Terms>,
     message_bytes: usize,
     payload_bytes: usize,
 }
 
 impl Header {
     fn write(frame: &Frame, into: &mut Vec<u8>) {
-        into.put_u8(frame.kind as u8 | if frame.terms.is_some() { HAS_TERMS } else { 0 });
+        into.put_u8(frame.kind as u8);
         into.put_u8(frame.method);
         into.put_u64_le(frame.id);
         into.put_u32_le(frame.message.len() as u32);
         into.put_u32_le(frame.payload.len() as u32);
-        if let Some(terms) = frame.terms {
-            into.put_u32_le(terms.timeout_ms);
-            into.put_u32_le(terms.uid);
-            into.put_u8(u8::from(terms.class == Class::Begun));
-        }
     }
 
     fn parse(mut bytes: &[u8]) -> io::Result<Option<Header>> {
         use FrameKind::*;
-        let has_terms = bytes.first().is_some_and(|first| first & HAS_TERMS != 0);
-        if bytes.len() < Header::size_bytes(has_terms) {
+        if bytes.len() < HEADER_BYTES {
             return Ok(None);
         }
-        let number = bytes.get_u8() & !HAS_TERMS;
-        let kind = [Call, Reply, Notice, Failure, Ping, Pong, TooLong]
+        let number = bytes.get_u8();
+        let kind = [Call, Reply, Notice, Failure, Ping, Pong]
             .into_iter()
             .find(|&kind| kind as u8 == number)
             .ok_or_else(|| io::Error::other(format!("a frame of unknown kind {number}")))?;
         let (method, id) = (bytes.get_u8(), bytes.get_u64_le());
         let (message_bytes, payload_bytes) = (bytes.get_u32_le() as _, bytes.get_u32_le() as _);
         Frame::check_size(message_bytes, payload_bytes).map_err(io::Error::other)?;
-        let terms = has_terms.then(|| Terms {
-            timeout_ms: bytes.get_u32_le(),
-            uid: bytes.get_u32_le(),
-            class: if bytes.get_u8() == 0 { Class::New } else { Class::Begun },
-        });
-        Ok(Some(Header { kind, method, id, terms, message_bytes, payload_bytes }))
-    }
-
-    fn size_bytes(has_terms: bool) -> usize {
-        HEADER_BYTES + if has_terms { TERMS_BYTES } else { 0 }
+        Ok(Some(Header { kind, method, id, message_bytes, payload_bytes }))
     }
 
     fn body_bytes(&self) -> usize {
@@ -133,14 +88,7 @@ impl Header {
     }
 
     fn with(&self, message: Bytes, payload: Bytes) -> Frame {
-        Frame {
-            kind: self.kind,
-            method: self.method,
-            id: self.id,
-            terms: self.terms,
-            message,
-            payload,
-        }
+        Frame { kind: self.kind, method: self.method, id: self.id, message, payload }
     }
 }
 
@@ -150,8 +98,7 @@ impl<W: AsyncWrite + Unpin + Send> FrameSender for Sender<W> {
     fn send(&mut self, frames: Vec<Frame>) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async move {
             let sizes = frames.iter().map(|frame| frame.size_bytes().min(SHORT_BYTES));
-            let header_bytes = frames.len() * Header::size_bytes(true);
-            let mut buffer = Vec::with_capacity(header_bytes + sizes.sum::<usize>());
+            let mut buffer = Vec::with_capacity(frames.len() * HEADER_BYTES + sizes.sum::<usize>());
             for frame in frames {
                 Header::write(&frame, &mut buffer);
                 for part in [&frame.message, &frame.payload] {
@@ -231,16 +178,15 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
     fn parse(&mut self) -> io::Result<Vec<Frame>> {
         let mut frames = Vec::new();
         while let Some(header) = Header::parse(&self.buffer)? {
-            let header_bytes = Header::size_bytes(header.terms.is_some());
             if header.body_bytes() > SHORT_BYTES {
-                self.buffer.advance(header_bytes);
+                self.buffer.advance(HEADER_BYTES);
                 self.long = Some(LongFrame { header, body: Vec::new(), taken: Vec::new() });
                 break;
             }
-            if self.buffer.len() < header_bytes + header.body_bytes() {
+            if self.buffer.len() < HEADER_BYTES + header.body_bytes() {
                 break;
             }
-            self.buffer.advance(header_bytes);
+            self.buffer.advance(HEADER_BYTES);
             let message = self.buffer.split_to(header.message_bytes).freeze();
             // A payload may be kept for long, and must not keep the whole buffer with it.
             let payload = Bytes::copy_from_slice(&self.buffer[..header.payload_bytes]);
@@ -307,14 +253,10 @@ tidewater_formats::pin!(Wire: |samples| {
     use FrameKind::*;
     for kind in [Call, Reply, Notice, Failure, Ping, Pong] {
         let (message, payload, mut header) = ("abc".into(), "defg".into(), Vec::new());
-        Header::write(&Frame { kind, method: 1, id: 2, terms: None, message, payload }, &mut header);
+        Header::write(&Frame { kind, method: 1, id: 2, message, payload }, &mut header);
         samples.bytes(&format!("header of {kind:?}"), header);
     }
-    for class in [Class::New, Class::Begun] {
-        let (terms, mut header) = (Some(Terms { timeout_ms: 3, uid: 4, class }), Vec::new());
-        Header::write(&Frame { terms, ..Frame::empty(Call, 2) }, &mut header);
-        samples.bytes(&format!("header with terms, {class:?}"), header);
-    }
+    samples.after::<Duration>("ping", &[]);
     samples.after::<tidewater_protocol::ClusterMap>("news", &[]);
 });
 

@@ -9,7 +9,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig};
-use tidewater_protocol::{ClusterId, Role, Serial, codec};
+use tidewater_protocol::{ClusterId, Role, Serial};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -17,7 +17,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use super::authority::{NODE_NAME, holder_of};
 use super::expiries::{Expiries, expiry};
 use super::socket::Socket;
-use super::tickets::{Grant, Issuer};
 use crate::revocations::Revocable;
 use crate::{ClusterFile, ConfigError, Revocations};
 
@@ -28,9 +27,6 @@ pub const WIRE_VERSION: &str = tidewater_protocol::format::WIRE;
 /// In TLS 1.3 a dialer finishes before the server has judged its certificate. It waits for this
 /// byte, so that a refused credential is not mistaken for a call lost on the way.
 const WELCOME: u8 = b'~';
-
-/// Sent in its place by a server that takes datagrams. A length of two bytes and a [`Grant`] follow.
-const GRANT: u8 = b'+';
 
 /// Sent in its place to a dialer whose credential has been revoked.
 const REVOKED: u8 = b'!';
@@ -58,7 +54,7 @@ pub struct Identity {
     pub expiries: Expiries,
     pub serial: Serial,
     cluster: ClusterId,
-    pub revocations: Arc<Revocations>,
+    revocations: Arc<Revocations>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -116,35 +112,21 @@ impl Identity {
     }
 
     /// The dialer's side of the handshake.
-    pub async fn connect(
-        &self,
-        tcp: TcpStream,
-    ) -> io::Result<(Stream, (Role, Serial), Option<Grant>)> {
+    pub async fn connect(&self, tcp: TcpStream) -> io::Result<(Stream, Role)> {
         let name = ServerName::try_from(NODE_NAME).map_err(io::Error::other)?;
         let mut stream = self.connector.connect(name, Socket::new(tcp)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let (role, serial) = self.other_end(stream.get_ref().1)?;
         let admitted = self.revocations.admit(serial, TlsStream::from(stream));
         let mut stream = admitted.map_err(|_| io::Error::other(Revoked::Theirs(serial)))?;
-        let grant = match stream.read_u8().await? {
-            REVOKED => return Err(io::Error::other(Revoked::Ours(self.serial))),
-            GRANT => {
-                let mut grant = vec![0; stream.read_u16_le().await?.into()];
-                stream.read_exact(&mut grant).await?;
-                Some(codec::decode(&grant).map_err(io::Error::other)?)
-            }
-            _ => None,
-        };
-        Ok((stream, (role, serial), grant))
+        match stream.read_u8().await? {
+            REVOKED => Err(io::Error::other(Revoked::Ours(self.serial))),
+            _ => Ok((stream, role)),
+        }
     }
 
     /// The server's side of the handshake.
-    pub async fn accept(
-        &self,
-        tcp: TcpStream,
-        issuer: Option<&Issuer>,
-    ) -> io::Result<(Stream, Role)> {
-        let from = tcp.peer_addr()?.ip();
+    pub async fn accept(&self, tcp: TcpStream) -> io::Result<(Stream, Role)> {
         let mut stream = self.acceptor.accept(Socket::new(tcp)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let (role, serial) = self.other_end(stream.get_ref().1)?;
@@ -152,16 +134,12 @@ impl Identity {
         let expiry = certificate.and_then(|certificate| expiry(certificate));
         match self.revocations.admit(serial, TlsStream::from(stream)) {
             Ok(mut stream) => {
-                let lifetime = expiry.map(|expiry| {
+                stream.write_u8(WELCOME).await?;
+                stream.flush().await?;
+                if let Some(expiry) = expiry {
                     let now = super::wall_time();
                     self.expiries.note(expiry, &role, now);
-                    expiry.since(now) + EXPIRY_SLACK
-                });
-                let grant = issuer.and_then(|it| it.grant((role.clone(), serial), from, lifetime));
-                stream.write_all(&welcome(grant)).await?;
-                stream.flush().await?;
-                if let Some(lifetime) = lifetime {
-                    stream.expire_after(lifetime);
+                    stream.expire_after(expiry.since(now) + EXPIRY_SLACK);
                 }
                 Ok((stream, role))
             }
@@ -182,11 +160,6 @@ impl Identity {
             io::Error::other(rustls::Error::from(CertificateError::ApplicationVerificationFailure))
         })
     }
-}
-
-fn welcome(grant: Option<Grant>) -> Vec<u8> {
-    let Some(grant) = grant.as_ref().map(codec::encode) else { return vec![WELCOME] };
-    [&[GRANT][..], &(grant.len() as u16).to_le_bytes(), &grant].concat()
 }
 
 fn roots(authority: &str) -> anyhow::Result<Arc<RootCertStore>> {

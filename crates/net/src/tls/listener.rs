@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -14,24 +14,15 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 
-use super::tickets::Issuer;
-use super::udp::Port;
 use super::{Identity, framing};
-use crate::run_queue::RunQueue;
 use crate::server::USER_PARTS;
-use crate::{Connection, DatagramPort, Listener};
+use crate::{Connection, Listener};
 
 const BACKLOG: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Beyond this many handshakes the oldest is dropped, so that idle strangers keep nobody out.
 const MAX_HANDSHAKES: usize = 1024;
-
-/// A step of a handshake takes as long as dozens of calls, so few are let ahead of the node's own work.
-const HANDSHAKES_PER_THREAD: usize = 2;
-
-/// How soon to look again whether handshakes are still waiting for a core.
-const LINE_PAUSE: Duration = Duration::from_millis(1);
 
 /// How long to wait after `accept` fails, as when there are no file descriptors left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -45,13 +36,10 @@ pub struct TlsListener {
     greeter: Arc<Greeter>,
     handshakes: JoinSet<Option<Connection>>,
     oldest_first: VecDeque<AbortHandle>,
-    run_queue: Arc<RunQueue>,
 }
 
 struct Greeter {
     identity: Arc<Identity>,
-    /// Set if the server takes datagrams.
-    issuer: OnceLock<Arc<Issuer>>,
     spares: Spares,
     room_for_nodes: Arc<Semaphore>,
     room_for_clients: Arc<Semaphore>,
@@ -71,7 +59,6 @@ impl TlsListener {
             tcp,
             greeter: Arc::new(Greeter {
                 identity,
-                issuer: OnceLock::new(),
                 spares,
                 room_for_nodes: room(),
                 room_for_clients: room(),
@@ -79,7 +66,6 @@ impl TlsListener {
             }),
             handshakes: JoinSet::new(),
             oldest_first: VecDeque::new(),
-            run_queue: RunQueue::new(HANDSHAKES_PER_THREAD),
         })
     }
 
@@ -92,30 +78,17 @@ impl TlsListener {
         {
             oldest.abort();
         }
-        let (greeter, paced) = (self.greeter.clone(), self.run_queue.join(None));
+        let greeter = self.greeter.clone();
         self.oldest_first.push_back(self.handshakes.spawn(async move {
-            let greeted = paced.run(greeter.greet(tcp)).await;
+            let greeted = greeter.greet(tcp).await;
             greeted.inspect_err(|error| tracing::debug!(%from, %error, "handshake failed")).ok()
         }));
     }
 }
 
-/// While handshakes wait for a core, more connections stay in the kernel's backlog. Otherwise a crowd
-/// that starts at once would push out each other's handshakes when they were half done.
-async fn accept_when_free(
-    tcp: &TcpListener,
-    handshakes: &RunQueue,
-) -> io::Result<(TcpStream, SocketAddr)> {
-    while handshakes.has_line() {
-        tokio::time::sleep(LINE_PAUSE).await;
-    }
-    tcp.accept().await
-}
-
 impl Greeter {
     async fn greet(&self, tcp: TcpStream) -> io::Result<Connection> {
-        let issuer = self.issuer.get().map(Arc::as_ref);
-        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.identity.accept(tcp, issuer));
+        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.identity.accept(tcp));
         let (stream, role) = Box::pin(handshake).await??;
         let rooms = self.rooms_for(&role);
         Ok(framing::connection(stream, role, rooms, self.spares.clone()))
@@ -137,13 +110,6 @@ impl Listener for TlsListener {
         self.address.to_string()
     }
 
-    fn bind_datagrams(&mut self) -> io::Result<Vec<Box<dyn DatagramPort>>> {
-        let Greeter { identity, issuer, .. } = &*self.greeter;
-        let issuer = issuer.get_or_init(|| Arc::new(Issuer::new(identity.revocations.clone())));
-        let ports = Port::bind_all(self.address, issuer)?;
-        Ok(ports.into_iter().map(|port| Box::new(port) as _).collect())
-    }
-
     fn accept(&mut self) -> BoxFuture<'_, Connection> {
         Box::pin(async move {
             loop {
@@ -154,7 +120,7 @@ impl Listener for TlsListener {
                             return connection;
                         }
                     }
-                    accepted = accept_when_free(&self.tcp, &self.run_queue) => match accepted {
+                    accepted = self.tcp.accept() => match accepted {
                         Ok((tcp, from)) => self.start_handshake(tcp, from),
                         Err(error) => {
                             tracing::warn!(%error, "cannot accept a connection");

@@ -160,14 +160,13 @@ async fn another_node_at_the_address_is_not_called() {
 }
 
 #[tokio::test]
-async fn a_slow_link_still_carries_every_call() {
+async fn a_slow_link_shows_as_lag_and_still_carries_every_call() {
     let fixture = Fixture::new();
     let (peer, _cut) = proxied(&fixture, Duration::from_millis(250)).await;
+    let peer = peer.near();
     let _keeps_it_pinging = peer.call(&Wait(()));
-    eventually(async || echo(&peer).await.is_ok()).await;
-    for _ in 0..4 {
-        echo(&peer).await.unwrap();
-    }
+    eventually(async || echo(&peer).await.is_ok() && !peer.lag().is_zero()).await;
+    echo(&peer).await.unwrap();
 }
 
 /// Confirming a read rests on this: an answer was made after its own call was sent.

@@ -2,7 +2,6 @@
 
 mod bad_input;
 mod calls;
-mod datagrams;
 mod faults;
 mod files;
 mod greed;

@@ -7,7 +7,6 @@ mod memtables;
 mod read_ahead;
 mod recovery;
 mod torn;
-mod write_halt;
 
 use std::sync::Arc;
 
@@ -66,7 +65,6 @@ impl DiskStore {
     fn commit(&self, changes: &Batch) -> fjall::Result<()> {
         let keys = &self.tree.keys;
         self.memtables.tend(keys);
-        write_halt::make_room(&self.database, keys)?;
         let mut batch = self.database.batch();
         for (key, value) in changes {
             match value {

@@ -1,6 +1,5 @@
 //! Opening fjall's directory, with the checks and the syncs that fjall leaves out.
 
-use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::{fs, io};
 
@@ -27,7 +26,7 @@ pub fn recover(directory: &Path, memory_bytes: u64) -> Result<(Database, Keyspac
         opened => opened,
     };
     let database = database.map_err(trouble)?;
-    let keys = database.keyspace("state", || options(directory, memory_bytes)).map_err(trouble)?;
+    let keys = database.keyspace("state", || options(memory_bytes)).map_err(trouble)?;
     if keys.is_empty().map_err(trouble)? {
         keys.insert(serial_key(0), []).map_err(trouble)?;
     }
@@ -41,13 +40,9 @@ pub fn recover(directory: &Path, memory_bytes: u64) -> Result<(Database, Keyspac
 
 /// Every table's index and filter stay in memory, so that a get reads one block. They are about a
 /// fortieth of the store. In fjall's cache, the blocks that are read once would push them out.
-fn options(directory: &Path, memory_bytes: u64) -> KeyspaceCreateOptions {
-    // Replicas take the same writes. With memtables of one size they would all flush and compact in
-    // the same second, and a reader would find none that is not busy.
-    let most = MEMTABLE_BYTES.min(memory_bytes);
-    let less = RandomState::new().hash_one(directory) % (most / 2).max(1);
+fn options(memory_bytes: u64) -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
-        .max_memtable_size(most - less)
+        .max_memtable_size(MEMTABLE_BYTES.min(memory_bytes))
         .data_block_compression_policy(CompressionPolicy::new([
             CompressionType::None,
             CompressionType::Lz4,

@@ -7,19 +7,12 @@ use tidewater_protocol::txn::Effect;
 use tidewater_protocol::{Access, DirId, Entry, MAX_DEPTH, Name, No, Resolved, Time, Timed, User};
 use tidewater_store::{Fault, State};
 
-use super::vacated;
 use crate::Inspection;
 use crate::rules::ROOT_ACCESS;
-use crate::table::{Cell, Table, due_keys};
+use crate::table::Table;
 
-/// A removed directory leaves `None`, so that its id is not used again while its shard has its history.
-/// After that, chance is guard enough: only a client that still has that very id could be misled.
+/// A removed directory leaves `None`, so that its id is not used again.
 const DIRS: Table<DirId, Option<Dir>> = Table::new(b'd');
-
-/// Those `None`s by when they came, and how far they have been forgotten. Starting there saves stepping
-/// over what the store has yet to compact away.
-const REMOVED: Table<(Time, DirId), ()> = Table::new(b'x');
-const FORGOTTEN: Cell<Time> = Table::new(b'X');
 
 /// The directory under each name, with the time at which it got there. Having that time here saves
 /// [`trace`] a read of the last directory's row in [`DIRS`].
@@ -57,27 +50,12 @@ pub fn child(state: &dyn State, parent: DirId, name: &Name) -> Result<Option<Dir
     Ok(CHILDREN.get(state, &(parent, name.clone()))?.map(|child| child.value))
 }
 
-/// The first id from `id` on that no directory has, or has lately had.
+/// The first id from `id` on that no directory has ever had.
 pub fn unused_id(state: &dyn State, mut id: DirId) -> Result<DirId, Fault> {
-    id = id.writable();
     while id == DirId::ROOT || DIRS.get(state, &id)?.is_some() {
-        id = DirId(id.0.wrapping_add(1)).writable();
+        id = DirId(id.0.wrapping_add(1));
     }
     Ok(id)
-}
-
-/// A batch of the directories that were removed by `time`, and are not forgotten yet.
-pub fn removed_by(state: &dyn State, time: Time) -> Result<Vec<(Time, DirId)>, Fault> {
-    due_keys(REMOVED.scan(state, &(), &FORGOTTEN.load(state)?), |key| key.0 <= time).collect()
-}
-
-pub fn forget_removed(state: &mut dyn State, time: Time) -> Result<(), Fault> {
-    for key @ (removed, id) in removed_by(state, time)? {
-        DIRS.delete(state, &id);
-        REMOVED.delete(state, &key);
-        FORGOTTEN.put(state, &(), &removed);
-    }
-    Ok(())
 }
 
 /// Whether the path to `dir` still leads there.
@@ -167,7 +145,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
         effects.iter().any(|effect| matches!(effect, Effect::RemoveDir(_) | Effect::BreakPaths(_)));
     for effect in effects {
         match effect {
-            Effect::MakeDir(id, _, access, _) => {
+            Effect::MakeDir(id, _, access) => {
                 let dir = Dir { parent: DirId::ROOT, access: *access, broke: time, changed: time };
                 DIRS.put(state, id, &Some(dir));
             }
@@ -175,20 +153,10 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
                 CHILDREN.put(state, &(*parent, name.clone()), &Timed { time, value: *id });
                 update(state, id, &|dir| Dir { parent: *parent, ..dir })?;
             }
-            Effect::Remove(parent, name) if ends_a_link => {
+            Effect::Remove(parent, name) | Effect::MoveOut(parent, name) if ends_a_link => {
                 CHILDREN.delete(state, &(*parent, name.clone()));
             }
-            Effect::MoveOut(parent, name) if ends_a_link => {
-                if let Some(moved) = child(state, *parent, name)? {
-                    vacated::note_move(state, moved, *parent, name)?;
-                }
-                CHILDREN.delete(state, &(*parent, name.clone()));
-            }
-            Effect::RemoveDir(id) => {
-                DIRS.put(state, id, &None);
-                REMOVED.insert(state, &(time, *id), &());
-                vacated::note_removal(state, *id)?;
-            }
+            Effect::RemoveDir(id) => DIRS.put(state, id, &None),
             Effect::ChangeDir(id, access, _) => {
                 update(state, id, &|dir| Dir { access: *access, ..dir })?
             }
@@ -196,11 +164,9 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             Effect::Put(..)
             | Effect::Remove(..)
             | Effect::MoveOut(..)
-            | Effect::MoveFile(..)
             | Effect::Amend(..)
             | Effect::SetParent(..)
             | Effect::Rewrite(..)
-            | Effect::BeginTail(..)
             | Effect::Extend(..)
             | Effect::Lease(..)
             | Effect::DirXattrs(..)
@@ -220,4 +186,4 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
     })
 }
 
-pin_tables!(DIRS, CHILDREN, REMOVED, FORGOTTEN);
+pin_tables!(DIRS, CHILDREN);

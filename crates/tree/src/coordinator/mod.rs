@@ -24,7 +24,6 @@ mod forecast;
 mod outbox;
 mod queue;
 mod reach;
-mod vacated;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::write::{Mutate, Outcome};
@@ -35,7 +34,7 @@ use crate::outcomes::Outcomes;
 use crate::table::{Cell, Table};
 use decision::UNSETTLED;
 pub use decision::{Decision, Prepared, Verdict};
-pub use dirs::{carry_out, first_children, inspect, resolve, trace};
+pub use dirs::{first_children, inspect, resolve, trace};
 pub use driver::Driver;
 
 const REIGN: Cell<Reign> = Table::new(b'r');
@@ -57,9 +56,6 @@ pub enum Command {
     },
     /// Drops a batch of expired outcomes.
     Prune,
-    /// Forgets a batch of the directories that were removed by this time, up to which the shards
-    /// prune their history too.
-    ForgetRemoved(Time),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -136,9 +132,6 @@ impl Coordinator {
                 self.outcomes.prune(state, *now)?;
                 Output::Done
             }
-            Command::ForgetRemoved(time) => {
-                dirs::forget_removed(state, time).map(|()| Output::Done)?
-            }
         })
     }
 
@@ -150,11 +143,6 @@ impl Coordinator {
     /// Whether [`Command::Prune`] would find anything to drop at log time `now`.
     pub fn needs_pruning(&self, state: &dyn State, now: Time) -> Result<bool, Fault> {
         self.outcomes.any_expired(state, now)
-    }
-
-    /// Whether [`Command::ForgetRemoved`] would find anything to forget.
-    pub fn any_removed_by(&self, state: &dyn State, time: Time) -> Result<bool, Fault> {
-        Ok(!dirs::removed_by(state, time)?.is_empty())
     }
 }
 

@@ -8,7 +8,7 @@ use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{Access, Place};
 use tidewater_store::{Fault, State};
 
-use super::{Txn, dirs, vacated};
+use super::{Txn, dirs};
 use crate::locks::{self, Held, Locks};
 use crate::rules::alters_search;
 
@@ -88,10 +88,7 @@ fn locks_for(state: &dyn State, txn: &mut Txn) -> Result<Vec<Lock>, Fault> {
     let mut locks = locks::needed_by(op);
     let dir_at = |place: &Place| dirs::child(state, place.dir.id, &place.name);
     match op {
-        Op::MakeDir { at, .. } => {
-            if vacated::contains(state, at.dir.id, &at.name)? {
-                txn.new_dir = txn.new_dir.with_random_lineage();
-            }
+        Op::MakeDir { .. } => {
             txn.new_dir = dirs::unused_id(state, txn.new_dir)?;
             locks.push(Lock::NewDirectory(txn.new_dir));
         }

@@ -2,20 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::losses::{Losses, ReportLosses};
-use tidewater_protocol::placement::{DiskClass, Placement};
-use tidewater_protocol::receipt::ReceiptKey;
 use tidewater_protocol::registry::{AcceptDisks, ConfirmSite, Drain, Succeed};
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Successor, Volume};
-use tidewater_protocol::{ClusterMap, DiskId, NodeId, RegionId, VolumeId};
+use tidewater_protocol::{DiskId, NodeId, RegionId, VolumeId};
 use tidewater_store::{Fault, State};
 
 use super::losses::LossTable;
-use super::racks::Racks;
-use crate::table::{Cell, Table};
+use crate::table::Table;
 
 const DISKS: Table<DiskId, Disk> = Table::new(b'd');
 const VOLUMES: Table<VolumeId, (u64, Volume)> = Table::new(b'v');
@@ -24,26 +20,18 @@ const VOLUMES: Table<VolumeId, (u64, Volume)> = Table::new(b'v');
 /// disk that was given up for dead is known when it returns.
 const ACCEPTED: Table<DiskId, NodeId> = Table::new(b'a');
 
-const RECEIPT_KEY: Cell<ReceiptKey> = Table::new(b'k');
-
 /// A logged change to the catalog. One that no longer fits when it is applied changes nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants describe their fields")]
 pub enum Amendment {
     /// Takes in a disk.
-    Enrol {
-        at: DiskAt,
-        region: RegionId,
-        capacity_bytes: u64,
-        on_probation: bool,
-        class: DiskClass,
-    },
+    Enrol { at: DiskAt, region: RegionId, capacity_bytes: u64, on_probation: bool },
     /// Drops a disk that no volume involves.
     Forget(DiskId),
     /// Adds a volume, if `id` is the next.
-    Open { id: VolumeId, geometry: Geometry, placement: Placement },
+    Open { id: VolumeId, geometry: Geometry },
     /// Gives a volume its first disks in a region.
-    Place { volume: VolumeId, region: RegionId, disks: Vec<DiskAt>, class: DiskClass },
+    Place { volume: VolumeId, region: RegionId, disks: Vec<DiskAt> },
     /// Replaces the successors of a site that is still at `epoch`.
     Appoint { volume: VolumeId, region: RegionId, epoch: Epoch, successors: Vec<Successor> },
     /// The call of that name.
@@ -62,12 +50,6 @@ pub enum Amendment {
     Advance(DiskId, Generation),
     /// Notes that a disk, which had reached `generation`, is now in another machine of its region.
     Relocate { to: DiskAt, generation: Generation },
-    /// Gives the cluster its key, unless it has one.
-    DrawKey(ReceiptKey),
-    /// Notes that a disk's node now gives it another class.
-    Classify(DiskId, DiskClass),
-    /// Demotes or promotes a site. Its disks are then relieved one by one.
-    Reclass { volume: VolumeId, region: RegionId, class: DiskClass },
 }
 
 /// What applying an [`Amendment`] came to.
@@ -92,73 +74,51 @@ pub(super) struct Disk {
     pub on_probation: bool,
     /// A generation that it has reached. A replica may have heard of a later one.
     pub generation: Generation,
-    pub class: DiskClass,
 }
 
 impl Disk {
     pub fn new(at: DiskAt, region: RegionId, capacity_bytes: u64, on_probation: bool) -> Disk {
-        let (generation, class) = Default::default();
-        Disk { at, region, capacity_bytes, draining: false, on_probation, generation, class }
+        let generation = Generation::default();
+        Disk { at, region, capacity_bytes, draining: false, on_probation, generation }
     }
 }
 
 /// The volumes that involve one disk.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct Load {
-    /// In the order of their ids.
-    pub volumes: Vec<VolumeId>,
+    pub volumes: BTreeSet<VolumeId>,
     /// How many of each geometry it will be listed in once all successors are complete.
     pub places: [u32; Geometry::ALL.len()],
     /// How many it is a successor in.
     pub incoming: u32,
 }
 
-/// Every disk and volume, in memory, with the indexes that spare the planner a scan. The tables
-/// that grow with the cluster are persistent ones, which clones share.
+/// Every disk and volume, in memory, with the indexes that spare the planner a scan.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Catalog {
-    disks: OrdMap<DiskId, Disk>,
-    accepted: OrdMap<DiskId, NodeId>,
-    accepted_by_node: OrdSet<DiskAt>,
+    disks: BTreeMap<DiskId, Disk>,
+    accepted: BTreeMap<DiskId, NodeId>,
     losses: LossTable,
-    pub(super) receipt_key: Option<ReceiptKey>,
     /// Indexed by id. Each volume comes with the version of the catalog that last changed it.
-    volumes: Vector<(u64, Volume)>,
-    by_version: OrdMap<u64, VolumeId>,
+    volumes: Vec<(u64, Volume)>,
+    by_version: BTreeMap<u64, VolumeId>,
     by_geometry: [Vec<VolumeId>; Geometry::ALL.len()],
-    by_placement: BTreeMap<(Placement, Geometry), Vec<VolumeId>>,
-    pub(super) racks: Racks,
-    /// The size of the disks of each class.
-    class_bytes: [u128; 2],
-    loads: imbl::HashMap<DiskId, Load>,
+    loads: BTreeMap<DiskId, Load>,
     /// How many sites there are of each kind.
     sites: BTreeMap<(RegionId, Geometry), usize>,
     /// The sites that have successors.
     moving: BTreeSet<(RegionId, VolumeId)>,
     /// The sites that have two blocks of a span in one machine.
     colocated: BTreeSet<(RegionId, VolumeId)>,
-    /// The sites that would not outlast the loss of a rack.
-    exposed: BTreeSet<(RegionId, VolumeId)>,
-    /// The sites that list a disk of another class than their own.
-    misclassed: BTreeSet<(RegionId, Geometry, DiskClass, VolumeId)>,
-    /// The sites that are of flash, and are on it.
-    on_flash: BTreeSet<(RegionId, Geometry, Placement, VolumeId)>,
 }
 
 impl Catalog {
     /// Reads the catalog back from the keys that [`Catalog::apply`] wrote.
-    pub fn load(state: &dyn State, map: &ClusterMap) -> Result<Catalog, Fault> {
-        let disks = DISKS.all(state).collect::<Result<OrdMap<DiskId, Disk>, _>>()?;
-        let (losses, receipt_key) = (LossTable::load(state)?, RECEIPT_KEY.get(state, &())?);
-        let mut catalog = Catalog { disks, losses, receipt_key, ..Catalog::default() };
-        catalog.racks = Racks::of(map);
-        for row in ACCEPTED.all(state) {
-            let (disk, node) = row?;
-            catalog.index_accepted(DiskAt { node, disk });
-        }
-        for disk in catalog.disks.values() {
-            catalog.class_bytes[disk.class as usize] += u128::from(disk.capacity_bytes);
-        }
+    pub fn load(state: &dyn State) -> Result<Catalog, Fault> {
+        let disks = DISKS.all(state).collect::<Result<_, _>>()?;
+        let accepted = ACCEPTED.all(state).collect::<Result<_, _>>()?;
+        let losses = LossTable::load(state)?;
+        let mut catalog = Catalog { disks, accepted, losses, ..Catalog::default() };
         for row in VOLUMES.all(state) {
             let (_, (version, volume)) = row?;
             if volume.id != catalog.next_id() {
@@ -172,32 +132,19 @@ impl Catalog {
     /// Applies one amendment, here and in `state`.
     pub fn apply(&mut self, state: &mut dyn State, amendment: Amendment) -> Amended {
         let result = match amendment {
-            Amendment::Enrol { at, region, capacity_bytes, on_probation, class } => self.enrol(
-                state,
-                Disk { class, ..Disk::new(at, region, capacity_bytes, on_probation) },
-            ),
+            Amendment::Enrol { at, region, capacity_bytes, on_probation } => {
+                self.enrol(state, Disk::new(at, region, capacity_bytes, on_probation))
+            }
             Amendment::Trust(id) => self.change_disk(state, id, |disk| disk.on_probation = false),
             Amendment::Advance(id, generation) => self.advance(state, id, generation),
             Amendment::Relocate { to, generation } => {
                 self.advance(state, to.disk, generation).and_then(|()| self.relocate(state, to))
             }
-            Amendment::DrawKey(key) => {
-                RECEIPT_KEY.put(state, &(), self.receipt_key.get_or_insert(key));
-                Ok(())
-            }
             Amendment::Forget(disk) => self.forget(state, disk),
-            Amendment::Classify(id, class) => {
-                self.reindexing([id], |it| it.change_disk(state, id, |disk| disk.class = class))
-            }
-            Amendment::Reclass { volume, region, class } => {
-                self.reclass(state, volume, region, class)
-            }
-            Amendment::Open { id, geometry, placement } => {
-                self.open(state, Volume { id, geometry, sites: BTreeMap::new(), placement })
-            }
-            Amendment::Place { volume, region, disks, class } => {
+            Amendment::Open { id, geometry } => self.open(state, id, geometry),
+            Amendment::Place { volume, region, disks } => {
                 self.change_site(state, volume, region, |site| match site {
-                    None => Ok((disks, Vec::new(), class)),
+                    None => Ok((disks, Vec::new())),
                     Some(_) => Err("the volume has its disks already"),
                 })
             }
@@ -205,7 +152,7 @@ impl Catalog {
                 self.change_site(state, volume, region, |site| {
                     let site =
                         site.filter(|site| site.epoch == epoch).ok_or("the epoch is over")?;
-                    Ok((site.disks.clone(), successors, site.class))
+                    Ok((site.disks.clone(), successors))
                 })
             }
             Amendment::Succeed(call) => {
@@ -276,14 +223,7 @@ impl Catalog {
 
     fn accept(&mut self, state: &mut dyn State, at: DiskAt) {
         ACCEPTED.put(state, &at.disk, &at.node);
-        self.index_accepted(at);
-    }
-
-    fn index_accepted(&mut self, at: DiskAt) {
-        if let Some(node) = self.accepted.insert(at.disk, at.node) {
-            self.accepted_by_node.remove(&DiskAt { node, ..at });
-        }
-        self.accepted_by_node.insert(at);
+        self.accepted.insert(at.disk, at.node);
     }
 
     /// Whether a disk can be enrolled without an operator: it is known, or its node has never had one.
@@ -293,8 +233,8 @@ impl Catalog {
 
     /// Every disk that a node has had, unless another has had it since.
     pub(super) fn accepted_on(&self, node: NodeId) -> impl Iterator<Item = DiskAt> {
-        let at = |disk| DiskAt { node, disk: DiskId(disk) };
-        self.accepted_by_node.range(at(0)..=at(u64::MAX)).copied()
+        let all = self.accepted.iter().map(|(&disk, &node)| DiskAt { node, disk });
+        all.filter(move |at| at.node == node)
     }
 
     pub(super) fn losses(&self, region: RegionId) -> &Losses {
@@ -305,70 +245,21 @@ impl Catalog {
         if self.loads.contains_key(&disk) {
             return Err(format!("disk {disk} is in use"));
         }
-        self.remove_disk(disk);
+        self.disks.remove(&disk);
         DISKS.delete(state, &disk);
         Ok(())
     }
 
-    /// The disks stay as they are, and so does the epoch.
-    fn reclass(
+    fn open(
         &mut self,
         state: &mut dyn State,
         id: VolumeId,
-        region: RegionId,
-        class: DiskClass,
+        geometry: Geometry,
     ) -> Result<(), String> {
-        let mut volume = self.volume(id).ok_or("there is no such volume")?.clone();
-        volume.sites.get_mut(&region).ok_or("there is no such site")?.class = class;
-        self.store_volume(state, volume);
-        Ok(())
-    }
-
-    /// Takes the racks of a new map.
-    pub(super) fn follow_racks(&mut self, map: &ClusterMap) {
-        let racks = Racks::of(map);
-        if racks != self.racks {
-            let has_moved = |at: &DiskAt| racks.rack(at.node) != self.racks.rack(at.node);
-            let moved: Vec<_> =
-                self.disks().map(|disk| disk.at).filter(has_moved).map(|at| at.disk).collect();
-            self.reindexing(moved, |catalog| catalog.racks = racks);
-        }
-    }
-
-    /// Makes a change that bears on how the volumes of `disks` are indexed.
-    fn reindexing<T>(
-        &mut self,
-        disks: impl IntoIterator<Item = DiskId>,
-        change: impl FnOnce(&mut Catalog) -> T,
-    ) -> T {
-        let ids: BTreeSet<_> = disks.into_iter().flat_map(|it| &self.load_of(it).volumes).collect();
-        let volumes: Vec<_> = ids.into_iter().filter_map(|&id| self.volume(id)).cloned().collect();
-        let result = change(self);
-        for volume in &volumes {
-            volume.sites.keys().for_each(|&region| self.index_placing(volume, region));
-        }
-        result
-    }
-
-    fn index_placing(&mut self, volume: &Volume, region: RegionId) {
-        let Volume { id, geometry, placement, .. } = *volume;
-        let site = &volume.sites[&region];
-        let is_exposed = self.racks.exposed(geometry, site).next().is_some();
-        set_member(&mut self.exposed, (region, id), is_exposed);
-        let is_misclassed = site.disks.iter().any(|at| self.class_of(at.disk) != Some(site.class));
-        for class in [DiskClass::Spinning, DiskClass::Flash] {
-            let is_member = is_misclassed && class == site.class;
-            set_member(&mut self.misclassed, (region, geometry, class, id), is_member);
-        }
-        let is_on_flash = !is_misclassed && site.class == DiskClass::Flash;
-        set_member(&mut self.on_flash, (region, geometry, placement, id), is_on_flash);
-    }
-
-    fn open(&mut self, state: &mut dyn State, volume: Volume) -> Result<(), String> {
-        if volume.id != self.next_id() {
+        if id != self.next_id() {
             return Err(format!("the next volume is {}", self.next_id()));
         }
-        self.store_volume(state, volume);
+        self.store_volume(state, Volume { id, geometry, sites: BTreeMap::new() });
         Ok(())
     }
 
@@ -378,13 +269,13 @@ impl Catalog {
         state: &mut dyn State,
         id: VolumeId,
         region: RegionId,
-        change: impl FnOnce(Option<&Site>) -> Result<Choice, &'static str>,
+        change: impl FnOnce(Option<&Site>) -> Result<(Vec<DiskAt>, Vec<Successor>), &'static str>,
     ) -> Result<(), String> {
         let mut volume = self.volume(id).ok_or("there is no such volume")?.clone();
         let old = volume.sites.get(&region);
-        let (disks, successors, class) = change(old)?;
+        let (disks, successors) = change(old)?;
         let epoch = old.map_or(Epoch::default(), |site| site.epoch).next();
-        let site = Site { epoch, disks, successors, class };
+        let site = Site { epoch, disks, successors };
         let enrolled = |at: DiskAt| {
             self.disks.get(&at.disk).is_some_and(|disk| disk.at == at && disk.region == region)
         };
@@ -431,20 +322,7 @@ impl Catalog {
 
     fn store_disk(&mut self, state: &mut dyn State, disk: Disk) {
         DISKS.put(state, &disk.at.disk, &disk);
-        self.remove_disk(disk.at.disk);
-        self.class_bytes[disk.class as usize] += u128::from(disk.capacity_bytes);
         self.disks.insert(disk.at.disk, disk);
-    }
-
-    fn remove_disk(&mut self, id: DiskId) {
-        if let Some(disk) = self.disks.remove(&id) {
-            self.class_bytes[disk.class as usize] -= u128::from(disk.capacity_bytes);
-        }
-    }
-
-    /// Whether most of the cluster's room is on spinning disks.
-    pub(super) fn mostly_spins(&self) -> bool {
-        self.class_bytes[DiskClass::Spinning as usize] > self.class_bytes[DiskClass::Flash as usize]
     }
 
     fn store_volume(&mut self, state: &mut dyn State, volume: Volume) {
@@ -455,56 +333,52 @@ impl Catalog {
 
     fn insert(&mut self, version: u64, volume: Volume) {
         let id = volume.id;
-        let mut old_sites = BTreeMap::new();
         if id == self.next_id() {
             self.by_geometry[volume.geometry as usize].push(id);
-            self.by_placement.entry((volume.placement, volume.geometry)).or_default().push(id);
-            self.volumes.push_back((version, volume.clone()));
+            self.volumes.push((version, volume.clone()));
         } else {
             let slot = &mut self.volumes[id.0 as usize];
             let (old_version, old) = std::mem::replace(slot, (version, volume.clone()));
             self.by_version.remove(&old_version);
-            old_sites = old.sites;
+            self.count(&old, -1);
         }
         self.by_version.insert(version, id);
-        for (&region, site) in &volume.sites {
-            let old = old_sites.remove(&region);
-            if old.as_ref() != Some(site) {
-                self.index_site(&volume, region, old.as_ref());
-                self.index_placing(&volume, region);
-            }
-        }
-        assert!(old_sites.is_empty(), "a volume never loses a site");
+        self.count(&volume, 1);
     }
 
-    /// Brings the indexes up to date with a site. Only the disks whose roles have changed are touched.
-    fn index_site(&mut self, volume: &Volume, region: RegionId, old: Option<&Site>) {
-        let (site, key) = (&volume.sites[&region], (region, volume.id));
-        *self.sites.entry((region, volume.geometry)).or_default() += usize::from(old.is_none());
-        set_member(&mut self.moving, key, !site.successors.is_empty());
-        set_member(&mut self.colocated, key, site.colocated().next().is_some());
-
-        let (before, after) = (old.map(roles).unwrap_or_default(), roles(site));
-        for role in before.iter().filter(|role| !after.contains(role)) {
-            let load = self.loads.get_mut(&role.disk).expect("a holder has a load");
-            load.incoming -= u32::from(role.is_successor);
-            load.places[volume.geometry as usize] -= u32::from(role.stays);
-            load.volumes.retain(|&other| other != volume.id);
-            if load.volumes.is_empty() {
-                self.loads.remove(&role.disk);
+    /// Adds a volume to the indexes, or with a `sign` of minus one takes it out.
+    fn count(&mut self, volume: &Volume, sign: i32) {
+        let add = |count: &mut u32| *count = count.strict_add_signed(sign);
+        for (&region, site) in &volume.sites {
+            let sites = self.sites.entry((region, volume.geometry)).or_default();
+            *sites = sites.strict_add_signed(sign as isize);
+            set_member(
+                &mut self.moving,
+                (region, volume.id),
+                sign > 0 && !site.successors.is_empty(),
+            );
+            let is_colocated = sign > 0 && site.colocated().next().is_some();
+            set_member(&mut self.colocated, (region, volume.id), is_colocated);
+            for (index, at) in site.holders() {
+                let load = self.loads.entry(at.disk).or_default();
+                let successor = site.successor(index).map(|next| next.at);
+                if successor == Some(at) {
+                    add(&mut load.incoming);
+                }
+                if successor.is_none_or(|successor| successor == at) {
+                    add(&mut load.places[volume.geometry as usize]);
+                }
+                set_member(&mut load.volumes, volume.id, sign > 0);
+                if load.volumes.is_empty() {
+                    self.loads.remove(&at.disk);
+                }
             }
-        }
-        for role in after.iter().filter(|role| !before.contains(role)) {
-            let load = self.loads.entry(role.disk).or_default();
-            load.incoming += u32::from(role.is_successor);
-            load.places[volume.geometry as usize] += u32::from(role.stays);
-            load.volumes.insert(load.volumes.partition_point(|&it| it < volume.id), volume.id);
         }
     }
 
     /// The version of the last change to a volume.
     pub(super) fn version(&self) -> u64 {
-        self.by_version.get_max().map_or(0, |&(version, _)| version)
+        self.by_version.last_key_value().map_or(0, |(&version, _)| version)
     }
 
     /// The volumes that changed after `version`, each with the version that it changed in.
@@ -527,46 +401,6 @@ impl Catalog {
 
     pub(super) fn volumes_of(&self, geometry: Geometry) -> &[VolumeId] {
         &self.by_geometry[geometry as usize]
-    }
-
-    pub(super) fn volumes_for(&self, placement: Placement, geometry: Geometry) -> &[VolumeId] {
-        self.by_placement.get(&(placement, geometry)).map_or(&[], Vec::as_slice)
-    }
-
-    /// The volumes whose site in `region` is on flash, from `from` round to the one before.
-    pub(super) fn on_flash(
-        &self,
-        region: RegionId,
-        (placement, geometry): (Placement, Geometry),
-        from: VolumeId,
-    ) -> impl Iterator<Item = VolumeId> {
-        let key = |id| (region, geometry, placement, id);
-        let later = self.on_flash.range(key(from)..=key(VolumeId(u32::MAX)));
-        later.chain(self.on_flash.range(key(VolumeId(0))..key(from))).map(|&(.., id)| id)
-    }
-
-    /// The volumes whose site in `region` is of `class`, and lists a disk that is not.
-    pub(super) fn misclassed(
-        &self,
-        region: RegionId,
-        geometry: Geometry,
-        class: DiskClass,
-    ) -> impl Iterator<Item = VolumeId> {
-        let key = |id| (region, geometry, class, VolumeId(id));
-        self.misclassed.range(key(0)..=key(u32::MAX)).map(|&(.., id)| id)
-    }
-
-    /// The volumes whose site in `region` would not outlast the loss of a rack.
-    pub(super) fn exposed(&self, region: RegionId) -> impl Iterator<Item = VolumeId> {
-        volumes_in(&self.exposed, region)
-    }
-
-    pub(super) fn is_exposed(&self, id: VolumeId, region: RegionId) -> bool {
-        self.exposed.contains(&(region, id))
-    }
-
-    pub(super) fn class_of(&self, id: DiskId) -> Option<DiskClass> {
-        self.disk(id).map(|disk| disk.class)
     }
 
     /// How many volumes of `geometry` have a site in `region`.
@@ -597,42 +431,23 @@ impl Catalog {
     }
 
     pub(super) fn load_of(&self, disk: DiskId) -> &Load {
-        static IDLE: Load = Load { volumes: Vec::new(), places: [0; _], incoming: 0 };
+        static IDLE: Load = Load { volumes: BTreeSet::new(), places: [0; _], incoming: 0 };
         self.loads.get(&disk).unwrap_or(&IDLE)
     }
 }
 
-/// What a site is to one of its disks.
-#[derive(PartialEq, Eq)]
-struct Role {
-    disk: DiskId,
-    is_successor: bool,
-    /// Whether the disk will be listed once all successors are complete.
-    stays: bool,
-}
-
-fn roles(site: &Site) -> Vec<Role> {
-    let role = |(index, at): (usize, DiskAt)| {
-        let successor = site.successor(index).map(|next| next.at);
-        let (is_successor, stays) = (successor == Some(at), successor.is_none_or(|it| it == at));
-        Role { disk: at.disk, is_successor, stays }
-    };
-    site.holders().map(role).collect()
-}
-
-/// The disks, the successors and the class of a site.
-type Choice = (Vec<DiskAt>, Vec<Successor>, DiskClass);
-
-/// The site once the successor that `call` names is listed.
-fn succeed(site: Option<&Site>, call: &Succeed) -> Result<Choice, &'static str> {
-    let Site { mut disks, mut successors, class, .. } =
-        site.ok_or("there is no such site")?.clone();
+/// The site's disks and successors once the successor that `call` names is listed.
+fn succeed(
+    site: Option<&Site>,
+    call: &Succeed,
+) -> Result<(Vec<DiskAt>, Vec<Successor>), &'static str> {
+    let Site { mut disks, mut successors, .. } = site.ok_or("there is no such site")?.clone();
     // Blocks may have passed the disk by if it was dismissed and appointed again since the listing.
     let complete = |next: &Successor| next.at.disk == call.disk && next.since <= call.epoch;
     let position = successors.iter().position(complete).ok_or("it is not that successor")?;
     let next = successors.remove(position);
     disks[usize::from(next.index)] = next.at;
-    Ok((disks, successors, class))
+    Ok((disks, successors))
 }
 
 /// Whether no machine holds two different blocks of a span, now or after any successor is listed,
@@ -663,4 +478,4 @@ fn set_member<T: Ord>(set: &mut BTreeSet<T>, value: T, member: bool) {
     }
 }
 
-pin_tables!(DISKS, VOLUMES, ACCEPTED, RECEIPT_KEY);
+pin_tables!(DISKS, VOLUMES, ACCEPTED);

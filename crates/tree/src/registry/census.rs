@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{ClusterMap, DiskId, HashMap, NodeId, NodeKind, RegionId, VolumeId};
+use tidewater_protocol::{ClusterMap, DiskId, HashMap, NodeId, NodeKind, RegionId};
 
 use super::Catalog;
 
@@ -26,7 +26,7 @@ const IN_TOUCH_FOR: Duration = Duration::from_millis(1250);
 const GATHER_FOR: Duration = Duration::from_secs(10);
 
 /// What one replica has heard of all disks.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Default)]
 pub struct Census {
     disks: HashMap<DiskAt, Heard>,
     /// How long ago each node was last heard.
@@ -34,8 +34,6 @@ pub struct Census {
     /// The disks that each node named then.
     last_heartbeats: HashMap<NodeId, Vec<DiskId>>,
     regions: BTreeMap<RegionId, Contact>,
-    /// What one disk was last said to hold of each site that is for flash.
-    sizes: HashMap<(RegionId, VolumeId), u64>,
 }
 
 /// What has been heard of one disk.
@@ -92,8 +90,6 @@ impl Census {
         let node = heartbeat.node;
         let Some(region) = map.nodes.get(&node).map(|node| node.region) else { return };
         self.nodes.insert(node, Duration::ZERO);
-        let sizes = heartbeat.sizes.iter().take(Heartbeat::MAX_SIZES);
-        self.sizes.extend(sizes.map(|&(volume, bytes)| ((region, volume), bytes)));
         let reports = heartbeat.disks.iter().take(Heartbeat::MAX_DISKS);
         self.last_heartbeats.insert(node, reports.clone().map(|report| report.id).collect());
         for &report in reports {
@@ -148,10 +144,6 @@ impl Census {
 
     pub(super) fn heard(&self, at: DiskAt) -> Heard {
         self.disks.get(&at).copied().unwrap_or_default()
-    }
-
-    pub(super) fn size_of(&self, region: RegionId, volume: VolumeId) -> Option<u64> {
-        self.sizes.get(&(region, volume)).copied()
     }
 
     /// Whether the disk was in the last heartbeat of its node.

@@ -8,17 +8,11 @@
 mod catalog;
 mod census;
 mod losses;
-#[cfg(test)]
-mod placement_tests;
 mod plan;
 mod pool;
-mod racks;
 mod survey;
 #[cfg(test)]
 mod tests;
-mod tiers;
-
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::ClusterMap;
@@ -47,23 +41,6 @@ pub enum Command {
     BeginEra(Era),
 }
 
-/// Cuts a plan into log entries that are each applied in a few milliseconds, since the node's other groups wait
-/// meanwhile. A dead machine alone takes 2,000 appointments. The other amendments may belong together.
-pub fn log_entries(plan: Vec<Amendment>) -> Vec<Vec<Amendment>> {
-    const MAX_APPOINTMENTS: usize = 128;
-    let (mut entries, mut entry, mut appointments) = (Vec::new(), Vec::new(), 0);
-    for amendment in plan {
-        appointments += usize::from(matches!(amendment, Amendment::Appoint { .. }));
-        entry.push(amendment);
-        if appointments == MAX_APPOINTMENTS {
-            entries.push(std::mem::take(&mut entry));
-            appointments = 0;
-        }
-    }
-    entries.extend(Some(entry).filter(|entry| !entry.is_empty()));
-    entries
-}
-
 /// What applying a [`Command`] gives back to whoever proposed it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Output {
@@ -76,10 +53,9 @@ pub enum Output {
 }
 
 /// The part of the registry that is also kept in memory. All of it can be loaded from its keys.
-/// A clone shares the large tables with it, and so is cheap.
-#[derive(Debug, Clone)]
+#[derive(Debug)]
 pub struct Registry {
-    map: Arc<ClusterMap>,
+    map: ClusterMap,
     calendar: Calendar,
     catalog: Catalog,
 }
@@ -88,8 +64,7 @@ impl Registry {
     /// Loads the registry of the cluster that was founded with the map `founding`.
     pub fn load(founding: &ClusterMap, state: &dyn State) -> Result<Registry, Fault> {
         let map = MAP.get(state, &())?.unwrap_or_else(|| founding.clone());
-        let catalog = Catalog::load(state, &map)?;
-        Ok(Registry { map: Arc::new(map), calendar: CALENDAR.load(state)?, catalog })
+        Ok(Registry { map, calendar: CALENDAR.load(state)?, catalog: Catalog::load(state)? })
     }
 
     /// Applies the next entry of the log.
@@ -128,14 +103,13 @@ impl Registry {
     }
 
     fn set_map(&mut self, state: &mut dyn State, map: ClusterMap) -> Result<(), BadMap> {
-        if map != *self.map {
+        if map != self.map {
             if map.version != self.map.version + 1 {
                 return Err(BadMap::Outdated(self.map.version));
             }
             check_successor(&self.map, &map).map_err(BadMap::Invalid)?;
             MAP.put(state, &(), &map);
-            self.catalog.follow_racks(&map);
-            self.map = Arc::new(map);
+            self.map = map;
         }
         Ok(())
     }

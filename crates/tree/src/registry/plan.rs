@@ -1,4 +1,4 @@
-//! What the registry's leader does next: rebuild, drain, spread over racks, rebalance, and keep volumes open.
+//! What the registry's leader does next: rebuild, drain, rebalance, and keep volumes open.
 //!
 //! A plan is made afresh from the catalog and the census each time, so a new leader carries on where
 //! the old one stopped. It only appoints successors. The storage nodes do the copying.
@@ -7,12 +7,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_protocol::placement::{DiskClass, Placement};
 use tidewater_protocol::volume::{DiskAt, Geometry, Site, Successor};
-use tidewater_protocol::{ClusterMap, NodeId, RegionId, VolumeId};
+use tidewater_protocol::{NodeId, RegionId, VolumeId};
 
 use super::catalog::Disk;
-use super::pool::{Member, Pool, Wish};
+use super::pool::{Member, Pool};
+use super::survey::SPARE_MACHINES;
 use super::{Amendment, Survey};
 
 /// A plan stops growing at this many amendments, which keeps it to one modest log entry.
@@ -23,14 +23,6 @@ const CODED_PLACES: usize = 80;
 
 /// How many volumes of copies each disk is listed in. They hold few of the bytes.
 const COPIES_PLACES: usize = 6;
-
-/// A flash disk has this many coded volumes for each placement. Those that are demoted from 8 TB of flash are then
-/// about as large as the others of a spinning disk of 20 TB.
-const FLASH_PLACES: usize = 40;
-
-/// A plan gives up on moving sites to other racks or classes after finding no disk for this many. Each such
-/// search looks at every disk.
-const MAX_VAIN_SEARCHES: usize = 64;
 
 /// Even the smallest cluster has this many volumes of each geometry, to fill its disks evenly.
 const MIN_VOLUMES: usize = 64;
@@ -54,8 +46,7 @@ const GENERATIONS_PER_HEARTBEAT: usize = 4;
 impl Survey<'_> {
     /// The amendments to log next, the most urgent first. `seed` makes its random choices.
     pub fn plan(&self, seed: u64) -> Vec<Amendment> {
-        let (amendments, touched) = Default::default();
-        let mut plan = Plan { survey: *self, amendments, touched, next_id: self.catalog.next_id() };
+        let mut plan = Plan { survey: *self, amendments: Vec::new(), touched: BTreeSet::new() };
         plan.relocate();
         plan.enrol();
         // Disks that have just been heard should get their share of whatever is placed.
@@ -70,37 +61,25 @@ impl Survey<'_> {
             plan.separate(pool);
             plan.place_missing(pool);
             plan.shed(pool);
-            plan.grant_wishes(pool);
             if pool.is_nearly_whole {
                 Geometry::ALL.into_iter().for_each(|geometry| plan.rebalance(pool, geometry));
             }
         }
         plan.open(&mut pools);
-        plan.tier(&mut pools);
         plan.log_generations();
         plan.amendments
     }
 }
 
-/// How many volumes of a kind each disk that is meant for them is listed in.
-pub(super) fn places_of(kind: (Placement, Geometry)) -> usize {
-    match kind {
-        (_, Geometry::Copies) => COPIES_PLACES,
-        (Placement::Spinning, _) => CODED_PLACES,
-        (Placement::Auto | Placement::Flash, _) => FLASH_PLACES,
-    }
-}
-
-pub(super) struct Plan<'a> {
-    pub survey: Survey<'a>,
-    pub amendments: Vec<Amendment>,
-    next_id: VolumeId,
+struct Plan<'a> {
+    survey: Survey<'a>,
+    amendments: Vec<Amendment>,
     /// The sites that this plan changes. A second change would find its epoch over.
     touched: BTreeSet<(RegionId, VolumeId)>,
 }
 
 impl<'a> Plan<'a> {
-    pub fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.amendments.len() >= MAX_AMENDMENTS
     }
 
@@ -157,7 +136,6 @@ impl<'a> Plan<'a> {
                 region: node.region,
                 capacity_bytes: report.capacity_bytes,
                 on_probation,
-                class: report.class,
             }));
         }
         // A drained disk is remembered while its node is in the map, in case it is switched on again.
@@ -171,12 +149,8 @@ impl<'a> Plan<'a> {
             .disks()
             .filter(|disk| disk.on_probation && census.heard(disk.at).known_for >= PROBATION);
         let proven = proven.map(|disk| Amendment::Trust(disk.at.disk));
-        let classified = catalog.disks().filter_map(|disk| {
-            let class = census.heard(disk.at).report?.class;
-            (class != disk.class).then_some(Amendment::Classify(disk.at.disk, class))
-        });
         let room = MAX_AMENDMENTS.saturating_sub(self.amendments.len());
-        self.amendments.extend(gone.chain(proven).chain(classified).take(room));
+        self.amendments.extend(gone.chain(proven).take(room));
     }
 
     /// Appoints successors to dead disks, and dismisses those that are dead, draining or full.
@@ -204,7 +178,7 @@ impl<'a> Plan<'a> {
             for (index, &at) in site.disks.iter().enumerate() {
                 if is_dead(at)
                     && next.successor(index).is_none()
-                    && let Some(at) = pool.any_successor(geometry, &next, index)
+                    && let Some(at) = pool.successor(geometry, |new| fits(&next, index, new.at))
                 {
                     next.successors.push(successor(site, index, at, true));
                 }
@@ -224,58 +198,11 @@ impl<'a> Plan<'a> {
             let answers = |&(_, at): &(_, DiskAt)| !census.heard(at).is_silent();
             if self.may_move(pool, id, site)
                 && let Some([_, (index, _)]) = site.colocated().find(|two| two.iter().all(answers))
-                && let Some(to) = pool.any_successor(geometry, site, index)
+                && let Some(to) = pool.successor(geometry, |new| fits(site, index, new.at))
             {
                 self.appoint(pool, id, site, vec![successor(site, index, to, false)]);
             }
         }
-    }
-
-    /// Moves the sites that are exposed to the loss of a rack, and then those that are on the wrong class of disk.
-    fn grant_wishes(&mut self, pool: &mut Pool) {
-        let (catalog, region) = (self.survey.catalog, pool.region);
-        let mut due: Vec<_> = catalog.exposed(region).collect();
-        for geometry in Geometry::ALL {
-            let classes = [DiskClass::Spinning, DiskClass::Flash].into_iter();
-            let classes = classes.filter(|&class| pool.wish(geometry, class).class.is_some());
-            due.extend(classes.flat_map(|class| catalog.misclassed(region, geometry, class)));
-        }
-        // Those that cannot be moved must not always stand in front of the others.
-        let start = pool.draw() as usize % due.len().max(1);
-        due.rotate_left(start);
-        let mut vain_searches = 0;
-        for id in due {
-            let Some((_, geometry, site)) = self.site(pool, id) else { continue };
-            if vain_searches >= MAX_VAIN_SEARCHES || !self.may_move(pool, id, site) {
-                continue;
-            }
-            let (wish, mut next) = (pool.wish(geometry, site.class), site.clone());
-            let mut wrong: Vec<_> = (0..site.disks.len())
-                .filter(|&it| {
-                    wish.class.is_some_and(|_| catalog.class_of(site.disks[it].disk) != wish.class)
-                })
-                .collect();
-            let exposed = catalog.racks.exposed(geometry, site).filter(|_| wish.spreads);
-            wrong.extend(exposed.filter(|&it| self.answers(site.disks[it])).take(1));
-            for index in wrong.into_iter().filter(|&index| self.answers(site.disks[index])) {
-                let takes = |new: &Member| new.has_room && new.incoming < MAX_INCOMING;
-                if next.successor(index).is_none() {
-                    let fits = pool.fits(geometry, &next, index, wish);
-                    match pool.successor(geometry, move |new| takes(new) && fits(new)) {
-                        Some(to) => next.successors.push(successor(site, index, to, false)),
-                        None => vain_searches += 1,
-                    }
-                }
-            }
-            if !next.successors.is_empty() {
-                self.appoint(pool, id, site, next.successors);
-            }
-        }
-    }
-
-    /// A disk that is silent cannot be relieved. It returns, or it is rebuilt.
-    fn answers(&self, at: DiskAt) -> bool {
-        !self.survey.census.heard(at).is_silent()
     }
 
     /// Gives sites to the volumes that were opened while this region could not take them.
@@ -286,7 +213,7 @@ impl<'a> Plan<'a> {
             let missing = all.iter().filter(|&&id| catalog.site(id, region).is_none());
             let count = all.len() - catalog.sites(region, geometry);
             for &volume in missing.take(count) {
-                if self.is_full() || !self.place(pool, volume, geometry, DiskClass::Spinning) {
+                if self.is_full() || !self.place(pool, volume, geometry, &[]) {
                     break;
                 }
             }
@@ -308,7 +235,6 @@ impl<'a> Plan<'a> {
             if !pool.members.iter().any(takes) {
                 continue;
             }
-            let is_draining = catalog.disk(from.disk).is_some_and(|disk| disk.draining);
             let places = self.places_on(pool, from);
             let leaving =
                 places.iter().filter(|(.., site, index)| site.successor(*index).is_some());
@@ -316,12 +242,8 @@ impl<'a> Plan<'a> {
             for (id, geometry, site, index) in places {
                 if allowed > 0
                     && self.may_move(pool, id, site)
-                    && let Some(wish) = match is_draining {
-                        true => pool.best_wish(geometry, site, index, |new| new.has_room),
-                        false => Some(pool.wish(geometry, site.class)),
-                    }
-                    && let fits = pool.fits(geometry, site, index, wish)
-                    && let Some(to) = pool.successor(geometry, |new| takes(new) && fits(new))
+                    && let Some(to) =
+                        pool.successor(geometry, |new| takes(new) && fits(site, index, new.at))
                 {
                     self.appoint(pool, id, site, vec![successor(site, index, to, false)]);
                     allowed -= 1;
@@ -332,30 +254,23 @@ impl<'a> Plan<'a> {
 
     /// Lets each disk that has less than its share of places take one from a disk that has more.
     fn rebalance(&mut self, pool: &mut Pool, geometry: Geometry) {
-        let (is_short, has_racks) = (pool.is_short(geometry), self.survey.catalog.racks.any());
+        let is_short = pool.is_short(geometry);
         for position in 0..pool.members.len() {
             let to = pool.members[position];
-            // If it got a place back first, its strays there would no longer show what has rotted elsewhere.
-            let short = is_short(&to) && !to.may_owe;
+            let short = is_short(&to);
             if !short || to.fullness > CROWDED - CROWDED_MARGIN || to.incoming >= MAX_INCOMING {
                 continue;
             }
             // Each move leaves the giver no worse off than the taker, so none is ever undone.
-            let gives = |from: &Member| {
-                from.class == to.class && from.density(geometry, -1) >= to.density(geometry, 1)
-            };
-            // The fullest disks may all be in racks that the sites cannot do without, so others get a turn.
-            let is_by_chance = has_racks && pool.draw().is_multiple_of(2);
-            let cost =
-                |from: &Member| (0, if is_by_chance { 0.0 } else { -from.density(geometry, 0) });
-            let Some(&mut from) = pool.best(gives, cost) else {
+            let gives = |from: &Member| from.density(geometry, -1) >= to.density(geometry, 1);
+            let Some(&mut from) = pool.best(gives, |from| (0, -from.density(geometry, 0))) else {
                 continue;
             };
             let movable =
                 self.places_on(pool, from.at).into_iter().find(|&(id, of, site, index)| {
                     of == geometry
                         && self.may_move(pool, id, site)
-                        && pool.fits(geometry, site, index, pool.wish(geometry, site.class))(&to)
+                        && fits(site, index, to.at)
                         && self.outlasts_probation(geometry, site, index, to.at)
                 });
             if let Some((id, _, site, index)) = movable {
@@ -380,16 +295,13 @@ impl<'a> Plan<'a> {
             moves && pool.members.iter().any(pool.is_short(self.survey.code()))
         };
         let is_even = !pools.iter().any(is_growing);
+        let mut next = catalog.next_id();
         for geometry in self.survey.geometries() {
             let able = pools.iter().filter(|pool| pool.machines >= geometry.width());
-            let disks = |pool: &Pool| {
-                let wish = pool.wish(geometry, DiskClass::Spinning);
-                pool.members.iter().filter(|member| wish.admits(member)).count()
-            };
-            let Some(disks) = able.map(disks).max() else { continue };
-            let places = places_of((Placement::Spinning, geometry));
+            let Some(disks) = able.map(|pool| pool.members.len()).max() else { continue };
+            let places = if geometry == Geometry::Copies { COPIES_PLACES } else { CODED_PLACES };
             let wanted = (disks * places / geometry.width()).max(MIN_VOLUMES);
-            let have = catalog.volumes_for(Placement::Spinning, geometry).len();
+            let have = catalog.volumes_of(geometry).len();
             let count = if is_even || have < wanted / 2 { wanted.saturating_sub(have) } else { 0 };
             // For each volume to open, the machines that it must keep off in each region.
             let mut avoided = vec![vec![Vec::new(); pools.len()]; count.min(MAX_AMENDMENTS)];
@@ -400,56 +312,38 @@ impl<'a> Plan<'a> {
                 }
             }
             for avoided in avoided {
-                let Some(id) = self.open_volume(Placement::Spinning, geometry) else { return };
-                for (pool, avoid) in pools.iter_mut().zip(avoided) {
-                    self.place_avoiding(pool, (id, geometry), DiskClass::Spinning, &avoid);
+                if self.is_full() {
+                    return;
                 }
+                self.amendments.push(Amendment::Open { id: next, geometry });
+                for (pool, avoid) in pools.iter_mut().zip(avoided) {
+                    self.place(pool, next, geometry, &avoid);
+                }
+                next.0 += 1;
             }
         }
-    }
-
-    pub fn open_volume(&mut self, placement: Placement, geometry: Geometry) -> Option<VolumeId> {
-        let id = Some(self.next_id).filter(|_| !self.is_full())?;
-        self.next_id.0 += 1;
-        self.amendments.push(Amendment::Open { id, geometry, placement });
-        Some(id)
     }
 
     /// A few machines whose death would leave the region no open volume of `geometry`, although the
     /// rest could hold one. Writers cannot wait for the registry to notice, so it looks ahead.
     fn weakness(&self, pool: &Pool, geometry: Geometry) -> Option<Vec<NodeId>> {
         let Survey { catalog, .. } = self.survey;
-        let spare = pool.machines.checked_sub(geometry.width())?.min(ClusterMap::SPARE_MACHINES);
+        let spare = pool.machines.checked_sub(geometry.width())?.min(SPARE_MACHINES);
         if catalog.sites(pool.region, geometry) < catalog.volumes_of(geometry).len() {
             return None;
         }
         let takes_files = |&at: &DiskAt| self.survey.is_in_service(at) && self.survey.has_room(at);
-        let volumes = catalog.volumes_for(Placement::Spinning, geometry).iter();
-        let sites = volumes.filter_map(|&id| catalog.site(id, pool.region));
+        let sites =
+            catalog.volumes_of(geometry).iter().filter_map(|&id| catalog.site(id, pool.region));
         // A site that is being moved will be open soon enough, on its successors.
         let open = sites.map(final_disks).filter(|disks| disks.iter().all(takes_files));
-        let wish = pool.wish(geometry, DiskClass::Spinning);
-        closers(open, Vec::new(), spare, &|dead| pool.can_grant(geometry, wish, dead))
+        closers(open, Vec::new(), spare)
     }
 
-    pub fn place(&mut self, pool: &mut Pool, id: VolumeId, of: Geometry, class: DiskClass) -> bool {
-        self.place_avoiding(pool, (id, of), class, &[])
-    }
-
-    /// A site of flash gets its wish or nothing, since files can do without it. Any other makes do.
-    fn place_avoiding(
-        &mut self,
-        pool: &mut Pool,
-        (volume, of): (VolumeId, Geometry),
-        class: DiskClass,
-        avoid: &[NodeId],
-    ) -> bool {
-        let wish = pool.wish(of, class);
-        let wishes: Vec<Wish> = if class == DiskClass::Flash { vec![wish] } else { wish.or_less() };
-        let is_possible = pool.machines >= of.width();
-        let mut wishes = wishes.into_iter().filter(|_| is_possible);
-        let Some(disks) = wishes.find_map(|wish| pool.site(of, wish, avoid)) else { return false };
-        self.amendments.push(Amendment::Place { volume, region: pool.region, disks, class });
+    fn place(&mut self, pool: &mut Pool, volume: VolumeId, of: Geometry, avoid: &[NodeId]) -> bool {
+        let disks = if pool.machines >= of.width() { pool.site(of, avoid) } else { None };
+        let Some(disks) = disks else { return false };
+        self.amendments.push(Amendment::Place { volume, region: pool.region, disks });
         true
     }
 
@@ -498,6 +392,11 @@ impl<'a> Plan<'a> {
     }
 }
 
+/// Whether `new` may succeed the disk at `index`. It may share a machine with that disk only.
+fn fits(site: &Site, index: usize, new: DiskAt) -> bool {
+    site.holders().all(|(other, at)| at != new && (other == index || at.node != new.node))
+}
+
 fn successor(site: &Site, index: usize, at: DiskAt, rebuilds: bool) -> Successor {
     Successor { index: index as u8, at, since: site.epoch.next(), rebuilds }
 }
@@ -508,18 +407,14 @@ fn final_disks(site: &Site) -> Vec<DiskAt> {
     site.disks.iter().enumerate().map(final_disk).collect()
 }
 
-/// Adds at most `more` machines to `dead` so that every one of `sites` has a disk on one of them, and a
-/// new site `could_avoid` them.
+/// Adds at most `more` machines to `dead` so that every one of `sites` has a disk on one of them.
 fn closers(
     mut sites: impl Iterator<Item = Vec<DiskAt>> + Clone,
     dead: Vec<NodeId>,
     more: usize,
-    could_avoid: &impl Fn(&[NodeId]) -> bool,
 ) -> Option<Vec<NodeId>> {
     let survives = |disks: &Vec<DiskAt>| disks.iter().all(|at| !dead.contains(&at.node));
-    let Some(survivor) = sites.find(survives) else { return could_avoid(&dead).then_some(dead) };
+    let Some(survivor) = sites.find(survives) else { return Some(dead) };
     let more = more.checked_sub(1)?;
-    survivor
-        .iter()
-        .find_map(|at| closers(sites.clone(), [&dead[..], &[at.node]].concat(), more, could_avoid))
+    survivor.iter().find_map(|at| closers(sites.clone(), [&dead[..], &[at.node]].concat(), more))
 }

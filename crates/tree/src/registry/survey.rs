@@ -4,17 +4,19 @@ use std::collections::BTreeSet;
 
 use tidewater_protocol::generation::{Generation, Generations, ListGenerations};
 use tidewater_protocol::losses::Losses;
-use tidewater_protocol::placement::{DiskClass, Placement};
 use tidewater_protocol::registry::{
     Changes, DiskReport, DiskStatus, Drain, Heartbeat, VolumeChanges,
 };
 use tidewater_protocol::volume::{
     DiskAt, Geometry, GetVolumes, OpenVolumes, Opening, Probe, RegionHealth, Site, Volume,
 };
-use tidewater_protocol::{ClusterMap, DiskId, HashSet, NodeKind, RegionId, VolumeId};
+use tidewater_protocol::{ClusterMap, NodeKind, RegionId, VolumeId};
 
 use super::Census;
 use super::catalog::{Catalog, Disk};
+
+/// How many machines of a region may die without stopping its writers.
+pub(super) const SPARE_MACHINES: usize = 2;
 
 /// Less than one part in this many of a disk is as good as nothing.
 const CRUMB_PARTS: u64 = 200;
@@ -46,8 +48,9 @@ impl Survey<'_> {
             !nodes.contains(&at.node) && !disks.contains(&at.disk) && self.is_in_service(*at)
         };
         let colocated: BTreeSet<_> = self.catalog.colocated(call.region).collect();
-        // The open ones among `ids`, and whether there are none because disks are full.
-        let sample = |ids: &mut dyn Iterator<Item = VolumeId>| {
+        let sample = |geometry| {
+            let all = self.catalog.volumes_of(geometry);
+            let (before, after) = all.split_at(random as usize % all.len().max(1));
             let mut met_full = false;
             let mut is_open = |site: &Site| {
                 let usable = site.successors.is_empty() && site.disks.iter().all(answers);
@@ -55,29 +58,13 @@ impl Survey<'_> {
                 met_full |= usable && !open;
                 open
             };
-            let mut open: Vec<_> = (ids.take(MAX_SCANNED))
+            let open: Vec<_> = (after.iter().chain(before).take(MAX_SCANNED))
                 .filter(|id| !colocated.contains(id))
-                .filter(|&id| self.catalog.site(id, call.region).is_some_and(&mut is_open))
+                .filter(|&&id| self.catalog.site(id, call.region).is_some_and(&mut is_open))
+                .filter_map(|&id| self.seen_from(call.region, id))
                 .take(OpenVolumes::SAMPLE)
                 .collect();
-            let is_safe = |&id: &VolumeId| !self.catalog.is_exposed(id, call.region);
-            if open.iter().any(is_safe) {
-                open.retain(is_safe);
-            }
-            let open: Vec<_> =
-                open.into_iter().filter_map(|id| self.seen_from(call.region, id)).collect();
             (met_full && open.is_empty(), open)
-        };
-        let from = VolumeId(random as u32 % self.catalog.next_id().0.max(1));
-        let sample = |geometry| {
-            let (_, on_flash) =
-                sample(&mut self.catalog.on_flash(call.region, (call.placement, geometry), from));
-            if !on_flash.is_empty() {
-                return (false, on_flash);
-            }
-            let all = self.catalog.volumes_for(Placement::Spinning, geometry);
-            let (before, after) = all.split_at(random as usize % all.len().max(1));
-            sample(&mut after.iter().chain(before).copied())
         };
         let (copies_full, copies) = sample(Geometry::Copies);
         let (wide_full, mut coded) = sample(Geometry::Wide);
@@ -85,13 +72,7 @@ impl Survey<'_> {
         if coded.is_empty() {
             (narrow_full, coded) = sample(Geometry::Narrow);
         }
-        let full = copies_full || narrow_full || wide_full && coded.is_empty();
-        // Any region that has a tier of flash has one for small files.
-        let has_flash_tier =
-            !self.catalog.volumes_for(Placement::Auto, Geometry::Copies).is_empty();
-        let stays_on_flash = has_flash_tier && call.placement == Placement::Flash;
-        let is_for_spinning = self.catalog.mostly_spins() && !stays_on_flash;
-        Opening { full, copies, coded, has_flash_tier, is_for_spinning }
+        Opening { full: copies_full || narrow_full || wide_full && coded.is_empty(), copies, coded }
     }
 
     /// Answers [`VolumeChanges`].
@@ -99,13 +80,7 @@ impl Survey<'_> {
         let changed = self.catalog.changes(call.after).take(VolumeChanges::LIMIT);
         let (versions, volumes): (Vec<_>, _) = changed.cloned().unzip();
         let version = versions.last().copied().unwrap_or(call.after);
-        let (silent, receipt_key) = (self.census.silent_nodes(), self.catalog.receipt_key);
-        Changes { volumes, version, silent, receipt_key }
-    }
-
-    /// Whether [`Amendment::DrawKey`](super::Amendment::DrawKey) has been applied.
-    pub fn has_receipt_key(&self) -> bool {
-        self.catalog.receipt_key.is_some()
+        Changes { volumes, version, silent: self.census.silent_nodes() }
     }
 
     /// Answers [`ListDisks`](tidewater_protocol::registry::ListDisks).
@@ -123,15 +98,14 @@ impl Survey<'_> {
                 .heard(disk.at)
                 .is_silent()
                 .then_some(0)),
-            class: disk.class,
             is_unaccepted: self.catalog.disk(disk.at.disk).is_none(),
         };
         let unaccepted = self.census.reports().filter(|&(at, _)| {
             let is_here = self.map.nodes.get(&at.node).is_some_and(|node| node.region == region);
             is_here && !self.may_enrol(at)
         });
-        let unaccepted = unaccepted.map(|(at, DiskReport { capacity_bytes, class, .. })| {
-            status(&Disk { class, ..Disk::new(at, region, capacity_bytes, true) })
+        let unaccepted = unaccepted.map(|(at, DiskReport { capacity_bytes, .. })| {
+            status(&Disk::new(at, region, capacity_bytes, true))
         });
         self.catalog.disks_in(region).map(status).chain(unaccepted).collect()
     }
@@ -164,8 +138,7 @@ impl Survey<'_> {
         let cut_off = region != from && !self.census.contact(region).any;
         let answers = |at: DiskAt| self.answers(at, cut_off) && !probe.misses(at);
         let (mut health, mut room_bytes) = (RegionHealth::default(), 0);
-        let (mut degraded, mut lost) =
-            (Vec::from_iter(self.catalog.colocated(region)), HashSet::default());
+        let mut degraded: BTreeSet<_> = self.catalog.colocated(region).collect();
         for disk in self.catalog.disks_in(region) {
             let heard = self.census.heard(disk.at);
             let answers = answers(disk.at);
@@ -174,17 +147,8 @@ impl Survey<'_> {
                 let report = self.report(disk);
                 health.capacity_bytes = health.capacity_bytes.saturating_add(report.capacity_bytes);
                 health.used_bytes = health.used_bytes.saturating_add(report.used_bytes);
-                if disk.class == DiskClass::Flash {
-                    let RegionHealth { flash_capacity_bytes: all, flash_used_bytes: used, .. } =
-                        &mut health;
-                    *all = all.saturating_add(report.capacity_bytes);
-                    *used = used.saturating_add(report.used_bytes);
-                }
                 room_bytes = report.room_bytes.saturating_add(room_bytes);
                 health.scrub_age = health.scrub_age.max(report.scrub_age);
-            }
-            if !answers {
-                lost.insert(disk.at.disk);
             }
             let is_whole = |it: DiskReport| it.checked && it.generation >= self.generation(disk);
             if !answers || !heard.report.map_or(cut_off, is_whole) {
@@ -196,12 +160,7 @@ impl Survey<'_> {
             site.is_some_and(|site| site.successors.iter().any(|next| next.rebuilds))
         };
         degraded.extend(self.catalog.moving(region).filter(rebuilding));
-        let (restarted, suspect): (Vec<_>, Vec<_>) =
-            self.catalog.losses(region).suspect.iter().partition(|(_, it)| it.born_from.is_some());
-        degraded.extend(restarted.into_iter().map(|(&id, _)| id));
-        degraded.sort_unstable();
-        degraded.dedup();
-        let margins = degraded.iter().filter_map(|&id| self.margin(id, region, &lost));
+        let margins = degraded.iter().filter_map(|&id| self.margin(id, region, answers));
         let (margins, code): (Vec<_>, _) = (margins.collect(), self.code());
         RegionHealth {
             endangered_volumes: margins.iter().filter(|&&margin| margin <= 0).count() as u32,
@@ -212,10 +171,7 @@ impl Survey<'_> {
             degraded_volumes: degraded.len() as u32,
             moving_volumes: self.catalog.moving(region).count() as u32,
             lost_spans: self.catalog.losses(region).spans.len() as u32,
-            suspect_volumes: suspect.len() as u32,
-            exposed_volumes: self.catalog.exposed(region).count() as u32,
-            lacks_racks: self.machines(region) >= code.width()
-                && !self.map.has_racks_for(region, code),
+            suspect_volumes: self.catalog.losses(region).suspect.len() as u32,
             ..health
         }
     }
@@ -226,10 +182,15 @@ impl Survey<'_> {
     }
 
     /// How many more of its disks in `region` a volume can lose.
-    fn margin(&self, id: VolumeId, region: RegionId, lost: &HashSet<DiskId>) -> Option<isize> {
+    fn margin(
+        &self,
+        id: VolumeId,
+        region: RegionId,
+        answers: impl Fn(DiskAt) -> bool,
+    ) -> Option<isize> {
         let volume = self.catalog.volume(id)?;
         let disks = volume.sites.get(&region)?.disks.iter();
-        let lost = disks.filter(|at| lost.contains(&at.disk)).count();
+        let lost = disks.filter(|&&at| !answers(at)).count();
         Some(volume.geometry.parity() as isize - lost as isize)
     }
 
@@ -270,8 +231,15 @@ impl Survey<'_> {
         BTreeSet::from([Geometry::Copies, self.code()]).into_iter()
     }
 
+    /// The geometry for large files: the widest that every region can hold. It depends on the map
+    /// alone, so cutting off a region changes nothing. One too small for any volume has no say.
     pub(super) fn code(&self) -> Geometry {
-        self.map.code()
+        let machines = self.map.region_ids().map(|region| self.machines(region));
+        match machines.filter(|&count| count >= Geometry::Copies.width()).min().unwrap_or(0) {
+            fewest if fewest >= Geometry::Wide.width() + SPARE_MACHINES => Geometry::Wide,
+            fewest if fewest >= Geometry::Narrow.width() => Geometry::Narrow,
+            _ => Geometry::Copies,
+        }
     }
 
     fn machines(&self, region: RegionId) -> usize {
@@ -303,8 +271,10 @@ impl Survey<'_> {
         self.census.heard(at).report.unwrap_or(empty)
     }
 
-    /// Answers [`GetVolume`](tidewater_protocol::volume::GetVolume).
-    pub fn seen_from(&self, region: RegionId, id: VolumeId) -> Option<Volume> {
-        Some(self.catalog.volume(id)?.seen_from(region))
+    /// The volume with its site in `region` only, if it has one.
+    fn seen_from(&self, region: RegionId, id: VolumeId) -> Option<Volume> {
+        let volume = self.catalog.volume(id)?;
+        let site = volume.sites.get(&region).map(|site| (region, site.clone()));
+        Some(Volume { id, geometry: volume.geometry, sites: site.into_iter().collect() })
     }
 }

@@ -7,7 +7,6 @@ use tidewater_protocol::block::SpanId;
 use tidewater_protocol::fetch::claim;
 use tidewater_protocol::generation::{Generation, ListGenerations};
 use tidewater_protocol::losses::{Losses, ReportLosses};
-use tidewater_protocol::placement::Placement;
 use tidewater_protocol::registry::{
     AcceptDisks, Care, ConfirmSite, DiskReport, Drain, Heartbeat, Succeed, VolumeChanges,
 };
@@ -22,25 +21,23 @@ use tidewater_store::MemoryState;
 use super::catalog::Catalog;
 use super::{Amended, Amendment, Census, Survey};
 
-pub const EAST: RegionId = RegionId(0);
+const EAST: RegionId = RegionId(0);
 const WEST: RegionId = RegionId(1);
-pub const CAPACITY_BYTES: u64 = 1 << 30;
+const CAPACITY_BYTES: u64 = 1 << 30;
 
-pub struct World {
-    pub map: ClusterMap,
-    pub state: MemoryState,
-    pub catalog: Catalog,
+struct World {
+    map: ClusterMap,
+    state: MemoryState,
+    catalog: Catalog,
     census: Census,
-    pub nodes: BTreeMap<NodeId, Vec<DiskReport>>,
+    nodes: BTreeMap<NodeId, Vec<DiskReport>>,
     unheard: BTreeSet<NodeId>,
-    /// What each disk of a volume holds of it, if anything.
-    pub sizes: BTreeMap<VolumeId, u64>,
     random: u64,
 }
 
 impl World {
     /// Regions with these numbers of machines, none of which has been heard yet.
-    pub fn new(machines: &[u32], disks_each: usize) -> World {
+    fn new(machines: &[u32], disks_each: usize) -> World {
         let region = |_| Region::new("", Vec::new());
         let map = ClusterMap {
             cluster: ClusterId(1),
@@ -52,15 +49,15 @@ impl World {
             nodes: BTreeMap::new(),
             revoked: Default::default(),
         };
-        let (state, catalog, census, nodes, unheard, sizes) = Default::default();
-        let mut world = World { map, state, catalog, census, nodes, unheard, sizes, random: 7 };
+        let (state, catalog, census, nodes, unheard) = Default::default();
+        let mut world = World { map, state, catalog, census, nodes, unheard, random: 7 };
         for (region, &count) in world.map.region_ids().zip(machines) {
             (0..count).for_each(|_| _ = world.add_node(region, disks_each));
         }
         world
     }
 
-    pub fn started(machines: &[u32]) -> World {
+    fn started(machines: &[u32]) -> World {
         let mut world = World::new(machines, 2);
         world.run(3);
         world
@@ -71,10 +68,10 @@ impl World {
         self.random
     }
 
-    pub fn add_node(&mut self, region: RegionId, disks: usize) -> NodeId {
+    fn add_node(&mut self, region: RegionId, disks: usize) -> NodeId {
         let id = NodeId(self.nodes.len() as u32 + 1);
-        let (name, address, rack) = Default::default();
-        self.map.nodes.insert(id, Node { name, region, kind: NodeKind::Storage, address, rack });
+        let (name, address) = Default::default();
+        self.map.nodes.insert(id, Node { name, region, kind: NodeKind::Storage, address });
         self.fit_new_disks(id, disks);
         id
     }
@@ -88,27 +85,20 @@ impl World {
         self.nodes.insert(node, disks);
     }
 
-    pub fn survey(&self) -> Survey<'_> {
+    fn survey(&self) -> Survey<'_> {
         Survey { map: &self.map, catalog: &self.catalog, census: &self.census }
     }
 
-    pub fn apply(&mut self, amendment: Amendment) -> Amended {
+    fn apply(&mut self, amendment: Amendment) -> Amended {
         self.catalog.apply(&mut self.state, amendment)
     }
 
     /// One tick, and plans until there is nothing to do. Returns how many amendments they held.
-    pub fn tick(&mut self) -> usize {
-        let tiered = [Placement::Auto, Placement::Flash].map(|it| Geometry::ALL.map(|of| (it, of)));
-        let tiered = tiered.iter().flatten().flat_map(|&(it, of)| self.catalog.volumes_for(it, of));
-        let sizes: Vec<_> =
-            tiered.map(|id| (*id, self.sizes.get(id).copied().unwrap_or(0))).collect();
-        let mut sizes =
-            sizes.chunks(Heartbeat::MAX_SIZES).cycle().skip(self.random as u16 as usize % 64);
+    fn tick(&mut self) -> usize {
         for (&node, disks) in self.nodes.iter().filter(|(id, _)| !self.unheard.contains(id)) {
-            let sizes = sizes.next().unwrap_or_default().to_vec();
             self.census.hear(
                 &self.map,
-                &Heartbeat { node, disks: disks.clone(), accepts_new_disks: false, sizes },
+                &Heartbeat { node, disks: disks.clone(), accepts_new_disks: false },
             );
         }
         self.census.tick(&self.map, &self.catalog);
@@ -133,7 +123,7 @@ impl World {
     }
 
     /// Lets time pass in which each successor takes a second.
-    pub fn run(&mut self, seconds: u64) -> usize {
+    fn run(&mut self, seconds: u64) -> usize {
         (0..seconds).map(|_| self.complete_successors() + self.wait(1)).sum()
     }
 
@@ -160,23 +150,22 @@ impl World {
         successors.filter(|next| next.rebuilds).map(|next| next.at.disk).collect()
     }
 
-    pub fn sites(&self, region: RegionId) -> impl Iterator<Item = (VolumeId, &Site)> {
+    fn sites(&self, region: RegionId) -> impl Iterator<Item = (VolumeId, &Site)> {
         let ids = (0..self.catalog.next_id().0).map(VolumeId);
         ids.filter_map(move |id| Some((id, self.catalog.site(id, region)?)))
     }
 
-    pub fn places_on(&self, node: u32) -> usize {
+    fn places_on(&self, node: u32) -> usize {
         let disks = self.sites(EAST).flat_map(|(_, site)| &site.disks);
         disks.filter(|at| at.node == NodeId(node)).count()
     }
 
-    pub fn opening(&self, region: RegionId, avoid: &[u32]) -> Opening {
+    fn opening(&self, region: RegionId, avoid: &[u32]) -> Opening {
         let avoid_nodes = avoid.iter().copied().map(NodeId).collect();
-        self.survey()
-            .opening(&OpenVolumes { avoid_nodes, ..OpenVolumes::new(region, Placement::Auto) }, 5)
+        self.survey().opening(&OpenVolumes { region, avoid_nodes, avoid_disks: Vec::new() }, 5)
     }
 
-    pub fn health(&self, region: RegionId) -> RegionHealth {
+    fn health(&self, region: RegionId) -> RegionHealth {
         self.survey().health(region, EAST, &Probe::default())
     }
 
@@ -185,11 +174,11 @@ impl World {
         disks.filter(|disk| disk.is_unaccepted).map(|disk| disk.at).collect()
     }
 
-    pub fn silence(&mut self, nodes: impl IntoIterator<Item = u32>) {
+    fn silence(&mut self, nodes: impl IntoIterator<Item = u32>) {
         self.unheard = nodes.into_iter().map(NodeId).collect();
     }
 
-    pub fn drain(&self, nodes: &[u32]) -> Drain {
+    fn drain(&self, nodes: &[u32]) -> Drain {
         let disks = nodes.iter().flat_map(|&node| &self.nodes[&NodeId(node)]);
         Drain { disks: disks.map(|disk| disk.id).collect(), draining: true }
     }
@@ -202,7 +191,7 @@ impl World {
     }
 }
 
-pub fn fill(disk: &mut DiskReport, percent: u64) {
+fn fill(disk: &mut DiskReport, percent: u64) {
     disk.used_bytes = CAPACITY_BYTES / 100 * percent;
     disk.room_bytes = CAPACITY_BYTES - disk.used_bytes;
 }
@@ -250,7 +239,7 @@ fn a_dead_node_is_rebuilt_by_all_the_others_after_the_grace_period() {
     world.run(1);
     assert_eq!((world.places_on(1), world.health(EAST).degraded_volumes), (0, 0));
     assert_eq!(world.survey().disks(EAST).len(), 14);
-    assert_eq!(Catalog::load(&world.state, &world.map).unwrap(), world.catalog);
+    assert_eq!(Catalog::load(&world.state).unwrap(), world.catalog);
 }
 
 #[test]
@@ -277,7 +266,7 @@ fn a_node_whose_disks_were_forgotten_gets_them_back_unasked_but_no_others() {
     world.nodes.insert(NodeId(1), real);
     world.run(10);
     assert!(world.places_on(1) > 0 && world.unaccepted().is_empty());
-    assert_eq!(Catalog::load(&world.state, &world.map).unwrap(), world.catalog);
+    assert_eq!(Catalog::load(&world.state).unwrap(), world.catalog);
 }
 
 #[test]
@@ -304,7 +293,7 @@ fn a_volume_stays_suspect_if_it_is_reported_again_or_has_more_lost_spans_than_fi
     let (mut world, volume) = (World::started(&[8]), VolumeId(0));
     let report = |world: &mut World, report| {
         world.apply(Amendment::ReportLosses(report));
-        assert_eq!(Catalog::load(&world.state, &world.map).unwrap(), world.catalog);
+        assert_eq!(Catalog::load(&world.state).unwrap(), world.catalog);
         (world.health(EAST).lost_spans as usize, world.health(EAST).suspect_volumes)
     };
     let span = Span { volume, len: 1, crc: 0, digest: Default::default() };
@@ -378,7 +367,7 @@ fn disks_that_are_carried_to_one_machine_keep_their_places_until_their_volumes_a
     };
     assert!(world.places_on(2) == places && doubled(&world) > 0);
     assert_eq!(world.health(EAST).degraded_volumes as usize, doubled(&world));
-    assert_eq!(Catalog::load(&world.state, &world.map).unwrap(), world.catalog);
+    assert_eq!(Catalog::load(&world.state).unwrap(), world.catalog);
     world.run(2);
     assert_eq!((doubled(&world), world.health(EAST).degraded_volumes), (0, 0));
 }
@@ -500,10 +489,7 @@ fn writers_can_tell_full_disks_from_dead_ones() {
     world.silence([]);
     world.nodes.values_mut().flatten().for_each(|disk| fill(disk, 100));
     world.wait(1);
-    assert_eq!(
-        world.opening(EAST, &[]),
-        Opening { full: true, is_for_spinning: true, ..Opening::default() }
-    );
+    assert_eq!(world.opening(EAST, &[]), Opening { full: true, ..Opening::default() });
 }
 
 #[test]

@@ -98,8 +98,6 @@ impl Case<'_> {
             Op::Lock { inode, id } => self.lock(*inode, *id),
             Op::Renew(lease) => self.renew(lease),
             Op::Release(lease) => self.release(lease),
-            // The catalog has rules of its own.
-            Op::CreateSnapshot { .. } | Op::DeleteSnapshot { .. } => Err(No::Invalid),
         }
     }
 
@@ -117,12 +115,7 @@ impl Case<'_> {
         self.require_unclaimed(at)?;
         let dir = self.new_dir.ok_or(No::NeedsCoordinator)?;
         let access = of_new_dir(self.access(at.dir.id)?, self.user, mode);
-        let placement = self.facts.iter().find_map(|fact| match fact {
-            Fact::Placement(placement) => Some(*placement),
-            _ => None,
-        });
-        let made = Effect::MakeDir(dir, at.dir.id, access, placement.unwrap_or_default());
-        Ok(vec![made, put(at, Entry::Directory(dir))])
+        Ok(vec![Effect::MakeDir(dir, at.dir.id, access), put(at, Entry::Directory(dir))])
     }
 
     fn remove_dir(&self, at: &Place) -> Ruling {
@@ -151,13 +144,9 @@ impl Case<'_> {
                 Vec::new()
             }
         };
-        // These, unlike `Remove`, leave a version that does not own the file, so pruning it purges nothing.
-        let (dir, name) = (from.dir.id, from.name.clone());
-        let leave = match entry {
-            Entry::Directory(_) => Effect::MoveOut(dir, name),
-            Entry::File(_) => Effect::MoveFile(dir, name, to.dir.id, to.name.clone()),
-        };
-        effects.extend([leave, put(to, entry.clone())]);
+        // `MoveOut`, unlike `Remove`, leaves a version that does not own the file, so pruning it
+        // purges nothing.
+        effects.extend([Effect::MoveOut(from.dir.id, from.name.clone()), put(to, entry.clone())]);
         Ok(effects)
     }
 

@@ -102,34 +102,34 @@ impl Case<'_> {
         if extent.size() == 0 {
             return Ok(old.clone());
         }
-        // Only the extent's home takes part. If the file's is another, the file has been rewritten
-        // or replaced since the writer looked.
+        // A name changes at most once at any time, so no other append draws this. Only the writer knows
+        // the extent's id, so nobody else can work it out.
         let home = new.id.home();
-        if old.id.home() != home {
+        let drawn = FileId::derived(home, self.now, &(new.id, at.dir.id, &at.name));
+        let key = drawn.random();
+        let mut tail =
+            old.tail.map_or(Tail { id: drawn, len: 0, key }, |tail| Tail { key, ..tail });
+        // Only the extent's home takes part. If the tail's is another, the file has been rewritten
+        // and has grown again since the writer looked.
+        if tail.id.home() != home {
             return Err(No::Outdated);
         }
         old.size()
             .checked_add(extent.size())
             .and_then(|size| i64::try_from(size).ok())
             .ok_or(No::TooLarge)?;
-        // A name changes at most once at any time, so no other append draws this. Only the writer knows
-        // the extent's id, so nobody else can work it out.
-        let drawn = FileId::derived(home, self.now, &(new.id, at.dir.id, &at.name));
-        let (key, mut file) = (drawn.random(), self.written(old));
-        let before = old.tail.unwrap_or_else(|| {
-            // The history keeps the entry of every version, so bytes that lived there move to the tail.
-            let moved = match &mut file.contents {
-                Contents::Inline { bytes, crc } if !bytes.is_empty() => {
-                    Some(Extent::Inline { bytes: take(bytes), crc: take(crc) })
-                }
-                _ => None,
-            };
-            let tail = Tail { id: drawn, len: moved.as_ref().map_or(0, Extent::size), key };
-            effects.push(Effect::BeginTail(old.id, tail, moved));
-            tail
-        });
-        let tail = Tail { len: before.len + extent.size(), key, ..before };
-        effects.push(Effect::Extend(tail, extent));
+        // The history keeps the entry of every version, so bytes that lived there move to the tail.
+        let mut file = self.written(old);
+        let moved = match &mut file.contents {
+            Contents::Inline { bytes, crc } if !bytes.is_empty() => {
+                Some(Extent::Inline { bytes: take(bytes), crc: take(crc) })
+            }
+            _ => None,
+        };
+        for extent in moved.into_iter().chain([extent]) {
+            tail.len += extent.size();
+            effects.push(Effect::Extend(tail, extent));
+        }
         Ok(File { tail: Some(tail), ..file })
     }
 

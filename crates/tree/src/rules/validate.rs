@@ -2,19 +2,15 @@
 
 use tidewater_protocol::block::MAX_SPAN_BYTES;
 use tidewater_protocol::lease::Leased;
-use tidewater_protocol::snapshot::MAX_SOURCE_BYTES;
 use tidewater_protocol::write::{NewContents, NewFile, Op};
 use tidewater_protocol::{
-    ClusterMap, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, No, Place, Xattrs,
+    ClusterMap, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, No, Xattrs,
 };
 
 /// Checks an operation before it is logged. A repeat gets the same answer, so none need be stored.
 pub fn validate(op: &Op, map: &ClusterMap) -> Result<(), No> {
     if op.dirs().any(|dir| dir.via.len() > MAX_DEPTH) {
         return Err(No::NameTooLong);
-    }
-    if op.places().any(Place::is_read_only) || op.dirs().any(|dir| dir.id.is_read_only()) {
-        return Err(No::ReadOnly);
     }
     if op.leased().is_some_and(|on| !map.shards.contains(on.shard(map.shards))) {
         return Err(No::Invalid);
@@ -23,20 +19,13 @@ pub fn validate(op: &Op, map: &ClusterMap) -> Result<(), No> {
         Op::Save { file, onto, lock, .. } => {
             let is_bytes =
                 matches!(file.contents, NewContents::Inline { .. } | NewContents::Stored(_));
+            let has_home = !onto.appends() || map.shards.contains(file.id.home());
             let is_lock = lock.as_ref().is_none_or(|lock| matches!(lock.on, Leased::File(_)));
-            require((is_bytes || onto.is_new_file()) && is_lock)?;
+            require((is_bytes || onto.is_new_file()) && has_home && is_lock)?;
             validate_file(file, map)
         }
-        Op::Claim { file, .. } => {
-            require(file.contents == NewContents::EMPTY && map.shards.contains(file.id.home()))
-        }
+        Op::Claim { file, .. } => require(file.contents == NewContents::EMPTY),
         Op::ChangeFileXattr { change, .. } | Op::ChangeDirXattr { change, .. } => change.validate(),
-        Op::CreateSnapshot { source, .. } => {
-            match source.iter().map(|name| 1 + name.as_bytes().len()).sum() {
-                ..=MAX_SOURCE_BYTES => Ok(()),
-                _ => Err(No::NameTooLong),
-            }
-        }
         _ => Ok(()),
     }
 }
@@ -46,7 +35,6 @@ fn require(is_valid: bool) -> Result<(), No> {
 }
 
 fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), No> {
-    require(map.shards.contains(file.id.home()))?;
     file.xattrs.iter().try_for_each(Xattrs::validate)?;
     match &file.contents {
         NewContents::Inline { bytes, .. } if bytes.len() > MAX_INLINE_BYTES => Err(No::TooLarge),
@@ -60,6 +48,7 @@ fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), No> {
                     .spans
                     .iter()
                     .any(|span| !(1..=MAX_SPAN_BYTES).contains(&(span.len as usize)))
+                || !map.shards.contains(file.id.home())
                 || usize::from(layout.origin.0) >= map.regions.len() =>
         {
             Err(No::Invalid)

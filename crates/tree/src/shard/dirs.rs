@@ -3,11 +3,10 @@
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::permissions::changed_times;
-use tidewater_protocol::placement::Placement;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Change;
 use tidewater_protocol::{
-    Access, Date, DateOffset, DirId, Directory, Entry, Name, Time, Timed, Xattrs,
+    Access, Date, DateOffset, DirId, Directory, Entry, Name, Records, Time, Timed, Xattrs,
 };
 use tidewater_store::{Fault, State};
 
@@ -174,10 +173,16 @@ fn swap(
 ) -> Result<Option<Entry>, Fault> {
     let key = (dir, name);
     let old = ENTRIES.get_alone(state, &key)?;
-    let replaced_by = match (&old, &entry, &ending) {
-        (Some(_), Some(Entry::File(new)), Ending::Removed) => Some(new.id),
-        _ => None,
+    let replaced_by = match (&old, &entry, ending) {
+        (Some(_), Some(Entry::File(new)), Ending::Removed) => new.records(),
+        _ => Records::default(),
     };
+    if let (Some(Found { since, entry: Entry::File(old), .. }), Some(Entry::File(new))) =
+        (&old, &entry)
+        && let (Ending::LivesOn, None, Some(tail)) = (ending, old.tail, new.tail)
+    {
+        history::note_tail_of_replacement(state, dir, &key.1, *since, tail)?;
+    }
     let ctime = offset.date_of(time);
     match entry.map(|entry| Found { since: time, ctime, entry }) {
         Some(new) if old.is_none() => ENTRIES.insert(state, &key, &new),
@@ -191,7 +196,7 @@ fn swap(
     }))
 }
 
-/// Makes an empty directory. The coordinator has seen to it that no directory here has that id.
+/// Makes an empty directory. The coordinator has seen to it that no directory has ever had that id.
 ///
 /// Checking that again would cost a search of the disk, so only debug builds do. They use a scan,
 /// which leaves the cache alone, so that a seed of the simulator runs alike in every build.
@@ -202,18 +207,9 @@ pub fn make(
     dir: DirId,
     parent: DirId,
     access: Access,
-    xattrs: Xattrs,
 ) {
     debug_assert!(!DIRS.scan(state, &dir, &()).any(|row| row.is_ok()), "{dir} is made twice");
-    let mut live = empty(time, offset.date_of(time), parent, access);
-    live.version.value.xattrs = xattrs;
-    DIRS.insert(state, &dir, &live);
-}
-
-/// The placement of `dir`, unless that is the default.
-pub fn placement(state: &dyn State, dir: DirId) -> Result<Option<Placement>, Fault> {
-    let placement = get(state, dir)?.map(|live| Placement::of(&live.version.value.xattrs));
-    Ok(placement.filter(|&it| it != Placement::default()))
+    DIRS.insert(state, &dir, &empty(time, offset.date_of(time), parent, access));
 }
 
 /// Notes that `dir` has been moved into `parent`.

@@ -1,41 +1,38 @@
 //! Replaced versions that are kept beyond their retention.
 //!
 //! A file's bytes reach other regions after its save. If its region loses them first, the version
-//! that it replaced is the only one left. So pruning does not let go of a version that was
-//! replaced. The version is *held*: it can still be restored, and nothing else waits for it. The
-//! shard's leader asks the replacement's home, which may be another shard, and logs a *release* once
-//! the replacement is in two regions or has itself been purged.
+//! that it replaced is the only one left. So pruning does not let go of a version that was replaced
+//! by a file with blocks. The version is *held*: it can still be restored, and nothing else waits
+//! for it. The shard's leader asks the replacement's home, which may be another shard, and logs a
+//! *release* once the replacement is in two regions or has itself been purged.
 //!
-//! The replacement is known by its id, and its home knows what has been appended to it, so it may be
-//! moved. If it is replaced in its turn, it is held in its turn, and so a chain of versions waits for
-//! the newest. See journal/held-versions.md.
+//! The replacement is known by the ids of its records, so it may be moved. If it is replaced in its
+//! turn, it is held in its turn, and so a chain of versions waits for the newest. See
+//! journal/held-versions.md.
 
 use std::collections::BTreeSet;
 
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{DirId, Entry, File, FileId, Name, Time};
+use tidewater_protocol::{DirId, Entry, File, Name, Records, Time};
 use tidewater_store::{Fault, State};
 
 use super::Shard;
 use super::history::{self, Ending, Past};
 use crate::table::Table;
 
-/// The newest version comes first, so that one pass releases a chain. With each is when its retention ended.
-const HELD: Table<(u64, DirId, Name), Time> = Table::new(b'W');
+/// The newest version comes first, so that one pass releases a chain.
+const HELD: Table<(u64, DirId, Name), ()> = Table::new(b'W');
 
 /// A version that is held.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct HeldVersion {
     /// Which it is.
     pub version: Removed,
-    /// When its retention ended. It does not wait for what is appended later, or a log that never
-    /// stops would hold it for good.
-    pub since: Time,
-    /// The file that its release purges, unless it has been restored.
-    pub owns: Option<FileId>,
-    /// Its replacement. There is none to wait for once it has been restored.
-    pub waits_for: Option<FileId>,
+    /// The records that its release purges.
+    pub owns: Records,
+    /// The records of its replacement. There are none to wait for once it has been restored.
+    pub waits_for: Records,
 }
 
 impl HeldVersion {
@@ -43,8 +40,8 @@ impl HeldVersion {
     pub const BATCH: usize = 256;
 }
 
-pub fn add(state: &mut dyn State, now: Time, version: &Removed) {
-    HELD.insert(state, &key(version), &now);
+pub fn add(state: &mut dyn State, version: &Removed) {
+    HELD.insert(state, &key(version), &());
 }
 
 fn key(version: &Removed) -> (u64, DirId, Name) {
@@ -67,14 +64,14 @@ impl Shard {
         from: Option<&Removed>,
     ) -> Result<Vec<HeldVersion>, Fault> {
         let describe = |row: Result<_, Fault>| {
-            let ((reversed, dir, name), since): ((u64, _, _), _) = row?;
+            let ((reversed, dir, name), ()): ((u64, _, _), _) = row?;
             let version = Removed { dir, name, until: Time(!reversed) };
             let (past, file) = load(state, &version)?;
             let (owns, waits_for) = match past.ending {
-                Ending::Removed => (Some(file.id), past.replaced_by),
-                _ => (None, None),
+                Ending::Removed => (file.records(), past.replaced_by),
+                _ => Default::default(),
             };
-            Ok(HeldVersion { version, since, owns, waits_for })
+            Ok(HeldVersion { version, owns, waits_for })
         };
         HELD.scan(state, &(), &from.map(key)).take(HeldVersion::BATCH).map(describe).collect()
     }
@@ -94,11 +91,11 @@ impl Shard {
             }
             let (past, file) = load(state, &version)?;
             let stays = self.intents.locks().on(&Lock::Removed(version.clone())).is_some()
-                || past.replaced_by.is_some_and(|id| kept.contains(&id));
+                || past.replaced_by.ids().any(|id| kept.contains(&id));
             if past.ending == Ending::Removed && !stays {
                 self.files.let_go(state, now, &file)?;
             } else {
-                kept.insert(file.id);
+                kept.extend(file.records().ids());
             }
             if !stays {
                 HELD.delete(state, &key(&version));

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::{Found, Listed};
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{DirId, Directory, Entry, File, FileId, Name, Time, Timed};
+use tidewater_protocol::{DirId, Directory, Entry, File, Name, Records, Tail, Time, Timed};
 use tidewater_store::{Fault, State};
 
 use super::dirs::Live;
@@ -49,27 +49,25 @@ const PRUNED: Cell<Time> = Table::new(b'X');
 pub struct Past {
     pub found: Found,
     pub ending: Ending,
-    /// The file that replaced it, if one did.
-    pub replaced_by: Option<FileId>,
+    /// The records of the file that replaced it, if one did.
+    pub replaced_by: Records,
 }
 
 /// Every file has one owner at a time: its live entry, or one version that ended as `Removed`.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
-    /// It was amended, or is a directory that was moved. A later version owns the file.
+    /// It was moved or amended. A later version owns the file.
     LivesOn,
     /// It was removed or replaced. When this version is pruned, the file is purged.
     Removed,
     /// It was removed or replaced, and at that later time handed its file to a new entry.
     Restored(Time),
-    /// It is a file that was moved to this name. A later version owns the file.
-    MovedTo(DirId, Name),
 }
 
 impl Ending {
     /// Whether a version that had ended by `time` could be restored then.
-    pub fn was_restorable_at(&self, time: Time) -> bool {
-        *self == Ending::Removed || matches!(self, Ending::Restored(since) if time < *since)
+    pub fn was_restorable_at(self, time: Time) -> bool {
+        self == Ending::Removed || matches!(self, Ending::Restored(since) if time < since)
     }
 }
 
@@ -80,6 +78,30 @@ pub fn add_entry(state: &mut dyn State, dir: DirId, until: Time, name: Name, pas
     BY_TIME.put(state, &((dir, class_of(found, until)), until, name.clone()), &listed);
     PAST_ENTRIES.put(state, &(dir, InnerName(name.clone()), until), &past);
     ENDED.put(state, &(until, dir, Some(name)), &());
+}
+
+/// The file that `name` has led to `since` some time gets its first `tail`. If that file replaced
+/// another, the other must wait for the tail too: a job's output begins as a short save and then grows.
+pub fn note_tail_of_replacement(
+    state: &mut dyn State,
+    dir: DirId,
+    name: &Name,
+    since: Time,
+    tail: Tail,
+) -> Result<(), Fault> {
+    /// A guess, well above how often programs change attributes between a save and the first append.
+    const MAX_AMENDMENTS: usize = 16;
+    let mut version = Removed { dir, name: name.clone(), until: since };
+    for _ in 0..=MAX_AMENDMENTS {
+        let Some(mut past) = get(state, &version)? else { break };
+        if past.ending != Ending::LivesOn {
+            past.replaced_by.tail = Some(tail);
+            PAST_ENTRIES.put(state, &key(&version), &past);
+            break;
+        }
+        version.until = past.found.since;
+    }
+    Ok(())
 }
 
 fn class_of(found: &Found, until: Time) -> u8 {
@@ -142,7 +164,7 @@ pub fn versions<'a>(
 }
 
 /// Where [`entries_at`] goes on from.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Default)]
 pub struct TimeCursor {
     class: u8,
     from: Option<(Time, Option<Name>)>,
@@ -224,7 +246,7 @@ pub fn removed_dir(state: &dyn State, dir: DirId) -> Result<Option<Timed<Live>>,
 
 /// The file that a removed version owns, unless it was restored or purged.
 pub fn owned(state: &dyn State, removed: &Removed) -> Result<Option<File>, Fault> {
-    Ok(match get(state, removed)? {
+    Ok(match PAST_ENTRIES.get(state, &key(removed))? {
         Some(Past {
             found: Found { entry: Entry::File(file), .. },
             ending: Ending::Removed,
@@ -251,8 +273,8 @@ pub fn is_last_removed(state: &dyn State, removed: &Removed, as_of: Time) -> Res
 
 /// Hands a removed version's file to a new entry. The version stays, for reads at its time.
 pub fn disown(state: &mut dyn State, time: Time, removed: &Removed) -> Result<(), Fault> {
-    let past = get(state, removed)?
-        .ok_or_else(|| Fault("a version is restored, but was pruned".into()))?;
+    let past = PAST_ENTRIES.get(state, &key(removed))?;
+    let past = past.ok_or_else(|| Fault("a version is restored, but was pruned".into()))?;
     PAST_ENTRIES.put(state, &key(removed), &Past { ending: Ending::Restored(time), ..past });
     Ok(())
 }
@@ -272,12 +294,7 @@ pub fn any_ended_by(state: &dyn State, time: Time) -> Result<bool, Fault> {
 
 /// Drops a batch of the versions that ended by `time`, and returns what they owned. If
 /// `holds_replaced`, those that have a replacement to wait for are `held` instead.
-pub fn prune(
-    state: &mut dyn State,
-    now: Time,
-    time: Time,
-    holds_replaced: bool,
-) -> Result<Vec<Entry>, Fault> {
+pub fn prune(state: &mut dyn State, time: Time, holds_replaced: bool) -> Result<Vec<Entry>, Fault> {
     let mut owned = Vec::new();
     let batch: Vec<_> = ended_by(state, time)?.collect::<Result<_, _>>()?;
     for ended in batch {
@@ -289,8 +306,8 @@ pub fn prune(
                 let version = Removed { dir, name, until };
                 let Some(past) = get(state, &version)? else { continue };
                 let is_owner = past.ending == Ending::Removed;
-                if is_owner && holds_replaced && past.replaced_by.is_some() {
-                    held::add(state, now, &version);
+                if is_owner && holds_replaced && past.replaced_by != Records::default() {
+                    held::add(state, &version);
                 } else {
                     drop_entry(state, version, &past);
                     owned.extend(is_owner.then_some(past.found.entry));
@@ -331,11 +348,16 @@ fn ended_by(
 }
 
 pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
-    let row = |id, until, version: Timed<Directory>| {
+    PAST_DIRS.inspect(state, page, |(id, until), version| {
         Ok(Some(Row::Dir { id, access: version.value.access, since: version.time, until }))
-    };
-    PAST_DIRS.inspect(state, page, |(id, until), version| row(id, until, version))?;
-    REMOVED_DIRS.inspect(state, page, |id, last| row(id, last.time, last.value.version))?;
+    })?;
+    REMOVED_DIRS.inspect(
+        state,
+        page,
+        |id, Timed { time: until, value: Live { version, .. } }| {
+            Ok(Some(Row::Dir { id, access: version.value.access, since: version.time, until }))
+        },
+    )?;
     PAST_ENTRIES.inspect(state, page, |(dir, InnerName(name), until), past| {
         Ok(Some(Row::Entry { dir, name, found: past.found, until }))
     })

@@ -16,8 +16,7 @@
 //! A scan by name also steps over the store's tombstones, which no count of rows bounds. A step that may
 //! meet many of them reads a copy of the directory, and does not hold the shard at all.
 
-use tidewater_protocol::read::{Found, List, ListRemoved, Listed, Page, RemovedPage, Scope};
-use tidewater_protocol::snapshot::manifest::{CopiedPage, CopyDir};
+use tidewater_protocol::read::{List, ListRemoved, Listed, Page, RemovedPage, Scope};
 use tidewater_protocol::{Access, Name, No, Time};
 use tidewater_store::Fault;
 
@@ -27,15 +26,15 @@ use super::{dirs, history};
 
 /// How many rows each scan passes over in one step. It is as many as a full page has, so a step
 /// holds the shard for about as long as any listing does.
-pub(super) const STEP_ROWS: usize = List::MAX_LIMIT as usize + 1;
+const STEP_ROWS: usize = List::MAX_LIMIT as usize + 1;
 
 /// How far the search for one page has got.
-#[derive(Debug)]
-pub struct ListProgress<T> {
+#[derive(Debug, Default)]
+pub struct ListProgress {
     /// Whether it has taken a step. The first reads no history by name, so that it need not be a copy.
     is_begun: bool,
     /// The first entries among those found so far. One beyond the page shows that there are more.
-    found: Vec<(Name, T)>,
+    found: Vec<(Name, Listed)>,
     /// Whether an entry may have ended since the listing's time.
     is_past: bool,
     /// The last name that the scan of the live entries has read, and whether it needs no more.
@@ -46,116 +45,34 @@ pub struct ListProgress<T> {
     by_time: TimeCursor,
 }
 
-impl<T> Default for ListProgress<T> {
-    fn default() -> Self {
-        ListProgress {
-            is_begun: false,
-            found: Vec::new(),
-            is_past: false,
-            live_after: None,
-            is_live_done: false,
-            ended_after: None,
-            by_time: TimeCursor::default(),
-        }
-    }
-}
-
-/// What a page shows of each entry.
-trait Shown: Sized {
-    fn of(found: Found) -> Self;
-
-    /// The same, for an entry that the index by time has as `listed`.
-    fn of_ended(view: &View, name: &Name, listed: Listed) -> Result<Self, Fault>;
-}
-
-impl Shown for Listed {
-    fn of(found: Found) -> Listed {
-        Listed::from(&found)
-    }
-
-    fn of_ended(_: &View, _: &Name, listed: Listed) -> Result<Listed, Fault> {
-        Ok(listed)
-    }
-}
-
-impl Shown for Found {
-    fn of(found: Found) -> Found {
-        found
-    }
-
-    fn of_ended(view: &View, name: &Name, _: Listed) -> Result<Found, Fault> {
-        let found = history::entry_at(view.state, view.id, name, view.time)?;
-        found.ok_or_else(|| Fault("a version is indexed, but was pruned".into()))
-    }
-}
-
-impl<T> ListProgress<T> {
-    fn may_be_slow(&self, view: &View) -> bool {
-        self.is_begun
-            || (view.has_many_tombstones && !dirs::are_entries_cached(view.state, view.id))
-    }
-
-    /// The page, once it is complete, and whether more follows.
-    fn take_page(&mut self, list: &List) -> (Vec<(Name, T)>, bool) {
-        let mut entries = std::mem::take(&mut self.found);
-        let more = entries.len() > limit_of(list);
-        entries.truncate(limit_of(list));
-        (entries, more)
-    }
-}
-
-fn limit_of(list: &List) -> usize {
-    list.limit.clamp(1, List::MAX_LIMIT) as usize
-}
-
 impl Query for List {
     type Value = Page;
-    type Progress = ListProgress<Listed>;
+    type Progress = ListProgress;
     const NEEDS: u16 = Access::READ | Access::SEARCH;
 
     fn scope(&self) -> &Scope {
         &self.scope
     }
 
-    fn may_be_slow(&self, view: &View, progress: &Self::Progress) -> bool {
-        progress.may_be_slow(view)
+    fn may_be_slow(&self, view: &View, progress: &ListProgress) -> bool {
+        progress.is_begun
+            || (view.has_many_tombstones && !dirs::are_entries_cached(view.state, view.id))
     }
 
     fn read(
         &self,
         view: &View,
-        progress: &mut Self::Progress,
+        progress: &mut ListProgress,
     ) -> Result<Option<Result<Page, No>>, Fault> {
-        Ok(Step::new(self, view, progress).run()?.then(|| {
-            let (entries, more) = progress.take_page(self);
-            Ok(Page { entries, more })
-        }))
-    }
-}
-
-impl Query for CopyDir {
-    type Value = CopiedPage;
-    type Progress = ListProgress<Found>;
-    const NEEDS: u16 = List::NEEDS;
-
-    fn scope(&self) -> &Scope {
-        &self.0.scope
-    }
-
-    /// In a directory that has changed, a step may have to read a row for each entry.
-    fn may_be_slow(&self, view: &View, progress: &Self::Progress) -> bool {
-        view.is_past || progress.may_be_slow(view)
-    }
-
-    fn read(
-        &self,
-        view: &View,
-        progress: &mut Self::Progress,
-    ) -> Result<Option<Result<CopiedPage, No>>, Fault> {
-        Ok(Step::new(&self.0, view, progress).run()?.then(|| {
-            let (entries, more) = progress.take_page(&self.0);
-            Ok(CopiedPage { directory: view.attributes(), entries, more })
-        }))
+        let limit = self.limit.clamp(1, List::MAX_LIMIT) as usize;
+        let mut step = Step { view, after: &self.after, wanted: limit + 1, progress };
+        if !step.run()? {
+            return Ok(None);
+        }
+        let mut entries = std::mem::take(&mut progress.found);
+        let more = entries.len() > limit;
+        entries.truncate(limit);
+        Ok(Some(Ok(Page { entries, more })))
     }
 }
 
@@ -163,18 +80,14 @@ impl Query for CopyDir {
 ///
 /// Between steps an entry may end, and move from the live ones to the history. It is not missed,
 /// because no scan of the history passes a name before the scan of the live entries has.
-struct Step<'a, T> {
+struct Step<'a> {
     view: &'a View<'a>,
     after: &'a Option<Name>,
     wanted: usize,
-    progress: &'a mut ListProgress<T>,
+    progress: &'a mut ListProgress,
 }
 
-impl<'a, T: Shown> Step<'a, T> {
-    fn new(list: &'a List, view: &'a View, progress: &'a mut ListProgress<T>) -> Self {
-        Step { view, after: &list.after, wanted: limit_of(list) + 1, progress }
-    }
-
+impl Step<'_> {
     /// Returns whether the page is complete.
     fn run(&mut self) -> Result<bool, Fault> {
         if !self.progress.is_live_done {
@@ -195,7 +108,7 @@ impl<'a, T: Shown> Step<'a, T> {
         {
             let (name, entry) = row?;
             if entry.since <= time {
-                found.push((name, T::of(entry)));
+                found.push((name, Listed::from(&entry)));
                 if found.len() == self.wanted {
                     break;
                 }
@@ -217,14 +130,11 @@ impl<'a, T: Shown> Step<'a, T> {
     /// Returns whether it has read all that may have been there at the listing's time.
     fn scan_ended_by_time(&mut self) -> Result<bool, Fault> {
         let View { state, id, time, .. } = *self.view;
-        // A step that misses the cache is taken again, so the cursor moves only once all is read.
-        let mut cursor = self.progress.by_time.clone();
-        let mut found = history::entries_at(state, id, time, &mut cursor, STEP_ROWS)?;
+        let cursor = &mut self.progress.by_time;
+        let mut found = history::entries_at(state, id, time, cursor, STEP_ROWS)?;
         found.retain(|(name, _)| Some(name) > self.after.as_ref());
         found.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        let show = |(name, listed)| T::of_ended(self.view, &name, listed).map(|it| (name, it));
-        self.add(found.into_iter().map(show).collect::<Result<_, _>>()?);
-        self.progress.by_time = cursor;
+        self.add(found);
         Ok(self.progress.by_time.is_at_end())
     }
 
@@ -244,12 +154,12 @@ impl<'a, T: Shown> Step<'a, T> {
             if count == STEP_ROWS {
                 // One name may have any number of versions, and the next step begins after them.
                 let entry = history::entry_at(state, id, &name, time)?;
-                found.extend(entry.map(|entry| (name.clone(), T::of(entry))));
+                found.extend(entry.map(|entry| (name.clone(), Listed::from(&entry))));
                 stopped_at = Some(name);
                 break;
             }
             if (past.found.since..until).contains(&time) {
-                found.push((name, T::of(past.found)));
+                found.push((name, Listed::from(&past.found)));
             }
         }
         self.add(found);
@@ -265,7 +175,7 @@ impl<'a, T: Shown> Step<'a, T> {
     }
 
     /// Merges in `sorted` entries, which another scan may have found too.
-    fn add(&mut self, sorted: Vec<(Name, T)>) {
+    fn add(&mut self, sorted: Vec<(Name, Listed)>) {
         let found = &mut self.progress.found;
         if found.is_empty() {
             *found = sorted;

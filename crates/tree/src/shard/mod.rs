@@ -5,11 +5,9 @@
 //! finds. What it holds is in `dirs` (the present), `history` (the past), `held` (what outlives its
 //! retention), `files` (records and chores), `tails` (what was appended), `leases` (locks and
 //! claims), `intents` (transactions under way) and `breaks` (which cached paths are stale).
-//! `position` says where a directory was, `locating` where a file has gone, and `uptime` how old the history is.
-//! Every shard has a part in `snapshots`, and one keeps their `catalog`.
+//! `position` says where a directory was.
 
 mod breaks;
-pub mod catalog;
 mod dirs;
 mod files;
 mod held;
@@ -17,17 +15,12 @@ mod history;
 mod intents;
 mod leases;
 mod listing;
-mod locating;
 mod position;
 mod queries;
 mod read;
-pub mod snapshots;
 mod tails;
-mod uptime;
 mod write;
 mod youngest;
-
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::txn::{Steps, Vote};
@@ -48,7 +41,6 @@ use leases::Leases;
 pub use position::Position;
 pub use queries::Query;
 pub use read::{Detached, Polled, Reading};
-pub use uptime::Uptime;
 
 /// An entry in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,12 +61,6 @@ pub enum Command {
     ExpireChores(Time),
     /// The map says that this region is retired.
     RetireRegion(RegionId),
-    /// The leader has served for this long since the shard's uptime was last added to.
-    AddUptime(Duration),
-    /// What the catalog's leader has done about a snapshot.
-    Catalog(catalog::Update),
-    /// This shard's part in making or dropping a snapshot, with what the catalog was building.
-    Snapshot(snapshots::Building, snapshots::Step),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -90,8 +76,6 @@ pub enum Output {
     Fenced(Vec<FileId>),
     /// There is nothing to say.
     Done,
-    /// Whether a step of a snapshot, or an update of the catalog, is done.
-    IsDone(bool),
 }
 
 /// The part of a shard that is also kept in memory. All of it can be loaded from the shard's keys.
@@ -102,11 +86,8 @@ pub struct Shard {
     files: Files,
     leases: Leases,
     outcomes: Outcomes,
-    uptime: Uptime,
     /// The earliest time that can still be read.
     history_begins: Time,
-    /// The latest that it has heard from the catalog.
-    building: snapshots::Building,
 }
 
 impl Shard {
@@ -118,9 +99,7 @@ impl Shard {
             files: Files::load(id, map.regions.len(), state)?,
             leases: Leases::load(state)?,
             outcomes: Outcomes::load(state)?,
-            uptime: Uptime::load(state)?,
             history_begins: history::begins(state)?,
-            building: snapshots::Building::load(state)?,
         })
     }
 
@@ -151,16 +130,8 @@ impl Shard {
             Command::Release(versions) => {
                 self.release(state, *now, versions).map(|()| Output::Done)?
             }
-            Command::Catalog(update) => Output::IsDone(catalog::update(state, *now, update)?),
-            Command::Snapshot(building, step) => {
-                Output::IsDone(self.take_snapshot_step(state, *now, building, step)?)
-            }
             Command::RetireRegion(region) => {
                 self.files.retire(state, region);
-                Output::Done
-            }
-            Command::AddUptime(counted) => {
-                self.uptime.add(state, *now, counted, self.history_begins);
                 Output::Done
             }
             Command::ExpireChores(time) => {
@@ -202,16 +173,6 @@ impl Shard {
         &self.files
     }
 
-    /// For how long it has been up.
-    pub fn uptime(&self) -> &Uptime {
-        &self.uptime
-    }
-
-    /// Whether any version is waiting for its retention to pass.
-    pub fn has_history(&self, state: &dyn State) -> Result<bool, Fault> {
-        history::any_ended_by(state, Time::MAX)
-    }
-
     /// Whether `Command::Prune(until)` would find anything to drop at log time `now`.
     pub fn needs_pruning(&self, state: &dyn State, now: Time, until: Time) -> Result<bool, Fault> {
         Ok(self.outcomes.any_expired(state, now)?
@@ -232,9 +193,7 @@ impl Shard {
         dirs::inspect(state, page)?;
         history::inspect(state, page)?;
         tails::inspect(state, page)?;
-        files::inspect(state, region, page)?;
-        snapshots::inspect(state, page)?;
-        catalog::inspect(state, page)
+        files::inspect(state, region, page)
     }
 
     fn prune(&mut self, state: &mut dyn State, now: Time, until: Time) -> Result<(), Fault> {
@@ -243,7 +202,7 @@ impl Shard {
         self.files.prune_fences(state, now)?;
         self.files.purge_deferred(state, now)?;
         let has_other_regions = self.files.all_regions().count() > 1;
-        for entry in history::prune(state, now, self.prunable(now, until), has_other_regions)? {
+        for entry in history::prune(state, self.prunable(now, until), has_other_regions)? {
             if let Entry::File(file) = entry {
                 self.files.let_go(state, now, &file)?;
             }
@@ -255,10 +214,9 @@ impl Shard {
 
     /// How far the history may be pruned. Not past the safe time, since a settle may yet add to
     /// what follows that, and not as far as a removed version that a transaction is about to
-    /// restore, or as the instant of a snapshot that is being built.
+    /// restore.
     fn prunable(&self, now: Time, until: Time) -> Time {
         let wanted = self.intents.locks().earliest_removed().unwrap_or(Time::MAX);
-        let until = until.min(self.building.earliest_instant());
         until.min(self.safe_time(now)).min(Time(wanted.0.saturating_sub(1)))
     }
 }

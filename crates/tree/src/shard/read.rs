@@ -43,7 +43,6 @@ pub struct Detached {
     pub(super) state: Box<dyn State + Send>,
     pub(super) read_at: Time,
     pub(super) time: Time,
-    pub(super) history_begins: Time,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -64,7 +63,7 @@ impl<Q: Query> Reading<Q> {
     /// before.
     pub fn new(when: When) -> Self {
         let stage = match when {
-            When::Latest { .. } | When::Tentative { .. } => Stage::Latest,
+            When::Latest { .. } => Stage::Latest,
             When::At(time) => Stage::At(time),
         };
         Reading { stage, progress: Q::Progress::default() }
@@ -74,9 +73,9 @@ impl<Q: Query> Reading<Q> {
     pub fn step_detached(
         &mut self,
         query: &Q,
-        Detached { state, read_at, time, history_begins }: Detached,
+        Detached { state, read_at, time }: Detached,
     ) -> Result<Polled<Answer<Q::Value>>, Fault> {
-        answer(query, &mut self.progress, &*state, read_at, time, history_begins)
+        answer(query, &mut self.progress, &*state, read_at, time)
     }
 
     /// Takes the read as far as it can go for now. `now` is the shard's log time.
@@ -106,7 +105,7 @@ impl<Q: Query> Reading<Q> {
         let stale = |time| Ok(Polled::Ready(Timed { time, value: Err(No::StalePath) }));
         let mut answer = |read_at, time| match read_at < shard.history_begins {
             true => Ok(Polled::Ready(Timed { time, value: Err(No::Pruned) })),
-            false => answer(query, &mut self.progress, state, read_at, time, shard.history_begins),
+            false => answer(query, &mut self.progress, state, read_at, time),
         };
         loop {
             self.stage = match self.stage {

@@ -11,7 +11,7 @@ use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{Date, DateOffset, No, Time, Timed};
 use tidewater_store::{Fault, State};
 
-use super::{Output, Shard, catalog, dirs, history, tails};
+use super::{Output, Shard, dirs, history, tails};
 use crate::locks;
 use crate::rules::{Case, Plan};
 
@@ -30,19 +30,11 @@ impl Shard {
         if self.meets_intent(&request.op) {
             return Ok(Output::MetIntent);
         }
-        let value = match &request.op {
-            Op::CreateSnapshot { name, source } => {
-                catalog::begin(state, now, &request.user, name, source)?.map(|()| None)
+        let value = match self.judge(state, now, offset.date_of(now), request)? {
+            Ok(Plan { effects, made }) => {
+                self.carry_out(state, now, offset, effects).map(|()| Ok(made))?
             }
-            Op::DeleteSnapshot { name } => {
-                catalog::delete(state, now, &request.user, name)?.map(|()| None)
-            }
-            _ => match self.judge(state, now, offset.date_of(now), request)? {
-                Ok(Plan { effects, made }) => {
-                    self.carry_out(state, now, offset, effects).map(|()| Ok(made))?
-                }
-                Err(no) => Err(no),
-            },
+            Err(no) => Err(no),
         };
         let outcome = Timed { time: now, value };
         self.outcomes.remember(state, &request.id, &outcome, now)?;
@@ -108,11 +100,7 @@ impl Shard {
         let mut votes = Vec::new();
         for prepare in steps.prepares.iter().filter(|_| is_in_order) {
             if let Some(time) = self.intents.prepare(state, prepare, *now) {
-                let mut facts = self.facts(state, &prepare.locks)?;
-                // That is all that the parent's shard sees of a new directory.
-                if let ([Lock::Name(dir, _), ..], []) = (&prepare.locks[..], &facts[..]) {
-                    facts.extend(dirs::placement(state, *dir)?.map(Fact::Placement));
-                }
+                let facts = self.facts(state, &prepare.locks)?;
                 votes.push(Vote { txn: prepare.txn, time, facts });
             }
         }
@@ -151,7 +139,7 @@ impl Shard {
         offset: DateOffset,
         effects: Vec<Effect>,
     ) -> Result<(), Fault> {
-        use history::Ending::{LivesOn, MovedTo, Removed};
+        use history::Ending::{LivesOn, Removed};
         effects.into_iter().try_for_each(|effect| match effect {
             Effect::Put(dir, name, entry) => {
                 self.leases.end_claim(state, dir, &name);
@@ -159,21 +147,14 @@ impl Shard {
             }
             Effect::Remove(dir, name) => dirs::set(state, time, offset, dir, name, None, Removed),
             Effect::MoveOut(dir, name) => dirs::set(state, time, offset, dir, name, None, LivesOn),
-            Effect::MoveFile(dir, name, to_dir, to_name) => {
-                dirs::set(state, time, offset, dir, name, None, MovedTo(to_dir, to_name))
-            }
             Effect::Amend(dir, name, entry) => {
                 dirs::amend(state, time, offset, dir, name, entry, LivesOn)
             }
             Effect::Rewrite(dir, name, entry) => {
                 dirs::amend(state, time, offset, dir, name, entry, Removed)
             }
-            Effect::BeginTail(file, tail, moved) => {
-                tails::begin(state, file, tail, moved);
-                Ok(())
-            }
             Effect::Extend(tail, extent) => {
-                tails::extend(state, time, tail, extent);
+                tails::extend(state, tail, extent);
                 Ok(())
             }
             Effect::Lease(on, grant) => {
@@ -183,8 +164,8 @@ impl Shard {
             Effect::DirXattrs(dir, xattrs) => dirs::set_xattrs(state, time, offset, dir, xattrs),
             Effect::Reclaim(removed) => history::disown(state, time, &removed),
             Effect::Record(file, layout) => self.files.record(state, time, file, layout),
-            Effect::MakeDir(dir, parent, access, placement) => {
-                dirs::make(state, time, offset, dir, parent, access, placement.inherited());
+            Effect::MakeDir(dir, parent, access) => {
+                dirs::make(state, time, offset, dir, parent, access);
                 Ok(())
             }
             Effect::SetParent(dir, parent) => dirs::set_parent(state, time, dir, parent),

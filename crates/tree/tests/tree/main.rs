@@ -1,7 +1,6 @@
 //! The state machines together, with every message delivered by hand.
 
 mod bounded;
-mod directory_ids;
 mod history;
 mod leases;
 mod reaping;

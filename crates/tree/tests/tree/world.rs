@@ -40,12 +40,6 @@ pub struct CountingState {
     pub detaches: bool,
 }
 
-impl CountingState {
-    pub fn rows(&self) -> usize {
-        self.rows.scan(&[], &[u8::MAX]).count()
-    }
-}
-
 impl State for CountingState {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
         self.read.update(|read| read + 1);
@@ -336,7 +330,7 @@ pub fn file(number: u64) -> FileId {
 
 pub fn save(at: Place, id: FileId) -> Op {
     let spans = vec![Span { volume: VolumeId(1), len: 5000, crc: 0, digest: Default::default() }];
-    let contents = NewContents::Stored(Layout { spans, ..Layout::empty(RegionId::PRIMARY) });
+    let contents = NewContents::Stored(Layout { origin: RegionId::PRIMARY, crc: 0, spans });
     Op::Save { at, file: NewFile::new(id, contents), onto: Onto::Replace, lock: None }
 }
 

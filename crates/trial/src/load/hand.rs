@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_client::{Client, Error, No, RegionId, Time, User};
+use tidewater_client::{Client, No, RegionId, User};
 use tidewater_lab::drive::perform;
 use tidewater_lab::history::{Answer, Op, Outcome, Record};
 use tokio::time::{Instant, sleep};
@@ -46,6 +46,11 @@ impl Hand {
                 })
             }
         };
+        let outcome = match outcome {
+            // It says that the call outlasted the retention, and nothing about the tree.
+            Outcome::Answered(_, Err(No::Pruned)) => Outcome::RetryLater,
+            outcome => outcome,
+        };
         let (client, region, ended) = (self.number, self.region(), self.origin.elapsed());
         let user = User::ROOT;
         let record = Record { client, region, user, op, began, ended, outcome: outcome.clone() };
@@ -70,15 +75,11 @@ impl Hand {
 
     /// Removes a directory that is no longer recorded, which gives the reaper its work.
     pub async fn clear_away(&self, dir: &str) {
-        insist_on_removal(|| self.client.remove_all(format!("{}{dir}", self.top))).await;
-    }
-}
-
-pub async fn insist_on_removal<F: Future<Output = Result<Time, Error>>>(remove: impl Fn() -> F) {
-    for _ in 0..REMOVAL_TRIES {
-        match remove().await {
-            Err(error) if !error.is(No::NotFound) => sleep(REMOVAL_PAUSE).await,
-            _ => return,
+        for _ in 0..REMOVAL_TRIES {
+            match self.client.remove_all(format!("{}{dir}", self.top)).await {
+                Err(error) if !error.is(No::NotFound) => sleep(REMOVAL_PAUSE).await,
+                _ => return,
+            }
         }
     }
 }

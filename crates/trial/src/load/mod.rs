@@ -9,7 +9,6 @@ mod ledger;
 mod mount;
 mod race;
 mod sharing;
-mod snapshot;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -46,7 +45,6 @@ const CLIENTS_PER_REGION: usize = 3;
 const RACE_INTERVAL: Duration = Duration::from_secs(2);
 const CLAIM_INTERVAL: Duration = Duration::from_secs(2);
 const SHARING_INTERVAL: Duration = Duration::from_secs(2);
-const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(4);
 const LEDGER_INTERVAL: Duration = Duration::from_secs(1);
 const REREAD_INTERVAL: Duration = Duration::from_millis(50);
 const VISIT_INTERVAL: Duration = Duration::from_secs(1);
@@ -188,7 +186,6 @@ impl Table {
             self.keep_starting(race::play, RACE_INTERVAL.div_f64(pace), end),
             self.keep_starting(claim::play, CLAIM_INTERVAL.div_f64(pace), end),
             self.keep_starting(sharing::play, SHARING_INTERVAL.div_f64(pace), end),
-            self.keep_starting(snapshot::play, SNAPSHOT_INTERVAL.div_f64(pace), end),
             self.keep_starting(ledger::play, LEDGER_INTERVAL.div_f64(pace), end),
             self.keep_starting(ledger::reread, REREAD_INTERVAL.div_f64(pace), end),
             self.keep_starting(ledger::visit, VISIT_INTERVAL.div_f64(pace), end),

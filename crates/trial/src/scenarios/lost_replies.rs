@@ -158,18 +158,13 @@ impl FrameSender for Half<Box<dyn FrameSender>> {
 }
 
 impl Lossy {
-    fn wrap(
-        &self,
-        address: &str,
-        Connection { role, sender, receiver, .. }: Connection,
-    ) -> Connection {
+    fn wrap(&self, address: &str, Connection { role, sender, receiver }: Connection) -> Connection {
         let (lossy, address) = (self.clone(), address.to_owned());
         let sender = Half { real: sender, lossy, address, writes: Arc::default() };
         let (lossy, address, writes) =
             (self.clone(), sender.address.clone(), sender.writes.clone());
         let receiver = Half { real: receiver, lossy, address, writes };
-        // Without a ticket every reply comes this way, and can be lost here.
-        Connection { role, sender: Box::new(sender), receiver: Box::new(receiver), ticket: None }
+        Connection { role, sender: Box::new(sender), receiver: Box::new(receiver) }
     }
 }
 

@@ -23,8 +23,6 @@ pub enum Promise {
     P7,
     /// Every answer to the main job is right.
     MainJob,
-    /// A snapshot shows everybody one state of its source.
-    Snapshots,
     /// The room of removed files comes back.
     Space,
     /// After an accident every region catches up, while the load goes on.

@@ -8,7 +8,6 @@ mod findings;
 mod ledger;
 mod report;
 mod rounds;
-mod snapshot;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -106,10 +105,6 @@ fn survey(
                     steps.len(),
                     verdict,
                 );
-            }
-            Line::Snapshot(round) => {
-                let (reads, verdict) = (round.reads.calls.len(), snapshot::check(&round));
-                findings.judge(Promise::Snapshots, "reads of snapshots", reads, verdict);
             }
             Line::Header(_) => {}
             Line::End => end = Ok(()),

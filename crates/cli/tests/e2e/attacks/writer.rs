@@ -43,7 +43,7 @@ fn two_texts_with_one_crc_cannot_be_put_in_two_regions() {
                 proof: Some(WriterProof { key, cross_checksum }),
             };
             let holder = connect(&cluster, &credential, &mallory.map().nodes[&at.node].name);
-            cluster.block_on(holder.call_with(&call, block.data().clone())).unwrap().0.map(drop)
+            cluster.block_on(holder.call_with(&call, block.data().clone())).unwrap().0
         };
         volumes[0].sites[&region].disks.iter().enumerate().map(write).collect::<Vec<_>>()
     };
@@ -53,8 +53,7 @@ fn two_texts_with_one_crc_cannot_be_put_in_two_regions() {
     assert_eq!(store(RegionId::PRIMARY, &shown, &span), [Ok(()); 3]);
 
     let (origin, spans) = (RegionId::PRIMARY, vec![span.id().span()]);
-    let contents =
-        NewContents::Stored(Layout { crc: crc32c(&shown), spans, ..Layout::empty(origin) });
+    let contents = NewContents::Stored(Layout { origin, crc: crc32c(&shown), spans });
     let file = NewFile { key: Some(key), ..NewFile::new(id, contents) };
     let op = Op::Save { at: place(DirId::ROOT, "f"), file, onto: Onto::Nothing, lock: None };
     let save = request(mallory.now(), mallory.user().clone(), op);

@@ -138,38 +138,6 @@ fn each_close_saves_for_its_own_process_whoever_else_holds_the_file() {
     );
 }
 
-/// The process has two drafts of the file, and `/proc` cannot tell their descriptors apart.
-#[test]
-fn the_last_close_saves_what_was_opened_after_another_machine_rewrote_the_file() {
-    Machine::new().python(
-        r#"
-        def open_twice_and_close_the_second(name):
-            first = create(f"a/{name}")
-            os.write(first, b"first"), os.fsync(first), write(f"b/{name}", b"other")
-            second = os.open(f"a/{name}", os.O_RDWR)
-            emptied = os.open(f"a/{name}", os.O_WRONLY | os.O_TRUNC)
-            child = Process()
-            os.close(emptied), os.close(second)
-            return first, child
-
-        first, child = open_twice_and_close_the_second("closed")
-        os.close(first)
-        assert read("b/closed") == b""
-        child.kill()
-
-        join(fork(lambda: open_twice_and_close_the_second("exited")))
-        assert read("b/exited") == b""
-
-        # If it cannot be saved, the last close says so.
-        os.mkdir("a/d")
-        first, child = open_twice_and_close_the_second("d/f")
-        os.unlink("b/d/f"), os.rmdir("b/d"), child.kill(), time.sleep(0.5)
-        with raises(errno.ENOENT):
-            os.close(first)
-        "#,
-    );
-}
-
 #[test]
 fn a_close_saves_though_a_pool_of_workers_has_inherited_the_file() {
     Machine::new().python(

@@ -170,23 +170,14 @@ fn dates_follow_the_clusters_clocks_when_they_jump_and_when_they_are_put_right()
     machine.mount("a");
     machine.python(
         r#"
-        def dates(path, change):
-            """Whether `change` gives `path` a date from while it ran, by the cluster's wall clocks."""
-            before = time.time() + error_s - ALLOWED_ERROR_S
-            change()
-            after, stat = time.time() + error_s + ALLOWED_ERROR_S, os.stat(path)
-            return before <= stat.st_mtime <= after and before <= stat.st_ctime <= after
+        def is_dated(path):
+            stat = os.stat(path)
+            return all(abs(date - time.time() - error_s) < 600 for date in (stat.st_mtime, stat.st_ctime))
 
         def dates_a_new_directory():
             path = f"/probe-{time.monotonic_ns()}"
-            return dates("a" + path, lambda: tidewater("mkdir", path))
+            return tidewater("mkdir", path) is not None and is_dated("a" + path)
 
-        def append():
-            with open("a/log", "ab") as log:
-                log.write(b"x")
-
-        # A node's date may be 0.5 s off its peers' wall clocks, and a mount's reading of that 0.25 s old.
-        ALLOWED_ERROR_S = 0.75
         held = create("a/held")
         write("a/touched", b"x"), write("a/log", b"x")
         for error_s in 365 * 86400, -365 * 86400, 0:
@@ -194,17 +185,13 @@ fn dates_follow_the_clusters_clocks_when_they_jump_and_when_they_are_put_right()
             eventually(dates_a_new_directory)
             # A mount trusts the date for a second.
             time.sleep(1.1)
-            eventually(lambda: dates("a/held", lambda: (os.write(held, b"x"), os.fsync(held))))
-            os.makedirs("a/made-ahead", exist_ok=True)
-            for name, change in {
-                "made-ahead": lambda: write(f"a/made-ahead/{error_s}", b"x"),
-                f"new{error_s}": lambda: write(f"a/new{error_s}", b"x"),
-                "rewritten": lambda: write("a/rewritten", b"x"),
-                "touched": lambda: os.utime("a/touched"),
-                "log": append,
-                "": lambda: write(f"a/another{error_s}", b"x"),
-            }.items():
-                assert dates(f"a/{name}", change), (name, error_s, time.time(), os.stat(f"a/{name}"))
+            eventually(lambda: (os.write(held, b"x"), os.fsync(held)) and is_dated("a/held"))
+            os.makedirs("a/made-ahead", exist_ok=True), write(f"a/made-ahead/{error_s}", b"x")
+            write(f"a/new{error_s}", b"x"), write("a/rewritten", b"x"), os.utime("a/touched")
+            with open("a/log", "ab") as log:
+                log.write(b"x")
+            for name in f"new{error_s}", "rewritten", "touched", "log", "made-ahead", "":
+                assert is_dated(f"a/{name}"), (name, error_s)
         "#,
     );
 }

@@ -15,21 +15,6 @@ fn a_log_is_saved_while_it_grows_and_when_its_writer_is_killed() {
     );
 }
 
-/// The writers begin at different times, so that the periodic save cannot come in time for all of them.
-#[test]
-fn a_file_that_becomes_standard_error_after_its_last_write_is_a_log() {
-    Machine::new().python(
-        r#"
-        def job(n):
-            time.sleep(n * 0.5)
-            subprocess.run(["bash", "-c", f"exec > a/{n}; echo 1; exec 2>&1; read -t 1.2; kill -9 $$"], stdin=os.pipe()[0])
-
-        together(*[lambda n=n: job(n) for n in range(4)])
-        assert [read(f"b/{n}") for n in range(4)] == [b"1\n"] * 4
-        "#,
-    );
-}
-
 #[test]
 fn the_lines_of_all_who_append_arrive_whole_and_in_order() {
     Machine::new().python(
@@ -140,73 +125,6 @@ fn a_log_goes_on_through_a_cut_and_loses_and_repeats_nothing() {
             assert read(f"a/{name}") == b"".join(lines)
         "#,
         );
-}
-
-#[test]
-fn a_log_whose_writer_ends_in_a_cut_is_saved_when_the_primary_is_back() {
-    Machine::up("--regions 2 --storage-nodes 6 --shards 8 --rtt 60", &["a", "b --region west"])
-        .python(
-            r#"
-        append = lambda name, line: os.write(fd := create(f"b/{name}", os.O_APPEND), line) and fd
-        for name in "exited", "killed", "closed", "locked", "refused", "rewritten":
-            write(f"b/{name}", b"old ")
-        closed, locked = append("closed", b"1 "), append("locked", b"1 ")
-        fcntl.flock(locked, fcntl.LOCK_EX), os.fsync(closed), os.fsync(locked)
-        tidewater("dev", "cut", "tw", "west")
-        def is_refused():
-            try:
-                os.mkdir("b/probe")
-            except OSError as error:
-                return error.errno == errno.EROFS
-        eventually(is_refused), time.sleep(2)
-
-        os.write(closed, b"late"), os.write(locked, b"late")
-        with raises(errno.ETIMEDOUT):
-            os.close(closed)
-        with raises(errno.EROFS):
-            os.close(locked)
-        with raises(errno.EROFS):
-            os.close(append("refused", b"late"))
-        join(fork(lambda: append("exited", b"late")))
-        join(fork(lambda: (append("killed", b"late"), os.kill(os.getpid(), signal.SIGKILL))), -signal.SIGKILL)
-        for name in "errors", "rewritten":
-            subprocess.run(["dash", "-c", f"dash -c 'echo late' > b/{name} 2>&1"])
-
-        with open("a/exited", "ab") as file:
-            file.write(b"east ")
-        write("a/rewritten", b"newer")
-        tidewater("dev", "heal", "tw")
-        saved = dict(exited=b"old east late", killed=b"old late", closed=b"old 1 late", errors=b"late\n")
-        eventually(lambda: all(holds(f"a/{name}", it) for name, it in saved.items()))
-        eventually(lambda: read("tw/logs/mount-1.log").count(b"a file was not saved") == 3)
-        saved.update(locked=b"old 1 ", refused=b"old ", rewritten=b"newer")
-        assert {name: read(f"a/{name}") for name in saved} == saved
-        "#,
-        );
-}
-
-/// The other machine's write is short enough to need no storage node, and the log's save waits for them.
-#[test]
-fn a_rename_fails_if_the_periodic_save_that_it_waited_for_does() {
-    Machine::up(ONE_REGION, &["a --timeout 120s", "b"]).python(
-        r#"
-        def signal_storage(number):
-            [os.kill(pid, number) for pid in storage]
-
-        storage, writer = [node["pid"] for node in nodes() if node["role"] == "storage"], Process()
-        writer("fd = create('a/log'); os.dup2(fd, 2); os.write(fd, b'first'); os.fsync(fd)")
-        write("b/log", b"theirs")
-        try:
-            signal_storage(signal.SIGSTOP)
-            writer("os.write(fd, bytes(5000))"), time.sleep(2.5)
-            threading.Timer(0.5, signal_storage, [signal.SIGCONT]).start()
-            with raises(errno.ESTALE):
-                writer("os.rename('a/log', 'a/moved')")
-        finally:
-            signal_storage(signal.SIGCONT)
-        assert os.listdir("b") == ["log"] and read("b/log") == b"theirs"
-        "#,
-    );
 }
 
 /// A log's extents stay on the shard of its first directory, until it is emptied and grows again.

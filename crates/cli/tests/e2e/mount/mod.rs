@@ -2,20 +2,16 @@
 //!
 //! Scripts run in the cluster's scratch directory, where `a` and `b` are two mounts of it.
 
-mod cache;
 mod close;
 mod corpus;
 mod faults;
 mod lifetime;
-mod limits;
 mod locks;
 mod logs;
 mod model;
 mod names;
 mod paths;
 mod programs;
-mod reading;
-mod snapshots;
 mod stalls;
 mod users;
 mod versions;

@@ -118,15 +118,6 @@ def tidewater(*words):
     return subprocess.check_output([os.environ["TIDEWATER"], *words])
 
 
-def outlast_retention(dir):
-    """Waits until the shard of `dir` has pruned all that has ended so far."""
-    tidewater("mkdir", f"{dir}/.ended")
-    date = json.loads(tidewater("stat", "--json", f"{dir}/.ended"))["ctime"]
-    tidewater("rmdir", f"{dir}/.ended")
-    list_then = lambda: subprocess.run([os.environ["TIDEWATER"], "ls", "--at", date, dir], capture_output=True)
-    eventually(lambda: b"retention" in list_then().stderr, 240)
-
-
 def nodes():
     return json.loads(tidewater("dev", "nodes", "tw", "--json"))
 

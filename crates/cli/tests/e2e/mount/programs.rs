@@ -125,15 +125,3 @@ fn a_python_package_is_imported_from_the_mount() {
         "#,
     );
 }
-
-/// Neither mount may be stale at all, about files that arrive or directories that are moved.
-#[test]
-fn the_benchmark_finds_nothing_wrong_between_two_mounts() {
-    let main = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/main.toml --scale 0.0002");
-    let machine = Machine::new();
-    for job in [main, "poll", "build --scale 0.02"] {
-        let report =
-            machine.cluster.json(&format!("bench mount {job} a b --clients 4 --duration 1s"));
-        assert!(report["errors"] == 0 && report["audited"] == true, "{report}");
-    }
-}

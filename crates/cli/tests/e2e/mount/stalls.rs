@@ -98,19 +98,3 @@ fn a_read_of_a_file_that_is_gone_for_good_does_not_wait() {
         "#,
     );
 }
-
-#[test]
-fn a_version_that_is_still_kept_can_be_read_however_long_it_has_been_open() {
-    Machine::up(&format!("{ONE_REGION} --retention 1s"), &["a", "b"]).python(
-        r#"
-        contents = noise(1, 100_000)
-        write("b/opened", contents), write("b/inline", b"short")
-        opened, inline, saved = os.open("a/opened", os.O_RDWR), os.open("a/inline", os.O_RDWR), create("a/saved")
-        os.write(saved, contents)
-        os.rename("b/opened", "b/moved"), os.rename("a/saved", "a/renamed"), outlast_retention("/")
-        write("b/inline", b"rewritten")
-        assert os.pread(inline, 9, 0) == b"short"
-        assert os.pread(opened, 200_000, 0) == contents and os.pread(saved, 200_000, 0) == contents
-        "#,
-    );
-}

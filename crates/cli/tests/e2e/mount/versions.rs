@@ -52,34 +52,6 @@ fn a_writer_whose_file_was_moved_elsewhere_is_told_whatever_becomes_of_the_old_n
 }
 
 #[test]
-fn a_reader_at_the_end_gets_an_append_with_its_next_read() {
-    Machine::new().python(
-        r#"
-        cases = [(writer, *sizes) for writer in "ab" for sizes in [(4, 4), (4096, 9), (9, 9000), (4000, 97)]]
-        readers = []
-        for number, (writer, old, added) in enumerate(cases):
-            write(f"{writer}/f{number}", noise(1, old))
-            readers.append(os.open(f"a/f{number}", os.O_RDONLY))
-            assert os.read(readers[-1], 1 << 16) == noise(1, old)
-            with open(f"{writer}/f{number}", "ab") as log:
-                log.write(noise(2, added))
-        time.sleep(1)
-        for reader, case in zip(readers, cases):
-            assert b"".join(iter(lambda: os.read(reader, 1 << 16), b"")) == noise(2, case[2]), case
-
-        from concurrent.futures import ThreadPoolExecutor
-        write("a/log", b"")
-        readers = [os.open("a/log", os.O_RDONLY) for _ in range(4)]
-        with ThreadPoolExecutor(len(readers)) as threads:
-            for _ in range(50):
-                with open("a/log", "ab") as log:
-                    log.write(b"line\n")
-                assert list(threads.map(lambda it: os.read(it, 99), readers)) == [b"line\n"] * 4
-        "#,
-    );
-}
-
-#[test]
 fn a_reader_keeps_its_version_when_the_file_is_rewritten_moved_or_removed() {
     Machine::new().python(
         r#"
@@ -219,53 +191,6 @@ fn programs_that_update_their_files() {
         assert [zipfile.ZipFile("b/x.zip").read(str(n)) for n in range(3)] == [noise(n, 50_000) for n in range(3)]
         with h5py.File("b/x.h5") as file:
             assert [file[str(n)][-1] for n in range(3)] == [0, 1000, 2000]
-        "#,
-    );
-}
-
-#[test]
-fn an_open_succeeds_whatever_another_mount_does_to_the_file_meanwhile() {
-    Machine::new().python(
-        r#"
-        def rewrite():
-            write("b/f", b"x")
-
-        def rename_over():
-            write("b/new", b"x"), os.rename("b/new", "b/f")
-
-        def move_away_and_back():
-            with contextlib.suppress(FileNotFoundError):
-                os.rename("b/f", "b/g"), os.rename("b/g", "b/f")
-
-        def opens():
-            for flags in all_flags * 40:
-                try:
-                    fd = os.open("a/f", flags)
-                except FileNotFoundError:
-                    assert change == move_away_and_back and not flags & os.O_CREAT, (change, oct(flags))
-                except OSError as error:
-                    raise AssertionError((change, oct(flags), error))
-                else:
-                    # A save may lose its race.
-                    with contextlib.suppress(OSError), open(fd, "rb", buffering=0):
-                        os.write(fd, b"y")
-
-        modes = os.O_RDONLY, os.O_RDWR, os.O_WRONLY | os.O_TRUNC, os.O_WRONLY | os.O_APPEND
-        all_flags = [mode | create for mode in modes for create in (0, os.O_CREAT)]
-        for change in rewrite, rename_over, move_away_and_back:
-            write("a/f", b"x")
-            during(lambda: together(*[opens] * 4), change)
-        "#,
-    );
-}
-
-#[test]
-fn a_writer_reads_what_it_saved_after_its_file_was_rewritten_and_then_renamed() {
-    Machine::new().python(
-        r#"
-        fd = create("a/f")
-        os.write(fd, b"mine"), os.fsync(fd), write("b/f", b"theirs"), os.rename("a/f", "a/g")
-        assert os.pread(fd, 9, 0) == b"mine" and read("b/g") == b"theirs"
         "#,
     );
 }

@@ -22,7 +22,7 @@ impl Nemesis<'_> {
         let claims = self.claim_all(self.some_of(nodes, TOO_MANY_NODES));
         let mut unmounted = Vec::new();
         for node in claims.iter().map(|claim| &claim.node) {
-            let empty = vec![Files::new(0); self.cluster.storage_disks(node.id).len()];
+            let empty = vec![Files::new(0); self.cluster.shape.disks];
             unmounted.push(self.take_disks(node));
             self.cluster.set_accepts_new_disks(node.id, false);
             self.boot_with(node, &empty, "no");

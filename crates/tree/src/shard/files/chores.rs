@@ -27,9 +27,8 @@ const QUEUES: Table<RegionId, Stored> = Table::new(b'Q');
 #[derive(Debug, Default)]
 pub struct Queue {
     stored: Stored,
-    /// Where readers last found the first chore, the first copy, and the first chore that has not been passed over
+    /// Where readers last found the first copy, and the first chore that has not been passed over
     /// by expiry. Starting there saves stepping over what the store has yet to compact away.
-    first: AtomicU64,
     first_copy: AtomicU64,
     first_unexpired: AtomicU64,
 }
@@ -44,8 +43,6 @@ struct Stored {
     /// How many chores are [`ChoreKind::CopyLost`].
     lost_files: u64,
     is_retired: bool,
-    /// When the region last began to compare its disks with the records.
-    audited: Option<Time>,
 }
 
 pub fn load_queues(state: &dyn State, regions: usize) -> Result<Vec<Queue>, Fault> {
@@ -68,17 +65,7 @@ impl Files {
         region: RegionId,
         from: u64,
     ) -> impl Iterator<Item = Result<Chore, Fault>> + use<'a> {
-        let first = self.queues.get(usize::from(region.0)).map(|queue| &queue.first);
-        let known = first.map_or(0, |first| first.load(Relaxed));
-        let mut rows = CHORES.scan(state, &region, &from.max(known)).peekable();
-        if let Some(first) = first.filter(|_| from <= known) {
-            match rows.peek() {
-                Some(Ok(((_, number), _))) => first.store(*number, Relaxed),
-                Some(Err(_)) => {}
-                None => first.store(self.counts.next_chore, Relaxed),
-            }
-        }
-        rows.map(|row| Ok(row?.1))
+        CHORES.scan(state, &region, &from).map(|row| Ok(row?.1))
     }
 
     /// The number that the next chore will have.
@@ -196,9 +183,7 @@ impl Files {
         let number = self.counts.next_chore;
         let chore = Chore { number, since, file, kind, layout: layout.clone() };
         for region in self.all_regions() {
-            let has_it =
-                region == layout.origin && self.queue(region).stored.audited < Some(file.born());
-            if !self.is_retired(region) && (kind == ChoreKind::Erase || !has_it) {
+            if !self.is_retired(region) && (kind == ChoreKind::Erase || region != layout.origin) {
                 CHORES.insert(state, &(region, number), &chore);
                 self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(&chore);
             }
@@ -222,12 +207,6 @@ impl Files {
             }
         }
         Ok(())
-    }
-
-    pub(super) fn note_audit(&mut self, state: &mut dyn State, now: Time, region: RegionId) {
-        if !self.is_retired(region) {
-            self.change_queue(state, region, |queue| queue.audited = Some(now));
-        }
     }
 
     pub(super) fn note_lost(

@@ -4,7 +4,6 @@
 //! without one is *fenced*, so that its writer can never save it.
 
 mod chores;
-mod pins;
 
 use std::time::Duration;
 
@@ -137,21 +136,6 @@ impl Files {
         tails::has_key(state, tail)
     }
 
-    /// The id of the tail of `file`, unless it has none or is purged.
-    pub fn tail_of(&self, state: &dyn State, file: FileId) -> Result<Option<FileId>, Fault> {
-        tails::of(state, file)
-    }
-
-    /// The tail `id` as it was at `time`, which the safe time has passed, unless it was empty.
-    pub fn tail_at(
-        &self,
-        state: &dyn State,
-        id: FileId,
-        time: Time,
-    ) -> Result<Option<Tail>, Fault> {
-        tails::at(state, id, time)
-    }
-
     /// The regions that have all of a file's blocks, as far as their chores tell, unless the file
     /// has no record.
     pub fn holders(&self, state: &dyn State, file: FileId) -> Result<Option<Vec<RegionId>>, Fault> {
@@ -212,7 +196,7 @@ impl Files {
         now: Time,
         file: &File,
     ) -> Result<(), Fault> {
-        for id in file.records() {
+        for id in file.records().ids() {
             match id.home() == self.shard {
                 true => self.purge(state, now, id)?,
                 false => UNRELAYED.put(state, &(ONE_RUN, id), &()),
@@ -267,7 +251,6 @@ impl Files {
             Task::Lost(region, numbers) => {
                 numbers.into_iter().try_for_each(|number| self.note_lost(state, region, number))?;
             }
-            Task::Audit(region) => self.note_audit(state, now, region),
             Task::Fence(files) => return self.fence(state, files, locks),
         }
         Ok(Vec::new())
@@ -306,19 +289,17 @@ impl Files {
         Ok(fenced)
     }
 
-    /// Purges the record or the tail that has this id, or has that done once no snapshot pins it.
+    /// Purges the record or the tail that has this id.
     fn purge(&mut self, state: &mut dyn State, now: Time, file: FileId) -> Result<(), Fault> {
         if self.spans_purged >= SPANS_PER_COMMAND {
             DEFERRED.put(state, &(ONE_RUN, file), &());
             return Ok(());
         }
-        if pins::put_off_purge(state, file)? {
-            return Ok(());
-        }
         self.counts.last_purge = now;
         let Some(record) = RECORDS.get(state, &file)? else {
             COUNTS.put(state, &(), &self.counts);
-            return tails::purge(state, file);
+            tails::purge(state, file);
+            return Ok(());
         };
         RECORDS.delete(state, &file);
         self.spans_purged += record.layout.spans.len();
@@ -345,7 +326,6 @@ pub fn inspect(state: &dyn State, region: RegionId, page: &mut Inspection) -> Re
     for files in [UNRELAYED, DEFERRED] {
         files.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
     }
-    pins::inspect(state, page)?;
     RECORDS.inspect(state, page, |file, Record { layout, chore }| {
         let is_here = !chores::is_queued(state, region, chore)?;
         Ok(Some(Row::Record { file, layout, is_here }))

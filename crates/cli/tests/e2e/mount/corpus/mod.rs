@@ -71,17 +71,6 @@ fn locks_between_regions() {
     compare_on(options, ["a --region west", "b --region east"], "locks");
 }
 
-/// The cache outlasts the test, so only the mount's care for its own changes keeps it true.
-#[test]
-fn shells_with_a_cache() {
-    compare_on(ONE_REGION, ["a --cache 1h", "b"], "shells");
-}
-
-#[test]
-fn git_and_builds_with_a_cache() {
-    compare_on(ONE_REGION, ["a --cache 250ms", "b"], "builds");
-}
-
 #[test]
 fn slurm() {
     if is_root() {
