@@ -60,7 +60,8 @@ pages, 400,000 listed entries levelled off at 87 MB. The mount now has 8 threads
 
 That was with one caller. When we had 16 processes share the `stat`s, only to make the test quicker, it peaked at 1,238 MB: the first guess was right
 after all, once there is a crowd. To drop a name the kernel takes its directory's lock for writing, and gets it once for each batch of lookups. Now 64 threads
-drop names, each getting one in a turn, and the peak is 307 to 329 MB; 64 callers on 400,000 entries took 340. More callers than that in one directory may still outrun them.
+drop names, each getting one in a turn, and the peak is 307 to 329 MB; 64 callers on 400,000 entries took 340. More callers than that in one directory did outrun them, and
+directories were never dropped: see [bug 320](bugs/320-unbounded-inodes.md) for what is done now.
 
 **A mount must not call itself.** It once learned its device number from a plain `stat` of its root. An audit killed it during that call: the thread
 waited for its own dead process, so the connection never ended and callers hung until `umount -f`. It now asks only for what the kernel has cached.

@@ -29,6 +29,7 @@ mod reply;
 mod scout;
 mod sightings;
 mod stats;
+mod trim;
 
 pub use mount::{Mount, Options};
 pub use stats::Stats;
