@@ -29,8 +29,8 @@ Waiters poll, at most every 250 ms, and are not served in order. A queue in the 
 ## Claims
 
 `O_EXCL` has to exclude at `open`, but a killed writer must leave no file. So a claim is a lease on a free name, and holds the empty
-file that would be there. Its holder's first save *follows* that file like any other version. When a second client has waited a
-second, the empty file is listed, and the same save still fits. If the name is then removed, as when a stale lock file is broken, the
+file that would be there. Its holder's first save *follows* that file like any other version. When the holder renews it, as it does each
+second, while a second client waits, the empty file is listed, and the same save still fits. If the name is then removed, as when a stale lock file is broken, the
 save is refused and does not bring the lock file back.
 
 Everything that needs a free name waits for a claim, not only another claim. Otherwise `mkdir` or a library's `put` could succeed on a

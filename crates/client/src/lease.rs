@@ -3,10 +3,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use tidewater_net::Task;
 use tidewater_protocol::block::WriteKey;
-use tidewater_protocol::lease::{Lease, Leased, TERM};
+use tidewater_protocol::lease::{LIST_CLAIM_AFTER, Lease, Leased, TERM};
 use tidewater_protocol::write::{NewContents, NewFile, Op};
 use tidewater_protocol::{FileId, Inode, LeaseId, No, Time, Version};
 use tokio::time::{Instant, sleep};
@@ -16,10 +17,13 @@ use crate::mutate::pause_since;
 use crate::path::Path;
 use crate::retry::deadline_after;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Result};
+use crate::{AsPath, Client, Error, Result};
 
-/// A lease is renewed so often that its holder can lose most of a term to faults.
+/// A lock is renewed so often that its holder can lose most of a term to faults.
 const RENEWALS_IN_A_TERM: u32 = 6;
+
+/// For how long a release is repeated. A guess at a long outage; after a longer one the lease runs out.
+const RELEASE_FOR: Duration = Duration::from_secs(60 * 60);
 
 /// The exclusive lock of a file, in all its versions. It is advisory: it keeps out only those who
 /// ask for it. Dropping it unlocks in the background.
@@ -63,8 +67,9 @@ impl Client {
     }
 
     /// Claims a free name for a new file with the permission bits `mode`, as `O_EXCL` does, and lists
-    /// nothing. If another has claimed it, this waits until that file is saved or dropped. After a
-    /// second it lists that file, empty, and says [`No::Exists`].
+    /// nothing. If another has claimed it, this waits until that file is saved or dropped. If its
+    /// holder shows that it lives, as it does each second, this lists that file, empty, and says
+    /// [`No::Exists`]. The claim of one that is silent is waited out.
     pub async fn claim(&self, path: impl AsPath, mode: u16) -> Result<Claim> {
         self.claim_with(path, mode, self.new_key()).await
     }
@@ -149,9 +154,13 @@ impl Held {
             .inspect_err(|error| self.is_over.store(!error.may_have_applied(), Relaxed))?;
         let (client, lease, is_over) =
             (self.client.clone(), self.lease.clone(), self.is_over.clone());
+        let period = match lease.on {
+            Leased::File(_) => TERM / RENEWALS_IN_A_TERM,
+            Leased::Name(..) => LIST_CLAIM_AFTER,
+        };
         self.renewing = Some(self.client.env().spawn_owned(async move {
             while !is_over.load(Relaxed) {
-                sleep(TERM / RENEWALS_IN_A_TERM).await;
+                sleep(period).await;
                 let renewed = client.mutate_lease(Op::Renew(lease.clone())).await;
                 is_over.fetch_or(renewed.is_no(No::LeaseLost), Relaxed);
             }
@@ -167,11 +176,19 @@ impl Held {
 }
 
 impl Drop for Held {
-    /// If this fails too, the lease runs out by itself.
+    /// The release is repeated through an outage, since a term does not run while the primary is down.
     fn drop(&mut self) {
         if !self.is_over.load(Relaxed) {
             let (client, release) = (self.client.clone(), Op::Release(self.lease.clone()));
-            self.client.env().spawn(async move { drop(client.mutate_lease(release).await) });
+            self.client.env().spawn(async move {
+                let began = Instant::now();
+                while let Err(Error::Refused(_) | Error::OutcomeUnknown(_)) =
+                    client.mutate_lease(release.clone()).await
+                    && began.elapsed() < RELEASE_FOR
+                {
+                    sleep(pause_since(client.env(), began)).await;
+                }
+            });
         }
     }
 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use tidewater_net::Env;
 use tidewater_protocol::write::{Made, Mutate, Op, RequestId};
-use tidewater_protocol::{Failure, No, Place, Timed};
+use tidewater_protocol::{Failure, No, Place, Time, Timed};
 use tokio::time::{Instant, sleep};
 
-use crate::error::{IsNo, answered};
+use crate::error::answered;
 use crate::retry::Purpose;
 use crate::walk::Walk;
 use crate::{Client, Error, Result};
@@ -37,20 +37,22 @@ impl Walk<'_> {
                 self.in_doubt = Some(Box::new(request));
                 return outcome;
             }
-            match request.op.places().last() {
-                Some(at) if outcome.is_no(No::Claimed) => Box::pin(self.outwait_claim(at)).await?,
+            match (request.op.places().last(), &outcome) {
+                (Some(at), &Err(Error::No(No::Claimed, met))) => {
+                    Box::pin(self.outwait_claim(at, met)).await?;
+                }
                 _ => return outcome,
             }
             request = self.client.request(request.op, self.deadline).await?;
         }
     }
 
-    /// Returns once the claim on a name has ended, if need be by listing its file.
-    async fn outwait_claim(&self, at: &Place) -> Result<()> {
+    /// Returns once the claim that was `met` on a name has ended, if need be by listing its file.
+    async fn outwait_claim(&self, at: &Place, met: Time) -> Result<()> {
         let began = Instant::now();
         while Instant::now() < self.deadline {
             sleep(pause_since(self.client.env(), began)).await;
-            match self.client.mutate(Op::ListClaim { at: at.clone() }, self.deadline).await {
+            match self.client.mutate(Op::ListClaim { at: at.clone(), met }, self.deadline).await {
                 Err(Error::No(No::Claimed, _)) => {}
                 // Whatever became of this request, the caller's own has done nothing.
                 Err(Error::OutcomeUnknown(failure)) => return Err(Error::Refused(failure)),

@@ -14,8 +14,8 @@ use crate::{DirId, File, Inode, LeaseId, Name, ShardCount, ShardId, Time};
 /// it. A guess: long enough to sit out a failover many times over, short enough to wait for.
 pub const TERM: Duration = Duration::from_secs(30);
 
-/// A claim that is older than this when another client wants the name is taken for a lock file. Its
-/// file is then listed, empty. It is ten times the bound on a whole publish.
+/// A claim is renewed this often. One that is renewed while another client waits for the name is taken
+/// for a lock file, and its file is listed, empty. It is ten times the bound on a whole publish.
 pub const LIST_CLAIM_AFTER: Duration = Duration::from_secs(1);
 
 /// The most leases that one user has on one shard, which keeps them in memory. It leaves room for a

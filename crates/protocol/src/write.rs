@@ -86,9 +86,9 @@ pub enum Op {
     ChangeDirXattr { dir: Resolved, change: XattrChange },
     /// Claims a free name for an empty `file`, and lists nothing.
     Claim { at: Place, file: NewFile, id: LeaseId },
-    /// Lists the empty file of a claim, if there is one. It ends in [`No::Claimed`] if the claim is
-    /// too young for that.
-    ListClaim { at: Place },
+    /// Lists the empty file of a claim, if there is one. It ends in [`No::Claimed`] unless the holder
+    /// has shown that it still wants the name, by a renewal after the time `met`.
+    ListClaim { at: Place, met: Time },
     /// Takes the lock of a file.
     Lock { inode: Inode, id: LeaseId },
     /// Begins another term of a lock or claim.
@@ -173,7 +173,7 @@ impl Op {
             | Op::ChangeFile { at, .. }
             | Op::ChangeFileXattr { at, .. }
             | Op::Claim { at, .. }
-            | Op::ListClaim { at }
+            | Op::ListClaim { at, .. }
             | Op::Restore { to: at, .. } => [Some(at), None],
             Op::Move { from, to, .. } => [Some(from), Some(to)],
             Op::ChangeDir { .. }
@@ -215,7 +215,7 @@ impl Op {
             | Op::ChangeFile { at, .. }
             | Op::ChangeFileXattr { at, .. }
             | Op::Claim { at, .. }
-            | Op::ListClaim { at }
+            | Op::ListClaim { at, .. }
             | Op::Restore { to: at, .. } => [Some(&mut at.dir), None],
             Op::Move { from, to, .. } => [Some(&mut from.dir), Some(&mut to.dir)],
             Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } => [Some(dir), None],

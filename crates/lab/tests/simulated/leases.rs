@@ -161,3 +161,16 @@ fn a_claim_that_was_broken_or_has_run_out_saves_nothing() {
         Ok(())
     });
 }
+
+#[test]
+fn the_claim_of_a_silent_holder_is_never_listed() {
+    check(async |cluster, _, west| {
+        let holder = cluster.caller(EAST).await.unwrap();
+        let _claim = holder.client.claim("/a/f", 0o644).await?;
+        sleep(5 * LIST_CLAIM_AFTER).await;
+        holder.machine.set_paused(true);
+        west.with_timeout(2 * TERM).put("/a/f", "mine").await?;
+        assert_eq!(west.get("/a/f").await?, "mine");
+        Ok(())
+    });
+}

@@ -1,10 +1,10 @@
 //! What taking, keeping and ending a lock or a claim means.
 
-use tidewater_protocol::lease::{Grant, LIST_CLAIM_AFTER, Lease, Leased};
+use tidewater_protocol::lease::{Grant, Lease, Leased};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::NewFile;
-use tidewater_protocol::{Access, Entry, File, Inode, LeaseId, No, Place};
+use tidewater_protocol::{Access, Entry, File, Inode, LeaseId, No, Place, Time};
 
 use super::{Case, Ruling, put};
 
@@ -24,10 +24,11 @@ impl Case<'_> {
     }
 
     /// Whoever is told that a name exists must be able to find it, so the claim's file is listed.
-    pub(super) fn list_claim(&self, at: &Place) -> Ruling {
+    /// A holder that is silent may have died or given up, and would leave that empty file for good.
+    pub(super) fn list_claim(&self, at: &Place, met: Time) -> Ruling {
         self.require(at.dir.id, Access::WRITE)?;
         match self.claim_on(at).filter(|claim| claim.excludes_at(self.now)) {
-            Some(claim) if self.now.since(claim.since) < LIST_CLAIM_AFTER => Err(No::Claimed),
+            Some(claim) if claim.renewed <= met.max(claim.since) => Err(No::Claimed),
             Some(Grant { unlisted: Some(file), .. }) => {
                 Ok(vec![put(at, Entry::File(File::clone(file)))])
             }

@@ -94,7 +94,7 @@ impl Case<'_> {
             Op::ChangeFileXattr { at, only, change } => self.change_file_xattr(at, *only, change),
             Op::ChangeDirXattr { dir, change } => self.change_dir_xattr(dir.id, change),
             Op::Claim { at, file, id } => self.claim(at, file, *id),
-            Op::ListClaim { at } => self.list_claim(at),
+            Op::ListClaim { at, met } => self.list_claim(at, *met),
             Op::Lock { inode, id } => self.lock(*inode, *id),
             Op::Renew(lease) => self.renew(lease),
             Op::Release(lease) => self.release(lease),
