@@ -15,6 +15,7 @@ use crate::errors::{about, value_or_error};
 use crate::info::{self, Info};
 use crate::process::{PerProcess, wait};
 use crate::reader::Reader;
+use crate::tree;
 use crate::writer::Writer;
 
 const PARALLEL_OPENS: usize = 256;
@@ -58,10 +59,11 @@ impl Client {
         py: Python<'py>,
         path: OsString,
         levels: Option<usize>,
+        follow: bool,
     ) -> PyResult<Vec<Info<'py>>> {
         let (client, levels) = (self.reading(py, &path)?, levels.unwrap_or(usize::MAX));
-        let tree = call(py, &path, client.list_levels(path.as_bytes(), levels))?.value.into_iter();
-        tree.map(|entry| info::of_listed(py, &path, &entry.path, entry.listed)).collect()
+        let tree = call(py, &path, tree::list(&client, path.as_bytes(), levels, follow))?;
+        tree.into_iter().map(|found| info::of_found(py, &path, found)).collect()
     }
 
     fn open<'py>(&self, py: Python<'py>, paths: Vec<OsString>) -> PyResult<Vec<Bound<'py, PyAny>>> {
@@ -73,9 +75,15 @@ impl Client {
         Ok(readers.map(|reader| value_or_error(py, reader)).collect())
     }
 
-    fn create(&self, py: Python<'_>, path: OsString, replace: bool) -> PyResult<Writer> {
+    fn create(
+        &self,
+        py: Python<'_>,
+        path: OsString,
+        replace: bool,
+        source_mode: Option<u16>,
+    ) -> PyResult<Writer> {
         let mut writer = call(py, &path, self.writing(py, &path)?.create(path.as_bytes()))?;
-        writer.set_replace(replace);
+        writer.set_like_cp(source_mode, replace);
         Ok(Writer::new(path, writer))
     }
 

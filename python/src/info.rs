@@ -9,6 +9,8 @@ use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use tidewater_client::{Id, Kind, Listed, Stat, Time};
 
+use crate::tree::Found;
+
 pub type Info<'py> = Bound<'py, PyDict>;
 
 pub fn of_stat<'py>(py: Python<'py>, path: &OsStr, stat: Stat) -> PyResult<Info<'py>> {
@@ -35,6 +37,15 @@ pub fn of_listed<'py>(
         Listed::Directory(_) => least(py, &path, Kind::Directory, 0),
         Listed::File(file) => of_stat(py, &path, Stat::of_file(file, Time::ZERO)),
     }
+}
+
+/// Shows a link as what it leads to, or a data set would leave out a linked file.
+pub fn of_found<'py>(py: Python<'py>, top: &OsStr, found: Found) -> PyResult<Info<'py>> {
+    let info = of_listed(py, top, &found.path, found.listed)?;
+    if found.is_link {
+        info.set_item(intern!(py, "islink"), true)?;
+    }
+    Ok(info)
 }
 
 fn least<'py>(py: Python<'py>, path: &OsStr, kind: Kind, size: u64) -> PyResult<Info<'py>> {

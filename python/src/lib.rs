@@ -6,6 +6,7 @@ mod errors;
 mod info;
 mod process;
 mod reader;
+mod tree;
 mod writer;
 
 // Python forks with the GIL in hand, so a lock that is only taken under it is never inherited locked.
@@ -13,4 +14,9 @@ mod writer;
 mod _native {
     #[pymodule_export]
     use crate::{client::Client, reader::Reader, reader::read_ranges, writer::Writer};
+
+    #[pyo3::pyfunction]
+    fn umask() -> u16 {
+        tidewater_client::umask()
+    }
 }

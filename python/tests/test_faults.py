@@ -57,6 +57,22 @@ def interrupted_in(function):
     signal.signal(signal.SIGINT, before)
 
 
+@pytest.mark.xfail(strict=True, reason="bug 604 is open")
+def test_an_outage_below_a_cache_never_looks_like_a_missing_file(cluster, hasty, path, tmp_path):
+    until_served(lambda: hasty.touch(path))
+    cached = fsspec.filesystem("simplecache", fs=hasty, cache_storage=str(tmp_path))
+    with cluster.paused("meta"), pytest.raises(BlockingIOError):
+        cached.exists(path)
+
+
+def test_a_call_that_has_changed_something_never_says_that_it_has_not(cluster, hasty, home):
+    files = {f"{home}/short": b"short", f"{home}/long": bytes(100_000)}
+    until_served(lambda: hasty.touch(f"{home}/short"))
+    with cluster.paused("storage"):
+        number = errno_of(lambda: hasty.pipe(files))
+    assert number == errno.ETIMEDOUT or until_served(lambda: hasty.cat(f"{home}/short")) == b""
+
+
 def test_an_outage_never_looks_like_a_missing_file(cluster, hasty, home, path):
     until_served(lambda: hasty.touch(path))
     calls = [
@@ -67,6 +83,7 @@ def test_an_outage_never_looks_like_a_missing_file(cluster, hasty, home, path):
         lambda: hasty.glob(f"{home}/*"),
         lambda: list(hasty.walk(home)),
         lambda: hasty.cat([path], on_error="omit"),
+        lambda: hasty.get_mapper(home).getitems(["file"], on_error="omit"),
     ]
     with cluster.paused("meta"), ThreadPoolExecutor(len(calls) + 2) as pool:
         sent = pool.submit(errno_of, lambda: hasty.rm_file(f"{home}/none"))

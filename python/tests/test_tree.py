@@ -54,6 +54,19 @@ def test_links_are_shown_as_their_targets_but_not_entered(fs, tree):
     assert below(tree, fs.find(tree)) == ["dir/a", "dir/deep/b", "file"]
 
 
+def test_find_goes_through_links_and_rm_does_not(fs, tree):
+    fs.mkdir(f"{tree}/set")
+    fs.symlink("../dir", f"{tree}/set/linked")
+    fs.symlink("../../set", f"{tree}/dir/deep/back")
+    assert below(tree, fs.find(f"{tree}/set")) == ["set/linked/a", "set/linked/deep/b"]
+    assert below(tree, fs.find(f"{tree}/set", maxdepth=2)) == ["set/linked/a"]
+    for pattern, maxdepth in ("set/**/*", None), ("set", 9):
+        fs.rm(f"{tree}/{pattern}", recursive=True, maxdepth=maxdepth)
+        assert below(tree, fs.find(tree, follow_links=False))[:2] == ["dir/a", "dir/deep/b"]
+        if maxdepth is None:
+            fs.symlink("../dir", f"{tree}/set/linked")
+
+
 def test_a_move_keeps_the_very_file(fs, tree):
     file_id = fs.info(f"{tree}/file")["id"]
     fs.mv(f"{tree}/file", f"{tree}/dir")

@@ -1,12 +1,18 @@
 """A file is saved whole when its writer means it to be, and otherwise not at all."""
 
+import asyncio
 import contextlib
+import errno
 import gc
 import io
 import os
+import signal
+import sys
+import threading
 
 import fsspec
 import numpy as np
+import pyarrow.fs
 import pytest
 
 from tidewater import UnsavedFileWarning
@@ -113,3 +119,106 @@ def test_any_buffer_is_written_as_it_was_at_the_call(fs, path):
         assert sum(map(file.write, parts)) == file.tell() == len(wanted)
         reused[:] = b"changed"
     assert fs.cat(path) == wanted
+
+
+@each_opener
+def test_an_exit_with_success_saves(fs, path, opener):
+    with pytest.raises(SystemExit), OPENERS[opener](fs, path) as file:
+        write_new(file)
+        sys.exit(0)
+    assert fs.cat(path) != b"old"
+
+
+@each_opener
+def test_a_block_that_is_cut_short_with_no_error_raises_one(fs, path, opener):
+    def rows():
+        with OPENERS[opener](fs, path) as file:
+            write_new(file)
+            yield
+
+    def preempted():
+        with OPENERS[opener](fs, path) as file:
+            write_new(file)
+            signal.raise_signal(signal.SIGUSR1)
+
+    begun = rows()
+    next(begun)
+    before = signal.signal(signal.SIGUSR1, lambda *_: sys.exit(0))
+    try:
+        for cut_short in begun.close, preempted:
+            with pytest.raises(OSError) as raised:
+                cut_short()
+            assert raised.value.errno == errno.ECANCELED and fs.cat(path) == b"old"
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_an_exit_that_would_swallow_the_error_cannot_close_in_silence(fs, path):
+    class Forgiving(contextlib.closing):
+        def __exit__(self, *_):
+            self.thing.close()
+            return True
+
+    with pytest.raises(ZeroDivisionError), Forgiving(fs.open(path, "wb")):
+        raise ZeroDivisionError
+    assert fs.cat(path) == b"old"
+
+
+def test_an_async_block_that_raises_saves_nothing(fs, path):
+    class Closing:
+        async def __aenter__(self):
+            self.file = fs.open(path, "wb")
+            return self.file
+
+        async def __aexit__(self, *_):
+            await asyncio.sleep(0)
+            self.file.close()
+
+    async def fail():
+        async with Closing() as file:
+            file.write(b"half")
+            raise ZeroDivisionError
+
+    with pytest.raises(ZeroDivisionError):
+        asyncio.run(fail())
+    assert fs.cat(path) == b"old"
+
+
+def test_a_transaction_takes_only_its_own_files(fs, path):
+    with fs.transaction:
+        fs.pipe_file(f"{path}.outer", b"")
+        with pytest.raises(ZeroDivisionError), fs.transaction:
+            fs.pipe_file(f"{path}.inner", b"")
+            left_open = fs.open(f"{path}.open", "wb")
+            raise ZeroDivisionError
+        other = threading.Thread(target=fs.pipe_file, args=(path, b"new"))
+        other.start(), other.join()
+        assert fs.cat(path) == b"new" and not fs.exists(f"{path}.outer")
+    assert fs.glob(f"{path}.*") == [f"{path}.outer"]
+    with pytest.raises(OSError, match="transaction has ended"):
+        left_open.close()
+
+
+def test_a_file_keeps_its_mode_and_a_copy_has_its_sources(fs, home, path, tmp_path):
+    fs.chmod(path, 0o600)
+    fs.write_text(path, "new")
+    fs.get(path, str(tmp_path / "copy"))
+    fs.put(str(tmp_path / "copy"), f"{home}/again")
+    assert fs.info(path)["mode"] == fs.info(f"{home}/again")["mode"] == 0o600
+
+
+@pytest.mark.xfail(strict=True, reason="bug 604 is open")
+def test_a_stream_of_pyarrow_that_is_only_collected_is_not_saved(fs, path):
+    stream = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs)).open_output_stream(path)
+    stream.write(b"half")
+    del stream
+    assert fs.cat(path) == b"old"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 604 is open")
+def test_a_transaction_that_fails_saves_none_of_its_files(fs, path):
+    with pytest.raises(FileExistsError), fs.transaction:
+        fs.pipe_file(path, b"new")
+        for _ in range(2):
+            fs.pipe_file(f"{path}.taken", b"", mode="create")
+    assert fs.cat(path) == b"old"

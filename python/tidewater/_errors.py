@@ -2,10 +2,13 @@
 
 import errno
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import TypeVar
+from contextvars import ContextVar
+from functools import wraps
+from typing import ParamSpec, TypeVar
 
+P = ParamSpec("P")
 T = TypeVar("T")
 
 # The definite answers that nothing is at a path. Any other error leaves that open.
@@ -31,3 +34,27 @@ def before_write() -> Iterator[None]:
     except BlockingIOError as error:
         message = "write refused, and nothing was changed"
         raise os_error(errno.EROFS, error.filename, message) from error
+
+
+_changes: ContextVar[int] = ContextVar("changes", default=0)
+
+
+def note_change() -> None:
+    _changes.set(_changes.get() + 1)
+
+
+def in_steps(call: Callable[P, T]) -> Callable[P, T]:
+    """For a call that makes several changes: after the first, no error may say that it made none."""
+
+    @wraps(call)
+    def counting(*arguments: P.args, **options: P.kwargs) -> T:
+        before = _changes.get()
+        try:
+            return call(*arguments, **options)
+        except OSError as error:
+            if error.errno not in (errno.EROFS, errno.EAGAIN) or _changes.get() == before:
+                raise
+            message = "only some of the changes were made"
+            raise os_error(errno.ETIMEDOUT, error.filename, message) from error
+
+    return counting

@@ -12,14 +12,13 @@ from glob import has_magic
 from typing import TYPE_CHECKING, Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
-from fsspec.compression import compr
-from fsspec.core import get_compression
 from fsspec.spec import AbstractFileSystem
 
 from . import _native
-from ._errors import ABSENT, before_write, os_error, unwrap
+from ._errors import ABSENT, before_write, in_steps, note_change, os_error, unwrap
 from ._reading import FileReader
-from ._writing import Compressing, FileWriter
+from ._transaction import OwnTransaction
+from ._writing import FileWriter, close_compressed_files
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -28,7 +27,6 @@ Path = str | os.PathLike[str]
 Info = dict[str, Any]
 Offsets = Sequence[int | None] | int | None
 
-DIRECTORY_MODE = 0o755
 MAX_SHARED_CLIENTS = 16
 
 
@@ -91,6 +89,21 @@ class TidewaterFileSystem(AbstractFileSystem):
         """Waits until the file at `path`, or every file below it, is whole in a second region."""
         self._client.sync_replicated(self._strip_protocol(path))
 
+    @property
+    def transaction(self) -> OwnTransaction:
+        """A block at whose end the files that this thread or task opens in it are saved."""
+        return OwnTransaction.current(self) or OwnTransaction(self)
+
+    def start_transaction(self) -> OwnTransaction:
+        transaction = self.transaction
+        transaction.start()
+        return transaction
+
+    def end_transaction(self) -> None:
+        if not (transaction := OwnTransaction.current(self)):
+            raise ValueError("this thread has begun no transaction")
+        transaction.complete()
+
     # Looking. fsspec's own versions take any error for "not there", an outage too.
 
     def info(self, path: Path, **_: Any) -> Info:
@@ -124,18 +137,19 @@ class TidewaterFileSystem(AbstractFileSystem):
         maxdepth: int | None = None,
         withdirs: bool = False,
         detail: bool = False,
+        follow_links: bool = True,
         **_: Any,
     ) -> Any:
-        """Lists a subtree as it was at one instant. Links to directories are not entered."""
+        """Lists a subtree as it was at one instant, through links that do not lead in a circle."""
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
         top: str = self._strip_protocol(path)
         try:
-            infos = self._client.list_tree(top, maxdepth)
+            infos = self._client.list_tree(top, maxdepth, follow_links)
             infos.append({"name": top, "type": "directory", "size": 0})
         except (FileNotFoundError, NotADirectoryError):
             infos = list(filter(None, [self._info_if_any(top)]))
-        infos = sorted(map(self._through_link, infos), key=lambda info: info["name"])
+        infos = sorted(infos, key=lambda info: info["name"])
         found = {info["name"]: info for info in infos if withdirs or info["type"] != "directory"}
         return found if detail else list(found)
 
@@ -225,6 +239,9 @@ class TidewaterFileSystem(AbstractFileSystem):
         for name, result in zip(paths, self.cat_ranges(paths, start, end), strict=True):
             if isinstance(result, IsADirectoryError) and recursive:
                 continue
+            # A mapper that omits errors asks for them to be returned, and would omit an outage.
+            if isinstance(result, BlockingIOError):
+                raise result
             if isinstance(result, OSError) and on_error == "omit":
                 _raise_unless_absent(result)
             else:
@@ -243,8 +260,9 @@ class TidewaterFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> Any:
         """Opens a file to read (`r`), to create or replace (`w`), or only to create (`x`)."""
-        if mode in ("wb", "xb") and (codec := get_compression(os.fspath(path), compression)):
-            return Compressing(super().open(path, mode, **options), compr[codec])
+        if "r" not in mode:
+            close_compressed_files()
+            options.setdefault("autocommit", OwnTransaction.current(self) is None)
         return super().open(path, mode, block_size, cache_options, compression, **options)
 
     def _open(
@@ -255,6 +273,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         autocommit: bool = True,
         cache_options: dict[str, Any] | None = None,
         cache_type: str = "readahead",
+        source_mode: int | None = None,
         **_: Any,
     ) -> FileReader | FileWriter:
         if mode == "rb":
@@ -267,7 +286,7 @@ class TidewaterFileSystem(AbstractFileSystem):
                 raise os_error(errno.EEXIST, path)
         if self.auto_mkdir:
             self._make_parents(path)
-        return FileWriter(self, path, mode, autocommit)
+        return FileWriter(self, path, mode, autocommit, source_mode)
 
     def pipe_file(
         self, path: Path, value: "ReadableBuffer", mode: str = "overwrite", **_: Any
@@ -284,10 +303,11 @@ class TidewaterFileSystem(AbstractFileSystem):
         **_: Any,
     ) -> None:
         if os.path.isdir(lpath):
-            return self.makedirs(rpath, exist_ok=True)
+            return self._copy_dir(rpath, os.stat(lpath).st_mode)
         with open(lpath, "rb") as source:
-            callback.set_size(os.fstat(source.fileno()).st_size)
-            with self._create(rpath, mode) as target:
+            stat = os.fstat(source.fileno())
+            callback.set_size(stat.st_size)
+            with self._create(rpath, mode, source_mode=stat.st_mode & 0o777) as target:
                 while piece := source.read(self.blocksize):
                     callback.relative_update(target.write(piece))
 
@@ -295,20 +315,54 @@ class TidewaterFileSystem(AbstractFileSystem):
         try:
             source = self.open(path1)
         except IsADirectoryError:
-            return self.makedirs(path2, exist_ok=True)
-        with source, self.open(path2, "wb") as target:
+            return self._copy_dir(path2, self.info(path1)["mode"])
+        with source, self.open(path2, "wb", source_mode=source.details["mode"]) as target:
             shutil.copyfileobj(source, target, self.blocksize)
 
-    def _create(self, path: Path, mode: str) -> Any:
+    def _copy_dir(self, path: Path, source_mode: int) -> None:
+        self._make_parents(path)
+        # Its owner has yet to fill it.
+        self._client.make_dir_all(self._strip_protocol(path), _masked(source_mode) | 0o700)
+
+    def get_file(
+        self,
+        rpath: Path,
+        lpath: Any = None,
+        callback: Callback = DEFAULT_CALLBACK,
+        outfile: Any = None,
+        **options: Any,
+    ) -> None:
+        """The local copy is no more open than the original."""
+        if outfile is None and isinstance(lpath, str | os.PathLike) and not os.path.lexists(lpath):
+            info = self.info(rpath)
+            os.makedirs(os.path.dirname(os.path.abspath(lpath)), exist_ok=True)
+            if info["type"] == "directory":
+                os.makedirs(lpath, info["mode"] & 0o777 | 0o700, exist_ok=True)
+            else:
+                os.close(os.open(lpath, os.O_CREAT | os.O_WRONLY, info["mode"] & 0o777 | 0o200))
+                try:
+                    super().get_file(rpath, lpath, callback, **options)
+                    return
+                except BaseException:
+                    os.remove(lpath)
+                    raise
+        super().get_file(rpath, lpath, callback, outfile, **options)
+
+    pipe = in_steps(AbstractFileSystem.pipe)
+    put = in_steps(AbstractFileSystem.put)
+    copy = in_steps(AbstractFileSystem.copy)
+
+    def _create(self, path: Path, mode: str, **options: Any) -> Any:
         if mode not in ("create", "overwrite"):
             raise ValueError(f"mode must be 'create' or 'overwrite', not {mode!r}")
-        return self.open(path, "xb" if mode == "create" else "wb")
+        return self.open(path, "xb" if mode == "create" else "wb", **options)
 
     # Changing the tree.
 
     def mkdir(
-        self, path: Path, create_parents: bool = True, mode: int = DIRECTORY_MODE, **_: Any
+        self, path: Path, create_parents: bool = True, mode: int | None = None, **_: Any
     ) -> None:
+        mode = _masked(0o777) if mode is None else mode
         try:
             self._client.make_dir(self._strip_protocol(path), mode)
         except FileNotFoundError:
@@ -323,7 +377,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         # Libraries call this before each file. A read is cheaper than a mkdir that says "exists".
         with before_write():
             if not self.isdir(path):
-                self._client.make_dir_all(self._strip_protocol(path), DIRECTORY_MODE)
+                self._client.make_dir_all(self._strip_protocol(path), _masked(0o777))
 
     def _make_parents(self, path: Path) -> None:
         # If a file is in the way, the call that follows says so, with the right errno.
@@ -335,25 +389,42 @@ class TidewaterFileSystem(AbstractFileSystem):
 
     def rm_file(self, path: Path) -> None:
         self._client.remove(self._strip_protocol(path))
+        note_change()
 
+    @in_steps
     def rm(
         self, path: Path | list[Path], recursive: bool = False, maxdepth: int | None = None
     ) -> None:
-        by_levels = recursive and maxdepth is not None
+        """Removes links, and never what they lead to. A pattern does not go through them either."""
         with before_write():
-            paths = self.expand_path(path, by_levels, maxdepth) if path != [] else []
+            paths = self.expand_path(path, False, maxdepth, follow_links=False) if path != [] else []
         for each in reversed(paths):
             try:
                 self.rm_file(each)
             except IsADirectoryError:
                 if not recursive:
                     raise
-                (self._client.remove_dir if by_levels else self._client.remove_all)(each)
+                self._remove_tree(each, maxdepth)
+
+    def _remove_tree(self, top: str, maxdepth: int | None) -> None:
+        if maxdepth is None:
+            self._client.remove_all(top)
+            return note_change()
+        with before_write():
+            below = self.find(top, maxdepth, withdirs=True, follow_links=False)
+        for each in reversed(below):
+            try:
+                self.rm_file(each)
+            except IsADirectoryError:
+                self.rmdir(each)
+                note_change()
 
     def rename(self, path1: Path, path2: Path, replace: bool = True, **_: Any) -> None:
         """Gives a file or directory exactly the path `path2`, atomically, as `os.rename` does."""
         self._client.rename(self._strip_protocol(path1), self._strip_protocol(path2), replace)
+        note_change()
 
+    @in_steps
     def mv(
         self,
         path1: Path | list[Path],
@@ -377,7 +448,7 @@ class TidewaterFileSystem(AbstractFileSystem):
             is_same = self._strip_protocol(path1) == self._strip_protocol(path2)
             if is_same or not (os.fspath(path2).endswith("/") or self.isdir(path2)):
                 return [(path1, path2)]
-        into, sources = self._strip_protocol(path2), self.expand_path(path1)
+        into, sources = self._strip_protocol(path2), self.expand_path(path1, follow_links=False)
         targets = [posixpath.join(into, posixpath.basename(source)) for source in sources]
         if len(set(targets)) < len(targets):
             raise ValueError(f"two of these would get the same name in {into}")
@@ -389,6 +460,10 @@ class TidewaterFileSystem(AbstractFileSystem):
 
     def chmod(self, path: Path, mode: int) -> None:
         self._client.chmod(self._strip_protocol(path), mode)
+
+
+def _masked(mode: int) -> int:
+    return mode & 0o777 & ~_native.umask()
 
 
 def _raise_unless_absent(error: OSError) -> None:

@@ -4,22 +4,70 @@ A file often hears nothing of the `with` block around it: `fsspec.open`, `io.Tex
 and pyarrow all call plain `close()` from their own `__exit__`, exception or not. The stack knows.
 """
 
+import errno
+import signal
 import sys
-from dis import opmap
+from collections.abc import Iterator
+from dis import opname
+from traceback import walk_tb
 from types import FrameType
 
-# The instruction that calls `__exit__` with an exception. Without one, another instruction does.
-_EXIT_WITH_EXCEPTION = opmap["WITH_EXCEPT_START"]
+from ._errors import os_error
+
+# What lies between calling `__aexit__` and running it.
+_AWAITING = {"CACHE", "GET_AWAITABLE", "LOAD_CONST", "PUSH_NULL", "RESUME", "SEND", "YIELD_VALUE"}
+
+
+def callers() -> Iterator[FrameType]:
+    frame: FrameType | None = sys._getframe(1)
+    while frame is not None:
+        yield frame
+        frame = frame.f_back
 
 
 def unwinding_frame() -> FrameType | None:
-    """The innermost frame that is a finalizer, or is leaving a `with` block by an exception."""
-    frame: FrameType | None = sys._getframe(1)
-    while frame is not None and not _is_unwinding(frame):
-        frame = frame.f_back
-    return frame
+    """The innermost frame that is a finalizer, or is leaving a `with` block by an exception.
+
+    The body of a `@contextmanager` is the caller's own code, and means the closes in its `finally`.
+    """
+    for frame in callers():
+        if is_finalizer(frame) or _is_leaving_with(frame):
+            return frame
+        if frame.f_code.co_qualname.endswith(
+            ("GeneratorContextManager.__exit__", "GeneratorContextManager.__aexit__")
+        ):
+            break
+    return None
 
 
-def _is_unwinding(frame: FrameType) -> bool:
-    code = frame.f_code
-    return code.co_name == "__del__" or code.co_code[frame.f_lasti] == _EXIT_WITH_EXCEPTION
+def is_finalizer(frame: FrameType) -> bool:
+    return frame.f_code.co_name == "__del__"
+
+
+def _is_leaving_with(frame: FrameType) -> bool:
+    """One instruction calls `__exit__` with an exception. Without an exception, another does."""
+    code, at = frame.f_code.co_code, frame.f_lasti
+    while at > 0 and opname[code[at]] in _AWAITING:
+        at -= 2
+    return opname[code[at]] == "WITH_EXCEPT_START"
+
+
+def _is_no_error(cause: BaseException) -> bool:
+    """Whether `cause` can end a block without anybody being told that something went wrong."""
+    is_success = isinstance(cause, SystemExit) and cause.code in (None, 0)
+    return is_success or isinstance(cause, GeneratorExit)
+
+
+def is_own_exit(cause: BaseException) -> bool:
+    """Whether the program chose this moment to exit with success. A signal's handler did not."""
+    handlers = {getattr(signal.getsignal(it), "__code__", None) for it in signal.valid_signals()}
+    frames = walk_tb(cause.__traceback__)
+    is_by_signal = any(frame.f_code in handlers for frame, _ in frames)
+    return isinstance(cause, SystemExit) and _is_no_error(cause) and not is_by_signal
+
+
+def object_to_silence(cause: BaseException | None, path: str) -> BaseException:
+    """A file is not saved because of `cause`. Returns that if it is an error, and else raises one."""
+    if cause is None or _is_no_error(cause):
+        raise os_error(errno.ECANCELED, path, "not saved, since its block was cut short")
+    return cause

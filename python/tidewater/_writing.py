@@ -2,20 +2,26 @@
 
 import errno
 import io
+import sys
+import threading
 import warnings
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, BinaryIO
+from functools import partial
+from typing import TYPE_CHECKING, Any, BinaryIO, TypeVar
 
+from fsspec.compression import compr, register_compression
 from fsspec.spec import AbstractBufferedFile
 
 from . import _native
-from ._errors import os_error
-from ._unwinding import unwinding_frame
+from ._errors import note_change, os_error
+from ._unwinding import callers, is_finalizer, is_own_exit, object_to_silence, unwinding_frame
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
     from ._filesystem import TidewaterFileSystem
+
+T = TypeVar("T")
 
 # Shorter writes are gathered, since each call into the client gives up the GIL.
 GATHERED_BYTES = 256 << 10
@@ -29,15 +35,22 @@ class FileWriter(AbstractBufferedFile):
     """A file that is being written. Nobody sees it until it is saved, whole, by `close`.
 
     It is not saved if a write failed, if it is closed by a `with` block that raised or by the
-    garbage collector, or by any process but the one that opened it.
+    garbage collector, or by any process but the one that opened it. A `close` that does not save
+    raises, unless it is a finalizer's: that warns.
     """
 
     loc: int
 
     def __init__(
-        self, fs: "TidewaterFileSystem", path: str, mode: str, autocommit: bool = True
+        self,
+        fs: "TidewaterFileSystem",
+        path: str,
+        mode: str,
+        autocommit: bool = True,
+        source_mode: int | None = None,
     ) -> None:
-        self._writer: _native.Writer | None = fs._client.create(path, replace=mode == "wb")
+        self._writer: _native.Writer | None = fs._client.create(path, mode == "wb", source_mode)
+        self._turn, self._is_in_call = threading.RLock(), False
         self._gathered = bytearray()
         self._failure: OSError | None = None
         self._is_collected = False
@@ -46,9 +59,10 @@ class FileWriter(AbstractBufferedFile):
         super().__init__(fs, path, mode, autocommit=autocommit)
 
     def write(self, data: "ReadableBuffer") -> int:
+        return self._in_turn(self._write, data)
+
+    def _write(self, data: "ReadableBuffer") -> int:
         writer = self._check_open()
-        if writer.inherited:
-            raise os_error(errno.EBADF, self.path, "opened by another process")
         if self._failure:
             raise self._failure
         view = memoryview(data)
@@ -61,12 +75,15 @@ class FileWriter(AbstractBufferedFile):
         return len(view)
 
     def flush(self, force: bool = False) -> None:
-        """Does nothing: no part of a file is durable or visible before the whole is."""
+        """Saves nothing: no part of a file is durable or visible before the whole is."""
         self._check_open()
+        # The close of fsspec's zip file system ends with this flush, and leaves its file open.
+        if any(it.f_code.co_qualname == "ZipFileSystem.close" for it in callers()):
+            self.close()
 
     def close(self) -> None:
         """Saves the file, or within a transaction leaves that to its end."""
-        if not self.closed and self._is_abandoned():
+        if self._is_abandoned():
             self.discard()
         elif self.autocommit:
             self.commit()
@@ -77,6 +94,9 @@ class FileWriter(AbstractBufferedFile):
 
     def commit(self) -> None:
         """Saves the file, wherever this is called from. Once it has failed, it always fails."""
+        self._in_turn(self._commit)
+
+    def _commit(self) -> None:
         if not self.autocommit and not self.closed:
             raise ValueError(f"{self.path} is still open at the end of its transaction")
         writer, self._writer, self._opened_in, self.closed = self._writer, None, None, True
@@ -90,11 +110,18 @@ class FileWriter(AbstractBufferedFile):
         self._writer, self._opened_in, self.closed = None, None, True
         self._gathered = bytearray()
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if kind:
-            self.discard()
-        else:
+    def cancel(self) -> None:
+        """Discards the file of a transaction. If its writer has yet to close it, that close fails."""
+        if not self.closed:
+            self._failure = os_error(errno.ECANCELED, self.path, "its transaction has ended")
+        self.discard()
+
+    def __exit__(self, _: object, cause: BaseException | None, *__: object) -> None:
+        if cause is None or is_own_exit(cause):
             self.close()
+        elif not self.closed:
+            self.discard()
+            object_to_silence(cause, self.path)
 
     def __del__(self) -> None:
         if not self.closed:
@@ -109,12 +136,18 @@ class FileWriter(AbstractBufferedFile):
             warnings.warn(message, UnsavedFileWarning, stacklevel=2)
 
     def _is_abandoned(self) -> bool:
+        """Whether this close is a finalizer's. One that cleans up after an exception raises it again."""
+        if self.closed:
+            return False
         frame = unwinding_frame()
-        if frame is None or frame is self._opened_in:
-            return self._is_collected
-        if frame.f_code.co_name == "__del__":
+        if sys.is_finalizing() or (frame and frame is not self._opened_in and is_finalizer(frame)):
             self.__del__()
-        return True
+            return True
+        cause = sys.exception()
+        if self._is_collected or frame in (None, self._opened_in) or (cause and is_own_exit(cause)):
+            return self._is_collected
+        self.discard()
+        raise object_to_silence(cause, self.path)
 
     def _send(self, writer: _native.Writer, more: memoryview | None = None) -> None:
         gathered, self._gathered = self._gathered, bytearray()
@@ -126,6 +159,20 @@ class FileWriter(AbstractBufferedFile):
     def _save(self, writer: _native.Writer) -> None:
         self._send(writer)
         writer.save()
+        note_change()
+
+    def _in_turn(self, call: Callable[..., T], *arguments: object) -> T:
+        """Threads wait for one another. A signal's handler cannot wait for the call that it is in."""
+        if self._writer and self._writer.inherited:
+            raise os_error(errno.EBADF, self.path, "opened by another process")
+        with self._turn:
+            if self._is_in_call:
+                raise RuntimeError(f"reentrant call inside a write or close of {self.path}")
+            try:
+                self._is_in_call = True
+                return call(*arguments)
+            finally:
+                self._is_in_call = False
 
     def _attempt(self, step: Callable[[], None]) -> None:
         """Remembers a step that did not end well, by Ctrl-C too, so that no close succeeds."""
@@ -150,9 +197,9 @@ class FileWriter(AbstractBufferedFile):
 class Compressing(io.BufferedIOBase):
     """A compressor that closes its file. Most of fsspec's leave that to the garbage collector."""
 
-    def __init__(self, file: FileWriter, compress: Callable[..., BinaryIO]) -> None:
+    def __init__(self, file: FileWriter, compress: Callable[[], BinaryIO]) -> None:
         self._file = file
-        self._compressor = compress(file, mode="w")
+        self._compressor = compress()
 
     def writable(self) -> bool:
         return True
@@ -171,3 +218,16 @@ class Compressing(io.BufferedIOBase):
 
     def _dealloc_warn(self, source: object) -> None:
         self._file._dealloc_warn(source)
+
+
+def _compress(codec: Callable[..., BinaryIO], file: Any, *arguments: Any, **options: Any) -> Any:
+    if isinstance(file, FileWriter):
+        return Compressing(file, partial(codec, file, *arguments, **options))
+    return codec(file, *arguments, **options)
+
+
+def close_compressed_files() -> None:
+    """Has each of fsspec's codecs close a file of ours. Other files get the codec as it was."""
+    for name, codec in list(compr.items()):
+        if name and getattr(codec, "func", None) is not _compress:
+            register_compression(name, partial(_compress, codec), [], force=True)

@@ -4,10 +4,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use tidewater_client::{Change, Client, No, SetTime};
+use tidewater_client::{Change, Client, No, SetTime, umask};
 
 use crate::options::Options;
-use crate::paths::{self, Refusals, destination, sources_and_target};
+use crate::paths::{self, Refusals, destination, destinations, sources_and_target};
 use crate::times::When;
 
 /// Does one write for each path in turn.
@@ -16,8 +16,9 @@ async fn for_each<T>(
     paths: &[PathBuf],
     write: impl AsyncFn(&Client, &Path) -> tidewater_client::Result<T>,
 ) -> Result<()> {
-    let client = options.writer().await?;
-    paths::for_each(paths, async |path| write(&client, path).await).await
+    options
+        .write(async |client| paths::for_each(paths, async |it| write(client, it).await).await)
+        .await
 }
 
 fn unless<T>(no: Option<No>, result: tidewater_client::Result<T>) -> tidewater_client::Result<()> {
@@ -39,18 +40,19 @@ pub struct Mkdir {
     /// Make those above it too, and accept any that exist
     #[arg(short, long)]
     parents: bool,
-    /// The permission bits, in octal
-    #[arg(short, long, default_value = "755", value_parser = octal_mode)]
-    mode: u16,
+    /// The permission bits, in octal [default: 777, less the umask]
+    #[arg(short, long, value_parser = octal_mode)]
+    mode: Option<u16>,
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
 }
 
 impl Mkdir {
     pub async fn run(self, options: &Options) -> Result<()> {
+        let mode = self.mode.unwrap_or(0o777 & !umask());
         for_each(options, &self.paths, async |client, path| match self.parents {
-            true => client.make_dir_all(path, self.mode).await,
-            false => client.make_dir(path, self.mode).await,
+            true => client.make_dir_all(path, mode).await,
+            false => client.make_dir(path, mode).await,
         })
         .await
     }
@@ -73,16 +75,19 @@ pub struct Mv {
 impl Mv {
     pub async fn run(self, options: &Options) -> Result<()> {
         let (sources, target) = sources_and_target(&self.paths)?;
-        let (client, mut refusals) = (options.writer().await?, Refusals::default());
-        for from in sources {
-            let to = destination(from, sources.len(), target);
-            let moved = match self.no_replace {
-                true => client.rename_no_replace(from, &to).await,
-                false => client.rename(from, &to).await,
-            };
-            refusals.note(format!("{} to {}", from.display(), to.display()).as_ref(), moved)?;
-        }
-        refusals.end()
+        let destinations = destinations(sources, target)?;
+        let move_all = async |client: &Client| {
+            let mut refusals = Refusals::default();
+            for (from, to) in sources.iter().zip(destinations) {
+                let moved = match self.no_replace {
+                    true => client.rename_no_replace(from, &to).await,
+                    false => client.rename(from, &to).await,
+                };
+                refusals.note(format!("{} to {}", from.display(), to.display()).as_ref(), moved)?;
+            }
+            refusals.end()
+        };
+        options.write(move_all).await
     }
 }
 
@@ -233,7 +238,7 @@ impl Touch {
             match client.change(path, change).await {
                 Err(error) if error.is(No::NotFound) => {
                     let mut writer = client.create(path).await?;
-                    writer.set_change(change);
+                    writer.set_like_cp(None, false).set_change(change);
                     unless(Some(No::Exists), writer.close().await)
                 }
                 changed => changed.map(drop),

@@ -1,23 +1,24 @@
 //! Copying files out.
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
-use tidewater_client::{Client, Kind, Listed, Reader};
+use tidewater_client::{Client, Kind, Listed, Reader, bits_for_copy, run_steps};
 
 use crate::exit::Exit;
 use crate::options::Options;
-use crate::paths::{self, Refusals, destination, sources_and_target};
+use crate::paths::{self, Refusals, destinations, sources_and_target};
 use crate::process::stop_signal;
 use crate::times::When;
-use crate::transfer::{in_parallel, local_io, progress_bar};
+use crate::transfer::{PARALLEL_FILES, in_parallel, local_io, progress_bar};
 
 /// Copy files or trees out. A local file appears only once all of it has been verified
 #[derive(clap::Args)]
@@ -58,11 +59,11 @@ impl Get {
         if sources.len() > 1 && !to_stdout && !target.is_dir() {
             bail!(Exit::usage(format!("{} is not a directory", target.display())));
         }
-        for path in sources {
-            let local = match sources.len() {
-                several @ 2.. if !to_stdout => destination(path, several, target),
-                _ => target.to_owned(),
-            };
+        let locals = match sources.len() {
+            2.. if !to_stdout => destinations(sources, target)?,
+            count => vec![target.to_owned(); count],
+        };
+        for (path, local) in sources.iter().zip(locals) {
             let download = Download { path: path.clone(), local };
             refusals.note(path, download.run(&client, self.recursive).await)?;
         }
@@ -117,13 +118,13 @@ impl Download {
             Some(name) if self.local.is_dir() => self.local.join(name),
             _ => self.local.clone(),
         };
+        let name = || local.display().to_string();
         // A device or a pipe is written to, and must not be replaced.
-        if local.metadata().is_ok_and(|there| !there.is_file()) {
-            let device = File::options().write(true).open(&local);
-            return stream(reader, device.with_context(|| local.display().to_string())?, &bar)
-                .await;
+        let is_special = local.metadata().is_ok_and(|there| !there.is_file());
+        match beyond_links(&local).with_context(name)?.filter(|_| !is_special) {
+            Some(file) => save(reader, &file, &bar).await,
+            None => stream(reader, open_in_place(&local).with_context(name)?, &bar).await,
         }
-        save(reader, &local.canonicalize().unwrap_or(local), &bar).await
     }
 
     async fn tree(&self, snapshot: &Client) -> Result<()> {
@@ -131,15 +132,27 @@ impl Download {
             bail!(Exit::usage("a directory cannot go to stdout"));
         }
         let tree = snapshot.list_tree(&self.path).await?.value;
-        fs::create_dir_all(&self.local).with_context(|| self.local.display().to_string())?;
+        let dirs = tree.iter().filter_map(|entry| match entry.listed {
+            Listed::Directory(dir) => {
+                Some(async move { snapshot.stat(dir).await.map(|stat| (dir, stat.access.mode)) })
+            }
+            Listed::File(_) => None,
+        });
+        let modes = HashMap::<_, _>::from_iter(run_steps(dirs.collect(), PARALLEL_FILES).await?);
+        let top_mode = snapshot.stat(&self.path).await?.access.mode;
+        if !self.local.is_dir() {
+            let above = self.local.parent().map_or(Ok(()), fs::create_dir_all);
+            let made = above.and_then(|()| make_dir(&self.local, top_mode));
+            made.with_context(|| self.local.display().to_string())?;
+        }
         let mut files = Vec::new();
         for entry in tree {
             let below = OsStr::from_bytes(&entry.path);
             let (path, local) = (self.path.join(below), self.local.join(below));
             match entry.listed {
                 Listed::File(file) => files.push((file, path, local)),
-                Listed::Directory(_) => {
-                    make_dir(&local).with_context(|| local.display().to_string())?
+                Listed::Directory(dir) => {
+                    make_dir(&local, modes[&dir]).with_context(|| local.display().to_string())?
                 }
             }
         }
@@ -158,11 +171,42 @@ impl Download {
     }
 }
 
+/// The path that `local` leads to through links, which may be free. `None` if it names a descriptor,
+/// as /dev/stdout does: a file that took that name would not be the one that is open.
+fn beyond_links(local: &Path) -> io::Result<Option<PathBuf>> {
+    /// As in Linux.
+    const MAX_LINKS: usize = 40;
+    let mut path = std::path::absolute(local)?;
+    for _ in 0..MAX_LINKS {
+        let (Ok(target), Some(dir)) = (path.read_link(), path.parent()) else {
+            return Ok(Some(path));
+        };
+        if rustix::fs::statfs(dir)?.f_type == rustix::fs::PROC_SUPER_MAGIC {
+            return Ok(None);
+        }
+        path = dir.join(target);
+    }
+    Err(rustix::io::Errno::LOOP.into())
+}
+
+/// Opens what cannot be replaced. If that is our own output, the bytes go where its next ones would.
+fn open_in_place(local: &Path) -> io::Result<File> {
+    let there = local.metadata()?;
+    for output in [io::stdout().as_fd(), io::stderr().as_fd()] {
+        let output = File::from(output.try_clone_to_owned()?);
+        if output.metadata().is_ok_and(|it| (it.dev(), it.ino()) == (there.dev(), there.ino())) {
+            return Ok(output);
+        }
+    }
+    File::options().write(true).truncate(there.is_file()).open(local)
+}
+
 /// Accepts a directory that exists, but not a link to one: an earlier copy may have planted it.
-fn make_dir(local: &Path) -> io::Result<()> {
+fn make_dir(local: &Path, mode: u16) -> io::Result<()> {
     match local.symlink_metadata() {
         Ok(there) if there.is_dir() => Ok(()),
-        _ => fs::create_dir(local),
+        // Its owner has yet to fill it.
+        _ => DirBuilder::new().mode(u32::from(mode) & 0o777 | 0o700).create(local),
     }
 }
 
@@ -182,8 +226,15 @@ async fn link(snapshot: &Client, path: &Path, local: &Path) -> Result<()> {
 async fn save(reader: Reader, local: &Path, bar: &ProgressBar) -> Result<()> {
     let cannot_write = || format!("cannot write {}", local.display());
     let (mut builder, dir) = drafts(local);
-    builder.permissions(Permissions::from_mode(u32::from(reader.stat().access.mode) & 0o777));
+    let mode = reader.stat().access.mode & 0o777;
+    // As with `cp`, a file that is there keeps its permissions.
+    let there = local.symlink_metadata().ok().filter(|there| there.is_file());
+    let kept = there.map(|there| there.mode() & 0o777 & u32::from(bits_for_copy(mode)));
+    builder.permissions(Permissions::from_mode(kept.unwrap_or(mode.into())));
     let (file, draft) = builder.tempfile_in(dir).with_context(cannot_write)?.into_parts();
+    if let Some(kept) = kept {
+        file.set_permissions(Permissions::from_mode(kept)).with_context(cannot_write)?;
+    }
     stream(reader, file, bar).await?;
     draft.persist(local).map_err(io::Error::from).with_context(cannot_write)
 }
@@ -193,5 +244,6 @@ async fn stream(mut reader: Reader, mut to: File, bar: &ProgressBar) -> Result<(
         bar.inc(bytes.len() as u64);
         to = local_io(move || to.write_all(&bytes).map(|()| to)).await?;
     }
-    Ok(())
+    // Dropping a file would hide the error of its close, which on a mount is that of its save.
+    local_io(move || if to.metadata()?.is_file() { to.sync_all() } else { Ok(()) }).await
 }

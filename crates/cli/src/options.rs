@@ -77,6 +77,17 @@ impl Options {
         Ok(client.at_date(when.date(&client)).await?)
     }
 
+    /// Runs a command that may make several changes. After the first, it never says that it made none.
+    pub async fn write(&self, command: impl AsyncFnOnce(&Client) -> Result<()>) -> Result<()> {
+        let client = self.writer().await?.in_steps();
+        command(&client).await.map_err(|mut failure| {
+            let Some(error) = failure.downcast_mut::<Error>() else { return failure };
+            let of_step = error.clone();
+            *error = client.after_steps(of_step.clone());
+            if of_step == *error { failure } else { failure.context("only partly done") }
+        })
+    }
+
     /// Connects for a command that writes, which is refused if there is no connection.
     pub async fn writer(&self) -> Result<Client> {
         self.connect(Error::before_write).await

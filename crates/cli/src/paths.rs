@@ -1,5 +1,6 @@
 //! Commands that take several paths.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -63,6 +64,16 @@ pub fn sources_and_target(operands: &[PathBuf]) -> Result<(&[PathBuf], &Path)> {
 pub fn destination(source: &Path, sources: usize, target: &Path) -> PathBuf {
     let is_into = sources > 1 || target.as_os_str().as_encoded_bytes().ends_with(b"/");
     source.file_name().filter(|_| is_into).map_or(target.to_owned(), |name| target.join(name))
+}
+
+/// The [`destination`] of each source. Two that share one are refused, since the second would replace the first.
+pub fn destinations(sources: &[PathBuf], target: &Path) -> Result<Vec<PathBuf>> {
+    let all: Vec<_> = sources.iter().map(|it| destination(it, sources.len(), target)).collect();
+    let mut taken = HashSet::new();
+    match all.iter().find(|&path| !taken.insert(path)) {
+        Some(path) => bail!(Exit::no(format!("two of the sources would be {}", path.display()))),
+        None => Ok(all),
+    }
 }
 
 /// `path` from the root, without doubled or final slashes.

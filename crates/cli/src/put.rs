@@ -7,18 +7,17 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidewater_client::{Client, Error, No};
+use tidewater_client::{Client, Error, No, run_steps, umask};
+use tidewater_protocol::Entry;
 use walkdir::WalkDir;
 
 use crate::exit::Exit;
 use crate::options::Options;
-use crate::paths::{destination, sources_and_target};
+use crate::paths::{destinations, sources_and_target};
 use crate::transfer::{PARALLEL_FILES, in_parallel, local_io, progress_bar};
 
 const CHUNK_BYTES: usize = 4 << 20;
-const STDIN_MODE: u16 = 0o644;
 
 /// Copy files or trees in. Nobody sees a file until all of it is safely stored
 #[derive(clap::Args)]
@@ -31,6 +30,8 @@ pub struct Put {
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
     /// Atomically replace files that exist, and add to directories that do
+    ///
+    /// A file keeps its owner, permissions and lock, but is closed to those who cannot read LOCAL.
     #[arg(long)]
     replace: bool,
     /// Local files or directories, or - for stdin. Then PATH: the new path or, after several or with a slash at its end, the directory to put them in
@@ -58,24 +59,26 @@ impl Put {
         let (sources, target) = sources_and_target(&self.operands)?;
         let mut items = Vec::new();
         if sources != [Path::new("-")] {
-            for local in sources {
-                let path = destination(local, sources.len(), target);
+            for (local, path) in sources.iter().zip(destinations(sources, target)?) {
                 items.extend(self.survey(local.clone(), path)?);
             }
         }
+        options.write(async |client| self.upload(client.clone(), items, target).await).await
+    }
+
+    async fn upload(&self, client: Client, items: Vec<Item>, target: &Path) -> Result<()> {
         let total_bytes = items.iter().map(Item::size).reduce(|sum, size| sum + size);
-        let client = options.writer().await?;
         let upload = Upload { client, replace: self.replace, bar: progress_bar(total_bytes)? };
         if items.is_empty() {
-            let saved = upload.stream(std::io::stdin(), 0, STDIN_MODE, target).await;
+            let saved = upload.stream(std::io::stdin(), 0, None, target).await;
             return saved.with_context(|| target.display().to_string());
         }
         let (mut dirs, files): (Vec<_>, Vec<_>) =
             items.into_iter().partition(|item| item.metadata.is_dir());
         dirs.sort_by_key(|dir| dir.depth);
         for level in dirs.chunk_by(|a, b| a.depth == b.depth) {
-            let making = stream::iter(level).map(|dir| upload.make_dir(dir));
-            making.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
+            let making = level.iter().map(|dir| upload.make_dir(dir));
+            run_steps(making.collect(), PARALLEL_FILES).await?;
         }
         let transfers = files.into_iter().map(|file| (file.size(), upload.clone().file(file)));
         in_parallel(&upload.client, transfers).await
@@ -117,12 +120,27 @@ impl Item {
 impl Upload {
     async fn make_dir(&self, dir: &Item) -> Result<()> {
         // Its owner has yet to fill it.
-        let mode = dir.mode() | 0o700;
-        let made = match self.replace {
-            true => self.client.make_dir_all(&dir.path, mode).await,
-            false => self.client.make_dir(&dir.path, mode).await,
+        let mode = dir.mode() & !umask() | 0o700;
+        let made = match (self.replace, dir.depth) {
+            (true, 0) => self.client.make_dir_all(&dir.path, mode).await.map(drop),
+            (true, _) => self.make_or_find_dir(&dir.path, mode).await,
+            (false, _) => self.client.make_dir(&dir.path, mode).await.map(drop),
         };
-        made.map(drop).with_context(|| dir.path.display().to_string())
+        made.with_context(|| dir.path.display().to_string())
+    }
+
+    /// Accepts a directory that exists, but not a link to one: it may lead out of the target.
+    async fn make_or_find_dir(&self, path: &Path, mode: u16) -> tidewater_client::Result<()> {
+        match self.client.make_dir(path, mode).await {
+            Err(error) if error.is(No::Exists) => {
+                let found = self.client.lookup(path).await.map_err(Error::before_write)?;
+                match found.value.entry {
+                    Entry::Directory(_) => Ok(()),
+                    Entry::File(_) => Err(Error::No(No::NotDirectory, found.time)),
+                }
+            }
+            made => made.map(drop),
+        }
     }
 
     async fn file(self, item: Item) -> Result<()> {
@@ -131,7 +149,7 @@ impl Upload {
             self.link(&item.local.read_link().with_context(local)?, &item.path).await
         } else {
             let file = File::open(&item.local).with_context(local)?;
-            self.stream(file, item.size(), item.mode(), &item.path).await
+            self.stream(file, item.size(), Some(item.mode()), &item.path).await
         };
         saved.with_context(|| item.path.display().to_string())
     }
@@ -152,11 +170,11 @@ impl Upload {
         &self,
         mut from: impl Read + Send + 'static,
         size: u64,
-        mode: u16,
+        source_mode: Option<u16>,
         path: &Path,
     ) -> Result<()> {
         let mut writer = self.client.create(path).await?;
-        writer.set_mode(mode).set_replace(self.replace);
+        writer.set_like_cp(source_mode, self.replace);
         // Only the close decides, but nobody wants to wait for a long upload to hear this.
         if !self.replace
             && size > CHUNK_BYTES as u64

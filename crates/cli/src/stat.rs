@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use jiff::Timestamp;
 use serde::Serialize;
-use tidewater_client::{Client, Id, Kind, Special};
+use tidewater_client::{Client, Id, Kind, Listed, Special, Timed};
+use tidewater_protocol::{Contents, Entry};
 
 use crate::options::Options;
 use crate::times::When;
@@ -47,11 +48,26 @@ impl Stat {
     }
 
     async fn details(&self, client: &Client, path: &Path) -> Result<Details> {
-        let stat = match self.dereference {
-            true => client.stat(path).await?,
-            false => client.lstat(path).await?,
-        };
-        Details::new(&client.at(stat.as_of), path, stat).await
+        if self.dereference {
+            return Details::with_target(path, client.stat(path).await?, None);
+        }
+        loop {
+            let stat = client.lstat(path).await?;
+            if stat.kind != Kind::Symlink {
+                return Details::with_target(path, stat, None);
+            }
+            // One lookup gives a link's attributes and its target, unless it is a link no longer.
+            let Timed { time, value: found } = client.lookup(path).await?;
+            if let (Listed::File(link), Entry::File(file)) = (Listed::from(&found), &found.entry)
+                && let Contents::Symlink(target) = &file.contents
+            {
+                return Details::with_target(
+                    path,
+                    tidewater_client::Stat::of_file(link, time),
+                    Some(target),
+                );
+            }
+        }
     }
 }
 
@@ -85,6 +101,7 @@ pub struct Details {
 }
 
 impl Details {
+    /// Of something that was found in the snapshot `client`.
     pub async fn new(
         client: &Client,
         path: &Path,
@@ -94,6 +111,14 @@ impl Details {
             Kind::Symlink => Some(client.read_link(path).await?.value),
             _ => None,
         };
+        Details::with_target(path, stat, target.as_deref())
+    }
+
+    fn with_target(
+        path: &Path,
+        stat: tidewater_client::Stat,
+        target: Option<&[u8]>,
+    ) -> Result<Details> {
         let (_, letter) = names(stat.kind);
         Ok(Details {
             summary: Summary::new(path, stat.kind, stat.size),
@@ -107,7 +132,7 @@ impl Details {
             gid: stat.access.gid,
             mtime: Timestamp::from_nanosecond(stat.times.mtime_ns.into())?,
             ctime: Timestamp::from_nanosecond(stat.ctime.0.into())?,
-            target: target.map(|target| String::from_utf8_lossy(&target).into_owned()),
+            target: target.map(|target| String::from_utf8_lossy(target).into_owned()),
         })
     }
 

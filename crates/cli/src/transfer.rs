@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use tidewater_client::Client;
+use tidewater_client::{Client, Error};
 use tokio::sync::Semaphore;
 
 /// The most files, or directories, that are worked on at once.
@@ -41,6 +41,7 @@ pub fn progress_bar(total_bytes: Option<u64>) -> Result<ProgressBar> {
 }
 
 /// Runs transfers, each given with its size, on tasks of their own. The first error ends them all.
+/// But after a refused write those under way run to their end, to learn whether anything was changed.
 pub async fn in_parallel<F>(
     client: &Client,
     transfers: impl Iterator<Item = (u64, F)>,
@@ -49,6 +50,7 @@ where
     F: Future<Output = Result<()>> + Send + 'static,
 {
     let room = Arc::new(Semaphore::new(PARALLEL_BYTES as usize));
+    let transfers = transfers.take_while(|_| !room.is_closed());
     let running = stream::iter(transfers).map(|(size, transfer)| {
         let share = room.clone().acquire_many_owned(size.min((PARALLEL_BYTES / 2).into()) as u32);
         client.env().spawn_owned(async move {
@@ -56,5 +58,14 @@ where
             transfer.await
         })
     });
-    running.buffer_unordered(PARALLEL_FILES).try_collect().await
+    let mut ends = running.buffer_unordered(PARALLEL_FILES);
+    while let Some(end) = ends.next().await {
+        let Err(error) = end else { continue };
+        if matches!(error.downcast_ref(), Some(Error::Refused(_))) {
+            room.close();
+            ends.for_each(async |_| ()).await;
+        }
+        return Err(error);
+    }
+    Ok(())
 }

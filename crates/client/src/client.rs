@@ -16,6 +16,7 @@ use crate::contents::Contents;
 use crate::retry::Pace;
 use crate::routing::Routing;
 use crate::spread::{BUSY_REQUESTS, Spread};
+use crate::steps::Tally;
 
 /// A connection to one region of a cluster. Clones and views are cheap, and are the same client:
 /// each sees what the others have done. An idle client sends nothing.
@@ -28,6 +29,7 @@ pub struct Client {
     /// Whether the caller asked for that time, and not just for one instant.
     pub(crate) is_past_named: bool,
     pub(crate) timeout: Duration,
+    pub(crate) tally: Option<Arc<Tally>>,
 }
 
 pub(crate) struct Shared {
@@ -47,7 +49,8 @@ pub(crate) struct Shared {
 impl Client {
     /// A view that acts for `user`, if the credential speaks for them.
     pub fn as_user(&self, user: User) -> Client {
-        Client { shared: self.shared.clone(), user: Arc::new(user), ..*self }
+        let tally = self.tally.clone();
+        Client { shared: self.shared.clone(), user: Arc::new(user), tally, ..*self }
     }
 
     /// A view of the tree as it was at `time`. It cannot write.

@@ -99,6 +99,7 @@ impl Client {
             shared: Arc::new(shared),
             user: Arc::new(user),
             past: None,
+            tally: None,
             is_past_named: false,
             timeout,
         };

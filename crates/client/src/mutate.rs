@@ -32,7 +32,8 @@ impl Walk<'_> {
     pub(crate) async fn mutate(&mut self, op: Op) -> Result<Timed<Option<Made>>> {
         let mut request = self.client.request(op, self.deadline).await?;
         loop {
-            let outcome = self.client.send_request(&mut request, self.deadline).await;
+            let sending = self.client.send_request(&mut request, self.deadline);
+            let outcome = self.client.counted(sending).await;
             if outcome.as_ref().is_err_and(Error::may_have_applied) {
                 self.in_doubt = Some(Box::new(request));
                 return outcome;

@@ -32,10 +32,12 @@ impl Client {
         if !whole.is_no(No::NotFound) {
             return whole;
         }
+        let steps = self.in_steps();
         for slash in (1..text.len()).filter(|&position| text[position] == b'/') {
-            self.ensure_dir((base, &text[..slash]), mode | 0o300).await?;
+            let made = steps.ensure_dir((base, &text[..slash]), mode | 0o300).await;
+            made.map_err(|error| steps.after_steps(error))?;
         }
-        self.ensure_dir((base, text), mode).await
+        steps.ensure_dir((base, text), mode).await.map_err(|error| steps.after_steps(error))
     }
 
     async fn ensure_dir(&self, path: (DirId, &[u8]), mode: u16) -> Result<Timed<DirId>> {

@@ -116,6 +116,11 @@ pub enum Onto {
     /// The bytes go on the end of the current version of this file. With `None`, of whichever file
     /// has the name, or else they are a new file.
     Append(Option<Version>),
+    /// Takes the rights that [`Onto::Replace`] does, but the bytes are the next version of a file that
+    /// has the name, so that its lock and its permissions go on. Of those it keeps `at_most` these bits.
+    /// Only a file that the user may not write, or would have to close but does not own, is replaced.
+    #[allow(missing_docs, reason = "described above")]
+    Supersede { at_most: u16 },
 }
 
 impl Onto {
@@ -134,7 +139,7 @@ impl Onto {
         match self {
             Onto::Follow(version) | Onto::Extend(version) => Some(version),
             Onto::Append(version) => version,
-            Onto::Nothing | Onto::Replace | Onto::Overwrite => None,
+            Onto::Nothing | Onto::Replace | Onto::Overwrite | Onto::Supersede { .. } => None,
         }
     }
 }

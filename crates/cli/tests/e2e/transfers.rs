@@ -71,3 +71,44 @@ fn a_get_that_fails_leaves_no_partial_file_and_keeps_the_old_one() {
     assert_eq!(fs::read_dir(cluster.local("out")).unwrap().count(), 1);
     assert_eq!(fs::read(cluster.local("out/old")).unwrap(), b"old");
 }
+
+fn mode_of(cluster: &Cluster, path: &str) -> String {
+    cluster.json(&format!("stat {path}"))["mode"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_copy_is_no_more_open_than_its_source_or_than_what_it_replaces() {
+    let cluster = Cluster::small();
+    let set_mode = |name: &str, mode| {
+        fs::set_permissions(cluster.local(name), fs::Permissions::from_mode(mode)).unwrap();
+    };
+    fs::write(cluster.local("note"), "note").unwrap();
+    for (source, there, after) in
+        [(0o644, "0600", "0600"), (0o600, "0644", "0600"), (0o644, "0775", "0775")]
+    {
+        set_mode("note", source);
+        cluster.put("--replace /there", "old");
+        cluster.ok(&format!("chmod {there} /there"));
+        cluster.ok("chown 7:8 /there");
+        cluster.ok("put --replace note /there");
+        assert_eq!(mode_of(&cluster, "/there"), after);
+        assert_eq!(cluster.json("stat /there")["uid"], 7);
+    }
+    set_mode("note", 0o600);
+    cluster.ok("get /there note");
+    assert_eq!(cluster.local("note").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn a_link_is_replaced_by_put_and_written_through_by_get() {
+    let cluster = Cluster::small();
+    cluster.put("/target", "target");
+    cluster.ok("ln -s target /link");
+    cluster.put("--replace /link", "file");
+    assert_eq!((cluster.get("/target"), cluster.get("/link")), (b"target".into(), b"file".into()));
+
+    symlink("not-yet", cluster.local("dangling")).unwrap();
+    cluster.ok("get /target dangling");
+    assert!(cluster.local("dangling").is_symlink());
+    assert_eq!(fs::read(cluster.local("not-yet")).unwrap(), b"target");
+}

@@ -4,7 +4,7 @@ use std::mem::take;
 
 use tidewater_protocol::permissions::{after_write, of_new_file};
 use tidewater_protocol::txn::{Effect, Fact};
-use tidewater_protocol::write::{NewContents, NewFile, Onto};
+use tidewater_protocol::write::{Change, NewContents, NewFile, Onto};
 use tidewater_protocol::{
     Access, Contents, Entry, Extent, File, FileId, Kind, MAX_REPEATED_SPANS, No, Place, Special,
     Stored, Tail, Times, Xattrs,
@@ -14,6 +14,9 @@ use super::{Case, Ruling, put, times_at};
 
 impl Case<'_> {
     pub(super) fn save(&self, at: &Place, new: &NewFile, onto: Onto) -> Ruling {
+        if let Onto::Supersede { at_most } = onto {
+            return self.supersede(at, new, at_most);
+        }
         let old = self.previous_version(at, onto)?;
         // A claim's file is a previous version that has no entry yet.
         let keeps_entry = old.is_some() && self.entry(at).is_some();
@@ -44,6 +47,21 @@ impl Case<'_> {
             _ => Some(Effect::Rewrite(dir, name, Entry::File(file))),
         });
         Ok(effects)
+    }
+
+    fn supersede(&self, at: &Place, new: &NewFile, at_most: u16) -> Ruling {
+        self.may_put_file(at, true)?;
+        let old = match self.entry(at) {
+            Some(Entry::File(old)) if old.contents.kind() == Kind::File => old,
+            _ => return self.save(at, new, Onto::Replace),
+        };
+        let kept = after_write(old.access, self.user).mode & at_most;
+        let narrows = old.access.mode & !at_most != 0;
+        if old.access.is_owned_by(self.user) || (!narrows && self.may_write(old).is_ok()) {
+            let change = Change { mode: new.change.mode.or(narrows.then_some(kept)), ..new.change };
+            return self.save(at, &NewFile { change, ..new.clone() }, Onto::Overwrite);
+        }
+        self.save(at, &NewFile { mode: new.mode & (kept | 0o700), ..new.clone() }, Onto::Replace)
     }
 
     /// The version that the save comes after, or `None` if it makes a new file.

@@ -1,0 +1,11 @@
+# 208: `mv a/log b/log dir/` destroyed one of the two
+
+**Showed.** `mv`, `get` and `put --replace` exited with 0, and left one file of two.
+
+**Cause.** Each source was given its destination alone, so the second replaced the first.
+
+**Fix.** `paths::destinations` works out all of them first, and refuses the command if two are equal.
+
+**Test.** `mv-of-two-files-with-one-name-loses-one.py`.
+
+**Cost.** None.

@@ -1,0 +1,65 @@
+"""Files that are saved at the end of a block.
+
+fsspec keeps one transaction for a file system, which threads, tasks and forked workers share.
+Here a transaction takes only the files of the thread or task that began it, and only while it lasts.
+"""
+
+import os
+from contextvars import ContextVar
+from typing import TYPE_CHECKING
+
+from fsspec.transaction import Transaction
+
+from ._errors import in_steps
+from ._unwinding import is_own_exit, object_to_silence
+
+if TYPE_CHECKING:
+    from ._filesystem import TidewaterFileSystem
+
+_begun: ContextVar[tuple["OwnTransaction", ...]] = ContextVar("transactions", default=())
+
+
+class OwnTransaction(Transaction):
+    def __init__(self, fs: "TidewaterFileSystem") -> None:
+        super().__init__(fs)
+        self._process: int | None = None
+        # For each block that has begun and not ended, how many files there were before it.
+        self._blocks: list[int] = []
+
+    @staticmethod
+    def current(fs: "TidewaterFileSystem") -> "OwnTransaction | None":
+        return next((it for it in _under_way() if it.fs is fs), None)
+
+    def __exit__(self, _: object, cause: BaseException | None, *__: object) -> None:
+        is_success = cause is None or is_own_exit(cause)
+        paths = [file.path for file in self.files]
+        self.complete(commit=is_success)
+        if paths and not is_success:
+            object_to_silence(cause, paths[-1])
+
+    def start(self) -> None:
+        """A block within another is a part of the same transaction."""
+        if not self._blocks:
+            _begun.set((*_under_way(), self))
+            self._process = os.getpid()
+        self._blocks.append(len(self.files))
+
+    @in_steps
+    def complete(self, commit: bool = True) -> None:
+        first = self._blocks.pop() if self._blocks else 0
+        if commit and self._blocks:
+            return
+        if not self._blocks:
+            self._process = None
+            _begun.set(_under_way())
+        try:
+            while commit and self.files:
+                self.files[0].commit()
+                self.files.popleft()
+        finally:
+            while len(self.files) > first:
+                self.files.pop().cancel()
+
+
+def _under_way() -> tuple[OwnTransaction, ...]:
+    return tuple(it for it in _begun.get() if it._process == os.getpid())
