@@ -15,7 +15,7 @@ use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::calendar::GetCalendar;
 use tidewater_protocol::node::{CatchUp, Hello, Instant, ReadClock, Status, TakeNumber};
 use tidewater_protocol::read::{
-    GetExtents, GetLayout, List, ListRemoved, Lookup, Resolve, StatDir,
+    GetExtents, GetLayout, List, ListRemoved, Locate, Lookup, Resolve, StatDir,
 };
 use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes, ProbedHealth};
@@ -65,6 +65,7 @@ impl Attacker<'_> {
             Method::StatDir => self.call::<StatDir>(Meta).await,
             Method::List => self.call::<List>(Meta).await,
             Method::ListRemoved => self.call::<ListRemoved>(Meta).await,
+            Method::Locate => self.call::<Locate>(Meta).await,
             Method::GetLayout => self.call::<GetLayout>(Meta).await,
             Method::Mutate => self.call::<Mutate>(Meta).await,
             Method::GetVolumes => self.call::<GetVolumes>(Meta).await,

@@ -16,7 +16,9 @@ use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
-use tidewater_protocol::read::{Answer, ListRemoved, RemovedPage, When};
+use tidewater_protocol::read::{
+    Answer, ListRemoved, Locate, RemovedPage, Scope, When, Whereabouts,
+};
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{
     Access, DirId, Failure, MAX_DEPTH, No, Resolved, Time, Timed, User, call,
@@ -141,8 +143,18 @@ impl Node {
         query: Q,
     ) -> Result<Answer<Q::Value>, Failure> {
         let answer = self.query(&context, &query).await?;
-        let (dir, time) = (query.scope().dir.id, answer.time);
-        let Some(user) = checked_user(&context).filter(|_| dir != DirId::ROOT) else {
+        self.if_reachable(&context, query.scope(), answer).await
+    }
+
+    /// The `answer`, unless the way to its directory was closed to the caller at its time.
+    async fn if_reachable<T>(
+        &self,
+        context: &Context,
+        scope: &Scope,
+        answer: Answer<T>,
+    ) -> Result<Answer<T>, Failure> {
+        let (dir, time) = (scope.dir.id, answer.time);
+        let Some(user) = checked_user(context).filter(|_| dir != DirId::ROOT) else {
             return Ok(answer);
         };
         if matches!(answer.value, Err(No::StalePath | No::Pruned))
@@ -150,7 +162,7 @@ impl Node {
         {
             return Ok(answer);
         }
-        let is_latest = matches!(query.scope().when, When::Latest { .. });
+        let is_latest = matches!(scope.when, When::Latest { .. });
         let no = match Box::pin(self.chain_at(dir, time)).await? {
             Ok(chain) if chain.allows(user, 0) => return Ok(answer),
             // The way may have been opened before the call, by a decision that settles here later.
@@ -164,6 +176,27 @@ impl Node {
             Err(no) => no,
         };
         Ok(Timed { time, value: Err(no) })
+    }
+
+    /// Says what became of a file, but to a user only if they could have looked it up just before it left
+    /// its name, and also at its new name if it was moved.
+    pub async fn locate(
+        self: Arc<Self>,
+        context: Context,
+        query: Locate,
+    ) -> Result<Answer<Whereabouts>, Failure> {
+        let answer = self.query(&context, &query).await?;
+        let (user, until, moved_to) = match (checked_user(&context), &answer.value) {
+            (Some(user), &Ok(Whereabouts::Ended(_, until))) => (user, until, None),
+            (Some(user), &Ok(Whereabouts::Moved(to, _, until))) => (user, until, Some((to, until))),
+            _ => return self.if_reachable(&context, &query.scope, answer).await,
+        };
+        for (dir, time) in [(query.scope.dir.id, until.previous())].into_iter().chain(moved_to) {
+            if !self.could_search(user, dir, time).await? {
+                return Ok(Timed { time: answer.time, value: Err(No::AccessDenied) });
+            }
+        }
+        Ok(answer)
     }
 
     /// Lists removed versions, but to a user only those that they could have listed while they lasted.
@@ -215,13 +248,18 @@ impl Node {
                 None => dir.id = dir.id.nonexistent_twin(),
             }
         }
-        if let Op::Restore { from, .. } = op {
-            let chain = Box::pin(self.chain_at(from.dir, from.until.previous())).await?;
-            if !chain.is_ok_and(|chain| chain.allows(user, Access::SEARCH)) {
-                from.dir = from.dir.nonexistent_twin();
-            }
+        if let Op::Restore { from, .. } = op
+            && !self.could_search(user, from.dir, from.until.previous()).await?
+        {
+            from.dir = from.dir.nonexistent_twin();
         }
         Ok(())
+    }
+
+    /// Whether `user` could look up names in `dir` at `time`.
+    async fn could_search(&self, user: &User, dir: DirId, time: Time) -> Result<bool, Failure> {
+        let chain = Box::pin(self.chain_at(dir, time)).await?;
+        Ok(chain.is_ok_and(|chain| chain.allows(user, Access::SEARCH)))
     }
 
     /// The chain down to `dir`, if `user` can follow it. A yes may be out of date, but a no is checked

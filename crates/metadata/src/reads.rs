@@ -39,6 +39,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         .on(node, Node::query_by_id::<StatDir>)
         .on(node, Node::query_by_id::<List>)
         .on(node, Node::list_removed)
+        .on(node, Node::locate)
         .on(node, Node::get_layout)
         .on(node, Node::get_extents);
 }

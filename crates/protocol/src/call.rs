@@ -110,6 +110,7 @@ methods! {
     18 ListByPath: Reader,
     19 Trace: Meta,
     26 GetExtents: Reader,
+    100 Locate: Reader,
 
     // Between metadata nodes.
     20 Steps: Meta,

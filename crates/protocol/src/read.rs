@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Date, DirId, Directory, Entry, Extent, FileId, InodeNumber, Kind, Layout, Name, No,
-    Resolved, Tail, Time, Timed, Times, User, call,
+    Access, Date, DirId, Directory, Entry, Extent, FileId, Inode, InodeNumber, Kind, Layout, Name,
+    No, Resolved, Tail, Time, Timed, Times, User, call,
 };
 
 /// The answer to a read. In the primary its time is the shard's, which on an idle shard is earlier
@@ -71,6 +71,34 @@ pub struct Found {
     pub ctime: Date,
     /// The entry.
     pub entry: Entry,
+}
+
+/// Asks what has become of a file that had a name at some time. The answer is [`No::NotFound`] if it
+/// has not had that name since, or left it before the history begins.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Locate {
+    /// Where it was.
+    pub scope: Scope,
+    /// The name that it had.
+    pub name: Name,
+    /// A time no later than when it left that name.
+    pub since: Time,
+    /// The file. Only those who may open it know this.
+    pub inode: Inode,
+    /// The veiled id of one rewrite, if later ones are not wanted.
+    pub only: Option<FileId>,
+}
+call!(Locate => Answer<Whereabouts>);
+
+/// The reply to [`Locate`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Whereabouts {
+    /// It has that name.
+    Here(Found),
+    /// It was removed or replaced there at this time, and this is how it last was.
+    Ended(Found, Time),
+    /// It was moved to this name, at this time.
+    Moved(DirId, Name, Time),
 }
 
 /// Reads a directory's own attributes.

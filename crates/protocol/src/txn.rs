@@ -133,8 +133,10 @@ pub enum Effect {
     Lease(Leased, Option<Grant>),
     /// Ends an entry. The history owns it.
     Remove(DirId, Name),
-    /// Ends an entry that lives on under another name.
+    /// Ends the entry of a directory that lives on under another name.
     MoveOut(DirId, Name),
+    /// Ends the entry of a file, under the first name, that lives on under the second.
+    MoveFile(DirId, Name, DirId, Name),
     /// Takes a file back from the history.
     Reclaim(Removed),
     /// Writes a file's record at its home.

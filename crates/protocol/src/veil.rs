@@ -4,7 +4,7 @@
 //! gets neither the contents nor the id, but a *veiled* id, from which the real one cannot be worked out.
 
 use crate::block::hash;
-use crate::read::{Found, Listed, Page, RemovedPage};
+use crate::read::{Found, Listed, Page, RemovedPage, Whereabouts};
 use crate::{Access, Contents, DirId, Directory, Entry, FileId, Kind, Stored, Time, User, Xattrs};
 
 /// It is the top bit of an id's birth, so no real id has it.
@@ -54,6 +54,14 @@ impl Veil for Found {
                 (tail.id, tail.key) = (FileId::new(tail.id.home(), Time::ZERO, 0), 0);
             }
             file.xattrs = Xattrs::default();
+        }
+    }
+}
+
+impl Veil for Whereabouts {
+    fn veil(&mut self, user: &User) {
+        if let Whereabouts::Here(found) | Whereabouts::Ended(found, _) = self {
+            found.veil(user);
         }
     }
 }

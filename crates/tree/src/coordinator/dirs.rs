@@ -164,6 +164,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             Effect::Put(..)
             | Effect::Remove(..)
             | Effect::MoveOut(..)
+            | Effect::MoveFile(..)
             | Effect::Amend(..)
             | Effect::SetParent(..)
             | Effect::Rewrite(..)

@@ -93,6 +93,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::DirXattrs(dir, _)
         | Effect::Remove(dir, _)
         | Effect::MoveOut(dir, _)
+        | Effect::MoveFile(dir, ..)
         | Effect::MakeDir(dir, ..)
         | Effect::SetParent(dir, _)
         | Effect::ChangeDir(dir, ..)

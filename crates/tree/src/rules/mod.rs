@@ -144,9 +144,14 @@ impl Case<'_> {
                 Vec::new()
             }
         };
-        // `MoveOut`, unlike `Remove`, leaves a version that does not own the file, so pruning it
+        // A move, unlike `Remove`, leaves a version that does not own the file, so pruning it
         // purges nothing.
-        effects.extend([Effect::MoveOut(from.dir.id, from.name.clone()), put(to, entry.clone())]);
+        let (dir, name) = (from.dir.id, from.name.clone());
+        let moved_out = match entry {
+            Entry::Directory(_) => Effect::MoveOut(dir, name),
+            Entry::File(_) => Effect::MoveFile(dir, name, to.dir.id, to.name.clone()),
+        };
+        effects.extend([moved_out, put(to, entry.clone())]);
         Ok(effects)
     }
 

@@ -173,13 +173,13 @@ fn swap(
 ) -> Result<Option<Entry>, Fault> {
     let key = (dir, name);
     let old = ENTRIES.get_alone(state, &key)?;
-    let replaced_by = match (&old, &entry, ending) {
+    let replaced_by = match (&old, &entry, &ending) {
         (Some(_), Some(Entry::File(new)), Ending::Removed) => new.records(),
         _ => Records::default(),
     };
     if let (Some(Found { since, entry: Entry::File(old), .. }), Some(Entry::File(new))) =
         (&old, &entry)
-        && let (Ending::LivesOn, None, Some(tail)) = (ending, old.tail, new.tail)
+        && let (Ending::LivesOn, None, Some(tail)) = (&ending, old.tail, new.tail)
     {
         history::note_tail_of_replacement(state, dir, &key.1, *since, tail)?;
     }

@@ -54,20 +54,22 @@ pub struct Past {
 }
 
 /// Every file has one owner at a time: its live entry, or one version that ended as `Removed`.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
-    /// It was moved or amended. A later version owns the file.
+    /// It was amended, or is a directory that was moved. A later version owns the file.
     LivesOn,
     /// It was removed or replaced. When this version is pruned, the file is purged.
     Removed,
     /// It was removed or replaced, and at that later time handed its file to a new entry.
     Restored(Time),
+    /// It is a file that was moved to this name. A later version owns the file.
+    MovedTo(DirId, Name),
 }
 
 impl Ending {
     /// Whether a version that had ended by `time` could be restored then.
-    pub fn was_restorable_at(self, time: Time) -> bool {
-        self == Ending::Removed || matches!(self, Ending::Restored(since) if time < since)
+    pub fn was_restorable_at(&self, time: Time) -> bool {
+        *self == Ending::Removed || matches!(self, Ending::Restored(since) if time < *since)
     }
 }
 
@@ -94,7 +96,7 @@ pub fn note_tail_of_replacement(
     let mut version = Removed { dir, name: name.clone(), until: since };
     for _ in 0..=MAX_AMENDMENTS {
         let Some(mut past) = get(state, &version)? else { break };
-        if past.ending != Ending::LivesOn {
+        if !matches!(past.ending, Ending::LivesOn | Ending::MovedTo(..)) {
             past.replaced_by.tail = Some(tail);
             PAST_ENTRIES.put(state, &key(&version), &past);
             break;

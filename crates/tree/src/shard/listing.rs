@@ -26,7 +26,7 @@ use super::{dirs, history};
 
 /// How many rows each scan passes over in one step. It is as many as a full page has, so a step
 /// holds the shard for about as long as any listing does.
-const STEP_ROWS: usize = List::MAX_LIMIT as usize + 1;
+pub(super) const STEP_ROWS: usize = List::MAX_LIMIT as usize + 1;
 
 /// How far the search for one page has got.
 #[derive(Debug, Default)]

@@ -15,6 +15,7 @@ mod history;
 mod intents;
 mod leases;
 mod listing;
+mod locating;
 mod position;
 mod queries;
 mod read;

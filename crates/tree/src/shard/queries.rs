@@ -54,6 +54,8 @@ pub struct View<'a> {
     pub(super) time: Time,
     /// Whether its entries may have changed since.
     pub(super) is_past: bool,
+    /// The versions that had ended by then have been pruned.
+    pub(super) history_begins: Time,
 }
 
 /// Reads the state at `read_at`, and dates the answer `time`. They differ when the newest state is
@@ -64,11 +66,12 @@ pub(super) fn answer<Q: Query>(
     state: &dyn State,
     read_at: Time,
     time: Time,
+    history_begins: Time,
 ) -> Result<Polled<Answer<Q::Value>>, Fault> {
     let Scope { user, dir, .. } = query.scope();
     // The path to a removed directory may lead to another one by now.
     let even_removed = Q::READS_REMOVED && dir.via.is_empty();
-    let view = View::of(state, dir.id, read_at, even_removed).inspect_err(|_| {
+    let view = View::of(state, dir.id, read_at, history_begins, even_removed).inspect_err(|_| {
         // The error may only mean that the directory's row is not in memory. Asking for the entry
         // as well has both fetched from the disk at once, before the read is tried again.
         query.name().map(|name| dirs::entry_in(state, dir.id, name, false));
@@ -78,7 +81,7 @@ pub(super) fn answer<Q: Query>(
             if query.may_be_slow(&view, progress)
                 && let Some(state) = state.detach(dir.id.0.to_be_bytes())
             {
-                return Ok(Polled::Detached(Detached { state, read_at, time }));
+                return Ok(Polled::Detached(Detached { state, read_at, time, history_begins }));
             }
             query.read(&view, progress)?
         }
@@ -93,6 +96,7 @@ impl<'a> View<'a> {
         state: &'a dyn State,
         id: DirId,
         time: Time,
+        history_begins: Time,
         even_removed: bool,
     ) -> Result<Option<View<'a>>, Fault> {
         let removed_by = if even_removed { Time::ZERO } else { time };
@@ -109,7 +113,16 @@ impl<'a> View<'a> {
             has_many_tombstones,
             time,
             is_past,
+            history_begins,
         }))
+    }
+
+    pub(super) fn entry(&self, name: &Name) -> Result<Option<Found>, Fault> {
+        match dirs::entry_in(self.state, self.id, name, self.has_many_tombstones)? {
+            Some(live) if live.since <= self.time => Ok(Some(live)),
+            None if !self.is_past => Ok(None),
+            _ => history::entry_at(self.state, self.id, name, self.time),
+        }
     }
 }
 
@@ -127,13 +140,7 @@ impl Query for Lookup {
     }
 
     fn read(&self, view: &View, (): &mut ()) -> Result<Option<Result<Found, No>>, Fault> {
-        let found = match dirs::entry_in(view.state, view.id, &self.name, view.has_many_tombstones)?
-        {
-            Some(live) if live.since <= view.time => Some(live),
-            None if !view.is_past => None,
-            _ => history::entry_at(view.state, view.id, &self.name, view.time)?,
-        };
-        Ok(Some(found.ok_or(No::NotFound)))
+        Ok(Some(view.entry(&self.name)?.ok_or(No::NotFound)))
     }
 }
 

@@ -43,6 +43,7 @@ pub struct Detached {
     pub(super) state: Box<dyn State + Send>,
     pub(super) read_at: Time,
     pub(super) time: Time,
+    pub(super) history_begins: Time,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -73,9 +74,9 @@ impl<Q: Query> Reading<Q> {
     pub fn step_detached(
         &mut self,
         query: &Q,
-        Detached { state, read_at, time }: Detached,
+        Detached { state, read_at, time, history_begins }: Detached,
     ) -> Result<Polled<Answer<Q::Value>>, Fault> {
-        answer(query, &mut self.progress, &*state, read_at, time)
+        answer(query, &mut self.progress, &*state, read_at, time, history_begins)
     }
 
     /// Takes the read as far as it can go for now. `now` is the shard's log time.
@@ -105,7 +106,7 @@ impl<Q: Query> Reading<Q> {
         let stale = |time| Ok(Polled::Ready(Timed { time, value: Err(No::StalePath) }));
         let mut answer = |read_at, time| match read_at < shard.history_begins {
             true => Ok(Polled::Ready(Timed { time, value: Err(No::Pruned) })),
-            false => answer(query, &mut self.progress, state, read_at, time),
+            false => answer(query, &mut self.progress, state, read_at, time, shard.history_begins),
         };
         loop {
             self.stage = match self.stage {

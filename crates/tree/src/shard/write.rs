@@ -139,7 +139,7 @@ impl Shard {
         offset: DateOffset,
         effects: Vec<Effect>,
     ) -> Result<(), Fault> {
-        use history::Ending::{LivesOn, Removed};
+        use history::Ending::{LivesOn, MovedTo, Removed};
         effects.into_iter().try_for_each(|effect| match effect {
             Effect::Put(dir, name, entry) => {
                 self.leases.end_claim(state, dir, &name);
@@ -147,6 +147,9 @@ impl Shard {
             }
             Effect::Remove(dir, name) => dirs::set(state, time, offset, dir, name, None, Removed),
             Effect::MoveOut(dir, name) => dirs::set(state, time, offset, dir, name, None, LivesOn),
+            Effect::MoveFile(dir, name, to_dir, to_name) => {
+                dirs::set(state, time, offset, dir, name, None, MovedTo(to_dir, to_name))
+            }
             Effect::Amend(dir, name, entry) => {
                 dirs::amend(state, time, offset, dir, name, entry, LivesOn)
             }

@@ -1,8 +1,8 @@
 //! Mallory has the id of one of Alice's directories, and tries it where or when its path is closed.
 
-use tidewater_protocol::No;
-use tidewater_protocol::read::{List, ListRemoved, Listed, Lookup, Scope, StatDir, When};
-use tidewater_protocol::write::{Change, Outcome, Removed};
+use tidewater_protocol::read::{List, ListRemoved, Listed, Locate, Lookup, Scope, StatDir, When};
+use tidewater_protocol::write::{Change, Onto, Outcome, Removed};
+use tidewater_protocol::{Inode, No, Timed};
 
 use super::user::{ALICE, Mallory, put};
 use super::*;
@@ -150,4 +150,61 @@ fn an_id_gets_past_no_closed_ancestor_but_a_repeated_write_keeps_its_outcome() {
             assert_eq!(mallory.reads(dir, When::Latest { seen }).await, denied);
         });
     }
+}
+
+/// Mallory learns the inode of `/top/d/f` while all is open. Then Alice `acts`, and Mallory asks what became of it.
+fn locating_after(acts: impl AsyncFn(&Client)) -> [Result<(), No>; 2] {
+    let cluster = Cluster::up(NO_STORAGE);
+    let alice = client_for(&cluster, &issue(&cluster, ALICE), "east");
+    let (dir, saved) = cluster.block_on(async {
+        alice.make_dir("/top", 0o755).await.unwrap();
+        let dir = alice.make_dir("/top/d", 0o755).await.unwrap().value;
+        let saved = rewrite(&alice, "public").await;
+        acts(&alice).await;
+        (dir, saved)
+    });
+    Mallory::in_each_region(&cluster).map(|mallory| {
+        let when = When::Latest { seen: alice.seen() };
+        let scope = Scope { when, ..mallory.scope(Resolved::handle(dir)) };
+        let (since, inode) = (saved.time, saved.value);
+        let call = Locate { scope, name: name("f"), since, inode, only: None };
+        cluster.block_on(mallory.ask(&call)).unwrap().value.map(drop)
+    })
+}
+
+async fn rewrite(alice: &Client, text: &'static str) -> Timed<Inode> {
+    let mut writer = alice.writer("/top/d/f", Onto::Overwrite).await.unwrap();
+    writer.write(text).await.unwrap();
+    let saved = writer.save().await.unwrap();
+    Timed { time: saved.time, value: saved.value.inode }
+}
+
+#[test]
+fn an_inode_does_not_lead_to_a_version_that_was_hidden_all_its_life() {
+    for closed in ["/top", "/top/d"] {
+        let hides = async |alice: &Client| {
+            alice.change(closed, chmod(0o700)).await.unwrap();
+            rewrite(alice, "secret").await;
+            alice.remove("/top/d/f").await.unwrap();
+            alice.change(closed, chmod(0o755)).await.unwrap();
+        };
+        assert_eq!(locating_after(hides), [Err(No::AccessDenied); 2], "{closed}");
+    }
+}
+
+#[test]
+fn an_inode_leads_to_a_new_name_only_in_a_directory_that_is_open() {
+    for (mode, outcome) in [(0o700, Err(No::AccessDenied)), (0o755, Ok(()))] {
+        let moves = async |alice: &Client| {
+            alice.make_dir("/other", mode).await.unwrap();
+            alice.rename("/top/d/f", "/other/secret").await.unwrap();
+        };
+        assert_eq!(locating_after(moves), [outcome; 2]);
+    }
+}
+
+#[test]
+fn a_user_can_locate_a_file_that_was_removed_with_its_directory() {
+    let removes = async |alice: &Client| _ = alice.remove_all("/top").await.unwrap();
+    assert_eq!(locating_after(removes), [Ok(()); 2]);
 }
