@@ -11,7 +11,7 @@ use tokio::net::TcpListener;
 use crate::exit::Exit;
 use crate::mount_metrics;
 use crate::options::Options;
-use crate::process::{block_on_threads, notify_ready, stop_signal};
+use crate::process::{block_on_threads, notify_ready, outlive_hangups, stop_signal};
 
 /// A mount shares its machine with the jobs, and the allocator keeps megabytes for each thread.
 const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
@@ -93,6 +93,8 @@ impl Mount {
             local_locks: locks == Locks::Local,
         };
         let stop = stop_signal()?;
+        // Other users' unsaved files must not go with the terminal of whoever mounted.
+        outlive_hangups()?;
         let mounted = mount::Mount::new(client, &dir, how).await;
         let mounted =
             mounted.map_err(|e| Exit::usage(format!("cannot mount {}: {e}", dir.display())))?;

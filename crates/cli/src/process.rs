@@ -99,6 +99,17 @@ pub fn stop_signal() -> io::Result<impl Future<Output = Exit>> {
     })
 }
 
+/// From now on SIGHUP, which comes when a terminal or a session ends, is only logged.
+pub fn outlive_hangups() -> io::Result<()> {
+    let mut hangups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            tracing::warn!("ignored a SIGHUP; SIGTERM ends this process");
+        }
+    });
+    Ok(())
+}
+
 /// Tells systemd, if that started this process, that what depends on it may start.
 pub fn notify_ready() {
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {

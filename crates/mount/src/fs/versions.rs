@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use tidewater_client::{Found, Id, Kind, No, Stat, Timed};
+use tidewater_client::{Error as ClientError, Found, Id, Kind, No, Stat, Timed};
 use tidewater_protocol::{Entry, File};
 
-use super::FileSystem;
+use super::{FileSystem, OpenFile};
 use crate::caller::Caller;
 use crate::changes::Stamp;
 use crate::error::{Error, Result};
@@ -23,7 +23,7 @@ use crate::reading::Reading;
 /// How long an open file's length is trusted. Most files are read and closed sooner, and cost no second request.
 const TRUST_LENGTH_FOR: Duration = Duration::from_millis(500);
 
-/// If the cluster does not answer in this time, an open file keeps the length that it has.
+/// If the cluster does not answer in this time, `fstat` shows the length that was last known.
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl FileSystem {
@@ -69,8 +69,18 @@ impl FileSystem {
         self.desk.outages.ride_out(thread, || reading.read(offset, len)).await
     }
 
+    /// A read takes the length for the end of the file, so it waits for the true one as it does for bytes.
+    pub(super) async fn follow_for_read(&self, thread: Pid, ino: Ino) -> Result<()> {
+        self.desk.outages.ride_out(thread, || self.follow(ino)).await
+    }
+
+    /// An open file must answer `fstat` in an outage too.
+    pub(super) async fn follow_for_stat(&self, ino: Ino) {
+        let _ = tokio::time::timeout(FOLLOW_TIMEOUT, self.follow(ino)).await;
+    }
+
     /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.
-    pub(super) async fn follow(&self, ino: Ino) -> Result<()> {
+    async fn follow(&self, ino: Ino) -> Result<()> {
         let place = {
             let mut inodes = self.desk.inodes.lock();
             let inode = inodes.get(ino)?;
@@ -83,7 +93,13 @@ impl FileSystem {
         };
         let Some(place) = place else { return Ok(()) };
         let stamp = self.desk.changes.stamp();
-        let found = self.client.with_timeout(FOLLOW_TIMEOUT).lookup(&place).await.ok();
+        let found = match self.client.lookup(&place).await {
+            Ok(found) => Some(found),
+            Err(error) if error.is(No::Pruned) => return Err(Error::OUT_OF_REACH),
+            // The name no longer leads to the file.
+            Err(ClientError::No(..) | ClientError::Forbidden) => None,
+            Err(_) => return Err(Error::OUT_OF_REACH),
+        };
         self.grow(ino, found, stamp).await
     }
 
@@ -108,27 +124,53 @@ impl FileSystem {
 
     /// Takes in what a lookup found that began at `stamp`, if that is the inode's version or a longer one.
     async fn grow(&self, ino: Ino, found: Option<Timed<Found>>, stamp: Stamp) -> Result<()> {
-        let (old, grown) = {
+        let growing = self.desk.inodes.lock().get(ino)?.growing.get_or_insert_default().clone();
+        let alone = growing.lock_owned().await;
+        let (old_size, grown, is_cached) = {
             let mut inodes = self.desk.inodes.lock();
             let inode = inodes.get(ino)?;
-            (inode.found_at, inode.stamp) = (Instant::now(), stamp);
-            (
-                inode.stat,
-                found.and_then(|it| inode.take_longer(it)).map(|stat| (stat, inode.is_cached)),
-            )
+            (inode.stat.size, found.and_then(|it| inode.take_longer(it)), inode.is_cached)
         };
-        let Some((stat, is_cached)) = grown else { return Ok(()) };
-        if is_cached && stat.size > old.size {
-            // The last page is cached with zeros beyond the old end. The kernel would drop it only after it
-            // has taken the new length, and another reader could get those zeros in between.
-            self.drop_pages(ino, old.size).await?;
+        let desk = self.desk.clone();
+        let show = move || {
+            let mut inodes = desk.inodes.lock();
+            let inode = inodes.get(ino)?;
+            inode.stat = grown.filter(|it| it.as_of >= inode.stat.as_of).unwrap_or(inode.stat);
+            Ok::<_, Error>(())
+        };
+        match (grown.filter(|it| is_cached && it.size > old_size), self.kernel.get().cloned()) {
+            (Some(Stat { size, .. }), Some(kernel)) => {
+                let last_byte = self.byte_at(ino, size - 1).await?;
+                let tell_kernel = move || {
+                    let _alone = alone;
+                    // The last page is cached with zeros beyond the old end. The kernel would drop it only after
+                    // it has taken the new length, and another reader could get those zeros in between.
+                    kernel.inval_inode(INodeNo(ino), old_size.cast_signed(), 0)?;
+                    show()?;
+                    // That has made it discard the replies that are under way. A stored byte sets its length too.
+                    Ok::<_, Error>(kernel.store(INodeNo(ino), size - 1, &last_byte)?)
+                };
+                self.client.env().blocking(tell_kernel).await?;
+            }
+            _ => show()?,
         }
         let mut inodes = self.desk.inodes.lock();
         let inode = inodes.get(ino)?;
-        if stat.as_of >= inode.stat.as_of {
-            inode.stat = stat;
-        }
+        (inode.found_at, inode.stamp) = (Instant::now(), stamp);
         Ok(())
+    }
+
+    /// Empty if nobody has the inode open to read. A reader keeps its right to, whatever the mode is by now.
+    async fn byte_at(&self, ino: Ino, offset: u64) -> Result<Bytes> {
+        for open in self.files.all().into_iter().filter(|open| open.ino == ino) {
+            if let (OpenFile::Saved(reading), Inode { file: Some(file), stat, .. }) =
+                (&open.file, self.inode(ino)?)
+            {
+                reading.grow(&as_found(&stat, &file));
+                return reading.read(offset, 1).await;
+            }
+        }
+        Ok(Bytes::new())
     }
 
     async fn drop_pages(&self, ino: Ino, from: u64) -> Result<()> {

@@ -25,6 +25,9 @@ const MAX_LOOKS: usize = 8;
 const SLEEP_PAUSE: Duration = Duration::from_millis(1);
 const MAX_SLEEP_PAUSES: usize = 5000;
 
+/// The flag of `pwritev2` that makes a write go to its offset in spite of `O_APPEND`.
+const RWF_NOAPPEND: usize = 0x20;
+
 /// The system calls that can rename.
 const RENAMING_CALLS: &[libc::c_long] = &[
     #[cfg(target_arch = "x86_64")]
@@ -93,16 +96,26 @@ impl Window {
     /// Whether the thread's call may watch what its path leads to, or keep hold of it unchecked. False if
     /// the mount may not trace the thread. Root's mount may trace any that it can see.
     pub async fn may_lead_to_a_watch(&self) -> bool {
+        self.once_asleep().await.is_some_and(|registers| !keeps_nothing_unchecked(&registers))
+    }
+
+    /// Whether the thread is seen to write with `RWF_NOAPPEND`.
+    pub async fn overrides_append(&self) -> bool {
+        let registers = self.once_asleep().await.unwrap_or_default();
+        number(&registers) == Some(libc::SYS_pwritev2)
+            && argument(&registers, 5).is_some_and(|flags| flags & RWF_NOAPPEND != 0)
+    }
+
+    /// Nothing if the mount may not trace the thread, and no registers if it does not fall asleep.
+    async fn once_asleep(&self) -> Option<String> {
         for _ in 0..MAX_SLEEP_PAUSES {
             if let Some(registers) = self.registers() {
-                return !keeps_nothing_unchecked(&registers);
+                return Some(registers);
             }
-            if self.file.read_at(&mut [0], 0).is_err() {
-                return false;
-            }
+            self.file.read_at(&mut [0], 0).ok()?;
             tokio::time::sleep(SLEEP_PAUSE).await;
         }
-        true
+        Some(String::new())
     }
 
     fn registers(&self) -> Option<String> {
@@ -156,8 +169,9 @@ fn path_arguments(call: libc::c_long) -> &'static [usize] {
     }
 }
 
+/// Nothing for a worker of an `io_uring`. It shows whichever call its creator was in, and no instruction pointer.
 fn number(registers: &str) -> Option<libc::c_long> {
-    registers.split(' ').next()?.parse().ok()
+    registers.split(' ').next()?.parse().ok().filter(|_| !registers.trim_end().ends_with(" 0x0"))
 }
 
 fn argument(registers: &str, position: usize) -> Option<usize> {

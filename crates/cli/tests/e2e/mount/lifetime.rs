@@ -163,3 +163,18 @@ fn a_full_spool_fails_the_write_and_the_close() {
     "#;
     in_private(&Machine::up(super::ONE_REGION, &[]), script);
 }
+
+#[test]
+fn a_mount_outlives_a_hangup() {
+    let machine = Machine::new();
+    machine.python(&format!(
+        r#"
+        fd = create("a/f")
+        os.kill({}, signal.SIGHUP)
+        eventually(lambda: b"SIGHUP" in read("tw/logs/mount-0.log"), 10)
+        os.write(fd, b"whole"), os.close(fd)
+        assert read("b/f") == b"whole"
+        "#,
+        machine.mounts[0].process.id()
+    ));
+}

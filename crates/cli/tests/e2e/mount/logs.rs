@@ -146,3 +146,63 @@ fn a_log_that_was_moved_and_then_emptied_by_another_machine_goes_on() {
         "#,
     );
 }
+
+#[test]
+fn the_first_look_after_an_append_finds_it() {
+    Machine::new().python(
+        r#"
+        write("a/log", b"x")
+        reader, whole = os.open("b/log", os.O_RDONLY), b"x"
+        def by_sendfile():
+            with open("copy", "wb") as copy:
+                os.sendfile(copy.fileno(), reader, 0, os.fstat(reader).st_size)
+            return read("copy")
+        by_read = lambda: os.pread(reader, 1 << 20, 0)
+        by_mapping = lambda: mmap.mmap(reader, 0, prot=mmap.PROT_READ)[:]
+        assert by_read() == whole
+        for look in by_read, by_sendfile, by_mapping:
+            for size in 7, 4096 - (len(whole) + 7) % 4096, 1, 100_000:
+                with open("a/log", "ab") as log:
+                    log.write(noise(size, size))
+                whole += noise(size, size)
+                time.sleep(0.6)
+                assert look() == whole
+        "#,
+    );
+}
+
+#[test]
+fn a_reader_follows_a_file_that_its_own_mount_has_renamed() {
+    Machine::new().python(
+        r#"
+        def append(path, line):
+            with open(path, "ab") as file:
+                file.write(line)
+
+        write("a/0", b"first ")
+        reader = os.open("a/0", os.O_RDONLY)
+        assert os.read(reader, 99) == b"first "
+        for n, mount in enumerate("ab"):
+            append(f"{mount}/{n}", b"before "), os.rename(f"a/{n}", f"a/{n + 1}"), append(f"{mount}/{n + 1}", b"after ")
+            time.sleep(0.6)
+            assert os.read(reader, 99) == b"before after "
+        "#,
+    );
+}
+
+#[test]
+fn a_write_can_ask_not_to_be_appended() {
+    Machine::new().python(
+        r#"
+        RWF_NOAPPEND = 0x20
+        fd = create("a/f", os.O_APPEND)
+        os.write(fd, b"0 lines\n")
+        try:
+            os.pwritev(fd, [b"1"], 0, RWF_NOAPPEND)
+        except OSError as error:
+            sys.exit(0 if error.errno == errno.EOPNOTSUPP else error)  # Linux before 6.9.
+        os.pwrite(fd, b"line\n", 0), os.close(fd)
+        assert read("b/f") == b"1 lines\nline\n"
+        "#,
+    );
+}
