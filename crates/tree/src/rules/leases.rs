@@ -53,6 +53,15 @@ impl Case<'_> {
         }
     }
 
+    /// A claimed name is its holder's file to whoever would `replace` it, so a sticky directory guards it.
+    pub(super) fn may_take_free_name(&self, at: &Place, replace: bool) -> Result<(), No> {
+        let claim = self.claim_on(at).filter(|claim| claim.excludes_at(self.now));
+        match claim.and_then(|claim| claim.unlisted.as_ref()) {
+            Some(file) if replace => self.may_remove(at, file.access),
+            _ => self.require_unclaimed(at),
+        }
+    }
+
     pub(super) fn require_unclaimed(&self, at: &Place) -> Result<(), No> {
         match self.claim_on(at) {
             Some(claim) if claim.excludes_at(self.now) => Err(No::Claimed),

@@ -136,7 +136,7 @@ impl Case<'_> {
         let mut effects = match entry {
             Entry::Directory(dir) => {
                 let effects = self.move_dir(*dir, from, to)?;
-                if replace { effects } else { self.require_unclaimed(to).map(|()| effects)? }
+                self.may_take_free_name(to, replace).map(|()| effects)?
             }
             Entry::File(_) => {
                 self.may_remove_file(from, entry)?;
@@ -237,8 +237,9 @@ impl Case<'_> {
 
     fn may_put_file(&self, at: &Place, replace: bool) -> Result<(), No> {
         match self.entry(at) {
-            None if replace => self.require(at.dir.id, Access::WRITE),
-            None => self.require(at.dir.id, Access::WRITE).and(self.require_unclaimed(at)),
+            None => {
+                self.require(at.dir.id, Access::WRITE).and(self.may_take_free_name(at, replace))
+            }
             Some(old) if replace => self.may_remove_file(at, old),
             Some(_) => Err(No::Exists),
         }
