@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::Lease;
-use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op};
+use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op, Opened};
 use tidewater_protocol::{
     Entry, Failure, FileId, MAX_SYMLINK_BYTES, No, ShardId, Special, Time, Timed, User, Version,
     Xattrs,
@@ -29,6 +29,7 @@ pub struct Writer {
     onto: Onto,
     change: Change,
     xattrs: Option<Xattrs>,
+    opened: Option<Opened>,
     lock: Option<Box<Lease>>,
     upload: Upload,
     /// What the upload came to, once it is finished.
@@ -93,6 +94,7 @@ impl Client {
             onto,
             change: Change::default(),
             xattrs: None,
+            opened: None,
             lock: None,
             upload: Upload::new(self.clone(), id, key),
             contents: None,
@@ -208,6 +210,13 @@ impl Writer {
         self
     }
 
+    /// Says which file the bytes are meant for. If the name holds another that more users may read, the save
+    /// narrows that, or else ends in [`No::AccessDenied`].
+    pub fn set_opened(&mut self, opened: Opened) -> &mut Writer {
+        self.opened = Some(opened);
+        self
+    }
+
     /// Has the save refused, with [`No::LeaseLost`], unless `lock` is still held.
     pub fn set_lock(&mut self, lock: &FileLock) -> &mut Writer {
         self.lock = Some(Box::new(lock.lease()));
@@ -274,10 +283,10 @@ impl Writer {
                 return outcome;
             }
         }
-        let Writer { id, key, mode, change, onto, .. } = *self;
+        let Writer { id, key, mode, change, onto, opened, .. } = *self;
         loop {
             let (xattrs, contents) = (self.xattrs.clone(), contents.clone());
-            let file = NewFile { id, key: Some(key), mode, change, xattrs, contents };
+            let file = NewFile { id, key: Some(key), mode, change, xattrs, opened, contents };
             let outcome = match walk.file_place(No::IsDirectory).await {
                 Ok(at) => walk.mutate(Op::Save { at, file, onto, lock: self.lock.clone() }).await,
                 Err(error) => Err(error),

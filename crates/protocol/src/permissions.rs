@@ -2,13 +2,14 @@
 //!
 //! Servers apply them to what is saved, and a mount to its drafts, so the two must agree.
 
-use crate::write::{Change, SetTime};
+use crate::write::{Change, Opened, SetTime};
 use crate::{Access, Date, No, Times, User};
 
 const ALL_BITS: u16 = 0o7777;
 const SET_UID: u16 = 0o4000;
 const SET_GID: u16 = 0o2000;
 const STICKY: u16 = 0o1000;
+const OWNER_BITS: u16 = 0o700;
 const GROUP_RUNS: u16 = 0o010;
 
 /// The owner and permissions of a file that `user` makes in a directory.
@@ -67,6 +68,36 @@ pub fn after_write(old: Access, user: &User) -> Access {
     if user.is_root() { old } else { Access { mode: without_privileges(old.mode), ..old } }
 }
 
+/// The permissions with which the file `found` in `dir` may take bytes that `user` wrote for the one that was
+/// `opened`. Nobody may gain any of the `rights` to them. The user's own file is narrowed, and another's is refused.
+pub fn in_place_of(
+    opened: Opened,
+    found: Access,
+    dir: Access,
+    user: &User,
+    rights: u16,
+) -> Result<Access, No> {
+    let meant = opened.access;
+    let (group, others) = (meant.mode >> 3 & rights, meant.mode & rights);
+    let (anyone, is_same_group) = (group & others, found.gid == meant.gid);
+    let allowed = if is_same_group { group << 3 | others } else { anyone << 3 | anyone };
+    let excess = found.mode & (rights << 3 | rights) & !allowed;
+    // An owner can give itself any right. Where all may create files, a file's group need not be its owner's.
+    let is_member = is_same_group && dir.mode & Access::WRITE == 0;
+    let is_owner_allowed = [0, meant.uid, user.uid].contains(&found.uid)
+        || rights == if is_member { group } else { anyone };
+    let is_allowed = match opened.is_shared {
+        true => found == meant,
+        false => is_owner_allowed && (excess == 0 || found.uid == user.uid),
+    };
+    is_allowed.then_some(Access { mode: found.mode & !excess, ..found }).ok_or(No::AccessDenied)
+}
+
+/// Whether `new` may give a right to a user who had none under `old`, and could not have taken it.
+pub fn widens(old: Access, new: Access) -> bool {
+    (old.uid, old.gid) != (new.uid, new.gid) || new.mode & !old.mode & !OWNER_BITS != 0
+}
+
 fn without_privileges(mode: u16) -> u16 {
     mode & !(if mode & GROUP_RUNS == 0 { SET_UID } else { SET_UID | SET_GID })
 }
@@ -91,4 +122,24 @@ pub fn changed_times(old: Times, change: &Change, now: Date) -> Times {
 
 fn permit(permitted: bool) -> Result<(), No> {
     if permitted { Ok(()) } else { Err(No::NotPermitted) }
+}
+
+#[test]
+fn bytes_go_into_another_file_only_if_nobody_gains_by_it() {
+    let (alice, team) = (User { uid: 1, gid: 9, groups: Vec::new() }, 9);
+    let check = |meant, (mode, uid, gid), dir, expected: Option<u16>| {
+        let access = Access { mode: meant, uid: alice.uid, gid: team };
+        let opened = Opened { inode: crate::InodeNumber(1), access, is_shared: false };
+        let (found, dir) = (Access { mode, uid, gid }, Access { mode: dir, uid: 0, gid: team });
+        let result = in_place_of(opened, found, dir, &alice, Access::READ);
+        assert_eq!(result.ok().map(|it| it.mode), expected, "{meant:o} into {found:?}");
+    };
+    check(0o644, (0o666, 2, 2), 0o1777, Some(0o666));
+    check(0o600, (0o622, 2, 2), 0o1777, None);
+    check(0o600, (0o622, 0, 0), 0o1777, Some(0o622));
+    check(0o600, (0o666, 0, 0), 0o1777, None);
+    check(0o600, (0o644, 1, team), 0o1777, Some(0o600));
+    check(0o640, (0o640, 1, 2), 0o1777, Some(0o600));
+    check(0o660, (0o660, 2, team), 0o2770, Some(0o660));
+    check(0o660, (0o660, 2, team), 0o3777, None);
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::WriteKey;
 use crate::lease::{Lease, Leased};
 use crate::{
-    ClientId, DirId, FileId, GroupId, Inode, InodeNumber, Layout, LeaseId, Name, No, Place,
+    Access, ClientId, DirId, FileId, GroupId, Inode, InodeNumber, Layout, LeaseId, Name, No, Place,
     Resolved, ShardCount, Special, Time, Timed, User, Version, XattrChange, Xattrs, call,
 };
 
@@ -243,8 +243,21 @@ pub struct NewFile {
     pub change: Change,
     /// All its extended attributes, unless they are to stay as they were.
     pub xattrs: Option<Xattrs>,
+    /// The file that its writer meant it for, if the save may find another under the name.
+    pub opened: Option<Opened>,
     /// What it holds.
     pub contents: NewContents,
+}
+
+/// A file as its writer saw it. Its bytes go into no other file that would show them to more users.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    /// Which file.
+    pub inode: InodeNumber,
+    /// Its owner and permissions.
+    pub access: Access,
+    /// Whether other users have opened it by those permissions. Any other file must then have the very same.
+    pub is_shared: bool,
 }
 
 /// What a new file holds. See [`Contents`](crate::Contents).
@@ -269,7 +282,8 @@ impl NewContents {
 impl NewFile {
     /// A file with the usual permissions, and no key.
     pub fn new(id: FileId, contents: NewContents) -> NewFile {
-        NewFile { id, key: None, mode: 0o644, change: Change::default(), xattrs: None, contents }
+        let (key, change, xattrs, opened) = Default::default();
+        NewFile { id, key, mode: 0o644, change, xattrs, opened, contents }
     }
 
     /// Whether saving it `onto` that writes a row at its id's home: a record, or an extent.

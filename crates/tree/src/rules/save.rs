@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use tidewater_protocol::permissions::{after_write, of_new_file};
+use tidewater_protocol::permissions::{after_write, in_place_of, of_new_file};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Change, NewContents, NewFile, Onto};
 use tidewater_protocol::{
@@ -30,11 +30,19 @@ impl Case<'_> {
         }
         let mut effects = Vec::with_capacity(2);
         effects.extend(new.layout().map(|layout| Effect::Record(new.id, layout.clone())));
-        let file = match old {
+        let mut file = match old {
             None => self.new_file(at, new)?,
             Some(old) if onto.appends() => self.appended(at, old, new, &mut effects)?,
             Some(old) => self.rewritten(old, new)?,
         };
+        if let Some((old, opened)) = old.zip(new.opened)
+            && old.inode().number() != opened.inode
+        {
+            // Those who append to one log need not agree on who else may.
+            let rights = if onto.appends() { Access::READ } else { Access::READ | Access::WRITE };
+            let dir = self.access(at.dir.id)?;
+            file.access = in_place_of(opened, file.access, dir, self.user, rights)?;
+        }
         let mut file = self.changed_file(file, &new.change)?;
         if let Some(xattrs) = &new.xattrs {
             file.xattrs = xattrs.clone();
