@@ -1,13 +1,15 @@
 //! Changing the attributes of a draft.
 //!
 //! A file that is not listed yet gets them with its first save, so that a publish is one log entry. One that
-//! is listed gets them at once, with the rights of whoever changes them. Only its times wait for the bytes,
-//! whose save would otherwise undo them.
+//! is listed gets them at once, with the rights of whoever changes them. Its times wait for the bytes,
+//! whose save would otherwise undo them. So does what lets more users in, if the name still holds bytes that it is not meant for.
 
-use tidewater_client::{Change, InodeNumber, No, XattrChange, Xattrs};
-use tidewater_protocol::Access;
+use tidewater_client::{Change, InodeNumber, No, Opened, Time, XattrChange, Xattrs};
+use tidewater_protocol::permissions::{changed_access, widens};
+use tidewater_protocol::{Access, Entry, File};
 
-use super::Draft;
+use super::outline::opened;
+use super::{Draft, Outline, Work};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::Place;
@@ -20,17 +22,21 @@ impl Draft {
             // The opener's rights may not be enough for this, and the caller's must not be lent to the save.
             self.sync_with(caller.thread, &mut work).await?;
         }
+        let narrowing = self.narrowing_only(caller, change, &mut work).await?;
         let times_wait = {
             let outline = self.outline.lock();
             outline.unsaved.is_some() && outline.stat.access.is_owned_by(outline.client.user())
         };
         let times = Change { mtime: change.mtime, atime: change.atime, ..Change::default() };
-        let (now, mut later) = match times_wait {
-            true => (Change { mtime: None, atime: None, ..*change }, times),
-            false => (*change, Change::default()),
+        let (now, mut later) = match narrowing {
+            Some(narrowing) => (narrowing, *change),
+            None if times_wait => (Change { mtime: None, atime: None, ..*change }, times),
+            None => (*change, Change::default()),
         };
         let change_listed = async |place: Place, number| {
-            caller.client().change_file(place, number, now).await.map(drop)
+            let time = caller.client().change_file(place, number, now).await?;
+            self.note_changed_at(time);
+            Ok(())
         };
         if now != Change::default() && !self.change_if_listed(change_listed).await? {
             later = *change;
@@ -39,6 +45,72 @@ impl Draft {
         outline.show(caller, change)?;
         outline.defer(&later);
         Ok(())
+    }
+
+    /// If `change` would open bytes that the draft replaces to more users, the part of it that need not wait for the save.
+    async fn narrowing_only(
+        &self,
+        caller: &Caller,
+        change: &Change,
+        work: &mut Work,
+    ) -> Result<Option<Change>> {
+        if !change.touches_access() || !self.outline.lock().replaces_saved_bytes() {
+            return Ok(None);
+        }
+        self.desk.client.sync().await.map_err(|_| Error(libc::EROFS))?;
+        let Some(saved) = self.saved_access().await? else { return Ok(None) };
+        let (new, may_wait) = {
+            let Outline { stat, client, .. } = &*self.outline.lock();
+            let by = |user| changed_access(stat.access, user, change, false);
+            (by(caller.user())?, by(client.user()).is_ok())
+        };
+        if !widens(saved, new) {
+            return Ok(None);
+        }
+        if !may_wait {
+            // The save has only the opener's rights.
+            return self.sync_with(caller.thread, work).await.map(|()| None);
+        }
+        let mode = Some(saved.mode & new.mode).filter(|&mode| mode != saved.mode);
+        Ok(Some(Change { mode, ..Change::default() }))
+    }
+
+    /// Looks up the permissions that its file has now, if that is still under its name.
+    async fn saved_access(&self) -> Result<Option<Access>> {
+        let Some(place) = self.place().filter(|_| self.is_listed()) else { return Ok(None) };
+        let Some(found) = self.look_up(&place).await? else { return Ok(None) };
+        let Entry::File(file) = &found.value.entry else { return Ok(None) };
+        self.learn_access(file, found.time);
+        Ok(self.outline.lock().is_of(file).then_some(file.access))
+    }
+
+    /// Takes in what a lookup of its name has found.
+    pub fn learn_access(&self, file: &File, time: Time) {
+        self.outline.lock().learn_access(file, time);
+    }
+
+    fn note_changed_at(&self, time: Time) {
+        let as_of = &mut self.outline.lock().access_as_of;
+        *as_of = as_of.map(|known| known.max(time));
+    }
+
+    /// Comes before its permissions are checked for `caller`. The draft is read and saved with its opener's rights,
+    /// so for another user nothing but that check counts, and it must be of the real file.
+    pub async fn prepare_for(&self, caller: &Caller) -> Result<()> {
+        if self.outline.lock().client.user().uid == caller.user().uid {
+            return Ok(());
+        }
+        let _work = self.work.lock().await;
+        self.saved_access().await?;
+        let mut outline = self.outline.lock();
+        outline.opened.is_shared = true;
+        outline.access_as_of.map(drop).ok_or(No::AccessDenied.into())
+    }
+
+    /// Makes the file that it now follows the one that was opened. This is for an open that has shown no other.
+    pub fn open_anew(&self) {
+        let mut outline = self.outline.lock();
+        outline.opened = Opened { is_shared: outline.opened.is_shared, ..opened(&outline.stat) };
     }
 
     pub fn xattrs(&self) -> Xattrs {
@@ -62,7 +134,8 @@ impl Draft {
     }
 
     /// Shows a change that the cluster has made. It checked that against attributes that may be newer than these.
-    pub fn show_change(&self, caller: &Caller, change: &Change) {
+    pub fn show_change(&self, caller: &Caller, change: &Change, time: Time) {
+        self.note_changed_at(time);
         let _ = self.outline.lock().show(caller, change);
     }
 

@@ -2,8 +2,8 @@
 //! changed since. From that follows how it is saved.
 
 use tidewater_client::{
-    Change, Client, FileId, FileStat, Id, Kind, Onto, SetTime, Stat, Time, Version, WriteKey,
-    Writer, Xattrs,
+    Change, Client, FileId, FileStat, Id, Kind, Onto, Opened, SetTime, Stat, Time, Version,
+    WriteKey, Writer, Xattrs,
 };
 use tidewater_protocol::permissions::{after_write, changed_access, changed_times};
 use tidewater_protocol::{Access, File, ShardId, Times};
@@ -68,6 +68,10 @@ pub struct Outline {
     pub has_pending_xattrs: bool,
     /// Acts for the user who opened it. Every save is made with that user's rights, and no other's.
     pub client: Client,
+    /// The file that its bytes were written for. A save checks any other that it finds against this.
+    pub opened: Opened,
+    /// When the cluster had the permissions in `stat`. Nothing once a save has gone into a file that was never seen.
+    pub access_as_of: Option<Time>,
     /// Gives a new file its inode number.
     pub key: WriteKey,
 }
@@ -110,6 +114,8 @@ impl Outline {
             pending: Change::default(),
             has_pending_xattrs: false,
             client: caller.client().clone(),
+            opened: opened(&stat),
+            access_as_of: Some(stat.as_of),
             key: caller.client().new_key(),
         }
     }
@@ -127,6 +133,9 @@ impl Outline {
         if let Some(version) = self.version() {
             (self.stat.id, self.stat.inherited) =
                 (Id::File(version.id), Some(version.inode.number()));
+        }
+        if let Origin::Claimed(claim) = origin {
+            self.opened.inode = claim.inode.number();
         }
     }
 
@@ -183,9 +192,44 @@ impl Outline {
     /// Shows a change of attributes that `caller` may make.
     pub fn show(&mut self, caller: &Caller, change: &Change) -> Result<()> {
         self.stat.access = changed_access(self.stat.access, caller.user(), change, false)?;
+        let (Access { mode, uid, gid }, pending) = (self.stat.access, &mut self.pending);
+        (pending.mode, pending.uid, pending.gid) =
+            (pending.mode.and(Some(mode)), pending.uid.and(Some(uid)), pending.gid.and(Some(gid)));
+        let meant = &mut self.opened.access;
+        *meant = changed_access(*meant, caller.user(), change, false).unwrap_or(*meant);
         self.stat.ctime = self.client.date();
         self.stat.times = changed_times(self.stat.times, change, self.stat.ctime);
         Ok(())
+    }
+
+    /// Takes in the permissions that `file` had at `time`, if it is the draft's and they are the newest known.
+    pub fn learn_access(&mut self, file: &File, time: Time) {
+        let is_newest = time >= self.stat.as_of && Some(time) >= self.access_as_of;
+        if !(self.version().is_some() && self.is_of(file) && is_newest) {
+            return;
+        }
+        self.access_as_of = Some(time);
+        if !self.pending.touches_access() {
+            let written = after_write(file.access, self.client.user());
+            self.stat.access = if self.is_dirty() { written } else { file.access };
+        }
+        if self.opened.inode == file.inode().number() {
+            self.opened.access = self.stat.access;
+        }
+    }
+
+    /// Notes that the cluster has let its bytes into the file that it now follows.
+    pub fn note_admitted(&mut self) {
+        let inode = opened(&self.stat).inode;
+        if std::mem::replace(&mut self.opened.inode, inode) != inode {
+            self.access_as_of = None;
+        }
+    }
+
+    /// Whether the cluster may hold bytes of its file that the next save does away with.
+    pub fn replaces_saved_bytes(&self) -> bool {
+        let replaces = |it: &Unsaved| it.overwrites || it.from < self.saved_len;
+        self.is_listed() && self.unsaved.iter().chain(&self.being_saved).any(replaces)
     }
 
     /// Has the next save make a change that is shown already.
@@ -234,10 +278,16 @@ impl Outline {
         let last_write = may_date.then_some(SetTime::To(self.stat.times.mtime_ns));
         let change = Change { mtime: self.pending.mtime.or(last_write), ..self.pending };
         writer.set_onto(onto).set_mode(self.stat.access.mode).set_change(change);
+        writer.set_opened(self.opened);
         if self.has_pending_xattrs {
             writer.set_xattrs(self.xattrs.clone());
         }
     }
+}
+
+pub fn opened(stat: &Stat) -> Opened {
+    let inode = stat.inode().expect("a file has an inode number");
+    Opened { inode, access: stat.access, is_shared: false }
 }
 
 /// Only `O_TRUNC` and `O_APPEND` may go ahead whatever another machine has saved meanwhile.

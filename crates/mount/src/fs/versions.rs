@@ -37,7 +37,7 @@ impl FileSystem {
         let stat = stat_of_found(&found);
         match found.value.entry {
             Entry::File(file) if inode.is(&stat, Some(&file)) => {
-                Ok(self.desk.inodes.lock().get(ino)?.file.get_or_insert(file.into()).clone())
+                Ok(self.desk.inodes.lock().get(ino)?.learn_file(file).clone())
             }
             _ => Err(Error::WALK_AGAIN),
         }

@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
+use tidewater_protocol::Access;
 
 use super::Pid;
 
@@ -118,6 +119,11 @@ impl Window {
         Some(String::new())
     }
 
+    /// The permissions that the thread's call needs of a pipe or socket that its path leads to, if that can be told.
+    pub async fn rights_for_special(&self) -> Option<u16> {
+        rights_for_special(&self.once_asleep().await?)
+    }
+
     fn registers(&self) -> Option<String> {
         let mut line = [0; LINE_BYTES];
         for _ in 0..MAX_LOOKS {
@@ -194,6 +200,32 @@ fn keeps_nothing_unchecked(registers: &str) -> bool {
         #[cfg(target_arch = "x86_64")]
         Some(SYS_mknod | SYS_symlink | SYS_link | SYS_fchmodat2) => true,
         Some(call) => !path_arguments(call).is_empty(),
+    }
+}
+
+fn rights_for_special(registers: &str) -> Option<u16> {
+    use libc::*;
+    let of_open = |position| {
+        let flags = argument(registers, position)? as c_int;
+        let is_exclusive = flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL;
+        let truncating = if flags & O_TRUNC == 0 { 0 } else { Access::WRITE };
+        Some(match flags & O_ACCMODE {
+            _ if is_exclusive || flags & (O_PATH | O_DIRECTORY) != 0 => 0,
+            O_RDONLY => Access::READ | truncating,
+            O_WRONLY => Access::WRITE,
+            _ => Access::READ | Access::WRITE,
+        })
+    };
+    #[allow(non_upper_case_globals)]
+    match number(registers)? {
+        SYS_openat => of_open(2),
+        #[cfg(target_arch = "x86_64")]
+        SYS_open => of_open(1),
+        #[cfg(target_arch = "x86_64")]
+        SYS_creat => Some(Access::WRITE),
+        SYS_connect | SYS_sendto | SYS_sendmsg | SYS_sendmmsg => Some(Access::WRITE),
+        SYS_bind | SYS_inotify_add_watch => Some(0),
+        _ => keeps_nothing_unchecked(registers).then_some(0),
     }
 }
 

@@ -70,6 +70,167 @@ fn a_file_is_saved_with_its_openers_rights_whatever_root_has_done_to_it() {
     );
 }
 
+#[test]
+fn what_lets_more_users_in_waits_for_the_bytes_that_it_is_meant_for() {
+    if !is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        def saved(name):
+            it = json.loads(tidewater("stat", "--json", f"/{name}"))
+            return it["mode"], it["uid"], it["gid"]
+
+        def rewrite(name, mode):
+            write(f"a/{name}", b"secret"), os.chmod(f"a/{name}", mode)
+            fd = create(f"a/{name}")
+            os.write(fd, b"public")
+            return fd
+
+        eve = Process()
+        eve("os.setuid(1003)")
+
+        fd = rewrite("mixed", 0o640)
+        os.fchmod(fd, 0o604)
+        assert saved("mixed") == ("0600", 0, 0) and os.stat("a/mixed").st_mode & 0o777 == 0o604
+        os.close(fd)
+        assert saved("mixed") == ("0604", 0, 0)
+
+        fd = rewrite("given", 0o640)
+        os.fchown(fd, 1004, 7)
+        assert saved("given") == ("0640", 0, 0)
+        os.close(fd)
+        assert saved("given") == ("0640", 1004, 7)
+
+        fd = rewrite("taken-back", 0o600)
+        os.fchmod(fd, 0o644), os.fchown(fd, 1004, 7), os.fchmod(fd, 0o600), os.fchown(fd, 0, 0)
+        os.fchmod(fd, 0o400), os.close(fd)
+        assert saved("taken-back") == ("0400", 0, 0)
+
+        fd = rewrite("closed-meanwhile", 0o644)
+        os.chmod("b/closed-meanwhile", 0o600), os.fchmod(fd, 0o644)
+        assert saved("closed-meanwhile")[0] == "0600"
+        os.close(fd)
+
+        # Eve's save could not give the file away, so her bytes are saved first.
+        eve("write('a/hers', b'secret'); fd = create('a/hers'); os.write(fd, b'public')")
+        os.chown(f"/proc/{eve.pid}/fd/{eve('fd')}", 1004, 7)
+        assert saved("hers")[1] == 1004 and read("b/hers") == b"public"
+        "#,
+    );
+}
+
+#[test]
+fn bytes_are_saved_into_no_file_that_more_users_may_read() {
+    if !is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        os.umask(0)
+        alice, eve = Process(), Process()
+        alice("os.setuid(1001)"), eve("os.setuid(1003)")
+
+        def race(name, other, modes, before_writing="None"):
+            alice(f"fd = os.open('a/{name}', os.O_RDWR | os.O_CREAT | os.O_APPEND, {modes[0]})")
+            other(f"write('b/{name}', b''); os.chmod('b/{name}', {modes[1]})")
+            alice(f"{before_writing}; os.write(fd, b'secret'); os.close(fd)")
+
+        for name, step in ("plain", "None"), ("locked", "fcntl.flock(fd, fcntl.LOCK_EX)"):
+            with raises(errno.EACCES):
+                race(name, eve, (0o600, 0o666), step)
+            assert read(f"b/{name}") == b""
+
+        race("public", eve, (0o644, 0o666))
+        assert read("b/public") == b"secret"
+        race("own", alice, (0o600, 0o644))
+        assert (read("b/own"), os.stat("b/own").st_mode & 0o777) == (b"secret", 0o600)
+
+        # The file that was opened is replaced.
+        os.mkdir("a/open"), alice("write('a/open/f', b''); os.chmod('a/open/f', 0o600); fd = create('a/open/f')")
+        eve("write('b/open/g', b''); os.rename('b/open/g', 'b/open/f')")
+        with raises(errno.EACCES, errno.EPERM, errno.ESTALE):
+            alice("os.write(fd, b'secret'); os.close(fd)")
+        assert read("b/open/f") == b""
+        "#,
+    );
+}
+
+#[test]
+fn a_writers_descendants_have_only_their_own_rights_to_the_real_file() {
+    if !is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        os.umask(0), write("a/log", b"public"), write("a/saved", b"public")
+        log, kept = os.open("a/log", os.O_WRONLY | os.O_APPEND), os.open("a/saved", os.O_PATH)
+        new = os.open("a/new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o666)
+        eve = Process()
+        eve("os.setuid(1003)")
+        assert eve(f"read('/proc/self/fd/{log}')") == b"public"
+
+        # These make no lookup.
+        os.chmod("b/log", 0o600), os.chmod("b/saved", 0o600), time.sleep(0.2)
+        for attempt in f"read('/proc/self/fd/{log}')", f"os.truncate('/proc/self/fd/{log}', 0)", f"read('/proc/self/fd/{kept}')":
+            with raises(errno.EACCES):
+                eve(attempt)
+
+        # Root's draft would be saved into root's private file, with root's rights.
+        write("b/new", b"root's"), os.chmod("b/new", 0o600)
+        with contextlib.suppress(OSError):
+            eve("write('a/new', b'forged')")
+        with contextlib.suppress(OSError):
+            os.close(new)
+        assert read("b/new") != b"forged"
+        "#,
+    );
+}
+
+#[test]
+fn pipes_and_sockets_have_permissions() {
+    if !is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        import socket
+        os.umask(0), os.mkdir("a/d")
+        server = socket.socket(socket.AF_UNIX)
+        server.bind("a/d/socket"), server.listen(), os.chmod("a/d/socket", 0o644)
+        for name, mode in ("closed", 0o600), ("out", 0o644), ("in", 0o622):
+            os.mkfifo(f"a/d/{name}", mode)
+        pipes = {name: os.open(f"a/d/{name}", os.O_RDWR | os.O_NONBLOCK) for name in ("closed", "out", "in")}
+        os.write(pipes["closed"], b"secret"), os.write(pipes["out"], b"news")
+        eve = Process()
+        eve("os.setuid(1003); pipe = lambda path, flags: os.open(path, flags | os.O_NONBLOCK)")
+
+        for name in os.listdir("a/d"):
+            assert eve(f"os.stat('a/d/{name}')") == os.stat(f"a/d/{name}")
+        for name, flags in ("closed", os.O_RDONLY), ("closed", os.O_WRONLY), ("out", os.O_RDWR), ("in", os.O_RDONLY):
+            with raises(errno.EACCES):
+                eve(f"pipe('a/d/{name}', {flags})")
+        with raises(errno.EACCES):
+            eve("socket.socket(socket.AF_UNIX).connect('a/d/socket')")
+        assert eve("os.read(pipe('a/d/out', os.O_RDONLY), 9)") == b"news"
+        eve("os.write(pipe('a/d/in', os.O_WRONLY), b'mail')")
+        assert os.read(pipes["in"], 9) == b"mail"
+
+        # A descriptor for the path leads to neither.
+        eve("again = lambda name: '/proc/self/fd/%d' % os.open(f'a/d/{name}', os.O_PATH)")
+        with raises(errno.EACCES, errno.EAGAIN):
+            eve("os.read(pipe(again('closed'), os.O_RDWR), 9)")
+        with raises(errno.EACCES, errno.ECONNREFUSED):
+            eve("socket.socket(socket.AF_UNIX).connect(again('socket'))")
+
+        # Their owner's are undisturbed, also by a move.
+        eve("os.rename('a/d/socket', 'a/d/moved'); os.unlink('a/d/in')")
+        socket.socket(socket.AF_UNIX).connect("a/d/moved")
+        assert os.read(os.open("a/d/closed", os.O_RDONLY | os.O_NONBLOCK), 9) == b"secret"
+        "#,
+    );
+}
+
 /// The kernel asks the mount for no permission before it sets a watch.
 #[test]
 fn nobody_watches_a_directory_that_is_closed_to_them() {
