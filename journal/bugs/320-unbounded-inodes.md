@@ -8,7 +8,7 @@ working directory breaks `getcwd`. And the table held whole inodes in its slots,
 **Fix.** `mount/trim.rs`. The mount asks the kernel to *prune* inodes (Linux 6.18), which locks no directory and spares what is in use. So lookups can wait for it, and
 do once 40,000 inodes have been added since the last pass. They wait for the pass and not for room, and for a second at most, so what programs hold stalls nobody.
 Pruning spares a directory in which the kernel remembers a missing name. If a pass leaves over 100,000, or the kernel cannot prune, root's mount remounts itself with no
-change, which drops all that is unused. Inodes are boxed.
+change, which drops all that is unused. Inodes are boxed, and count once more for each KiB of their entry.
 
 A mount that is not root's cannot remount. It keeps directories with missed names, and before Linux 6.18 it drops only the names of files, as it used to. No test runs that last path.
 
