@@ -2,9 +2,9 @@
 
 use std::mem::take;
 
-use tidewater_protocol::permissions::{after_write, in_place_of, of_new_file};
+use tidewater_protocol::permissions::{after_write, in_place_of, of_new_file, widens};
 use tidewater_protocol::txn::{Effect, Fact};
-use tidewater_protocol::write::{Change, NewContents, NewFile, Onto};
+use tidewater_protocol::write::{Change, NewContents, NewFile, Onto, Opened};
 use tidewater_protocol::{
     Access, Contents, Entry, Extent, File, FileId, Kind, MAX_REPEATED_SPANS, No, Place, Special,
     Stored, Tail, Times, Xattrs,
@@ -30,20 +30,16 @@ impl Case<'_> {
         }
         let mut effects = Vec::with_capacity(2);
         effects.extend(new.layout().map(|layout| Effect::Record(new.id, layout.clone())));
-        let mut file = match old {
+        let file = match old {
             None => self.new_file(at, new)?,
             Some(old) if onto.appends() => self.appended(at, old, new, &mut effects)?,
             Some(old) => self.rewritten(old, new)?,
         };
-        if let Some((old, opened)) = old.zip(new.opened)
-            && old.inode().number() != opened.inode
-        {
-            // Those who append to one log need not agree on who else may.
-            let rights = if onto.appends() { Access::READ } else { Access::READ | Access::WRITE };
-            let dir = self.access(at.dir.id)?;
-            file.access = in_place_of(opened, file.access, dir, self.user, rights)?;
-        }
-        let mut file = self.changed_file(file, &new.change)?;
+        let is_another = |it: &Opened| old.is_some_and(|old| old.inode().number() != it.inode);
+        let mut file = match new.opened.filter(is_another) {
+            Some(opened) => self.changed_in_place_of(opened, at, file, new, onto)?,
+            None => self.changed_file(file, &new.change)?,
+        };
         if let Some(xattrs) = &new.xattrs {
             file.xattrs = xattrs.clone();
         }
@@ -70,6 +66,28 @@ impl Case<'_> {
             return self.save(at, &NewFile { change, ..new.clone() }, Onto::Overwrite);
         }
         self.save(at, &NewFile { mode: new.mode & (kept | 0o700), ..new.clone() }, Onto::Replace)
+    }
+
+    /// `file` with the save's attributes, where that is not the file that was `opened`.
+    fn changed_in_place_of(
+        &self,
+        opened: Opened,
+        at: &Place,
+        file: File,
+        new: &NewFile,
+        onto: Onto,
+    ) -> Result<File, No> {
+        // Those who append to one log need not agree on who else may.
+        let rights = if onto.appends() { Access::READ } else { Access::READ | Access::WRITE };
+        let access = in_place_of(opened, file.access, self.access(at.dir.id)?, self.user, rights)?;
+        let keeps_bytes =
+            onto.appends() && matches!(self.entry(at), Some(Entry::File(old)) if old.size() > 0);
+        let mut file = self.changed_file(File { access, ..file }, &new.change)?;
+        if keeps_bytes && widens(access, file.access) {
+            // The writer's `chmod` or `chown` was not meant for those.
+            file.access = Access { mode: access.mode & file.access.mode, ..access };
+        }
+        Ok(file)
     }
 
     /// The version that the save comes after, or `None` if it makes a new file.

@@ -146,6 +146,13 @@ fn bytes_are_saved_into_no_file_that_more_users_may_read() {
         race("own", alice, (0o600, 0o644))
         assert (read("b/own"), os.stat("b/own").st_mode & 0o777) == (b"secret", 0o600)
 
+        # Root makes a log for Eve, who moves Alice's file under its name.
+        os.mkdir("a/logs"), alice("write('a/logs/diary', b'secret'); os.chmod('a/logs/diary', 0o600)")
+        fd = create("a/logs/log", os.O_APPEND)
+        os.fchown(fd, 1003, 1003), eve("os.rename('b/logs/diary', 'b/logs/log')"), os.close(fd)
+        with raises(errno.EACCES):
+            eve("read('b/logs/log')")
+
         # The file that was opened is replaced.
         os.mkdir("a/open"), alice("write('a/open/f', b''); os.chmod('a/open/f', 0o600); fd = create('a/open/f')")
         eve("write('b/open/g', b''); os.rename('b/open/g', 'b/open/f')")
