@@ -20,7 +20,7 @@ The rules now look only at the process that closes. They are `close/mod.rs`, beh
 and the half-second wait. The crate has grown all the same, by what it did not do before: updates, locks, extended attributes and counters.
 
 **A killed program that never wrote also cancels the shell's close.** In dash, `program > f` is opened by the shell, so nothing else tells a program that was killed before it
-printed from one that had nothing to say. The price: a job that prints nothing at all, and whose child is killed, leaves the old `f`. That is logged and counted.
+printed from one that had nothing to say. The price: a job that prints nothing at all, and whose child is killed, leaves the old `f`, unless it [exits with 0](bugs/304-output-of-ended-workers.md). That is logged and counted.
 
 ## Who sees what is unsaved
 

@@ -29,7 +29,7 @@ impl Error {
     /// A process was killed while it wrote the file.
     pub const WRITER_KILLED: Error = Error(libc::ECANCELED);
 
-    /// The writer is outside the mount's pid namespace.
+    /// The mount cannot look at the writer, and so could not tell its close from its death.
     pub const WRITER_UNSEEN: Error = Error(libc::ESRCH);
 }
 

@@ -5,10 +5,11 @@
 //! shell's redirection never shows an empty file and a killed writer never leaves half of one:
 //!
 //! * it has written since the last save, or
-//! * it opened the file to write, and has no descriptor left that can.
+//! * it opened the file to write, and has no descriptor left from that open.
 //!
-//! Who else holds the file does not matter. `docs/semantics.md` states the rules for users, and `tests.rs`
-//! as a table.
+//! Who else holds the file does not matter. The answers come from `/proc`, and a close waits only on a definite
+//! one: where the mount cannot tell, the close saves or fails. `docs/semantics.md` states the rules for users,
+//! and `tests.rs` as a table.
 
 #[cfg(test)]
 mod tests;
@@ -17,7 +18,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use crate::error::{Error, Result};
-use crate::procfs::{Life, Numbers, Pid, Processes, Thread};
+use crate::procfs::{Life, Mode, Numbers, Pid, Processes, Thread, WRITING};
 
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
 const MAX_ANCESTORS: usize = 64;
@@ -33,6 +34,8 @@ pub enum Decision {
     Wait,
     /// Save nothing, and tell the caller that a killed writer left the file unfinished.
     Cancel,
+    /// Save nothing, and tell the caller that the mount cannot see whether it is closing or dying.
+    Unseen,
 }
 
 /// The kernel gives no id for a caller outside the mount's pid namespace. Its death would look like
@@ -50,14 +53,14 @@ pub struct Writers {
     processes: Arc<dyn Processes>,
     pub file: Numbers,
     by_process: HashMap<Pid, Writer>,
-    /// Threads whose next write is no news. It saves a look into `/proc` for each write.
-    known_threads: Vec<Pid>,
+    /// Threads whose next write is no news, with their processes. It saves reading `/proc` for each write.
+    known_threads: HashMap<Pid, Pid>,
     /// Whether the draft is open to append, or is a writer's standard error.
     is_log: bool,
-    /// Whether a process that had a part in the unsaved changes was killed.
-    is_unfinished: bool,
-    /// False if the kernel never gave out a descriptor, because the open failed after the mount's answer.
-    was_flushed: bool,
+    /// Set if a process that had a part in the unsaved changes was killed.
+    unfinished: Option<Unfinished>,
+    /// False if the kernel may never have given out a descriptor, because the open failed after the mount's answer.
+    was_used: bool,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -65,79 +68,184 @@ struct Writer {
     has_opened: bool,
     has_written: bool,
     has_unsaved_writes: bool,
+    has_unsaved_truncation: bool,
+    /// The mode of its latest open, until it next closes. `/proc` may not show that open's descriptor yet.
+    opening: Option<Mode>,
+    /// Whether it has had two opens with one mode. `/proc` does not show which of them a descriptor is from.
+    has_twin_opens: bool,
+}
+
+/// Who may still declare a draft whole, after a death.
+enum Unfinished {
+    /// The dead had only inherited the file, as a job's workers do. The job may have ended them when they were done.
+    ByWorkers { common_ancestors: Vec<Pid>, had_written: bool },
+    /// Nobody. The dead had opened the file itself, or somebody has been told that it is not saved.
+    ForGood,
 }
 
 impl Writers {
-    pub fn new(processes: Arc<dyn Processes>, file: Numbers) -> Writers {
-        let (by_process, known_threads, is_log, is_unfinished, was_flushed) = Default::default();
-        Writers { processes, file, by_process, known_threads, is_log, is_unfinished, was_flushed }
+    pub fn new(processes: Arc<dyn Processes>, file: Numbers, opener: Pid) -> Writers {
+        let writer = Writer { has_opened: true, ..Writer::default() };
+        let by_process =
+            processes.thread(opener).map(|it| (it.process, writer)).into_iter().collect();
+        let (known_threads, is_log, unfinished, was_used) = Default::default();
+        Writers { processes, file, by_process, known_threads, is_log, unfinished, was_used }
     }
 
-    pub fn opened_by(&mut self, thread: Pid, appends: bool) {
-        self.is_log |= appends;
-        if let Some(opener) = self.processes.thread(thread) {
-            self.by_process.entry(opener.process).or_default().has_opened = true;
+    /// A thread that is about to change the draft. It is refused unless its close and its death can be told apart.
+    /// Nothing for one outside the pid namespace, which [`require_seen`] leaves only `truncate` by path.
+    fn admit(&self, thread: Pid, appends: bool) -> Result<Option<Thread>> {
+        let can_see_end = |it: &Thread| !it.has_siblings || self.processes.can_trace(thread);
+        match self.processes.thread(thread) {
+            None if thread == 0 => Ok(None),
+            Some(it) if self.is_log || appends || can_see_end(&it) => Ok(Some(it)),
+            _ => {
+                tracing::warn!(thread, "refused a writer whose death /proc would not show");
+                Err(Error::WRITER_UNSEEN)
+            }
         }
+    }
+
+    /// Notes an open to write, with the flags of `open`.
+    pub fn opened_by(&mut self, thread: Pid, flags: i32) -> Result<()> {
+        let (mode, appends) = (flags & libc::O_ACCMODE, flags & libc::O_APPEND != 0);
+        let (opener, empties) = (self.admit(thread, appends)?, flags & libc::O_TRUNC != 0);
+        self.is_log |= appends;
+        if empties {
+            self.unfinished = None;
+            self.known_threads.clear();
+        }
+        let Some(opener) = opener else { return Ok(()) };
+        // A direct descriptor of an `io_uring` is closed without a flush.
+        self.was_used |= opener.is_ring_worker;
+        let writer = self.by_process.entry(opener.process).or_default();
+        writer.has_opened = true;
+        writer.has_twin_opens = writer.opening.replace(mode) == Some(mode)
+            || writer.has_twin_opens
+            || self.processes.has_open(thread, self.file, &[mode]) != Some(false);
+        if empties {
+            (writer.has_unsaved_writes, writer.has_unsaved_truncation) = (false, true);
+        }
+        Ok(())
     }
 
     /// Notes a write or a change of size.
-    pub fn written_by(&mut self, thread: Pid, appends: bool) {
-        self.is_log |= appends;
-        if self.known_threads.contains(&thread) {
-            return;
+    pub fn written_by(&mut self, thread: Pid, appends: bool) -> Result<()> {
+        (self.is_log, self.was_used) = (self.is_log || appends, true);
+        // A thread that has ended leaves its id to any other.
+        if self.known_threads.get(&thread).is_some_and(|&it| self.processes.is_in(thread, it)) {
+            return Ok(());
         }
-        let Some(Thread { process, .. }) = self.processes.thread(thread) else { return };
+        let Some(Thread { process, .. }) = self.admit(thread, appends)? else { return Ok(()) };
         let writer = self.by_process.entry(process).or_default();
         (writer.has_written, writer.has_unsaved_writes) = (true, true);
         self.is_log = self.is_log || self.processes.is_stderr(thread, self.file);
-        self.known_threads.push(thread);
+        self.known_threads.insert(thread, process);
+        Ok(())
     }
 
     /// Notes a write of `len` bytes. A script may make the file its standard error after its first write, and be
     /// killed before the next look for logs. By then its descriptors are gone, so each message must be looked into.
     pub fn note_message(&mut self, thread: Pid, len: u64) {
-        if len < BUFFER_BYTES && self.known_threads.contains(&thread) {
+        if len < BUFFER_BYTES && self.known_threads.contains_key(&thread) {
             self.is_log = self.is_log || self.processes.is_stderr(thread, self.file);
         }
     }
 
-    /// Notes that no earlier write is left to save: the draft has been saved, or emptied by an open.
+    /// Notes that the draft has been saved.
     pub fn start_afresh(&mut self) {
-        self.is_unfinished = false;
+        self.unfinished = None;
         self.known_threads.clear();
-        self.by_process.values_mut().for_each(|writer| writer.has_unsaved_writes = false);
+        for writer in self.by_process.values_mut() {
+            (writer.has_unsaved_writes, writer.has_unsaved_truncation) = (false, false);
+        }
     }
 
-    /// Judges the close of one descriptor. `is_dirty` says whether anything is unsaved.
-    pub fn flushed_by(&mut self, thread: Pid, is_dirty: bool) -> Decision {
-        self.was_flushed = true;
-        let Some(closer) = self.processes.thread(thread) else { return Decision::Wait };
+    /// Judges the close of one descriptor that was opened with `mode`. `is_dirty` says whether anything is unsaved.
+    pub fn flushed_by(&mut self, thread: Pid, mode: Mode, is_dirty: bool) -> Decision {
+        self.was_used = true;
+        let Some(closer) = self.processes.thread(thread) else {
+            return match thread {
+                // A caller outside the pid namespace has not been let change anything.
+                0 => Decision::Wait,
+                _ if !is_dirty => Decision::Wait,
+                _ if self.is_log => Decision::Save,
+                _ => {
+                    self.unfinished = Some(Unfinished::ForGood);
+                    Decision::Unseen
+                }
+            };
+        };
+        self.by_process.entry(closer.process).and_modify(|it| it.opening = None);
         let writer = self.by_process.get(&closer.process).copied();
-        let is_alive = matches!(closer.life, Life::Running | Life::Doomed);
-        if !is_alive {
+        if !matches!(closer.life, Life::Running | Life::Doomed) {
             self.by_process.remove(&closer.process);
             self.known_threads.clear();
         }
-        let is_last = || !is_alive || self.processes.can_write(thread, self.file) == Some(false);
         match (closer.life, writer) {
             _ if !is_dirty => Decision::Wait,
             // A program that has written nothing may be `program > file`, killed before it printed.
             (Life::KilledProgram, _) | (Life::KilledCopy, Some(_)) => {
-                self.is_unfinished = !self.is_log;
-                if self.is_log { Decision::Save } else { Decision::Wait }
+                self.killed(&closer, writer.unwrap_or_default())
             }
-            (_, Some(it)) if it.has_unsaved_writes || (it.has_opened && is_last()) => {
-                self.allow(it)
+            (Life::KilledCopy, None) => Decision::Wait,
+            _ => self.closed_or_exited(&closer, writer.unwrap_or_default(), mode),
+        }
+    }
+
+    fn killed(&mut self, dead: &Thread, writer: Writer) -> Decision {
+        if self.is_log() {
+            return Decision::Save;
+        }
+        let mut common_ancestors: Vec<_> = self.lineage(dead.parent).collect();
+        let mut had_written = writer.has_unsaved_writes;
+        if let Some(Unfinished::ByWorkers { common_ancestors: of_others, had_written: others }) =
+            &self.unfinished
+        {
+            common_ancestors.retain(|it| of_others.contains(it));
+            had_written |= others;
+        }
+        let is_for_good = writer.has_opened || matches!(self.unfinished, Some(Unfinished::ForGood));
+        self.unfinished = Some(match is_for_good {
+            true => Unfinished::ForGood,
+            false => Unfinished::ByWorkers { common_ancestors, had_written },
+        });
+        Decision::Wait
+    }
+
+    fn closed_or_exited(&mut self, closer: &Thread, writer: Writer, mode: Mode) -> Decision {
+        // The process that opened the file, or started the dead workers, answers for their bytes.
+        let (is_their_job, had_written) = match &self.unfinished {
+            Some(Unfinished::ByWorkers { common_ancestors, had_written }) => {
+                (writer.has_opened || common_ancestors.contains(&closer.process), *had_written)
             }
-            _ => Decision::Wait,
+            _ => (false, false),
+        };
+        if is_their_job && closer.has_succeeded {
+            self.unfinished = None;
+            // A writer that is still at work will save them with its own.
+            if had_written && !self.by_process.values().any(|it| it.has_unsaved_writes) {
+                return Decision::Save;
+            }
+        }
+        let may_be_last = || {
+            closer.life == Life::Exited
+                || writer.has_twin_opens
+                || self.processes.has_open(closer.id, self.file, &[mode]) != Some(true)
+        };
+        let is_owner = writer.has_opened || (is_their_job && writer.has_written);
+        if writer.has_unsaved_writes || (is_owner && may_be_last()) {
+            self.allow(writer)
+        } else {
+            Decision::Wait
         }
     }
 
     /// Follows each flush. The kernel lets go of a draft only some time after its last close, and until then
     /// a process that has left it unsaved must not find it by name, nor must its children.
     pub fn closed_by(&mut self, thread: Pid, has_failed: bool) {
-        if (has_failed || self.is_unfinished)
-            && self.processes.can_write(thread, self.file) == Some(false)
+        if (has_failed || self.unfinished.is_some())
+            && self.processes.has_open(thread, self.file, &WRITING) == Some(false)
             && let Some(closer) = self.processes.thread(thread)
         {
             self.by_process.remove(&closer.process);
@@ -151,26 +259,30 @@ impl Writers {
     }
 
     /// Judges an `fsync`, an unlock or a rename.
-    pub fn synced_by(&self, thread: Pid) -> Decision {
+    pub fn synced_by(&mut self, thread: Pid) -> Decision {
         let process = || self.processes.thread(thread).map(|thread| thread.process);
-        let writer = self.is_unfinished.then(process).flatten();
+        let writer = self.unfinished.is_some().then(process).flatten();
         self.allow(writer.and_then(|it| self.by_process.get(&it)).copied().unwrap_or_default())
     }
 
     /// Judges changes that no close has saved, once the kernel has let go of the draft. That happens if
-    /// the opener's descriptors could not be seen.
-    pub fn released(&self) -> Decision {
-        if self.was_flushed { self.allow(Writer::default()) } else { Decision::Wait }
+    /// they were made through a direct descriptor of an `io_uring`.
+    pub fn released(&mut self) -> Decision {
+        if self.was_used { self.allow(Writer::default()) } else { Decision::Wait }
     }
 
     /// What a killed writer left is saved only along with a living writer's own bytes. A writer whose
-    /// bytes are all saved has lost nothing, and is told of nothing.
-    fn allow(&self, writer: Writer) -> Decision {
-        match writer {
-            _ if !self.is_unfinished || self.is_log => Decision::Save,
-            Writer { has_unsaved_writes: true, .. } => Decision::Save,
-            Writer { has_written: true, .. } => Decision::Wait,
-            _ => Decision::Cancel,
+    /// changes are all saved has lost nothing when another opener is killed, and is told of nothing.
+    fn allow(&mut self, writer: Writer) -> Decision {
+        match &self.unfinished {
+            None => Decision::Save,
+            _ if self.is_log || writer.has_unsaved_writes => Decision::Save,
+            Some(Unfinished::ByWorkers { .. }) if writer.has_written => Decision::Save,
+            _ if writer.has_written && !writer.has_unsaved_truncation => Decision::Wait,
+            _ => {
+                self.unfinished = Some(Unfinished::ForGood);
+                Decision::Cancel
+            }
         }
     }
 
@@ -178,21 +290,27 @@ impl Writers {
     pub fn is_log(&mut self) -> bool {
         let Writers { processes, file, by_process, .. } = self;
         // A process that closes the file and ends later sends no flush, and its id may be used again.
-        by_process.retain(|&process, _| processes.thread(process).is_some());
-        self.is_log = self.is_log || by_process.keys().any(|&it| processes.is_stderr(it, *file));
+        by_process.retain(|&process, _| !processes.has_ended(process));
+        let may_look = |process| processes.thread(process).is_some_and(|it| !it.is_in_exec);
+        self.is_log = self.is_log
+            || by_process.keys().any(|&it| may_look(it) && processes.is_stderr(it, *file));
         self.is_log
     }
 
-    /// Whether the thread's process is one of the writers, or descends from one. Its descriptors would not tell,
-    /// since every draft of a file shows the same inode number.
+    /// Whether the thread's process is one of the writers, or descends from one.
     pub fn include_kin(&self, thread: Pid) -> bool {
         self.generations_to(thread).is_some()
     }
 
     /// How far the thread's process descends from the nearest writer: 0 if it is one.
     pub fn generations_to(&self, thread: Pid) -> Option<usize> {
+        self.lineage(thread).position(|it| self.by_process.contains_key(&it))
+    }
+
+    /// The thread's process, and then its ancestors.
+    fn lineage(&self, thread: Pid) -> impl Iterator<Item = Pid> {
         let find = |id| self.processes.thread(id);
-        let lineage = std::iter::successors(find(thread), |child| find(child.parent));
-        lineage.take(MAX_ANCESTORS).position(|it| self.by_process.contains_key(&it.process))
+        let lineage = std::iter::successors(find(thread), move |child| find(child.parent));
+        lineage.take(MAX_ANCESTORS).map(|it| it.process)
     }
 }

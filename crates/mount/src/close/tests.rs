@@ -1,7 +1,7 @@
 //! The rules for close as a table, with made-up processes.
 //!
-//! A script is a list of steps, each a process and what it does. Process `s` is a shell, and all others are
-//! its children. A step that is judged has its outcome after a `=`, unless that is [`Decision::Wait`].
+//! A script is a list of steps, each a process and what it does. Process `s` is a shell, `w` is a child of `a`, and all
+//! others are the shell's. A step that is judged has its outcome after a `=`, unless that is [`Decision::Wait`].
 
 use parking_lot::Mutex;
 
@@ -16,18 +16,56 @@ struct Table(Mutex<HashMap<Pid, Process>>);
 #[derive(Clone, Copy)]
 struct Process {
     life: Life,
+    has_succeeded: bool,
+    has_siblings: bool,
+    is_unreadable: bool,
     /// Nothing if they cannot be seen.
     descriptors: Option<u32>,
     has_it_as_stderr: bool,
 }
 
+const NEW: Process = Process {
+    life: Life::Running,
+    has_succeeded: false,
+    has_siblings: false,
+    is_unreadable: false,
+    descriptors: Some(0),
+    has_it_as_stderr: false,
+};
+
 impl Processes for Table {
     fn thread(&self, id: Pid) -> Option<Thread> {
-        let (life, parent) = (self.0.lock().get(&id)?.life, if id == SHELL { 0 } else { SHELL });
-        Some(Thread { id, process: id, parent, groups: Vec::new(), life })
+        let Process { life, has_succeeded, has_siblings, is_unreadable, .. } =
+            *self.0.lock().get(&id)?;
+        let parent = match id as u8 {
+            b's' => 0,
+            b'w' => b'a'.into(),
+            _ => SHELL,
+        };
+        let (groups, is_ring_worker, is_in_exec) = Default::default();
+        let thread = Thread {
+            id,
+            process: id,
+            parent,
+            groups,
+            life,
+            has_succeeded,
+            has_siblings,
+            is_ring_worker,
+            is_in_exec,
+        };
+        (!is_unreadable).then_some(thread)
     }
 
-    fn can_write(&self, thread: Pid, _: Numbers) -> Option<bool> {
+    fn is_in(&self, thread: Pid, process: Pid) -> bool {
+        thread == process
+    }
+
+    fn can_trace(&self, thread: Pid) -> bool {
+        self.0.lock()[&thread].descriptors.is_some()
+    }
+
+    fn has_open(&self, thread: Pid, _: Numbers, _: &[Mode]) -> Option<bool> {
         self.0.lock().get(&thread)?.descriptors.map(|count| count > 0)
     }
 
@@ -43,40 +81,50 @@ impl Processes for Table {
 #[track_caller]
 fn check(script: &str) {
     let table = Arc::new(Table::default());
-    let (mut writers, mut is_dirty) = (Writers::new(table.clone(), [0; 2]), false);
+    let (mut writers, mut is_dirty) = (Writers::new(table.clone(), [0; 2], 0), false);
+    table.0.lock().insert(SHELL, NEW);
     for step in script.split(", ") {
         let (action, expected) = step.split_once(" = ").unwrap_or((step, "Wait"));
         let (id, verb) = (Pid::from(action.as_bytes()[0]), &action[2..]);
-        let new = Process { life: Life::Running, descriptors: Some(0), has_it_as_stderr: false };
-        let mut process = table.0.lock().get(&id).copied().unwrap_or(new);
+        let mut process = *table.0.lock().entry(id).or_insert(NEW);
+        // An open gives its descriptor only afterwards.
+        let admitted = match verb {
+            "opens" => writers.opened_by(id, libc::O_RDWR | libc::O_TRUNC),
+            "appends" => writers.opened_by(id, libc::O_RDWR | libc::O_APPEND),
+            "updates" => writers.opened_by(id, libc::O_RDWR),
+            "writes" => writers.written_by(id, false),
+            _ => Ok(()),
+        };
         match verb {
             "opens" | "appends" | "updates" | "dups" | "inherits" => {
                 process.descriptors = process.descriptors.map(|count| count + 1);
             }
             "closes" => process.descriptors = process.descriptors.map(|count| count - 1),
             "hides" => process.descriptors = None,
+            "has threads" => process.has_siblings = true,
+            "is unreadable" => process.is_unreadable = true,
+            "is readable" => process.is_unreadable = false,
             "redirects stderr" => process.has_it_as_stderr = true,
-            "exits" => process.life = Life::Exited,
+            "exits" => (process.life, process.has_succeeded) = (Life::Exited, true),
+            "fails" => process.life = Life::Exited,
             "is killed" => process.life = Life::KilledProgram,
             "is killed as a copy" => process.life = Life::KilledCopy,
             "writes" | "syncs" | "waits" | "is last" => {}
             _ => panic!("no such step: {step}"),
         }
         table.0.lock().insert(id, process);
-        let mut decision = Decision::Wait;
-        match verb {
-            "opens" | "appends" | "updates" => writers.opened_by(id, verb == "appends"),
-            "writes" => writers.written_by(id, false),
-            "closes" | "exits" | "is killed" | "is killed as a copy" => {
-                decision = writers.flushed_by(id, is_dirty);
+        let decision = match verb {
+            _ if admitted.is_err() => Decision::Unseen,
+            "closes" | "exits" | "fails" | "is killed" | "is killed as a copy" => {
+                writers.flushed_by(id, libc::O_RDWR, is_dirty)
             }
-            "syncs" if is_dirty => decision = writers.synced_by(id),
-            "is last" if is_dirty => decision = writers.released(),
-            "waits" if writers.is_log() && is_dirty => decision = Decision::Save,
-            _ => {}
-        }
+            "syncs" if is_dirty => writers.synced_by(id),
+            "is last" if is_dirty => writers.released(),
+            "waits" if writers.is_log() && is_dirty => Decision::Save,
+            _ => Decision::Wait,
+        };
         assert_eq!(format!("{decision:?}"), expected, "at `{step}` in `{script}`");
-        is_dirty |= matches!(verb, "opens" | "writes");
+        is_dirty |= matches!(verb, "opens" | "writes") && admitted.is_ok();
         if decision == Decision::Save {
             is_dirty = false;
             writers.start_afresh();
@@ -119,7 +167,8 @@ fn death_by_a_signal_saves_nothing() {
 fn a_death_disturbs_no_other_writer() {
     check("s opens, s writes, a writes, a is killed, s closes = Save");
     check("s opens, a writes, a is killed, b writes, b exits = Save, s closes");
-    check("s opens, s writes, s syncs = Save, a writes, a is killed, s closes");
+    check("s opens, s writes, s syncs = Save, a opens, a writes, a is killed, s closes");
+    check("s opens, a inherits, a writes, b opens, b is killed, a closes = Save");
     check("s opens, a writes, a exits = Save, b inherits, b is killed, s closes");
     // A worker of a pool is ended.
     check("s opens, a inherits, a is killed as a copy, s closes = Save");
@@ -130,12 +179,50 @@ fn a_log_is_saved_as_it_grows_and_when_a_writer_is_killed() {
     check("a appends, a writes, a waits = Save, a waits, a writes, a is killed = Save");
     check("s opens, a redirects stderr, a writes, a is killed = Save, s closes");
     check("a opens, a writes, a waits, a redirects stderr, a waits = Save");
+    check("s opens, s writes, s redirects stderr, a inherits, a is killed = Save");
 }
 
 #[test]
-fn what_cannot_be_seen_is_left_to_the_release() {
-    check("a hides, a opens, a closes, a is last = Save");
+fn a_truncation_is_a_change_like_any_other() {
+    check("a updates, a opens, a closes = Save");
+    check("s updates, a inherits, a opens, a closes = Save");
+    check("s updates, s writes, s syncs = Save, s opens, a inherits, a is killed, s syncs = Save");
+    check("s updates, s writes, s syncs = Save, s opens, a updates, a is killed, s syncs = Cancel");
+}
+
+#[test]
+fn a_job_that_ends_well_answers_for_the_workers_that_it_has_ended() {
+    check("a opens, w writes, w is killed as a copy, a exits = Save");
+    check("a opens, w inherits, w is killed, a exits = Save");
+    check("a opens, a writes, a syncs = Save, w writes, w is killed, a closes = Save");
+    // dash opens the file for the job.
+    check("s opens, a inherits, w writes, w is killed, a exits = Save, s closes");
+    check("s opens, a inherits, w inherits, w is killed, a exits, s closes = Save");
+
+    check("a opens, w writes, w is killed, a fails = Cancel");
+    check("s opens, a inherits, w writes, w is killed, a fails, s closes = Cancel");
+    check("s opens, a inherits, w writes, w is killed, b inherits, b exits, s closes = Cancel");
+    check("a updates, w opens, w writes, w is killed, a exits = Cancel");
+    check("s opens, s writes, a inherits, w writes, w is killed, a exits, s is killed");
+    check("a opens, w writes, w is killed, a syncs = Cancel, a exits = Cancel");
+}
+
+#[test]
+fn where_the_mount_cannot_tell_a_close_saves_or_fails() {
+    check("a hides, a opens, a closes = Save");
     check("a hides, a opens, a writes, a closes = Save");
+    check("a hides, a has threads, a opens = Unseen, a writes = Unseen, a appends");
+    check("a is unreadable, a opens = Unseen, a writes = Unseen");
+    check("a opens, a writes, a is unreadable, a closes = Unseen, a is last = Cancel");
+    check(
+        "a opens, a dups, a writes, a is unreadable, a waits, a closes = Unseen, a is readable, a closes = Save",
+    );
+    check("a appends, a writes, a is unreadable, a closes = Save");
+}
+
+#[test]
+fn what_was_written_and_never_flushed_is_saved_at_the_release() {
+    check("a opens, a writes, a is last = Save");
     // The open failed in the kernel.
     check("a opens, a is last");
 }
@@ -145,13 +232,10 @@ fn kin_are_writers_and_their_descendants() {
     let table = Arc::new(Table::default());
     let [a, b] = [1, 2];
     for id in [SHELL, a, b] {
-        let process =
-            Process { life: Life::Running, descriptors: Some(1), has_it_as_stderr: false };
-        table.0.lock().insert(id, process);
+        table.0.lock().insert(id, NEW);
     }
     let kin = |opener| {
-        let mut writers = Writers::new(table.clone(), [0; 2]);
-        writers.opened_by(opener, false);
+        let writers = Writers::new(table.clone(), [0; 2], opener);
         [SHELL, a, b].map(|id| writers.include_kin(id))
     };
     assert_eq!(kin(SHELL), [true; 3]);

@@ -121,9 +121,8 @@ impl Draft {
         upload.restart(body.kept);
         let (unsettled, last_failure, failure) = Default::default();
         let work = Work { holds: 1, body, upload, claim, unsettled, last_failure, failure };
-        let (place, mut writers) =
-            (outline.place.clone(), Writers::new(desk.processes.clone(), [ino, number]));
-        writers.opened_by(opener, false);
+        let place = outline.place.clone();
+        let writers = Writers::new(desk.processes.clone(), [ino, number], opener);
         let draft = Arc::new(Draft {
             ino,
             desk: desk.clone(),
@@ -186,14 +185,13 @@ impl Draft {
     pub async fn open(&self, thread: Pid, flags: i32) -> Result<()> {
         let mut work = self.work.lock().await;
         work.require_sound().map_err(|_| Error::WALK_AGAIN)?;
+        self.writers.lock().opened_by(thread, flags)?;
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);
-        self.writers.lock().opened_by(thread, appends);
         if flags & libc::O_TRUNC != 0 {
             outline.emptied();
             work.body.reset(None);
             work.upload.restart(0);
-            self.writers.lock().start_afresh();
         }
         Ok(())
     }
@@ -221,9 +219,9 @@ impl Draft {
         let (size, appends) = (self.size(), offset.is_none());
         let offset = offset.unwrap_or(size);
         self.writers.lock().note_message(thread, len);
-        self.writers.lock().written_by(thread, appends);
+        let admitted = self.writers.lock().written_by(thread, appends);
         let written = async {
-            require_seen(thread)?;
+            require_seen(thread).and(admitted)?;
             if offset < work.body.kept {
                 work.body = self.desk.outages.ride_out(thread, || work.body.copy(size)).await?;
             }
@@ -247,10 +245,13 @@ impl Draft {
         let mut work = self.work.lock().await;
         work.require_sound()?;
         let (old, size) = (self.size(), new_size(self.size()));
+        // The size that it asks for may be another's unsaved change, which its close must then save.
+        if size != old || self.is_dirty() {
+            self.writers.lock().written_by(thread, false)?;
+        }
         if size != old {
             work.body.resize(size).await?;
             work.upload.touch(size);
-            self.writers.lock().written_by(thread, false);
             self.outline.lock().modified(size.min(old), size, false);
         }
         Ok(())

@@ -14,7 +14,7 @@ use super::{Draft, Origin, Work};
 use crate::close::Decision;
 use crate::error::{Error, Result};
 use crate::inodes::Place;
-use crate::procfs::Pid;
+use crate::procfs::{Mode, Pid};
 
 /// A save whose outcome is unknown. It is sent again before any other, so that an append is neither lost
 /// nor made twice.
@@ -32,9 +32,9 @@ struct Attempt {
 
 impl Draft {
     /// One descriptor has been closed. This is the answer to that close.
-    pub async fn flush(&self, thread: Pid) -> Result<()> {
+    pub async fn flush(&self, thread: Pid, mode: Mode) -> Result<()> {
         let mut work = self.work.lock().await;
-        let decision = self.writers.lock().flushed_by(thread, self.is_dirty());
+        let decision = self.writers.lock().flushed_by(thread, mode, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
         let outcome = self.act_on(decision, &mut work).await;
         self.writers.lock().closed_by(thread, outcome.is_err());
@@ -46,7 +46,16 @@ impl Draft {
         self.sync_with(thread, &mut *self.work.lock().await).await
     }
 
-    /// The same, unless a close has just failed to save it and said so.
+    /// The same, for a call that has just changed it. The change stays for a later save if this one is refused, so
+    /// the caller must not hear that nothing has changed.
+    pub async fn sync_change(&self, thread: Pid) -> Result<()> {
+        self.sync(thread).await.map_err(|error| match error {
+            Error(libc::EROFS) => Error(libc::ETIMEDOUT),
+            error => error,
+        })
+    }
+
+    /// Like [`Draft::sync`], unless a close has just failed to save it and said so.
     pub async fn sync_unless_failed(&self, thread: Pid) -> Result<()> {
         let mut work = self.work.lock().await;
         work.last_failure.map_or(Ok(()), Err)?;
@@ -75,7 +84,7 @@ impl Draft {
         self.is_ticking.store(false, super::SeqCst);
     }
 
-    fn is_dirty(&self) -> bool {
+    pub(super) fn is_dirty(&self) -> bool {
         let outline = self.outline.lock();
         outline.place.is_some() && outline.is_dirty()
     }
@@ -86,6 +95,7 @@ impl Draft {
             _ if !self.is_dirty() => Ok(()),
             Decision::Wait => Ok(()),
             Decision::Cancel => Err(Error::WRITER_KILLED),
+            Decision::Unseen => Err(Error::WRITER_UNSEEN),
             Decision::Save => self.save(work).await,
         }
     }

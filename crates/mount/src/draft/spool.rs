@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::fs::{AtFlags, CWD, linkat};
+use rustix::process::{Resource, getrlimit};
 use tidewater_client::Env;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -23,6 +24,9 @@ const MAX_HELD_PIECES: usize = 256;
 
 /// The most that all of a mount's drafts keep in memory.
 const MEMORY_BYTES: usize = 128 << 20;
+
+/// Spools leave one in so many of the mount's descriptors for its connections, and for looking at `/proc`. A guess.
+const RESERVED_SHARE: u64 = 4;
 
 /// How the names of unsaved files begin.
 const KEPT_PREFIX: &str = "tidewater-unsaved-";
@@ -166,6 +170,11 @@ impl Spool {
         let len = bytes.len();
         let make = move || {
             let file = tempfile::tempfile_in(&room.directory)?;
+            // The lowest free number is given out, so a high one means that few are left.
+            let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+            if file.as_raw_fd() as u64 >= limit - limit / RESERVED_SHARE {
+                return Err(io::Error::from_raw_os_error(libc::ENFILE));
+            }
             file.write_all_at(&bytes, 0).map(|()| Arc::new(file))
         };
         let file = self.room.run(len, make).await?;

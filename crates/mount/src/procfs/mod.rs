@@ -5,6 +5,7 @@
 //! that has made a request, and its ancestors, are ever looked at. The rules in `close` see nothing but
 //! this trait, so their tests need no real processes.
 
+mod descriptor;
 mod real;
 mod system_call;
 
@@ -22,6 +23,14 @@ pub struct Thread {
     pub parent: Pid,
     pub groups: Vec<u32>,
     pub life: Life,
+    /// Whether its process has exited with status 0.
+    pub has_succeeded: bool,
+    /// Whether its process has other threads.
+    pub has_siblings: bool,
+    /// Whether the kernel made it to serve an `io_uring`.
+    pub is_ring_worker: bool,
+    /// Whether it is replacing its program, and may be closing descriptors for that.
+    pub is_in_exec: bool,
 }
 
 /// How near a thread is to its end.
@@ -38,18 +47,28 @@ pub enum Life {
     KilledProgram,
 }
 
-/// How `/proc` may show a descriptor for one draft: by the kernel's node id, or by `st_ino`, whichever
-/// the kernel was told last.
+/// A draft's node id in the kernel, which is its alone, and its `st_ino`, which all drafts of its file share.
 pub type Numbers = [u64; 2];
 
+/// The `O_ACCMODE` bits of an open.
+pub type Mode = i32;
+
+pub const WRITING: [Mode; 2] = [libc::O_WRONLY, libc::O_RDWR];
+
 pub trait Processes: Send + Sync {
-    /// Nothing if the thread is gone, or in a pid namespace that the mount cannot see.
+    /// Nothing if the thread is gone, is in a pid namespace that the mount cannot see, or cannot be looked at now.
     fn thread(&self, id: Pid) -> Option<Thread>;
 
-    /// Whether the thread has a descriptor that can write to the file. Nothing if that cannot be seen.
-    fn can_write(&self, thread: Pid, file: Numbers) -> Option<bool>;
+    /// False if the thread is seen to be gone, or to be another process's.
+    fn is_in(&self, thread: Pid, process: Pid) -> bool;
 
-    /// Whether the file is the process's standard error.
+    /// Whether the mount may see the thread's descriptors, and its exit status.
+    fn can_trace(&self, thread: Pid) -> bool;
+
+    /// Whether the thread has a descriptor that writes to the draft with one of the `modes`. Nothing if that cannot be seen.
+    fn has_open(&self, thread: Pid, file: Numbers, modes: &[Mode]) -> Option<bool>;
+
+    /// Whether the file is the process's standard error. This may wait for a process that is in `exec`.
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool;
 
     /// Shows which system call the thread is in, if the mount may trace it.
@@ -57,6 +76,14 @@ pub trait Processes: Send + Sync {
 
     /// Whether the thread has ended, or will as soon as its call returns.
     fn is_doomed(&self, thread: Pid) -> bool {
-        thread != 0 && self.thread(thread).is_none_or(|thread| thread.life != Life::Running)
+        match self.thread(thread) {
+            Some(found) => found.life != Life::Running,
+            None => thread != 0 && self.has_ended(thread),
+        }
+    }
+
+    /// Whether the thread or process is seen to be gone.
+    fn has_ended(&self, id: Pid) -> bool {
+        !self.is_in(id, id)
     }
 }

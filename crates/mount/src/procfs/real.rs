@@ -2,15 +2,18 @@
 //!
 //! The process that is looked at may be waiting for this mount's answer, so nothing here may wait for it.
 //! That rules out whatever calls into the mount, and whatever takes the lock that some kernels hold while
-//! `exec` closes descriptors: `maps`, and the `stat` of a process that is not exiting.
+//! `exec` closes descriptors: `maps`, the `stat` of a process that is not exiting, and on some the links in `fd`.
 
-use std::cmp::Reverse;
-use std::fs::{File, read_dir};
+use std::fs::{File, read_dir, read_link};
 use std::io::{self, Read};
+use std::path::Path;
 use std::str::FromStr;
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{OnceLock, mpsc};
+use std::time::Duration;
 
-use super::{Life, Numbers, Pid, Processes, Thread, Window};
+use super::descriptor::Descriptor;
+use super::{Life, Mode, Numbers, Pid, Processes, Thread, WRITING, Window};
 
 /// The bits of a wait status that hold the fatal signal.
 const SIGNAL_BITS: u32 = 0x7f;
@@ -18,8 +21,15 @@ const SIGNAL_BITS: u32 = 0x7f;
 /// The task flag of a process that has forked and not yet run a program of its own.
 const PF_FORKNOEXEC: u32 = 0x40;
 
-/// Input, output and error are the lowest descriptors.
-const STANDARD_STREAMS: u32 = 3;
+/// The task flag of a thread that a signal ended, or the exit of another thread of its process.
+const PF_SIGNALED: u32 = 0x400;
+
+/// How many of a process's descriptors are looked at, so that nobody can keep the mount busy with a million.
+/// It is the usual limit of a process. Of one that has more, the mount may not be able to tell.
+const MAX_DESCRIPTORS: usize = 1024;
+
+/// After this long, a look at a process in `exec` is taken to be waiting for it. A guess, far above a look's time.
+const EXEC_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Positions in `/proc/PID/stat`, counted from the field after the name.
 const FLAGS_FIELD: usize = 6;
@@ -29,33 +39,58 @@ const EXIT_CODE_FIELD: usize = 49;
 pub struct Procfs {
     /// The mount's device, as `major:minor`. Another mount of the cluster has the same inode numbers.
     pub device: OnceLock<String>,
+    /// Whether a look at the descriptors of a process in `exec` has been seen to wait for that.
+    does_exec_block: AtomicBool,
 }
 
 impl Processes for Procfs {
     fn thread(&self, id: Pid) -> Option<Thread> {
         let status = read_text(&format!("/proc/{id}/status")).ok()?;
         let groups = field(&status, "Groups:")?.split_ascii_whitespace();
+        let (life, has_succeeded) = self.life(id, &status)?;
         Some(Thread {
             id,
             process: number(&status, "Tgid:")?,
             parent: number(&status, "PPid:")?,
             groups: groups.filter_map(|group| group.parse().ok()).collect(),
-            life: life(id, &status)?,
+            life,
+            has_succeeded,
+            has_siblings: number::<u32>(&status, "Threads:")? > 1,
+            // Its new memory has no program in it yet.
+            is_in_exec: field(&status, "VmExe:") == Some("0 kB"),
+            is_ring_worker: field(&status, "Name:")?.starts_with("iou-wrk-"),
         })
     }
 
-    fn can_write(&self, thread: Pid, file: Numbers) -> Option<bool> {
-        let entries = read_dir(format!("/proc/{thread}/fdinfo")).ok()?;
-        let descriptor = |entry: std::fs::DirEntry| entry.file_name().to_str()?.parse().ok();
-        let mut descriptors: Vec<u32> = entries.flatten().filter_map(descriptor).collect();
-        // A file that is being written tends to be a standard stream, or one of the highest descriptors.
-        descriptors.sort_by_key(|&it| (it >= STANDARD_STREAMS, Reverse(it)));
-        let mut looks = descriptors.into_iter().map(|it| self.writes_to(thread, it, file));
-        looks.find(|&look| look != Some(false)).unwrap_or(Some(false))
+    fn is_in(&self, thread: Pid, process: Pid) -> bool {
+        Path::new(&format!("/proc/{process}/task/{thread}")).try_exists().unwrap_or(true)
+    }
+
+    fn can_trace(&self, thread: Pid) -> bool {
+        let refusal = read_link(format!("/proc/{thread}/exe")).err();
+        refusal.is_none_or(|error| error.kind() != io::ErrorKind::PermissionDenied)
+    }
+
+    fn has_open(&self, thread: Pid, file: Numbers, modes: &[Mode]) -> Option<bool> {
+        let (device, modes) = (self.device.get()?.clone(), modes.to_vec());
+        let look = move || has_open(thread, (&device, file[0]), &modes);
+        if !self.thread(thread)?.is_in_exec {
+            return look();
+        }
+        if self.does_exec_block.load(Relaxed) {
+            return None;
+        }
+        let (tell, told) = mpsc::channel();
+        std::thread::Builder::new().spawn(move || tell.send(look())).ok()?;
+        told.recv_timeout(EXEC_PATIENCE)
+            .inspect_err(|_| self.does_exec_block.store(true, Relaxed))
+            .ok()?
     }
 
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool {
-        self.writes_to(process, libc::STDERR_FILENO.cast_unsigned(), file) == Some(true)
+        let stderr = Descriptor::of(process, libc::STDERR_FILENO.cast_unsigned());
+        let number = self.device.get().and_then(|it| stderr.writes_to(it, &WRITING).ok()?);
+        number.is_some_and(|it| stderr.node_id().map_or(file.contains(&it), |id| id == file[0]))
     }
 
     fn window(&self, thread: Pid) -> Option<Window> {
@@ -64,42 +99,52 @@ impl Processes for Procfs {
 }
 
 impl Procfs {
-    fn writes_to(&self, thread: Pid, descriptor: u32, file: Numbers) -> Option<bool> {
-        let info = match read_text(&format!("/proc/{thread}/fdinfo/{descriptor}")) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Some(false),
-            info => info.ok()?,
+    /// An exiting thread lets go of its table of descriptors before it closes them. Its own flags do not tell
+    /// why it ends, since a process that exits normally kills its other threads. The exit code does.
+    /// This also returns whether that code is 0.
+    fn life(&self, thread: Pid, status: &str) -> Option<(Life, bool)> {
+        if number(status, "FDSize:") != Some(0) {
+            // The kernel makes a `SIGKILL` of any signal that ends a process at once.
+            let pending = u64::from_str_radix(field(status, "SigPnd:")?, 16).ok()?;
+            let is_doomed = pending & (1 << (libc::SIGKILL - 1)) != 0;
+            return Some((if is_doomed { Life::Doomed } else { Life::Running }, false));
+        }
+        let stat = read_text(&format!("/proc/{thread}/stat")).ok()?;
+        let fields: Vec<_> = stat.rsplit_once(')')?.1.split_ascii_whitespace().collect();
+        let value = |position: usize| fields.get(position)?.parse::<u32>().ok();
+        let (code, flags) = (value(EXIT_CODE_FIELD)?, value(FLAGS_FIELD)?);
+        // A mount that may not trace the thread is shown 0. The flags do tell for a process of one thread.
+        let is_hidden = code == 0 && !self.can_trace(thread);
+        let is_killed = match (code & SIGNAL_BITS).cast_signed() {
+            0 => is_hidden && flags & PF_SIGNALED != 0,
+            // In `tee file | head` this is how `tee` is meant to end, and the file has all that it is to have.
+            libc::SIGPIPE => field(status, "Name:") != Some("tee"),
+            _ => true,
         };
-        let flags = i32::from_str_radix(field(&info, "flags:")?, 8).ok()?;
-        // Linux before 5.14 does not give the inode.
-        let is_file = file.contains(&number(&info, "ino:")?);
-        let writes = is_file && flags & libc::O_ACCMODE != libc::O_RDONLY;
-        Some(writes && !self.is_other_device(thread, field(&info, "mnt_id:")?))
-    }
-
-    fn is_other_device(&self, thread: Pid, mount_id: &str) -> bool {
-        let mounts = read_text(&format!("/proc/{thread}/mountinfo")).unwrap_or_default();
-        let device = field(&mounts, &format!("{mount_id} ")).and_then(|it| it.split(' ').nth(1));
-        device.zip(self.device.get()).is_some_and(|(device, own)| device != own)
+        Some(match (is_killed, flags & PF_FORKNOEXEC) {
+            (false, _) => (Life::Exited, code == 0 && !is_hidden),
+            (true, 0) => (Life::KilledProgram, false),
+            (true, _) => (Life::KilledCopy, false),
+        })
     }
 }
 
-/// An exiting thread lets go of its table of descriptors before it closes them. Its own flags do not tell
-/// why it ends, since a process that exits normally kills its other threads. The exit code does.
-fn life(thread: Pid, status: &str) -> Option<Life> {
-    if number(status, "FDSize:") != Some(0) {
-        // The kernel makes a `SIGKILL` of any signal that ends a process at once.
-        let pending = u64::from_str_radix(field(status, "SigPnd:")?, 16).ok()?;
-        let is_doomed = pending & (1 << (libc::SIGKILL - 1)) != 0;
-        return Some(if is_doomed { Life::Doomed } else { Life::Running });
+/// [`Processes::has_open`], for the inode with that node id on `device`.
+fn has_open(thread: Pid, (device, node): (&str, u64), modes: &[Mode]) -> Option<bool> {
+    let mut entries = read_dir(format!("/proc/{thread}/fd")).ok()?;
+    let mut is_certain = true;
+    for entry in entries.by_ref().take(MAX_DESCRIPTORS) {
+        let descriptor = Descriptor::of(thread, entry.ok()?.file_name().to_str()?.parse().ok()?);
+        match descriptor.writes_to(device, modes) {
+            Ok(None) => {}
+            Ok(Some(_)) => match descriptor.node_id() {
+                Some(id) if id == node => return Some(true),
+                other => is_certain &= other.is_some(),
+            },
+            Err(_) => is_certain = false,
+        }
     }
-    let stat = read_text(&format!("/proc/{thread}/stat")).ok()?;
-    let fields: Vec<_> = stat.rsplit_once(')')?.1.split_ascii_whitespace().collect();
-    let value = |position: usize| fields.get(position)?.parse::<u32>().ok();
-    Some(match (value(EXIT_CODE_FIELD)? & SIGNAL_BITS, value(FLAGS_FIELD)? & PF_FORKNOEXEC) {
-        (0, _) => Life::Exited,
-        (_, 0) => Life::KilledProgram,
-        _ => Life::KilledCopy,
-    })
+    (is_certain && entries.next().is_none()).then_some(false)
 }
 
 /// A process may give itself a name that is not UTF-8.

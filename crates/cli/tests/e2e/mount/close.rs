@@ -600,3 +600,120 @@ fn a_draft_whose_claim_has_been_listed_goes_along_with_its_writers_rename() {
         "#,
     );
 }
+
+#[test]
+fn a_truncation_is_saved_by_its_own_close_whatever_else_the_process_has_open() {
+    Machine::new().python(
+        r#"
+        for mode in os.O_RDONLY, os.O_WRONLY, os.O_RDWR:
+            for other_mode in os.O_WRONLY, os.O_RDWR:
+                for is_earlier in True, False:
+                    write("a/f", b"old")
+                    other = is_earlier and os.open("a/f", other_mode)
+                    fd = os.open("a/f", mode | os.O_TRUNC)
+                    other = other or os.open("a/f", other_mode)
+                    os.close(fd)
+                    assert read("b/f") == b""
+                    os.close(other)
+
+        for truncate in lambda: os.truncate("a/f", 0), lambda: os.ftruncate(fd, 0), lambda: os.close(create("a/f")):
+            write("a/f", b"old")
+            fd = create("a/f")
+            join(fork(truncate))
+            assert read("b/f") == b""
+            os.close(fd)
+        "#,
+    );
+}
+
+#[test]
+fn a_killed_program_leaves_nothing_though_its_shell_holds_the_file_for_a_lock() {
+    let machine = Machine::new();
+    for shell in SHELLS {
+        machine.shell(
+            shell,
+            r#"
+            echo old > a/f
+            "$0" -c 'exec 9<> a/f; flock 9; sh -c "echo half; kill -9 \$\$" > a/f; exit 1' || true
+            holds b/f old
+            "#,
+        );
+    }
+}
+
+#[test]
+fn a_job_that_ends_well_leaves_the_output_of_the_workers_that_it_has_ended() {
+    let machine = Machine::new();
+    for shell in SHELLS {
+        machine.shell(
+            shell,
+            r#"
+            worker='sh -c "echo result; kill \$\$"'
+            echo old > a/f
+            sh -c "$worker; exit 1" > a/f || holds b/f old
+            sh -c "$worker; exit 0" > a/f; holds b/f result
+            sh -c 'timeout 0.1 sleep 9; exit 0' > a/f; holds b/f ''
+            "#,
+        );
+    }
+}
+
+#[test]
+fn tee_leaves_its_file_when_its_reader_has_had_enough() {
+    Machine::new().bash(
+        r#"
+        for first in 1 2; do
+            seq $first 10000000 | tee a/f | head -1
+            [ "$(head -1 b/f)" = $first ]
+        done
+        "#,
+    );
+}
+
+#[test]
+fn exec_saves_a_truncation_only_if_it_closes_the_last_descriptor() {
+    Machine::new().python(
+        r#"
+        for hands_on, left in (True, b"old"), (False, b""):
+            def run():
+                fd = create("a/f")
+                hands_on and os.dup2(fd, 1)
+                os.execvp("sh", ["sh", "-c", "kill -9 $$"])
+            write("a/f", b"old")
+            join(fork(run), -signal.SIGKILL)
+            assert read("b/f") == left
+        "#,
+    );
+}
+
+/// Such a mount is shown no exit status of another user's process, and none of its descriptors.
+#[test]
+fn a_mount_that_may_not_trace_a_writer_tells_its_exit_from_its_death_or_refuses_it() {
+    if !super::is_root() {
+        return;
+    }
+    Machine::up(ONE_REGION, &["b"]).python(
+        r#"
+        os.mkdir("a")
+        mount = subprocess.Popen("exec setpriv --bounding-set -sys_ptrace $TIDEWATER mount a", shell=True, stdout=subprocess.PIPE)
+        try:
+            mount.stdout.readline()
+            def job(end, contents):
+                os.setgid(1001), os.setuid(1001)
+                os.write(os.open("a/f", os.O_WRONLY | os.O_TRUNC), contents), end()
+
+            def among_threads():
+                threading.Thread(target=time.sleep, args=[1000]).start()
+                with raises(errno.ESRCH):
+                    job(lambda: None, b"unseen")
+
+            write("b/f", b"old"), os.chmod("b/f", 0o666)
+            join(fork(lambda: job(lambda: None, b"whole")))
+            join(fork(lambda: job(os.abort, b"half")), -signal.SIGABRT)
+            join(fork(among_threads))
+            assert read("b/f") == b"whole"
+        finally:
+            mount.terminate(), mount.wait()
+        "#,
+    );
+}

@@ -1,0 +1,63 @@
+//! What another process's descriptor leads to.
+//!
+//! Only the kernel's own tables are consulted, so that no owner of a descriptor can make the mount wait.
+//! `/proc/PID/fdinfo` would not do: it takes the locks of whatever is open, such as an `epoll`.
+
+use std::ffi::CString;
+
+use rustix::fs::{AtFlags, CWD, StatxFlags, lstat, statx};
+use rustix::io::Errno;
+
+use super::{Mode, Pid};
+
+/// A link in `/proc/PID/fd`.
+pub struct Descriptor(CString);
+
+/// `struct file_handle`, with room for what FUSE puts in it: the two halves of the node id, and a generation.
+#[repr(C)]
+struct FileHandle {
+    bytes: u32,
+    kind: i32,
+    words: [u32; 3],
+}
+
+impl Descriptor {
+    pub fn of(thread: Pid, number: u32) -> Descriptor {
+        Descriptor(CString::new(format!("/proc/{thread}/fd/{number}")).expect("digits are not NUL"))
+    }
+
+    /// Its file's `st_ino`, if it writes to `device` with one of the `modes`. An error if that cannot be seen.
+    pub fn writes_to(&self, device: &str, modes: &[Mode]) -> Result<Option<u64>, Errno> {
+        let look = || {
+            // The link's permissions are those of the open.
+            let rights = lstat(&self.0)?.st_mode;
+            let mode = if rights & libc::S_IRUSR == 0 { libc::O_WRONLY } else { libc::O_RDWR };
+            if rights & libc::S_IWUSR == 0 || !modes.contains(&mode) {
+                return Ok(None);
+            }
+            let cached = statx(CWD, &self.0, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+            let is_there = format!("{}:{}", cached.stx_dev_major, cached.stx_dev_minor) == device;
+            Ok(is_there.then_some(cached.stx_ino))
+        };
+        look().or_else(|error| if error == Errno::NOENT { Ok(None) } else { Err(error) })
+    }
+
+    /// The number by which the kernel names its inode to a FUSE mount.
+    #[allow(unsafe_code, reason = "no crate that we use wraps `name_to_handle_at`")]
+    pub fn node_id(&self) -> Option<u64> {
+        let mut handle = FileHandle { bytes: size_of::<[u32; 3]>() as u32, kind: 0, words: [0; 3] };
+        let mut mount_id: libc::c_int = 0;
+        // SAFETY: the path ends with NUL, and the kernel writes one int and at most `bytes` after the handle's header.
+        let result = unsafe {
+            libc::syscall(
+                libc::SYS_name_to_handle_at,
+                libc::AT_FDCWD,
+                self.0.as_ptr(),
+                &raw mut handle,
+                &raw mut mount_id,
+                libc::AT_SYMLINK_FOLLOW,
+            )
+        };
+        (result == 0).then(|| u64::from(handle.words[0]) << 32 | u64::from(handle.words[1]))
+    }
+}

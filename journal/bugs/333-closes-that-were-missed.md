@@ -1,0 +1,12 @@
+# 333: a close saved nothing, through `io_uring` or after a thread's id was used again
+
+**Showed.** `io-uring-direct-close-saves-nothing.py` and `reused-thread-id-close-saves-nothing.py`.
+
+**Cause.** A ring's direct descriptor is closed without a `FLUSH`, and a draft that was never flushed was taken for an open that had failed. And a thread that had written was remembered by its id alone.
+
+**Fix.** What was changed through a handle since its last flush is saved at its `RELEASE`. So is a draft that a ring's worker opened. A remembered thread is checked to be in the same process still.
+
+**Test.** The scripts.
+
+**Cost.** One `stat` in `/proc` for each write. The kernel does not wait for a `RELEASE`, so that save comes just after the close has returned, and cannot fail it. The mount is also not told why a
+direct descriptor went, so it saves when its process is killed too.

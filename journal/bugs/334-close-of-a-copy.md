@@ -1,0 +1,13 @@
+# 334: a writer that had closed a copy of its descriptor was killed, and left half a file
+
+**Open, and no fix is possible under P1.**
+
+**Showed.** `killed-writer-leaves-half-a-checkpoint.py`, which makes the system calls of `numpy.save`.
+
+**Proof.** Take two programs that both do `open`, `dup`, `write` and `close(copy)`, and are then killed. The first meant to write more. The second had finished, and had only left a descriptor open, as
+`mkstemp` and a shell's saved stream do. Up to the kill they make the same calls, and look the same in `/proc`, so the mount must treat them alike. The second one's close returned 0, and P1 says that its
+bytes are saved. So the first one's are too. Failing that close would fail every `numpy.save`. Saving where nobody can read is no save.
+
+**What was done.** The pages that promised more now say that the first close saves, and advise writing a checkpoint under a temporary name.
+
+**Test.** The script, which is expected to fail.

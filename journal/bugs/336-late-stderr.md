@@ -1,0 +1,14 @@
+# 336: a file that became standard error after its last write was lost to a kill
+
+**Open.**
+
+**Showed.** `late-stderr-is-lost-to-a-kill.py`.
+
+**Cause.** The mount is not told of `dup2(fd, 2)`, and finds logs by looking: at short writes, and every two seconds.
+
+**Why no fix was found.** `write, dup2(fd, 2), kill` must be saved by rule 3, and `write, dup2(fd, 4), kill` must not be by rule 2. Both send the mount one `WRITE` and then two `FLUSH`es, which name no
+descriptor. By the first flush the process has let go of its table of descriptors, and `/proc` shows none. Looking more often only narrows the gap, which in the script is one system call.
+
+**What was done.** When a process is killed, the mount looks at the writers that still live. That covers a script whose child dies just after `exec 2>&1`.
+
+**Test.** The script, which is expected to fail, and a row in `close/tests.rs`.

@@ -1,0 +1,14 @@
+# 413: one user's closes hung root's mount
+
+**Showed.** `one-user-hangs-roots-mount.py`.
+
+**Cause.** The mount read the `fdinfo` of all of a closer's descriptors, on the threads that serve the kernel. That of an `epoll` waits for a lock, which its owner can hold while it waits for the mount.
+
+**Fix.** `fdinfo` is no longer read. The link in `/proc/PID/fd` gives the mode, and `statx` without a sync gives the device. At most 1,024 descriptors are looked at, and beyond that a close saves.
+
+Recent kernels take `exec`'s lock to follow such a link, and some may hold it while `exec` closes descriptors. Linux 7.3 did not wait in our test. A process in `exec` is looked at from another thread all the
+same, and if that ever takes five seconds such closes save from then on. That path has not been seen to run.
+
+**Test.** The script, and `exec_saves_a_truncation_only_if_it_closes_the_last_descriptor`.
+
+**Cost.** None.
