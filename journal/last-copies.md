@@ -61,6 +61,5 @@ what they did not find as lost.
 ## Limits
 
 - Files that are *written* onto three or more accepted disks are lost if those are all thrown away. Adding them back beside the real ones recovers them.
-- A stray of a young file without a record is kept for `abandon_after`, since a purged file cannot be told from an open one.
-- A file that was open when its disks were lost, and is saved after the audit, is counted only when a scrub meets what is left of it.
+- A stray of a young file without a record is kept for `abandon_after`, and handed back if its place lacks it, since a purged file cannot be told from an open one.
 - Any writer can turn `status` to FAILING, by saving a file whose blocks are bad, until that file is purged. The file is indeed unreadable.

@@ -1,6 +1,6 @@
 //! A disk: blocks that are written once, within a cap, under their volumes' epochs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -41,6 +41,8 @@ pub struct Disk {
     generation: GenerationFile,
     space: Space,
     locks: Vec<Mutex<()>>,
+    /// How many blocks of each volume it has acknowledged since it was opened.
+    acknowledged: Mutex<BTreeMap<VolumeId, u64>>,
     /// Whether the device has failed since it was last probed.
     suspect: AtomicBool,
 }
@@ -68,6 +70,7 @@ impl Disk {
             generation,
             space,
             locks,
+            acknowledged: Mutex::default(),
             suspect: false.into(),
         })
     }
@@ -194,6 +197,7 @@ impl Disk {
     fn acknowledge(&self, block: BlockId, epoch: Epoch) -> Result<(), Refusal> {
         self.attempt(|| self.store.sync_block(block))?;
         self.generation.note_write();
+        *self.acknowledged.lock().entry(block.span.volume).or_default() += 1;
         // This is the check that counts. If it passes, the block showed before the epoch rose, so
         // any listing under the new epoch has it. If not, the block is left to be reaped.
         self.epochs.admit(block.span.volume, epoch)
@@ -253,6 +257,11 @@ impl Disk {
     /// Whether it has acknowledged a block since its generation last advanced. This does not block.
     pub fn is_written(&self) -> bool {
         self.generation.is_written()
+    }
+
+    /// How many blocks of each volume it has acknowledged since it was opened. This does not block.
+    pub fn acknowledged(&self) -> BTreeMap<VolumeId, u64> {
+        self.acknowledged.lock().clone()
     }
 
     /// Durably advances its generation to `next`, unless it is there already.

@@ -8,15 +8,20 @@ use tidewater_protocol::{
     Entry, Failure, FileId, MAX_SYMLINK_BYTES, No, ShardId, Special, Time, Timed, User, Version,
     Xattrs,
 };
+use tokio::time::Instant;
 
 use crate::contents::Upload;
 use crate::error::IsNo;
 use crate::path::Path;
 use crate::read::LastLink;
+use crate::retry::{Purpose, deadline_after};
 use crate::{AsPath, Client, Error, FileLock, Result};
 
 const DEFAULT_MODE: u16 = 0o644;
 const SYMLINK_MODE: u16 = 0o777;
+
+/// How often a save is sent without a pause while the sites of its volumes keep changing. A guess.
+const PROMPT_SAVES: usize = 4;
 
 /// A file that is being written. Dropping it saves nothing.
 #[must_use = "a file is saved only by `close`"]
@@ -261,16 +266,41 @@ impl Writer {
 
     /// If this future is dropped the contents go with it, so they cannot be saved a second time.
     async fn commit(&mut self) -> Result<Timed<Option<Made>>> {
-        let contents = match self.contents.take() {
+        let began = Instant::now();
+        let mut contents = match self.contents.take() {
             Some(contents) => contents,
             None => self.upload.finish().await?,
         };
-        let outcome = self.send(&contents).await;
+        let outcome = self.confirm_and_send(&mut contents, began).await;
         match outcome {
-            Ok(_) => self.upload.report_leftovers(),
+            Ok(_) => self.upload.whereabouts.report_leftovers(),
             Err(_) => self.contents = Some(contents),
         }
         outcome
+    }
+
+    /// Saves the contents once all their blocks have been found, `since` the close began.
+    async fn confirm_and_send(
+        &mut self,
+        contents: &mut NewContents,
+        since: Instant,
+    ) -> Result<Timed<Option<Made>>> {
+        let (client, mut retry) = (self.client.clone(), None);
+        loop {
+            // A request that is in doubt is only ever sent again as it was.
+            if let (NewContents::Stored(layout), None) = (&mut *contents, &self.in_doubt) {
+                Box::pin(self.upload.whereabouts.confirm(since)).await?;
+                layout.spans = self.upload.whereabouts.spans();
+            }
+            let outcome = self.send(contents).await;
+            if !outcome.is_no(No::SiteChanged) {
+                return outcome;
+            }
+            let retry = retry
+                .get_or_insert_with(|| client.retry(Purpose::Read, deadline_after(client.timeout)));
+            retry.recover(Failure::NoVolume, PROMPT_SAVES).await.map_err(Error::before_write)?;
+            Box::pin(self.upload.whereabouts.refresh()).await?;
+        }
     }
 
     async fn send(&mut self, contents: &NewContents) -> Result<Timed<Option<Made>>> {
@@ -286,7 +316,9 @@ impl Writer {
         let Writer { id, key, mode, change, onto, opened, .. } = *self;
         loop {
             let (xattrs, contents) = (self.xattrs.clone(), contents.clone());
-            let file = NewFile { id, key: Some(key), mode, change, xattrs, opened, contents };
+            let epochs = self.upload.whereabouts.epochs();
+            let file =
+                NewFile { id, key: Some(key), mode, change, xattrs, opened, contents, epochs };
             let outcome = match walk.file_place(No::IsDirectory).await {
                 Ok(at) => walk.mutate(Op::Save { at, file, onto, lock: self.lock.clone() }).await,
                 Err(error) => Err(error),

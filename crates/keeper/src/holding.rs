@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::RegionId;
-use tidewater_protocol::block::{ConfirmBlock, Refusal, SpanId};
+use tidewater_protocol::block::{BlockId, ConfirmBlock, Refusal, SpanId};
 use tidewater_protocol::volume::{DiskAt, Epoch};
 use tokio::time::sleep;
 
@@ -34,6 +34,11 @@ impl Holding {
     /// Whether the disks that answer hold enough blocks to give the span.
     pub fn is_readable(&self, id: SpanId) -> bool {
         self.present >= id.geometry.data()
+    }
+
+    /// Whether a disk that should hold this block of the span says that it does not.
+    pub fn lacks(&self, block: BlockId) -> bool {
+        self.lacking.iter().any(|&(index, _)| index == usize::from(block.index))
     }
 
     pub fn has_heard_all(&self) -> bool {

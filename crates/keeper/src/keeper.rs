@@ -26,6 +26,7 @@ use crate::mirror::Mirror;
 use crate::node::NewDisks;
 use crate::pace::Pace;
 use crate::rollback::{Occasion, Standing};
+use crate::strays::Visits;
 
 /// The connections to each node that carry what readers wait for. Lane 0 is left to small calls.
 const URGENT_LANES: Range<u8> = 1..3;
@@ -72,8 +73,6 @@ pub struct DiskProgress {
     pub checked: Option<Occasion>,
     /// When the volume that has waited longest for its scrub had its last one.
     pub oldest_scrub: Option<Time>,
-    /// How many strays the disk has been unable to hand back, once it has looked at all.
-    pub owed_blocks: Option<u32>,
 }
 
 impl DiskProgress {
@@ -105,6 +104,7 @@ pub struct Keeper {
     /// The disks that worked at the last heartbeat.
     working: Mutex<Vec<DiskId>>,
     pub progress: Mutex<BTreeMap<DiskId, DiskProgress>>,
+    pub visits: Visits,
     /// Held while a disk's standing or generation changes.
     pub advancing: BTreeMap<DiskId, tokio::sync::Mutex<()>>,
     pub mending: Mutex<Mending>,
@@ -126,6 +126,7 @@ impl Keeper {
             postdated: Postdated::default(),
             working: Mutex::default(),
             progress: Mutex::default(),
+            visits: Visits::default(),
             advancing: storage.disks().into_iter().map(|it| (it, Default::default())).collect(),
             mending: Mutex::default(),
             volume_locks: (0..VOLUME_LOCKS).map(|_| Default::default()).collect(),
@@ -198,7 +199,10 @@ impl Keeper {
 pub async fn disk_reports(storage: &Storage, keeper: Option<&Keeper>) -> Vec<DiskReport> {
     let report = |(id, usage): (DiskId, Usage)| {
         let progress = keeper.map(|keeper| keeper.progress_of(id)).unwrap_or_default();
-        let DiskProgress { oldest_scrub, owed_blocks, .. } = progress;
+        let oldest_scrub = progress.oldest_scrub;
+        // The version comes first, so that the count is at least as new.
+        let volumes_version = keeper.map_or(0, |keeper| keeper.mirror.version());
+        let owed_blocks = keeper.and_then(|keeper| keeper.owed_blocks(id));
         let (checked, generation) = (progress.is_checked(), storage.generation(id));
         let since = |(keeper, oldest): (&Keeper, Time)| keeper.client.now().since(oldest);
         let scrub_age = keeper.zip(oldest_scrub).map_or(Duration::ZERO, since);
@@ -212,6 +216,7 @@ pub async fn disk_reports(storage: &Storage, keeper: Option<&Keeper>) -> Vec<Dis
             generation,
             scrub_age,
             owed_blocks,
+            volumes_version,
         }
     };
     storage.usage().await.into_iter().map(report).collect()

@@ -51,6 +51,11 @@ impl Mirror {
         }
     }
 
+    /// The version of the last change that has been read.
+    pub fn version(&self) -> u64 {
+        self.state.read().version
+    }
+
     pub fn volume(&self, id: VolumeId) -> Option<Arc<Volume>> {
         self.state.read().volumes.get(&id).cloned()
     }

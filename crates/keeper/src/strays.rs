@@ -5,16 +5,17 @@
 //! erasure. A stray goes when its span has been seen whole without it, or when no file has the span.
 //! Until then the disk gives the stray to the place's new disk, which makes the file readable again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tidewater_protocol::block::{BlockId, Refusal};
+use parking_lot::Mutex;
+use tidewater_protocol::block::{BlockId, Refusal, SpanId};
 use tidewater_protocol::registry::ConfirmSite;
 use tidewater_protocol::volume::{DiskAt, Epoch, Site};
-use tidewater_protocol::{DiskId, GroupId, VolumeId};
+use tidewater_protocol::{DiskId, GroupId, NodeId, VolumeId};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Lane;
@@ -32,7 +33,7 @@ const STRAYS_AT_ONCE: usize = 8;
 enum Need {
     /// Every disk holds its block of the span, and the stray's replacement is sound.
     Redundant,
-    /// The span can be read without it, but some disk does not answer.
+    /// The span can be read without it, and its place is not known to lack it, but some disk does not answer.
     Spare,
     /// The site lacks it, or may.
     Wanted,
@@ -43,18 +44,49 @@ enum Need {
 struct Left {
     /// Whether there are any strays.
     any: bool,
-    /// How many strays of saved files the site wants and has not taken.
+    /// How many strays the site wants and has not taken.
     owed: u32,
+}
+
+/// All that can make a disk owe more blocks of a volume than it did.
+#[derive(PartialEq, Eq)]
+struct Circumstances {
+    epoch: Option<Epoch>,
+    /// How many blocks the disk has acknowledged, if it is not in the site. A writer or a courier that
+    /// goes by an old list of disks still sends it some.
+    stray_writes: u64,
+    /// The nodes of the site that do not answer.
+    silent: Vec<NodeId>,
 }
 
 /// The last visit to one volume.
 struct Visit {
-    epoch: Option<Epoch>,
+    /// As they were before it began.
+    circumstances: Circumstances,
     at: Instant,
     pause: Duration,
-    /// As of the last visit that was completed, if any was.
-    owed: Option<u32>,
+    /// What it left, unless it was not completed.
+    left: Option<Left>,
 }
+
+impl Visit {
+    /// Whether nothing has happened since that could change what it found.
+    fn stands(&self, now: &Circumstances) -> bool {
+        let then = &self.circumstances;
+        match self.left {
+            Some(Left { any: false, .. }) => {
+                (then.epoch, then.stray_writes) == (now.epoch, now.stray_writes)
+            }
+            _ => then == now,
+        }
+    }
+}
+
+/// The visits of each disk that has been through all of its volumes since it booted.
+#[derive(Default)]
+pub struct Visits(Mutex<BTreeMap<DiskId, DiskVisits>>);
+
+type DiskVisits = Arc<Mutex<BTreeMap<VolumeId, Visit>>>;
 
 impl Keeper {
     /// Hands back or erases the strays of every disk, for good.
@@ -63,37 +95,65 @@ impl Keeper {
         join_all(self.storage.disks().into_iter().map(|disk| self.settle_disk(disk))).await;
     }
 
+    /// How many strays a disk has been unable to hand back, unless it has yet to look or to look again.
+    pub fn owed_blocks(&self, disk: DiskId) -> Option<u32> {
+        let visits = self.visits.0.lock().get(&disk)?.clone();
+        let (visits, writes) = (visits.lock(), self.storage.acknowledged(disk));
+        if !writes.keys().all(|volume| visits.contains_key(volume)) {
+            return None;
+        }
+        visits.iter().try_fold(0, |sum: u32, (&volume, visit)| {
+            let stands = visit.stands(&self.circumstances(disk, volume, &writes).0);
+            Some(sum.saturating_add(visit.left.as_ref().filter(|_| stands)?.owed))
+        })
+    }
+
+    fn circumstances(
+        &self,
+        disk: DiskId,
+        volume: VolumeId,
+        writes: &BTreeMap<VolumeId, u64>,
+    ) -> (Circumstances, Option<Site>) {
+        let site = self.mirror.site(volume, self.region).ok().map(|(_, site)| site);
+        let is_in_site = site.as_ref().is_some_and(|site| site.involves(disk));
+        let nodes = site.iter().flat_map(Site::holders).map(|(_, at)| at.node);
+        let circumstances = Circumstances {
+            epoch: site.as_ref().map(|site| site.epoch),
+            stray_writes: writes.get(&volume).filter(|_| !is_in_site).map_or(0, |&count| count),
+            silent: nodes.filter(|&node| self.mirror.is_silent(node)).collect(),
+        };
+        (circumstances, site)
+    }
+
     async fn settle_disk(&self, disk: DiskId) {
-        let mut visits = BTreeMap::<VolumeId, Visit>::new();
+        let visits = DiskVisits::default();
         loop {
             sleep(TICK).await;
+            let writes = self.storage.acknowledged(disk);
             let Ok(volumes) = self.on_disk(disk, |disk| disk.volumes()).await else { continue };
-            visits.retain(|volume, _| volumes.binary_search(volume).is_ok());
+            let volumes: BTreeSet<_> = volumes.into_iter().chain(writes.keys().copied()).collect();
+            visits.lock().retain(|volume, _| volumes.contains(volume));
             for volume in volumes {
-                let site = self.mirror.site(volume, self.region).ok().map(|(_, site)| site);
-                let epoch = site.as_ref().map(|site| site.epoch);
-                let last = visits.get(&volume).filter(|last| last.epoch == epoch);
-                if last.is_some_and(|last| last.at.elapsed() < last.pause) {
-                    continue;
-                }
-                let (any_left, owed) = match self.visit(disk, volume, site.as_ref()).await {
-                    Ok(Left { any, owed }) => (any, Some(owed)),
-                    Err(setback) => {
-                        tracing::debug!(%disk, %volume, %setback, "strays have to wait");
-                        (true, visits.get(&volume).and_then(|last| last.owed))
-                    }
+                let (circumstances, site) = self.circumstances(disk, volume, &writes);
+                let last_pause = match visits.lock().get(&volume) {
+                    Some(last) if !last.stands(&circumstances) => None,
+                    Some(last) if last.at.elapsed() < last.pause => continue,
+                    last => last.map(|last| last.pause),
                 };
+                let left = self.visit(disk, volume, site.as_ref()).await;
+                let note = |setback: &Setback| {
+                    tracing::debug!(%disk, %volume, %setback, "strays have to wait");
+                };
+                let left = left.inspect_err(note).ok();
                 let care = self.client.map().care;
-                let pause = match any_left {
-                    true => last.map_or(TICK, |last| last.pause * 2).min(care.repair_grace),
-                    // A copy that was sent by an old list of disks may still land here.
-                    false => self.sweep_period(),
+                let pause = match left {
+                    Some(Left { any: false, .. }) => self.sweep_period(),
+                    _ => last_pause.map_or(TICK, |pause| pause * 2).min(care.repair_grace),
                 };
-                visits.insert(volume, Visit { epoch, at: Instant::now(), pause, owed });
+                let visit = Visit { circumstances, at: Instant::now(), pause, left };
+                visits.lock().insert(volume, visit);
             }
-            let add = |sum: u32, visit: &Visit| Some(sum.saturating_add(visit.owed?));
-            let owed = visits.values().try_fold(0, add);
-            self.progress.lock().entry(disk).or_default().owed_blocks = owed;
+            self.visits.0.lock().insert(disk, visits.clone());
         }
     }
 
@@ -132,7 +192,7 @@ impl Keeper {
         {
             return Need::Redundant;
         }
-        if holding.is_readable(block.span) && !holding.has_heard_all() {
+        if holding.is_readable(block.span) && !holding.has_heard_all() && !holding.lacks(block) {
             Need::Spare
         } else {
             Need::Wanted
@@ -161,35 +221,43 @@ impl Keeper {
         self.on_disk(disk, move |disk| disk.erase(&blocks)).await
     }
 
-    /// A stray of a young file without a record is only kept. The file may be open, or purged.
+    /// A stray of a young file without a record is handed back too. If the file was purged, and is not
+    /// still open, the sweep erases it again.
     async fn hand_back_or_erase_dead(
         &self,
         disk: DiskId,
         site: &Site,
-        strays: Vec<(BlockId, Need)>,
+        mut strays: Vec<(BlockId, Need)>,
         left: &mut Left,
     ) -> Result<(), Setback> {
         let records =
             self.records(strays.iter().map(|(block, _)| block.span.file).collect()).await?;
-        let (saved, others): (Vec<_>, Vec<_>) = strays.into_iter().partition(|(block, _)| {
-            records.get(&block.span.file).is_some_and(|layout| names(layout, block.span))
-        });
-        left.any |= !saved.is_empty();
-        let wanted = saved.into_iter().filter(|&(_, need)| need == Need::Wanted);
-        let wanted: Vec<_> = wanted.map(|(block, _)| block).collect();
-        let give = |block| self.hand_back(disk, block, site);
+        let is_saved = |span: SpanId| records.get(&span.file).is_some_and(|it| names(it, span));
+        let others = strays.iter().map(|(block, _)| block.span).filter(|&span| !is_saved(span));
+        let (abandoned, unrecorded): (Vec<_>, _) =
+            others.partition(|span| records.contains_key(&span.file));
+        // This needs the primary region, and handing back must not wait for that.
+        let fenced = self.dead_spans(unrecorded).await;
+        let dead: BTreeSet<_> = fenced.iter().flatten().copied().chain(abandoned).collect();
+        let dead = strays.extract_if(.., |(block, _)| dead.contains(&block.span));
+        let dead: Vec<_> = dead.map(|(block, _)| block).collect();
+
+        left.any |= !strays.is_empty();
+        let wanted = strays.into_iter().filter(|&(_, need)| need == Need::Wanted);
+        let wanted: Vec<_> = wanted.map(|(block, _)| (block, is_saved(block.span))).collect();
+        let give = |(block, is_saved): (BlockId, bool)| async move {
+            let given = self.hand_back(disk, block, site).await;
+            // With this block the span may have enough to rebuild the others. For an open file that is
+            // left to its close, since this would fence it.
+            if is_saved {
+                _ = self.recover(block.span).await;
+            }
+            given
+        };
         let given = stream::iter(wanted).map(give).buffer_unordered(STRAYS_AT_ONCE);
         left.owed += given.fold(0, async |owed, given| owed + u32::from(given.is_err())).await;
-
-        let mut blocks: Vec<_> = others.into_iter().map(|(block, _)| block).collect();
-        let spans = blocks.iter().map(|block| block.span);
-        let (abandoned, unrecorded): (Vec<_>, _) =
-            spans.partition(|span| records.contains_key(&span.file));
-        let mut dead = self.dead_spans(unrecorded).await?;
-        dead.extend(abandoned);
-        left.any |= blocks.iter().any(|block| !dead.contains(&block.span));
-        blocks.retain(|block| dead.contains(&block.span));
-        self.on_disk(disk, move |disk| disk.erase(&blocks)).await
+        self.on_disk(disk, move |disk| disk.erase(&dead)).await?;
+        fenced.map(drop)
     }
 
     /// Gives a stray to the disks of its place that lack it. Succeeds if any of them then has it, or
@@ -213,8 +281,6 @@ impl Keeper {
         for (_, at) in site.holders().filter(|&(index, _)| index == usize::from(block.index)) {
             outcome = outcome.or(self.pace.at_once(block.span, give(at)).await);
         }
-        // With this block the span may have enough to rebuild the others.
-        _ = self.recover(block.span).await;
         outcome
     }
 }

@@ -1,5 +1,6 @@
 //! Calls to the registry, the census of disks that each replica takes, and its leader's planning.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,10 +9,14 @@ use tidewater_protocol::generation::ListGenerations;
 use tidewater_protocol::losses::{ListLosses, ReportLosses};
 use tidewater_protocol::node::{BadMap, SetMap};
 use tidewater_protocol::registry::{
-    AcceptDisks, ConfirmSite, Drain, Heartbeat, ListDisks, Succeed, Summons, VolumeChanges,
+    AcceptDisks, ConfirmDisks, ConfirmSite, Drain, Heartbeat, ListDisks, Succeed, Summons,
+    VolumeChanges,
 };
-use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes, Probe, ProbedHealth};
-use tidewater_protocol::{Call, Failure, GroupId, Timed};
+use tidewater_protocol::volume::{
+    ChangedSites, Epoch, GetVolumes, Health, OpenVolumes, Probe, ProbedHealth, Site,
+};
+use tidewater_protocol::write::Op;
+use tidewater_protocol::{Call, Failure, GroupId, MAX_SPANS, Timed, VolumeId};
 use tidewater_tree::registry::{Amended, Amendment, Census, Command, Output, Survey};
 use tokio::time::sleep;
 
@@ -32,6 +37,10 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         node.read(TheRegistry, |registry, _, time| {
             Ok(Timed { time, value: registry.survey(&node.census.read()).losses(region) })
         })
+    });
+    router.on(node, async |node, _, call| node.changed_sites(&call).await);
+    router.on(node, async |node, _, ConfirmDisks(region)| {
+        node.confirmed_survey(|survey| survey.disks_ever(region)).await
     });
     answer(node, router, |_, survey, call: GetVolumes| survey.volumes(&call));
     answer(node, router, |_, survey, call: VolumeChanges| survey.changes(&call));
@@ -64,6 +73,41 @@ fn answer<C: Call>(node: &Arc<Node>, router: &mut Router, reply: fn(&Node, Surve
 impl Node {
     fn survey<R>(&self, read: impl FnOnce(Survey) -> R) -> Result<R, Failure> {
         self.read(TheRegistry, |registry, _, _| Ok(read(registry.survey(&self.census.read()))))
+    }
+
+    async fn confirmed_survey<R>(&self, read: impl FnOnce(Survey) -> R) -> Result<R, Failure> {
+        self.host.confirm(GroupId::Registry).await?;
+        self.survey(read)
+    }
+
+    async fn changed_sites(
+        &self,
+        call: &ChangedSites,
+    ) -> Result<BTreeMap<VolumeId, Option<Site>>, Failure> {
+        if call.known.len() > MAX_SPANS {
+            return Err(Failure::Malformed("more volumes than a file can have".into()));
+        }
+        self.confirmed_survey(|survey| survey.changed_sites(call)).await
+    }
+
+    /// Takes the [`epochs`](tidewater_protocol::write::NewFile::epochs) out of a new file, unless one of
+    /// its sites has changed. The refusal is left to `group`, which knows a repeat of a save that it applied.
+    pub async fn confirm_epochs(&self, group: GroupId, op: &mut Op) -> Result<(), Failure> {
+        let (Op::Save { file, .. } | Op::Claim { file, .. }) = op else { return Ok(()) };
+        let claimed = std::mem::take(&mut file.epochs);
+        let Some(layout) = file.layout() else { return Ok(()) };
+        self.require_leader(group)?;
+        let with_epoch = |id| (id, claimed.get(&id).copied().unwrap_or(Epoch::ANY));
+        let known = layout.spans.iter().map(|span| with_epoch(span.volume)).collect();
+        let (call, map) = (ChangedSites { region: layout.origin, known }, self.map());
+        let changed = match map.replicas(GroupId::Registry, self.region) {
+            replicas if replicas.contains(&self.id) => self.changed_sites(&call).await,
+            replicas => self.call_any(replicas, &call).await,
+        };
+        // A failure of the registry's must not pass for one of `group`.
+        let changed = changed.map_err(|_| Failure::Behind)?;
+        file.epochs.extend(changed.into_keys().next().map(with_epoch));
+        Ok(())
     }
 
     pub async fn take_census(self: Arc<Self>) {

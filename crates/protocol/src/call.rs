@@ -139,6 +139,8 @@ methods! {
     48 AreReplicated: Reader,
     49 ListRecords: Meta | Storage,
     50 CopySpan: Meta | Storage,
+    55 ChangedSites: Writer,
+    56 ConfirmDisks: Admin,
 
     // The registry: 60 to 79.
     60 SetMap: Admin,
@@ -170,7 +172,7 @@ methods! {
     86 ListBlocks: Meta | Storage,
     87 EraseBlocks: Meta | Storage,
     88 ReportLeftover: Writer,
-    90 ConfirmBlock: Meta | Storage,
+    90 ConfirmBlock: Writer | Storage,
     91 TryReadBlock: Reader | Storage,
     92 BorrowBlock: Reader | Storage,
     93 IsRolledBack: Meta | Storage,
@@ -183,7 +185,7 @@ impl Method {
         let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
         is_listing
             || matches!(self, Hello | Status | GetCalendar | AreReplicated)
-            || matches!(self, GetVolumes | OpenVolumes | Health | ProbedHealth)
+            || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
     }
 
     /// Whether a holder of `role` may make this call.

@@ -59,6 +59,9 @@ pub enum No {
     NeedsCoordinator,
     #[error("the cluster has no second region")]
     OneRegion,
+    /// Only for clients, which look for the blocks on the disks that the volume has now.
+    #[error("a volume of the file has other disks than its writer knew of")]
+    SiteChanged,
 }
 
 /// Why a call got no answer.

@@ -86,8 +86,10 @@ pub struct DiskReport {
     /// The longest that any of its volumes has gone without a scrub.
     pub scrub_age: Duration,
     /// How many blocks it holds that the disks which took its places lack, and could not be given. It is
-    /// `None` until the disk has looked, since it booted.
+    /// `None` until the disk has looked, since it booted and since anything happened that could change that.
     pub owed_blocks: Option<u32>,
+    /// The [`Changes::version`] that its node had reached. That count knows of no later change to a volume.
+    pub volumes_version: u64,
 }
 
 impl DiskReport {
@@ -102,6 +104,7 @@ impl DiskReport {
             generation: Generation::default(),
             scrub_age: Duration::ZERO,
             owed_blocks: None,
+            volumes_version: 0,
         }
     }
 }
@@ -135,6 +138,13 @@ pub struct Changes {
 pub struct ListDisks(pub RegionId);
 call!(ListDisks => Vec<DiskStatus>);
 
+/// Like [`ListDisks`], for a caller who is about to say that a disk can be switched off. The replica first
+/// confirms that it is up to date. It also lists the disks that were given up and forgotten, if they may
+/// hold what the region lacks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmDisks(pub RegionId);
+call!(ConfirmDisks => Vec<DiskStatus>);
+
 /// One disk, as one replica of the registry sees it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskStatus {
@@ -148,9 +158,10 @@ pub struct DiskStatus {
     pub silence: Duration,
     /// Whether it is being emptied.
     pub draining: bool,
-    /// How many volumes involve it. At zero, a draining disk can be switched off.
+    /// How many volumes involve it. A disk that has any cannot be switched off.
     pub volumes: u32,
-    /// As in its last [`DiskReport`]. A disk that owes any, or is still looking, must not be thrown away.
+    /// As in its last [`DiskReport`], if it has looked since it last left a site. A disk that owes any, or
+    /// of which that is not known, must not be thrown away.
     pub owed_blocks: Option<u32>,
     /// Whether it is new, and waits for [`AcceptDisks`].
     pub is_unaccepted: bool,

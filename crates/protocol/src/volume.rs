@@ -1,7 +1,8 @@
 //! Volumes, and the calls that readers and writers make about them.
 //!
-//! Any replica of the registry answers these from what it has, and never waits for the primary. A
-//! stale answer is harmless: a disk refuses a write under an old epoch, and a block is checksummed.
+//! Any replica of the registry answers most of these from what it has, and never waits for the primary.
+//! A stale answer is harmless: a block is checksummed, and a save is refused if its writer went by an
+//! old epoch. Disks refuse such a writer sooner, but one that was given up may never have been told.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -160,6 +161,19 @@ impl GetVolumes {
     /// Page `n` holds the ids from `n` times this.
     pub const PAGE: u32 = 256;
 }
+
+/// Asks which of some volumes have no site in `region` with the epoch that the caller knows.
+/// [`Epoch::ANY`] matches any site. The replica first confirms that it is up to date.
+///
+/// The reply has at most [`GetVolumes::PAGE`] of them, each with its site if it has one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangedSites {
+    /// The region.
+    pub region: RegionId,
+    /// The volumes, and their epochs.
+    pub known: BTreeMap<VolumeId, Epoch>,
+}
+call!(ChangedSites => BTreeMap<VolumeId, Option<Site>>);
 
 /// Asks for a random sample of the volumes that a writer in `region` can use now: those whose
 /// disks there all answer and have room. A writer keeps it for some seconds, for all its files.

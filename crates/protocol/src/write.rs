@@ -1,5 +1,6 @@
 //! The one call that changes the tree.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::WriteKey;
 use crate::lease::{Lease, Leased};
+use crate::volume::Epoch;
 use crate::{
     Access, ClientId, DirId, FileId, GroupId, Inode, InodeNumber, Layout, LeaseId, Name, No, Place,
-    Resolved, ShardCount, Special, Time, Timed, User, Version, XattrChange, Xattrs, call,
+    Resolved, ShardCount, Special, Time, Timed, User, Version, VolumeId, XattrChange, Xattrs, call,
 };
 
 /// How long after a request was first sent its outcome is kept. An older one is never run.
@@ -247,6 +249,9 @@ pub struct NewFile {
     pub opened: Option<Opened>,
     /// What it holds.
     pub contents: NewContents,
+    /// The epochs of the sites on which its writer found its blocks. The primary takes them out if the
+    /// registry confirms them. A save that is logged with any left ends in [`No::SiteChanged`].
+    pub epochs: BTreeMap<VolumeId, Epoch>,
 }
 
 /// A file as its writer saw it. Its bytes go into no other file that would show them to more users.
@@ -282,8 +287,8 @@ impl NewContents {
 impl NewFile {
     /// A file with the usual permissions, and no key.
     pub fn new(id: FileId, contents: NewContents) -> NewFile {
-        let (key, change, xattrs, opened) = Default::default();
-        NewFile { id, key, mode: 0o644, change, xattrs, opened, contents }
+        let (key, change, xattrs, opened, epochs) = Default::default();
+        NewFile { id, key, mode: 0o644, change, xattrs, opened, contents, epochs }
     }
 
     /// Whether saving it `onto` that writes a row at its id's home: a record, or an extent.

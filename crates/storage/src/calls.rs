@@ -139,13 +139,14 @@ impl Storage {
         })
     }
 
-    async fn confirm(self: Arc<Self>, _: Context, call: ConfirmBlock) -> Answer<()> {
-        let drive = self.drive(call.disk, Urgency::Background);
+    async fn confirm(self: Arc<Self>, context: Context, call: ConfirmBlock) -> Answer<()> {
+        let urgency = urgency(&context, Urgency::Write);
+        let drive = self.drive(call.disk, urgency);
         if drive.is_ok_and(|drive| drive.disk.has_room_for_missing(call.block, call.epoch)) {
             return Ok(Err(Refusal::Missing));
         }
         let work = move |disk: &Disk| disk.confirm(call.block, call.epoch);
-        Ok(self.on_disk(call.disk, Urgency::Background, work).await)
+        Ok(self.on_disk(call.disk, urgency, work).await)
     }
 
     async fn enforce(self: Arc<Self>, context: Context, call: EnforceEpoch) -> Answer<Epoch> {

@@ -14,7 +14,7 @@ use tidewater_blocks::{Disk, FileSystem, LocalDirectory, OpenError, Usage};
 use tidewater_net::Env;
 use tidewater_protocol::block::{BlockId, Refusal};
 use tidewater_protocol::generation::Generation;
-use tidewater_protocol::{ClusterId, DiskId, RegionId};
+use tidewater_protocol::{ClusterId, DiskId, RegionId, VolumeId};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -181,6 +181,11 @@ impl Storage {
     /// Whether one of [`Storage::disks`] has acknowledged a block since its generation last advanced.
     pub fn is_written(&self, disk: DiskId) -> bool {
         self.drives[&disk].disk.is_written()
+    }
+
+    /// What one of [`Storage::disks`] has [acknowledged](Disk::acknowledged).
+    pub fn acknowledged(&self, disk: DiskId) -> BTreeMap<VolumeId, u64> {
+        self.drives[&disk].disk.acknowledged()
     }
 
     /// How many reads and writes users have asked for. Background work slows down while it rises.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_deploy::{Deployment, Disk};
-use tidewater_protocol::registry::{self, DiskStatus, ListDisks};
+use tidewater_protocol::registry::{self, ConfirmDisks, DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{Duties, Vitals};
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{ClusterMap, GroupId};
@@ -165,13 +165,16 @@ impl Drain {
             return Ok(());
         }
         wait(async || {
-            let mut disks = cluster.disks().await?;
-            disks.retain(|it| call.disks.contains(&it.at.disk));
-            let left: u32 = disks.iter().map(|disk| disk.volumes + u32::from(!disk.draining)).sum();
+            let mut disks = cluster.confirmed_disks().await?;
+            let is_named = |it: &DiskStatus| self.what.contains(&describe(&map, it).node);
+            disks
+                .retain(|it| call.disks.contains(&it.at.disk) || is_named(it) && !it.is_unaccepted);
+            let is_in_service = |it: &DiskStatus| !it.draining && it.owed_blocks.is_some();
+            let left: u32 = disks.iter().map(|it| it.volumes + u32::from(is_in_service(it))).sum();
             let owed: Option<u64> = disks.iter().map(|disk| disk.owed_blocks.map(u64::from)).sum();
             Ok(match (left, owed) {
                 (0, Some(0)) => None,
-                (0, None) => Some("looking for blocks that no other disk has".into()),
+                (0, None) => Some("it may yet have blocks that no other disk has".into()),
                 (0, Some(owed)) => {
                     Some(format!("{owed} blocks that no other disk has are left to move"))
                 }
@@ -188,6 +191,15 @@ impl Cluster<'_> {
         let mut disks = Vec::new();
         for region in self.client.map().region_ids() {
             disks.extend(self.client.call_replica(GroupId::Registry, &ListDisks(region)).await?);
+        }
+        Ok(disks)
+    }
+
+    /// The disks as they are now, for telling whether one can be switched off.
+    pub(super) async fn confirmed_disks(&self) -> Result<Vec<DiskStatus>> {
+        let mut disks = Vec::new();
+        for region in self.client.map().region_ids() {
+            disks.extend(self.client.call_replica(GroupId::Registry, &ConfirmDisks(region)).await?);
         }
         Ok(disks)
     }

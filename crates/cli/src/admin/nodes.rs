@@ -212,9 +212,15 @@ impl Cluster<'_> {
         let id = node_named(&map, name)?;
         let in_use = match map.nodes[&id].kind {
             NodeKind::Storage => {
-                let mut disks = self.disks().await?.into_iter().filter(|disk| disk.at.node == id);
-                let is_needed = disks.any(|disk| disk.volumes > 0 || disk.owed_blocks != Some(0));
-                is_needed.then_some("has volumes; drain it first")
+                let mut disks = self.confirmed_disks().await?;
+                disks.retain(|disk| disk.at.node == id);
+                if disks.iter().any(|disk| disk.volumes > 0) {
+                    Some("has volumes; drain it first")
+                } else {
+                    disks.iter().any(|disk| disk.owed_blocks != Some(0)).then_some(
+                        "may have blocks that no other disk has; drain it first, or if it is dead, see to the losses that `status` reports",
+                    )
+                }
             }
             NodeKind::Meta => {
                 let (status, region) = (self.client.status().await?, map.nodes[&id].region);

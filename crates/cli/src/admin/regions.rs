@@ -15,8 +15,8 @@ use crate::output::{self, count};
 
 /// Take a region, dead or alive, out of the cluster for good, with all of its nodes
 ///
-/// It is refused, and the files are listed, if any file is whole in no other region. That takes a
-/// visit to every block of the others, like `check`.
+/// It is refused, and the files are listed, if any file is whole in no other region. That takes
+/// reading every block of the others, like `check --contents`.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin retire-region north")]
 pub struct RetireRegion {
@@ -64,7 +64,7 @@ impl RetireRegion {
         let others = cluster.other_regions(region).await?;
         // One region with each file is enough, and the check says if there is one.
         join_all(others.iter().map(Client::sync_contents)).await;
-        match list_lacking(&others, Depth::Presence).await? {
+        match list_lacking(&others, Depth::Contents).await? {
             lacking @ 1.. if !self.lose_files => bail!(Exit::no(format!(
                 "no other region has all of {}. Bring it back, or give them up with --lose-files",
                 count(lacking, "file")

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use tidewater_blocks::{Block, Pages};
 use tidewater_net::{Env, Peer, Peers};
 use tidewater_protocol::block::{
-    BlockId, BorrowBlock, FetchBlock, PAGE_BYTES, ReadBlock, Refusal, ReplaceBlock, TryReadBlock,
-    WriteBlock, WriteKey, WriterProof,
+    BlockId, BorrowBlock, ConfirmBlock, FetchBlock, PAGE_BYTES, ReadBlock, Refusal, ReplaceBlock,
+    TryReadBlock, WriteBlock, WriteKey, WriterProof,
 };
 use tidewater_protocol::fetch::lenders;
 use tidewater_protocol::volume::{DiskAt, Epoch};
@@ -162,6 +162,22 @@ impl BlockIo {
         block: &Block,
     ) -> Result<(), BlockError> {
         self.put(map, at, epoch, block, None, ReplaceBlock).await
+    }
+
+    /// Succeeds if the disk durably holds the block.
+    pub(super) async fn confirm_block(
+        &self,
+        map: &ClusterMap,
+        at: DiskAt,
+        block: BlockId,
+    ) -> Result<(), BlockError> {
+        let peer = self.peer(map, at.node, 0)?;
+        let call = ConfirmBlock { disk: at.disk, epoch: Epoch::ANY, block };
+        tokio::select! {
+            biased;
+            answer = self.call(&peer, &call, Bytes::new()) => answer.map(drop),
+            () = peer.until_silent(self.patience.write_silence) => Err(Failure::Lost.into()),
+        }
     }
 
     pub(super) async fn put<C: Call<Reply = Result<(), Refusal>>>(

@@ -6,6 +6,7 @@
 
 mod block_io;
 mod body;
+mod confirming;
 mod download;
 mod gather;
 mod latency;

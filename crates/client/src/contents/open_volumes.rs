@@ -92,6 +92,11 @@ impl Client {
 }
 
 impl Open {
+    /// Has the next span ask for a new sample.
+    pub fn expire(&self) {
+        self.state.lock().expires = None;
+    }
+
     /// Takes note that a span could not be written to `volume`.
     pub fn failed(&self, volume: VolumeId, Unwritten { at, error }: &Unwritten) {
         let (mut state, now) = (self.state.lock(), Instant::now());

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use tidewater_blocks::CodedSpan;
-use tidewater_protocol::block::{BlockId, WriteKey};
-use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{Failure, FileId, Span};
+use tidewater_protocol::block::{BlockId, SpanId, WriteKey};
+use tidewater_protocol::volume::{DiskAt, Site};
+use tidewater_protocol::{Failure, FileId};
+use tokio::time::Instant;
 
 use super::BlockError;
 use super::open_volumes::Choice;
@@ -16,7 +17,10 @@ const PROMPT_TRIES: usize = 8;
 
 /// A span that is stored, and where blocks of it may be in the volumes that it tried first.
 pub(super) struct Placed {
-    pub span: Span,
+    pub span: SpanId,
+    pub site: Site,
+    /// When its last block was acknowledged.
+    pub at: Instant,
     pub left_behind: Vec<(DiskAt, BlockId)>,
 }
 
@@ -58,7 +62,7 @@ impl Client {
             let (map, late) = (self.map(), Error::Refused(Failure::NoVolume));
             let written = progress.wait(deadline, self.timeout, io.write_span(&map, &site, &span));
             let Err(unwritten) = written.await.ok_or(late)? else {
-                return Ok(Placed { span: span.id().span(), left_behind });
+                return Ok(Placed { span: span.id(), site, at: Instant::now(), left_behind });
             };
             left_behind.extend(site.holders().map(|(index, at)| (at, span.id().block(index))));
             tracing::debug!(%file, number, %volume, %unwritten, "a span goes to another volume");

@@ -14,7 +14,7 @@ use super::{BlockError, BlockIo};
 
 /// Once most disks have answered, the last few get this long, or if that is more, this many times as
 /// long as the others took. So a disk that hangs is left, and a cluster that is slow is not.
-const STRAGGLER_PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const STRAGGLER_PATIENCE: Duration = Duration::from_secs(3);
 const STRAGGLER_FACTOR: u32 = 4;
 
 /// A node that is overloaded is offered its block again after this long, until it is a straggler.

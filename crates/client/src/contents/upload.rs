@@ -8,13 +8,13 @@ use crc_fast::{CrcAlgorithm, Digest};
 use futures::FutureExt;
 use tidewater_blocks::crc32c_extend;
 use tidewater_net::Task;
-use tidewater_protocol::block::{BlockId, ReportLeftover, WriteKey};
-use tidewater_protocol::volume::DiskAt;
+use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Failure, FileId, Layout, MAX_INLINE_BYTES, MAX_SPANS, No};
 use tokio::time::Instant;
 
 use super::append;
+use super::confirming::Whereabouts;
 use super::placing::Placed;
 use crate::{Client, Error, Result};
 
@@ -43,7 +43,7 @@ pub(crate) struct Upload {
     /// How many of those there may be.
     window: usize,
     stored: Layout,
-    left_behind: Vec<(DiskAt, BlockId)>,
+    pub whereabouts: Whereabouts,
     /// Once bytes have been lost, nothing may succeed: the file would be saved without them.
     broken: Option<Error>,
 }
@@ -59,7 +59,7 @@ impl Upload {
             storing: VecDeque::new(),
             window: FIRST_WINDOW,
             stored: Layout { origin: client.region(), crc: 0, spans: Vec::new() },
-            left_behind: Vec::new(),
+            whereabouts: Whereabouts::new(client.clone(), key),
             broken: None,
             client,
         }
@@ -116,15 +116,6 @@ impl Upload {
         Ok(NewContents::Stored(self.stored.clone()))
     }
 
-    /// Once the file is saved, tells the disks of the volumes that it gave up.
-    pub fn report_leftovers(&self) {
-        let map = self.client.map();
-        for &(DiskAt { node, disk }, block) in &self.left_behind {
-            let report = ReportLeftover { disk, block, key: self.key };
-            _ = self.client.shared.contents.io.peer(&map, node, 0).map(|peer| peer.notify(&report));
-        }
-    }
-
     async fn send_span(&mut self) -> Result<()> {
         while let Some(stored) = self.storing.front_mut().and_then(FutureExt::now_or_never) {
             self.storing.pop_front();
@@ -156,8 +147,9 @@ impl Upload {
         Ok(())
     }
 
-    fn record(&mut self, (Placed { span, left_behind }, took): (Placed, Duration)) {
-        self.left_behind.extend(left_behind);
+    fn record(&mut self, (placed, took): (Placed, Duration)) {
+        let span = placed.span.span();
+        self.whereabouts.note(placed);
         self.stored.crc = crc32c_extend(self.stored.crc, span);
         self.stored.spans.push(span);
         let window = if took < SLOW_SPAN { self.window + 1 } else { self.window / 2 };

@@ -150,8 +150,9 @@ impl Draft {
             }
             let may_overwrite_claim = self.outline.lock().may_overwrite_claim();
             match error {
-                // What was sent long ago may have been given up since.
-                ClientError::No(No::Fenced, _) if was_streamed => {}
+                // What was sent long ago may have been given up or lost since.
+                ClientError::No(No::Fenced, _) | ClientError::Refused(Failure::Unreadable)
+                    if was_streamed => {}
                 ClientError::No(No::LeaseLost, _) if fence.is_some_and(|it| it.is_lifted()) => {}
                 ClientError::No(No::Outdated, _) if may_overwrite_claim => {
                     self.outline.lock().give_up_claim();

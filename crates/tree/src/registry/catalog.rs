@@ -74,12 +74,14 @@ pub(super) struct Disk {
     pub on_probation: bool,
     /// A generation that it has reached. A replica may have heard of a later one.
     pub generation: Generation,
+    /// The version of the catalog in which it last left a site, or in which it was enrolled.
+    pub left_in: u64,
 }
 
 impl Disk {
     pub fn new(at: DiskAt, region: RegionId, capacity_bytes: u64, on_probation: bool) -> Disk {
         let generation = Generation::default();
-        Disk { at, region, capacity_bytes, draining: false, on_probation, generation }
+        Disk { at, region, capacity_bytes, draining: false, on_probation, generation, left_in: 0 }
     }
 }
 
@@ -183,7 +185,7 @@ impl Catalog {
             return Err(format!("disk {} is enrolled already", disk.at.disk));
         }
         self.accept(state, disk.at);
-        self.store_disk(state, disk);
+        self.store_disk(state, Disk { left_in: self.version(), ..disk });
         Ok(())
     }
 
@@ -284,9 +286,14 @@ impl Catalog {
                 "a site needs a disk of its region for each block, on distinct machines".into()
             );
         }
+        let holders = old.into_iter().flat_map(Site::holders).map(|(_, at)| at.disk);
+        let leavers: Vec<_> = holders.filter(|&disk| !site.involves(disk)).collect();
         volume.sites.insert(region, site);
         self.store_volume(state, volume);
-        Ok(())
+        let version = self.version();
+        leavers
+            .into_iter()
+            .try_for_each(|id| self.change_disk(state, id, |it| it.left_in = version))
     }
 
     fn drain(&mut self, state: &mut dyn State, call: &Drain) -> Result<(), String> {

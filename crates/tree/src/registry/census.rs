@@ -57,6 +57,11 @@ impl Heard {
         self.unheard >= SILENT_AFTER
     }
 
+    /// Whether it is silent by a fault of its own, and not because its region is out of reach.
+    pub fn is_silent_alone(&self) -> bool {
+        self.silence >= SILENT_AFTER
+    }
+
     pub fn is_dead(&self, map: &ClusterMap) -> bool {
         self.silence >= map.care.repair_grace.max(SILENT_AFTER)
     }

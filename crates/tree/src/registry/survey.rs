@@ -1,6 +1,6 @@
 //! Answers about disks and volumes, from the catalog and the census together.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::generation::{Generation, Generations, ListGenerations};
 use tidewater_protocol::losses::Losses;
@@ -8,7 +8,8 @@ use tidewater_protocol::registry::{
     Changes, DiskReport, DiskStatus, Drain, Heartbeat, VolumeChanges,
 };
 use tidewater_protocol::volume::{
-    DiskAt, Geometry, GetVolumes, OpenVolumes, Opening, Probe, RegionHealth, Site, Volume,
+    ChangedSites, DiskAt, Epoch, Geometry, GetVolumes, OpenVolumes, Opening, Probe, RegionHealth,
+    Site, Volume,
 };
 use tidewater_protocol::{ClusterMap, NodeKind, RegionId, VolumeId};
 
@@ -38,6 +39,17 @@ impl Survey<'_> {
         let first = call.around.0 - call.around.0 % GetVolumes::PAGE;
         let page = first..=first + (GetVolumes::PAGE - 1);
         page.filter_map(|id| self.seen_from(call.region, VolumeId(id))).collect()
+    }
+
+    /// Answers [`ChangedSites`].
+    pub fn changed_sites(&self, call: &ChangedSites) -> BTreeMap<VolumeId, Option<Site>> {
+        let changed = call.known.iter().filter_map(|(&id, &epoch)| {
+            match self.catalog.site(id, call.region) {
+                Some(site) if epoch == site.epoch || epoch == Epoch::ANY => None,
+                site => Some((id, site.cloned())),
+            }
+        });
+        changed.take(GetVolumes::PAGE as usize).collect()
     }
 
     /// Answers [`OpenVolumes`], with a sample that `random` picks.
@@ -85,21 +97,7 @@ impl Survey<'_> {
 
     /// Answers [`ListDisks`](tidewater_protocol::registry::ListDisks).
     pub fn disks(&self, region: RegionId) -> Vec<DiskStatus> {
-        let status = |disk: &Disk| DiskStatus {
-            at: disk.at,
-            capacity_bytes: self.report(disk).capacity_bytes,
-            used_bytes: self.report(disk).used_bytes,
-            silence: self.census.heard(disk.at).silence,
-            draining: disk.draining,
-            volumes: self.catalog.load_of(disk.at.disk).volumes.len() as u32,
-            // A silent disk will never finish looking.
-            owed_blocks: (self.report(disk).owed_blocks).or(self
-                .census
-                .heard(disk.at)
-                .is_silent()
-                .then_some(0)),
-            is_unaccepted: self.catalog.disk(disk.at.disk).is_none(),
-        };
+        let status = |disk: &Disk| self.status(disk);
         let unaccepted = self.census.reports().filter(|&(at, _)| {
             let is_here = self.map.nodes.get(&at.node).is_some_and(|node| node.region == region);
             is_here && !self.may_enrol(at)
@@ -108,6 +106,49 @@ impl Survey<'_> {
             status(&Disk::new(at, region, capacity_bytes, true))
         });
         self.catalog.disks_in(region).map(status).chain(unaccepted).collect()
+    }
+
+    /// Answers [`ConfirmDisks`](tidewater_protocol::registry::ConfirmDisks).
+    pub fn disks_ever(&self, region: RegionId) -> Vec<DiskStatus> {
+        let nodes = self.map.nodes_in(region, NodeKind::Storage);
+        let forgotten = nodes.flat_map(|(node, _)| self.catalog.accepted_on(node)).filter(|at| {
+            self.catalog.disk(at.disk).is_none()
+                && (self.has_losses(region) || self.census.heard(*at).report.is_some())
+        });
+        let unknown = |at| {
+            let status = self.status(&Disk::new(at, region, 0, false));
+            DiskStatus { owed_blocks: None, is_unaccepted: false, ..status }
+        };
+        self.disks(region).into_iter().chain(forgotten.map(unknown)).collect()
+    }
+
+    fn status(&self, disk: &Disk) -> DiskStatus {
+        DiskStatus {
+            at: disk.at,
+            capacity_bytes: self.report(disk).capacity_bytes,
+            used_bytes: self.report(disk).used_bytes,
+            silence: self.census.heard(disk.at).silence,
+            draining: disk.draining,
+            volumes: self.catalog.load_of(disk.at.disk).volumes.len() as u32,
+            owed_blocks: self.owed_blocks(disk),
+            is_unaccepted: self.catalog.disk(disk.at.disk).is_none(),
+        }
+    }
+
+    fn owed_blocks(&self, disk: &Disk) -> Option<u32> {
+        let (heard, report) = (self.census.heard(disk.at), self.report(disk));
+        let counted = report.owed_blocks.filter(|_| report.volumes_version >= disk.left_in);
+        match heard.is_silent() {
+            false => counted,
+            // It cannot look. Repair logs what it could not rebuild before it lets a disk go.
+            true if self.has_losses(disk.region) => None,
+            true if heard.is_dead(self.map) => Some(0),
+            true => counted.or(heard.is_silent_alone().then_some(0)),
+        }
+    }
+
+    fn has_losses(&self, region: RegionId) -> bool {
+        *self.catalog.losses(region) != Losses::default()
     }
 
     /// Whether a disk needs no further word from an operator.

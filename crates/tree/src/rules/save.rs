@@ -28,6 +28,9 @@ impl Case<'_> {
         if self.facts.contains(&Fact::Spent(new.id)) {
             return Err(No::Fenced);
         }
+        if !new.epochs.is_empty() {
+            return Err(No::SiteChanged);
+        }
         let mut effects = Vec::with_capacity(2);
         effects.extend(new.layout().map(|layout| Effect::Record(new.id, layout.clone())));
         let file = match old {
