@@ -93,8 +93,8 @@ never harms more than a minority before they have caught up, so it should never 
 
 After `vouch`, a learner may hold entries that the primary has given up. Each node's status has an outline of its logs, and a learner has
 *diverged* if no voter has the entry that it applied last. The voters are asked again before that is believed, since a learner that answers later may
-just be newer. Comparing indexes alone would stop working once the primary had written as much again. A vouched voter also skips a million terms,
-so that a new entry cannot have the term and index of a lost one.
+just be newer. Comparing indexes alone would stop working once the primary had written as much again. The voters also leap to terms that were never used,
+so that a new entry cannot have the term and index of a lost one. A replica that hears from a leader now [finds out for itself](bugs/109-diverged-voter.md) as well.
 
 ## A diverged learner stands still
 
@@ -112,7 +112,7 @@ the stores back was of no use: all since their last flush was gone. Now the log 
 
 ## What is not covered
 
-- A majority that is rolled back *and* rebooted knows nothing of it, nor does one whose logs are damaged only in their last write. It skips no terms, so in theory a learner's divergence can then be hidden.
+- A majority that is rolled back *and* rebooted knows nothing of it, nor does one whose logs are damaged only in their last write. It goes on from what it has, [in new terms](bugs/111-lost-terms-used-again.md), and whoever has more is diverged.
 - If every voter of some past membership comes back with a disk from that time, they form a group of their own.
   Nothing that they can see tells them otherwise.
 - A survey does not ask a voter that has been removed. In theory one that does not know of its removal could win

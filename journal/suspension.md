@@ -58,4 +58,4 @@ We first gave the simulator's ordinary seeds a delay of 0.5 to 16 s. Seeds 343, 
 simulator has no operator, so those seeds keep the real 40 s.
 
 Of the first 2,000 seeds of the random faults in `consensus`, one failed: 758, in which a group waited for an operator. Nobody was suspended then. The test had emptied or rolled back a second voter of three while the first still lacked
-entries, because it takes a node for recovered once it has *applied* as much as any other that runs. Waiting is right there, and we have left the test as it is.
+entries, because it takes a node for recovered once it has *applied* as much as any other that runs. Waiting is right there. The test now takes a node for recovered only when it says that it has caught up, which includes reaching its floor, and seed 758 passes.

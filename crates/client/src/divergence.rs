@@ -1,4 +1,4 @@
-//! Finding the learners that have applied entries which the primary has lost.
+//! Finding the replicas that have applied entries which the primary has lost.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,8 @@ use tidewater_protocol::{ClusterMap, GroupId, NodeId, RegionId};
 
 pub type Statuses = BTreeMap<NodeId, NodeStatus>;
 
-/// The groups of each learner in `earlier` whose last applied entry no voter in `later` has.
+/// The groups of each node in `earlier` that say so themselves, which takes a leader to have told
+/// them, and those of each learner whose last applied entry no voter in `later` has.
 pub fn find_diverged(
     map: &ClusterMap,
     earlier: &Statuses,
@@ -20,13 +21,14 @@ pub fn find_diverged(
             in_primary.entry(replica.group).or_default().insert(id, replica);
         }
     }
-    let has_diverged = |learner: &&ReplicaStatus| {
+    let is_lost = |learner: &ReplicaStatus| {
         in_primary.get(&learner.group).is_some_and(|heard| have_lost(heard, learner.log.applied))
     };
-    let learners = earlier.iter().filter(|(id, _)| !is_primary(id)).map(|(&id, node)| {
+    let nodes = earlier.iter().map(|(&id, node)| {
+        let has_diverged = |it: &&ReplicaStatus| it.diverged || (!is_primary(&id) && is_lost(it));
         (id, node.replicas.iter().filter(has_diverged).map(|it| it.group).collect::<Vec<_>>())
     });
-    learners.filter(|(_, groups)| !groups.is_empty()).collect()
+    nodes.filter(|(_, groups)| !groups.is_empty()).collect()
 }
 
 /// A committed entry is with some voter, and with one of any majority that has forgotten nothing.

@@ -37,6 +37,9 @@ pub struct Group<M> {
     /// Whether the replica has been told of late that it has readers. The first reader to find this
     /// unset tells it, so the others cost the driver nothing.
     pub is_read: AtomicBool,
+    /// Whether it is a voter that has diverged. Its contents are then kept from all readers, also
+    /// those who can do with an old state. A learner's are shown, so that they can be copied out.
+    pub is_withheld: AtomicBool,
 }
 
 impl<M> Group<M> {
@@ -88,9 +91,9 @@ impl<M> Shared<M> {
     /// The group's place, which is blank if it is new. A place is never taken away again.
     pub fn add_group(&self, group: GroupId) -> Arc<Group<M>> {
         let blank = || {
-            let (contents, sealed_ns, time, standing, is_read) = Default::default();
+            let (contents, sealed_ns, time, standing, is_read, is_withheld) = Default::default();
             let bulletin = self.bulletin.clone();
-            Arc::new(Group { contents, sealed_ns, time, standing, bulletin, is_read })
+            Arc::new(Group { contents, sealed_ns, time, standing, bulletin, is_read, is_withheld })
         };
         self.groups[group.number() as usize].get_or_init(blank).clone()
     }

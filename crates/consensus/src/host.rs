@@ -239,6 +239,9 @@ impl<M: Machine> Host<M> {
     /// The group, having told its replica that it has a reader, and so must let no entries gather.
     fn for_reader(&self, group: GroupId) -> Result<&Group<M>, Failure> {
         let shown = self.0.shared.group(group)?;
+        if shown.is_withheld.load(Relaxed) {
+            return Err(Failure::Behind);
+        }
         if !shown.is_read.load(Relaxed) && !shown.is_read.swap(true, Relaxed) {
             drop(offer(&self.0.requests, Request::Hurry(group)));
         }

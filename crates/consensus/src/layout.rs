@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::{GroupId, Time, codec};
 use tidewater_store::{Fault, Store};
 
+use crate::history::Landmarks;
 use crate::members::Members;
 use crate::message::{MAX_NUMBER, Position};
 use crate::{Mark, Placement};
@@ -62,6 +63,8 @@ pub struct Record {
     pub loss: u64,
     /// Whether the replica had yet to get back what was lost, then or earlier.
     pub has_lost: bool,
+    /// Whether it has committed entries that its group has given up (see `replica/divergence.rs`).
+    pub has_diverged: bool,
 }
 
 impl Record {
@@ -98,6 +101,7 @@ pub struct Applied {
     pub position: Position,
     pub time: Time,
     pub members: Members,
+    pub landmarks: Landmarks,
 }
 
 impl Applied {
@@ -105,7 +109,7 @@ impl Applied {
     /// the members from it.
     pub fn founding(placement: Placement) -> Applied {
         let members = Members { index: FOUNDING.index, placement };
-        Applied { position: FOUNDING, time: Time::ZERO, members }
+        Applied { position: FOUNDING, time: Time::ZERO, members, landmarks: Landmarks::default() }
     }
 }
 

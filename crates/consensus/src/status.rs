@@ -39,6 +39,8 @@ pub struct Status {
     /// Whether it also holds all that its proof asks of it, and is not suspended. A survey proves an
     /// empty disk at once.
     pub caught_up: bool,
+    /// Whether it has committed entries that its group has given up, and so stands still.
+    pub diverged: bool,
     /// The voter that is suspended, as far as it knows.
     pub suspended: Option<NodeId>,
     /// The index of its last applied entry.

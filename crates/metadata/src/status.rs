@@ -58,7 +58,8 @@ impl Node {
                 }
                 Machine::Registry(_) => Some((0, Vec::new(), 0..0)),
             });
-            let (pending, backlog_bytes, uncopied) = work.ok()??;
+            let (pending, backlog_bytes, uncopied) =
+                if status.diverged { work.ok().flatten().unwrap_or_default() } else { work.ok()?? };
             Some(ReplicaStatus {
                 group: status.group,
                 leader: status.seat.leader,
@@ -66,6 +67,7 @@ impl Node {
                 voters: status.members.voters.into_iter().collect(),
                 suspended: status.suspended,
                 proven: status.caught_up,
+                diverged: status.diverged,
                 time: status.time,
                 log: status.log,
                 pending: pending as u32,

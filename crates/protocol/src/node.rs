@@ -122,6 +122,8 @@ pub struct ReplicaStatus {
     pub suspended: Option<NodeId>,
     /// Whether it is known to have forgotten nothing, or has got back all that it may have forgotten.
     pub proven: bool,
+    /// Whether it knows that it has applied writes which its group has given up.
+    pub diverged: bool,
     /// Its log time.
     pub time: Time,
     /// Which entries it has.

@@ -59,6 +59,7 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
             continue;
         }
         if region == RegionId::PRIMARY {
+            doctor.diverged_voters();
             doctor.leaders();
         } else {
             doctor.secondary(region);
@@ -173,6 +174,19 @@ impl Doctor<'_> {
         set.iter().filter(|node| self.answers(node)).count() > set.len() / 2
     }
 
+    fn diverged_voters(&mut self) {
+        let voters = self.meta(RegionId::PRIMARY);
+        let diverged = self.names(voters.filter(|node| self.status.diverged.contains_key(node)));
+        if !diverged.is_empty() {
+            let what = format!(
+                "DIVERGED: {}. The rest of the set went on without writes that are still there, so it takes no part.",
+                some_of(&diverged)
+            );
+            let remedy = "Stop those nodes, move their data directories aside, and start them. Stop no other metadata node meanwhile.";
+            self.note(Degraded, "a-diverged-region", what, remedy);
+        }
+    }
+
     fn leaders(&mut self) {
         let mut by_set = BTreeMap::<_, Vec<_>>::new();
         for group in self.leaderless() {
@@ -227,6 +241,7 @@ impl Doctor<'_> {
     fn is_catching_up(&self, node: NodeId) -> bool {
         let said = self.status.nodes.get(&node);
         said.is_some_and(|said| !said.catching_up(node, &self.status.map).is_empty())
+            && !said.is_some_and(|said| said.replicas.iter().any(|replica| replica.diverged))
     }
 
     fn secondary(&mut self, region: RegionId) {

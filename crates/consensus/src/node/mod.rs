@@ -98,6 +98,7 @@ impl<M: Machine> Node<M> {
     /// Runs the timers. `wall` is this machine's own wall clock.
     pub fn handle_pulse(&mut self, wall: Date) {
         self.cx.pulse += 1;
+        self.cx.wall = wall;
         self.cx.links.handle_pulse(&self.cx.shared.clock);
         self.schedule.handle_pulse();
         self.cx.is_log_stalled = self.schedule.is_log_stalled();

@@ -94,13 +94,13 @@ mod tests {
     #[test]
     fn a_mirror_is_sent_only_changes_and_keeps_nothing_of_an_earlier_process() {
         let groups = [GroupId::Coordinator, GroupId::Registry];
-        let at = |index| Stance { last_index: Some(index), ..Stance::default() };
+        let at = |term| Stance { term: Some(term), ..Stance::default() };
         let (first, second, mut mirror) = <(Bulletin, Bulletin, Mirror)>::default();
         let mut sent_and_known = |bulletin: &Bulletin, boot| {
             let update = bulletin.answer(boot, mirror.ask());
             let sent = update.stances.len();
             mirror.update(update);
-            (sent, groups.map(|group| mirror.stance(group).last_index))
+            (sent, groups.map(|group| mirror.stance(group).term))
         };
         groups.into_iter().for_each(|group| first.post(group, at(5)));
         assert_eq!(sent_and_known(&first, 1), (2, [Some(5), Some(5)]));

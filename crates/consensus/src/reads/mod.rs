@@ -23,6 +23,7 @@ use tokio::sync::Notify;
 use tokio::sync::futures::OwnedNotified;
 
 use crate::group::Group;
+use crate::message::Position;
 pub use asks::Ticket;
 use asks::{Asks, Need, Voters};
 pub use bulletin::{Ask, Bulletin, Update};
@@ -52,8 +53,8 @@ struct Arrival {
 
 enum Finding {
     Confirmed,
-    /// The reader may go on once this index is applied.
-    Unapplied(u64),
+    /// The reader may go on once this entry is applied.
+    Unapplied(Position),
     /// It should look again after this.
     Wait(OwnedNotified),
 }
@@ -70,8 +71,8 @@ impl Reads {
             let finding = self.look(group, &replica.standing.lock(), &mut arrival)?;
             match finding {
                 Finding::Confirmed => return Ok(()),
-                Finding::Unapplied(index) => {
-                    return Box::pin(self.until_applied(replica, index)).await;
+                Finding::Unapplied(entry) => {
+                    return Box::pin(self.until_applied(replica, entry)).await;
                 }
                 Finding::Wait(bell) => bell.await,
             }
@@ -95,9 +96,9 @@ impl Reads {
             *arrival.get_or_insert(Arrival { ticket: next_ticket, retries: asks.retries });
         let heard = voters.iter().filter(|&&voter| asks.has_heard(voter, ticket)).count();
         let stances = asks.heard(group, ticket).chain([(self.me, standing.stance)]);
-        match (heard >= standing.majority()).then(|| standing.needed_index(stances)).flatten() {
-            Some(index) if index <= standing.applied => return Ok(Finding::Confirmed),
-            Some(index) => return Ok(Finding::Unapplied(index)),
+        match (heard >= standing.majority()).then(|| standing.needed_entry(stances)).flatten() {
+            Some(entry) if standing.has_applied(entry) => return Ok(Finding::Confirmed),
+            Some(entry) => return Ok(Finding::Unapplied(entry)),
             None if asks.retries >= retries + MAX_RETRIES => {
                 return Err(Failure::NotLeader { hint: standing.other_leader });
             }
@@ -124,9 +125,9 @@ impl Reads {
     }
 
     /// Counts the confirmer's retries to give up, so that no reader needs a timer of its own.
-    async fn until_applied<M>(&self, replica: &Group<M>, index: u64) -> Result<(), Failure> {
+    async fn until_applied<M>(&self, replica: &Group<M>, entry: Position) -> Result<(), Failure> {
         let mut changes = replica.time.subscribe();
-        let mut applied = pin!(changes.wait_for(|_| replica.standing.lock().applied >= index));
+        let mut applied = pin!(changes.wait_for(|_| replica.standing.lock().has_applied(entry)));
         for _ in 0..MAX_RETRIES {
             let retry = self.bell_for(&mut self.asks.lock(), Need::NEVER_MET, &Voters::new());
             tokio::select! {

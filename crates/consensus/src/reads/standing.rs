@@ -8,12 +8,17 @@
 //! * A leader that has committed in its term gives its commit index, and none of them is in a later
 //!   term. Then no later leader had been elected, so that index covers every write that had been
 //!   answered. The reader waits until it is applied here, and so never waits for a write in flight.
+//!
+//! Both go by terms as well as indexes, since this replica's entries may be of a history that the
+//! others have given up (`history.rs`).
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Failure, NodeId};
 
+use crate::history::Landmarks;
 use crate::layout::Applied;
 use crate::members::Members;
+use crate::message::Position;
 
 /// What a replica tells readers elsewhere.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,14 +26,14 @@ pub struct Stance {
     /// Its term, if it is proven.
     pub term: Option<u64>,
     /// Where its log ends, if it also holds all that it has ever acknowledged.
-    pub last_index: Option<u64>,
+    pub last: Option<Position>,
     pub claim: Option<Claim>,
 }
 
 impl Stance {
     /// Whether no reader who goes by this could miss the entry at `index`.
     pub fn covers(&self, index: u64) -> bool {
-        self.last_index.is_none_or(|last| last >= index)
+        self.last.is_none_or(|last| last.index >= index)
             && self.claim.is_none_or(|claim| claim.commit >= index)
     }
 }
@@ -49,9 +54,10 @@ pub struct Standing {
     pub stance: Stance,
     pub members: Members,
     /// Zero while the replica is blank.
-    pub applied: u64,
+    pub applied: Position,
+    landmarks: Landmarks,
     pub other_leader: Option<NodeId>,
-    /// Whether it is an unproven voter, or is pulling a snapshot.
+    /// Whether it is an unproven voter, has diverged, or is pulling a snapshot.
     pub is_behind: bool,
 }
 
@@ -62,7 +68,9 @@ impl<T: Iterator<Item = (NodeId, Stance)> + Clone> Stances for T {}
 impl Standing {
     /// The members must change in the same step as the index, or a reader could count former voters.
     pub fn follow(&mut self, applied: &Applied) {
-        self.applied = applied.position.index;
+        if std::mem::replace(&mut self.applied, applied.position).term != applied.position.term {
+            self.landmarks = applied.landmarks.clone();
+        }
         if self.members.index != applied.members.index {
             self.members = applied.members.clone();
         }
@@ -71,14 +79,21 @@ impl Standing {
     /// Turns away a reader who had better ask another replica.
     pub fn admit_reader(&self) -> Result<(), Failure> {
         match self {
-            Standing { applied: 0, .. } => Err(Failure::NotHere),
+            Standing { applied: Position { index: 0, .. }, .. } => Err(Failure::NotHere),
             Standing { is_behind: true, .. } => Err(Failure::Behind),
             _ => Ok(()),
         }
     }
 
-    /// The index that the reader has to wait for, if the stances settle that.
-    pub fn needed_index(&self, stances: impl Stances) -> Option<u64> {
+    /// Whether `entry`, and so all before it, has been applied here.
+    pub fn has_applied(&self, entry: Position) -> bool {
+        entry.index <= self.applied.index
+            && !entry.contradicts(self.applied)
+            && !self.landmarks.contradict(entry)
+    }
+
+    /// The entry that the reader has to wait for, if the stances settle that.
+    pub fn needed_entry(&self, stances: impl Stances) -> Option<Position> {
         if self.most_of(stances.clone(), |stance| self.has_applied_all_of(stance)) {
             return Some(self.applied);
         }
@@ -86,7 +101,7 @@ impl Standing {
         let claim = claims.max_by_key(|claim| claim.term)?;
         let upholds = |stance: &Stance| stance.term.is_some_and(|term| term <= claim.term);
         (claim.members_index == self.members.index && self.most_of(stances, upholds))
-            .then_some(claim.commit)
+            .then_some(Position { term: claim.term, index: claim.commit })
     }
 
     /// The leader, if only its claim is likely to settle the read: this replica's own log is not all
@@ -101,7 +116,7 @@ impl Standing {
     }
 
     fn has_applied_all_of(&self, stance: &Stance) -> bool {
-        stance.last_index.is_some_and(|last| last <= self.applied)
+        stance.last.is_some_and(|last| self.has_applied(last))
     }
 
     /// Whether a majority of the voters, as this replica knows them, pass the test. If the voters

@@ -80,7 +80,7 @@ impl<M: Machine> Replica<M> {
         while !self.raft.msgs.is_empty() {
             let message = self.raft.msgs.remove(0);
             let to = node_id(message.to);
-            if let Some(message) = out_of_raft(message, self.unproven_at()) {
+            if let Some(message) = self.out_of_raft(message) {
                 self.send_when_synced(cx, to, message);
             }
         }
@@ -123,13 +123,15 @@ fn into_raft(message: Message) -> Option<eraftpb::Message> {
                 ..new(MsgAppend, term, after, at(commit))
             }
         }
-        Message::Accepted { term, index, .. } => new(MsgAppendResponse, term, at(index), nowhere),
+        Message::Accepted { term, at: entry, .. } => {
+            new(MsgAppendResponse, term, at(entry.index), nowhere)
+        }
         Message::Rejected { term, index, hint } => eraftpb::Message {
             reject: true,
             reject_hint: hint.index,
             ..new(MsgAppendResponse, term, Position { term: hint.term, index }, nowhere)
         },
-        Message::Canvass { term, trial, last, commit } => {
+        Message::Canvass { term, trial, last, commit, .. } => {
             new(if trial { MsgRequestPreVote } else { MsgRequestVote }, term, last, commit)
         }
         Message::Vote { term, trial, granted, commit } => {
@@ -141,25 +143,36 @@ fn into_raft(message: Message) -> Option<eraftpb::Message> {
     })
 }
 
-fn out_of_raft(message: eraftpb::Message, unproven_at: Option<u64>) -> Option<Message> {
-    use MessageType::*;
-    let eraftpb::Message { msg_type, term, index, log_term, reject, .. } = message;
-    let at = Position { term: log_term, index };
-    let commit = Position { term: message.commit_term, index: message.commit };
-    let trial = matches!(msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse);
-    Some(match msg_type {
-        MsgAppend => {
-            let entries = message.entries.into_iter().map(|entry| (entry.term, entry.data));
-            Message::Append { term, after: at, entries: entries.collect(), commit: commit.index }
-        }
-        MsgAppendResponse if reject => {
-            Message::Rejected { term, index, hint: Position { index: message.reject_hint, ..at } }
-        }
-        MsgAppendResponse => Message::Accepted { term, index, unproven_at },
-        MsgRequestPreVote | MsgRequestVote => Message::Canvass { term, trial, last: at, commit },
-        MsgRequestPreVoteResponse | MsgRequestVoteResponse => {
-            Message::Vote { term, trial, granted: !reject, commit }
-        }
-        _ => return None,
-    })
+impl<M: Machine> Replica<M> {
+    fn out_of_raft(&self, message: eraftpb::Message) -> Option<Message> {
+        use MessageType::*;
+        let eraftpb::Message { msg_type, term, index, log_term, reject, .. } = message;
+        let at = Position { term: log_term, index };
+        let commit = Position { term: message.commit_term, index: message.commit };
+        let trial = matches!(msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse);
+        Some(match msg_type {
+            MsgAppend => {
+                let entries = message.entries.into_iter().map(|entry| (entry.term, entry.data));
+                Message::Append {
+                    term,
+                    after: at,
+                    entries: entries.collect(),
+                    commit: commit.index,
+                }
+            }
+            MsgAppendResponse if reject => Message::Rejected {
+                term,
+                index,
+                hint: Position { index: message.reject_hint, ..at },
+            },
+            MsgAppendResponse => self.acceptance(term, index),
+            MsgRequestPreVote | MsgRequestVote => {
+                Message::Canvass { term, trial, last: at, commit, landmarks: self.landmarks() }
+            }
+            MsgRequestPreVoteResponse | MsgRequestVoteResponse => {
+                Message::Vote { term, trial, granted: !reject, commit }
+            }
+            _ => return None,
+        })
+    }
 }

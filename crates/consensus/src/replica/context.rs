@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_protocol::{GroupId, HashMap, NodeId, Time};
+use tidewater_protocol::{Date, GroupId, HashMap, NodeId, Time};
 use tidewater_store::{Cache, Store};
 use tokio::sync::Semaphore;
 
@@ -40,6 +40,8 @@ pub struct Context<M> {
     pub links: Links,
     /// How many pulses there have been.
     pub pulse: u64,
+    /// This machine's wall clock at the last of them.
+    pub wall: Date,
     /// Whether this node would take on more leaderships.
     pub willing: bool,
     /// The two reasons to give up those that it has.
@@ -99,6 +101,7 @@ impl<M> Context<M> {
                 config.limits.window_bytes,
             ),
             pulse: 0,
+            wall: Date(0),
             willing: true,
             is_leaving: false,
             is_log_stalled: false,

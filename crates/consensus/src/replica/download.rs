@@ -62,7 +62,7 @@ impl<M: Machine> Replica<M> {
         term: u64,
         cut: Position,
     ) {
-        self.step(
+        self.handle_append(
             cx,
             from,
             Message::Append { term, after: cut, entries: Vec::new(), commit: cut.index },
@@ -72,6 +72,7 @@ impl<M: Machine> Replica<M> {
             self.abandon_download(cx);
         }
         if falls_short
+            && !self.has_diverged
             && self.download.is_none()
             && let Ok(slot) = cx.download_slots.clone().try_acquire_owned()
         {
@@ -97,6 +98,10 @@ impl<M: Machine> Replica<M> {
         let is_expected = if is_same { chunk.from == *from } else { chunk.from.is_empty() };
         if sender != *source || !is_expected {
             return;
+        }
+        if self.is_contradicted_by_state(&chunk.applied) {
+            self.diverge();
+            return self.abandon_download(cx);
         }
         let mut checkpoint = checkpoint.clone();
         if from.is_empty() {

@@ -119,6 +119,7 @@ impl<M: Machine> Replica<M> {
             proof: self.proof,
             loss: cx.loss,
             has_lost: self.has_lost && !is_whole,
+            has_diverged: self.has_diverged,
         };
         let durability = &mut self.durability;
         (durability.given, durability.given_commit) = (ballot, commit);

@@ -8,6 +8,7 @@ use tidewater_protocol::NodeId;
 
 use super::{Context, Replica, raft_id};
 use crate::Machine;
+use crate::history::LEAP_TERMS;
 use crate::links::SILENCE_PULSES;
 use crate::message::Message;
 
@@ -105,6 +106,13 @@ impl<M: Machine> Replica<M> {
                 cx.links.send(from, self.group, Message::Inquire);
                 false
             }
+            Message::Canvass { last, ref landmarks, .. }
+                if last >= self.tail().last()
+                    && landmarks.iter().any(|&it| self.is_contradicted_by(it)) =>
+            {
+                // Raft would take this log for the better one, but it lacks committed entries.
+                false
+            }
             Message::Canvass { last, .. } => {
                 if last >= self.tail().last() {
                     self.wait_for_election(cx);
@@ -121,7 +129,12 @@ impl<M: Machine> Replica<M> {
 
     /// A new term without a leader means that someone is standing.
     pub(super) fn notice_term(&mut self, cx: &Context<M>) {
-        if std::mem::replace(&mut self.timers.seen_term, self.raft.term) != self.raft.term {
+        let seen_term = std::mem::replace(&mut self.timers.seen_term, self.raft.term);
+        if self.raft.term >= seen_term + LEAP_TERMS {
+            // The terms that were skipped are no elections that failed.
+            self.timers.led_term = self.raft.term;
+        }
+        if seen_term != self.raft.term {
             self.wait_for_election(cx);
         }
     }

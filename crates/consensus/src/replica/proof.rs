@@ -12,6 +12,9 @@
 //!   Founding a group is a survey among empty logs, which takes the server's leave, since voters
 //!   that have all lost their disks look the same;
 //! * or an operator's word, which ends a survey early.
+//!
+//! Unless most voters are sure of their logs, they may all have lost the same entries without knowing
+//! it. So such a survey ends with a leap to terms that those entries cannot have had (`history.rs`).
 
 use std::collections::BTreeSet;
 
@@ -21,6 +24,7 @@ use tidewater_protocol::planted::{self, Bug};
 
 use super::{Context, Replica};
 use crate::Machine;
+use crate::history::LEAP_TERMS;
 use crate::layout::{FOUNDING, Proof};
 use crate::members::Members;
 use crate::message::{Message, Position, Report};
@@ -29,8 +33,8 @@ use crate::payload::Payload;
 /// How often a survey is repeated while its floor stands in the way of an election.
 const RESURVEY_PULSES: u64 = 10;
 
-/// More terms than any lost stretch of a log has had.
-const SKIPPED_TERMS: u64 = 1 << 20;
+/// A leap ends at random within this many terms, which keeps two apart if the wall clock does not.
+const LEAP_SPREAD_TERMS: u64 = 1 << 20;
 
 impl<M: Machine> Replica<M> {
     pub(super) fn may_vote_for(&self, last: Position) -> bool {
@@ -43,13 +47,13 @@ impl<M: Machine> Replica<M> {
     }
 
     pub(super) fn apply_proof(&mut self, cx: &mut Context<M>, node: NodeId, boot: u64) {
-        if (node, boot) == (cx.me, cx.boot) && self.proof.is_none() {
+        if (node, boot) == (cx.me, cx.boot) && self.proof.is_none() && !self.has_diverged {
             self.prove(cx, Position::default());
         }
     }
 
     pub fn seek_proof(&mut self, cx: &mut Context<M>) {
-        if !self.is_unsure() {
+        if !self.is_unsure() || self.has_diverged {
             return self.reports.clear();
         }
         let is_due = cx.pulse.is_multiple_of(RESURVEY_PULSES);
@@ -78,7 +82,7 @@ impl<M: Machine> Replica<M> {
 
     pub(super) fn handle_report(&mut self, cx: &mut Context<M>, from: NodeId, report: Report) {
         self.consider_leaving(cx, &report);
-        if self.is_unsure() {
+        if self.is_unsure() && !self.has_diverged {
             self.reports.insert(from, report);
             self.conclude_survey(cx);
         }
@@ -86,26 +90,33 @@ impl<M: Machine> Replica<M> {
 
     pub fn vouch(&mut self, cx: &mut Context<M>) {
         self.override_suspension(cx);
-        if self.is_unsure() {
+        if self.leader().is_none() {
+            self.forget_divergence();
+        }
+        if self.is_unsure() && !self.has_diverged && self.is_member() {
             tracing::warn!(group = %self.group, "proven on the operator's word");
             self.reports.retain(|&node, _| cx.links.is_in_touch(node));
             if cx.may_found || !self.finds_no_past() {
                 self.accept_reports(cx);
             }
-            if self.has_lost && self.proof.is_some() && self.leader().is_none() {
-                self.give_up_loss(cx);
+            if self.proof.is_some() && self.leader().is_none() {
+                self.leap(cx);
+                self.has_lost = false;
             }
         }
     }
 
-    /// Goes on without the lost entries, in a far later term. A learner may still hold them. If their
-    /// terms were used again, it would mistake them for the new entries at the same indexes, and
-    /// nobody could tell that it had diverged.
-    fn give_up_loss(&mut self, cx: &mut Context<M>) {
-        let skipped = SKIPPED_TERMS + cx.jitter(self.group, SKIPPED_TERMS);
-        self.raft.become_follower(self.raft.term + skipped, raft::INVALID_ID);
+    /// Goes on in a far later term. Another replica may still hold entries that the voters have lost.
+    /// If their terms were used again, it would mistake them for the new entries at the same indexes.
+    ///
+    /// The lost entries may have had leaps of their own. The wall clock, in microseconds, takes this
+    /// one beyond those, so that the new history also wins elections against the old.
+    fn leap(&mut self, cx: &mut Context<M>) {
+        let by_wall = u64::try_from(cx.wall.0 / 1000).unwrap_or(0);
+        let least = by_wall.max(self.raft.term + LEAP_TERMS);
+        let term = least + cx.jitter(self.group, LEAP_SPREAD_TERMS);
+        self.raft.become_follower(term, raft::INVALID_ID);
         self.collect(cx);
-        self.has_lost = false;
     }
 
     /// Whether it is unproven, or behind its floor.
@@ -116,6 +127,10 @@ impl<M: Machine> Replica<M> {
     /// What it tells an inquirer. There is no report while a committed change of members is
     /// unapplied, so the voters of today are either its members or the ones that it calls proposed.
     fn report(&self) -> Option<Report> {
+        if self.has_diverged {
+            // Of the history that goes on it has nothing, like an empty disk.
+            return Some(Report { term: self.raft.term, has_lost: true, ..Report::default() });
+        }
         let mut proposed_voters = Vec::new();
         let unapplied = self.tail().recent_from(self.applied_index() + 1);
         for entry in unapplied.filter(|entry| Payload::changes_members(&entry.data)) {
@@ -127,8 +142,9 @@ impl<M: Machine> Replica<M> {
         }
         let (term, last, members) =
             (self.raft.term, self.tail().last(), self.state.applied.members.clone());
-        let (leading, has_lost) = (self.is_established(), self.has_lost);
-        Some(Report { term, last, members, proposed_voters, leading, has_lost })
+        let (leading, has_lost, is_sure) =
+            (self.is_established(), self.has_lost, !self.is_unsure());
+        Some(Report { term, last, members, proposed_voters, leading, has_lost, is_sure })
     }
 
     /// An old disk also has old members. But a later change was logged by most of the voters before
@@ -148,19 +164,33 @@ impl<M: Machine> Replica<M> {
         voters.filter(|&node| node != self.me()).collect()
     }
 
+    /// A replica that has been removed must not be proven. It would lend its empty log to a former
+    /// voter that has missed the change. And it would raise the high-water mark, so that a node that is
+    /// running on the wrong disk would no longer recognise the right one.
+    fn is_member(&self) -> bool {
+        self.newest_members().placement.nodes().any(|node| node == self.me())
+    }
+
     fn conclude_survey(&mut self, cx: &mut Context<M>) {
-        // A replica that has been removed has nothing to prove. To prove it would raise the high-water
-        // mark, and a node that is running on the wrong disk would no longer recognise the right one.
-        let is_member = self.newest_members().placement.nodes().any(|node| node == self.me());
         let has_heard_all = self.witnesses().iter().all(|node| self.reports.contains_key(node));
-        if !is_member || !has_heard_all {
+        if !self.is_member() || !has_heard_all {
             return;
         }
         // An empty disk counts as lost until its group is founded. So if most have lost nothing and yet
         // there is no past, the power went between the founding and its first entry.
         if !self.most_have_lost() || (cx.may_found && self.finds_no_past()) {
+            let must_leap = self.proof.is_none() && !self.most_are_sure() && !self.finds_no_past();
             self.accept_reports(cx);
+            if must_leap {
+                self.leap(cx);
+            }
         }
+    }
+
+    /// Whether most voters have lost nothing, or have been through a survey and its leap already.
+    fn most_are_sure(&self) -> bool {
+        let is_sure = |voter| self.reports.get(&voter).is_some_and(|report| report.is_sure);
+        self.newest_members().placement.has_majority(is_sure)
     }
 
     /// Whether an entry may have been committed by voters that have all lost it.

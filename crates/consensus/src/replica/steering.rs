@@ -100,6 +100,7 @@ impl<M: Machine> Replica<M> {
     /// Drops the replica if it is not wanted, and a leader that knows all it knows has removed it.
     pub(super) fn consider_leaving(&mut self, cx: &mut Context<M>, report: &Report) {
         if self.is_unwanted(cx)
+            && !self.has_diverged
             && report.leading
             && report.term >= self.raft.term
             && report.last >= self.tail().last()

@@ -160,9 +160,15 @@ fn impossible_messages_are_dropped() {
             entries: vec![(term, "x".into())],
             commit: 0,
         },
-        Message::Canvass { term: 0, trial: false, last: at(far, far), commit: at(far, far) },
+        Message::Canvass {
+            term: 0,
+            trial: false,
+            last: at(far, far),
+            commit: at(far, far),
+            landmarks: Vec::new(),
+        },
         Message::Lead { term: far, commit: far, needed_after: far, suspended: None },
-        Message::Accepted { term, index: far, unproven_at: None },
+        Message::Accepted { term, at: at(term, far), unproven_at: None },
         Message::Rejected { term, index: far, hint: at(far, 1 << 40) },
         Message::Offer { term, cut: at(0, 0) },
     ];

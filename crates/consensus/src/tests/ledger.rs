@@ -50,6 +50,12 @@ impl Witness {
         all.entry(group).or_default().lines.iter().map(|(line, _)| line.clone()).collect()
     }
 
+    /// The witness of another history, which goes on from the first `count` lines of this one.
+    pub fn up_to(&self, group: GroupId, count: usize) -> Witness {
+        let lines = self.0.lock()[&group].lines[..count].to_vec();
+        Witness(Arc::new(Mutex::new([(group, History { lines, shown: Time::ZERO })].into())))
+    }
+
     /// A replica has shown `count` lines at `time`, so the next line must be later.
     pub fn note_shown(&self, group: GroupId, count: usize, time: Time) {
         let mut all = self.0.lock();

@@ -3,6 +3,7 @@
 mod catching_up;
 mod clocks;
 mod cluster;
+mod divergence;
 mod leaders;
 mod ledger;
 mod membership;

@@ -192,7 +192,7 @@ impl Run {
         let own = cluster.statuses(id);
         let is_current =
             |s: &crate::Status| all.iter().all(|&(g, a)| g != s.group || a <= s.applied);
-        own.len() == cluster.groups.len() && own.iter().all(|s| s.proven && is_current(s))
+        own.len() == cluster.groups.len() && own.iter().all(|s| s.caught_up && is_current(s))
     }
 
     fn change_members(&mut self) {
@@ -206,6 +206,9 @@ impl Run {
 
     fn heal(&mut self) {
         self.cluster.cuts.clear();
+        for id in 1..=NODES {
+            assert!(self.cluster.statuses(id).iter().all(|it| !it.diverged), "{id} has diverged");
+        }
         (self.cluster.loss, self.cluster.repeats) = (0.0, 0.0);
         for id in 1..=NODES {
             let server = self.cluster.server(id);

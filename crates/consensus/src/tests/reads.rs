@@ -8,7 +8,7 @@ use super::cluster::{Cluster, TINY, placement};
 use super::script::{FIRST, poll};
 use crate::Limits;
 use crate::members::Members;
-use crate::message::Message;
+use crate::message::{Message, Position};
 use crate::reads::{Claim, Stance, Standing};
 
 #[test]
@@ -132,14 +132,16 @@ fn a_voter_that_has_forgotten_an_entry_does_not_speak_for_its_log() {
 #[test]
 fn a_claim_counts_only_among_the_voters_that_it_goes_by() {
     let members = Members { index: 5, placement: placement(1, &[1, 2, 3], &[]) };
-    let standing = Standing { members, applied: 6, ..Standing::default() };
+    let at = |index| Position { term: 2, index };
+    let mut standing = Standing::default();
+    (standing.members, standing.applied) = (members, at(6));
     let needed = |members_index| {
-        let follower = Stance { term: Some(2), last_index: Some(9), claim: None };
+        let follower = Stance { term: Some(2), last: Some(at(9)), claim: None };
         let claim = Some(Claim { term: 2, members_index, commit: 9 });
         let leader = Stance { claim, ..follower };
-        standing.needed_index([(NodeId(1), leader), (NodeId(2), follower)].into_iter())
+        standing.needed_entry([(NodeId(1), leader), (NodeId(2), follower)].into_iter())
     };
-    assert_eq!([4, 5, 8].map(needed), [None, Some(9), None]);
+    assert_eq!([4, 5, 8].map(needed), [None, Some(at(9)), None]);
 }
 
 #[test]
@@ -150,7 +152,7 @@ fn readers_see_new_members_as_soon_as_the_entry_that_made_them() {
     cluster.wait(|cluster| {
         for id in cluster.ids() {
             let standing = cluster.process(id).shared.group(FIRST).unwrap().standing.lock();
-            seen.push((standing.applied, standing.members.index));
+            seen.push((standing.applied.index, standing.members.index));
         }
         (1..=5).all(|id| cluster.status(id).members == wanted)
     });

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tidewater_blocks::{Block, CodedSpan};
+use tidewater_check::{Depth, Problem};
 use tidewater_client::contents::BlockIo;
+use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Node, PATIENCE, Shape};
 use tidewater_lab::sim::{Death, Files, Harm};
 use tidewater_protocol::block::SpanId;
@@ -154,15 +156,37 @@ fn a_returning_disk_keeps_a_block_whose_replacement_has_rotted() {
         }
         away.start();
         pass_s(20).await;
-        shelf.read_all(EAST).await
+        shelf.read_all(EAST).await?;
+        // Where the disk gets a place back, no stray is left to show the rot, and the scrub must find it.
+        if until_sound_but_for_volumes_on(shelf, away).await? {
+            tokio::time::sleep(Care::DEV.scrub_period).await;
+        }
+        Ok(())
     };
     check(0..2, shape(1, 4), scenario);
-    // If the disk gets a place back, no stray is left to show the rot there, and the scrub must find it.
-    check(100..104, shape(1, 4), async |shelf| {
-        scenario(shelf).await?;
-        tokio::time::sleep(Care::DEV.scrub_period).await;
-        Ok(())
-    });
+    check(100..104, shape(1, 4), scenario);
+}
+
+/// Waits until all damage is in volumes that have a place on `node`, and says whether there is any.
+async fn until_sound_but_for_volumes_on(shelf: &Shelf<'_>, node: &Node) -> Result<bool, Violation> {
+    let admin = shelf.cluster.caller_as(EAST, Role::Admin).await?.client;
+    let any_left = std::cell::Cell::new(false);
+    let look = async || {
+        pass_s(2).await;
+        let found = tidewater_check::check(&admin, Depth::Contents).await;
+        let problems = found.map_err(|it| it.to_string())?.problems;
+        let call = GetVolumes { region: EAST, around: VolumeId(0) };
+        let volumes = admin.call_replica(GroupId::Registry, &call).await;
+        let mut volumes = volumes.map_err(|it| it.to_string())?;
+        volumes.retain(|it| it.sites[&EAST].disks.iter().any(|at| at.node == node.id));
+        let is_there = |problem: &Problem| match problem {
+            Problem::Span { volume, .. } => volumes.iter().any(|it| it.id == *volume),
+            _ => false,
+        };
+        any_left.set(!problems.is_empty());
+        problems.iter().all(is_there).then_some(()).ok_or(format!("{problems:#?}"))
+    };
+    shelf.world.until(PATIENCE, look).await.map(|()| any_left.get())
 }
 
 #[test]

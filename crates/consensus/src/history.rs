@@ -1,0 +1,54 @@
+//! Telling two histories of one group apart.
+//!
+//! Raft assumes that a committed entry is never lost. When most voters come back from a backup, it
+//! is, and the group writes other entries at the same indexes. A replica that still has the lost
+//! ones has *diverged* (`replica/divergence.rs`).
+//!
+//! Voters that may have lost entries *leap* to a far later term that has never been used. So a term
+//! and an index still name one entry, and all that came before it. Terms never fall along a log, so
+//! two entries whose terms and indexes are in opposite orders belong to different histories. Logs
+//! get cut, so each state keeps the entries on both sides of each leap as [`Landmarks`].
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::Position;
+
+/// Terms that are this far apart have a leap between them. Elections alone seldom go so far, and it
+/// does no harm if they do.
+pub const LEAP_TERMS: u64 = 1 << 10;
+
+/// There are two for each leap, and about one leap each time that most voters reboot together. A
+/// replica that is away for more leaps than this cannot tell that it has diverged. A guess.
+const MAX_LANDMARKS: usize = 128;
+
+impl Position {
+    /// Whether no one log can have both entries.
+    pub fn contradicts(self, other: Position) -> bool {
+        (self.index <= other.index && self.term > other.term)
+            || (self.index >= other.index && self.term < other.term)
+    }
+}
+
+/// The applied entries before and after each leap, the oldest first.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Landmarks(Vec<Position>);
+
+impl Landmarks {
+    /// Takes note of two entries in a row, and says whether there was a leap between them.
+    pub fn note(&mut self, before: Position, after: Position) -> bool {
+        let is_leap = after.term >= before.term + LEAP_TERMS;
+        if is_leap {
+            self.0.extend([before, after]);
+            self.0.drain(..self.0.len().saturating_sub(MAX_LANDMARKS));
+        }
+        is_leap
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Position> {
+        self.0.iter().copied()
+    }
+
+    pub fn contradict(&self, entry: Position) -> bool {
+        self.iter().any(|landmark| landmark.contradicts(entry))
+    }
+}
