@@ -15,5 +15,6 @@ The lost history may then have the later terms, but [is not elected](109-diverge
 
 **Cost.** After most voters have rebooted together, a term takes 8 bytes where it took one, in every entry. Such a start can take one more election.
 
-**A test that was changed.** `a_returning_disk_keeps_a_block_whose_replacement_has_rotted` failed on seed 0 with the longer messages, with no leap in it. It had two sets of seeds, and only one allowed for the disk getting a place back, where the rot is left to the
-scrub. Now every seed must have mended all other volumes before any scrub, and the rest after it.
+**Two tests were changed.** `a_returning_disk_keeps_a_block_whose_replacement_has_rotted` failed on seed 0 with the longer messages, with no leap in it. It had two sets of seeds, and only one allowed for the disk getting a place back, where the rot is left to the
+scrub. Now every seed must have mended all other volumes before any scrub, and the rest after it. And with `VoteWhileUnproven` planted, seed 6 of `an_old_disk_with…_high_water_mark` forked a shard,
+but its one read went to a replica that had the file. The scenario now reads through three callers for each voter as well.

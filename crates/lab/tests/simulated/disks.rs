@@ -73,7 +73,12 @@ fn old_disk_while_the_other_holders_are_away(voters: usize, death: Death) {
             Outcome::RetryLater
         );
         away.iter().for_each(Node::start);
-        caller.must("get /x").await.map(drop)
+        caller.must("get /x").await?;
+        // Had there been an election, the replicas might differ, so callers who know none ask too.
+        for _ in 0..3 * voters {
+            cluster.caller(EAST).await?.must("get /x").await?;
+        }
+        Ok(())
     });
 }
 
