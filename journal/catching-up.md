@@ -65,5 +65,4 @@ group's state. A node with 1.5 GB of log took 3 s to start.
 
 ## What is left
 
-- A snapshot of one group goes at 2 MiB a round trip, so 700 MB take two minutes at 150 ms on a busy machine.
 - Only the leader's log grows for a snapshot. If it dies when more than `log_size` has been written since, the follower needs another.

@@ -36,6 +36,8 @@ pub struct Limits {
     pub flush_bytes: usize,
     /// The largest piece of a snapshot.
     pub chunk_bytes: usize,
+    /// How many pieces are sent for one pull, and so in one round trip, if the window has room.
+    pub chunks_per_pull: usize,
     /// No more entries or snapshots are started toward a peer that has this much still to receive.
     pub window_bytes: usize,
     /// How much of the stored states is kept in memory.
@@ -63,6 +65,8 @@ impl Default for Limits {
             max_log_entries: 1 << 24,
             flush_bytes: 4 << 20,
             chunk_bytes: 2 << 20,
+            // They fill the window.
+            chunks_per_pull: 4,
             // It fills a link of 50 MB/s and 150 ms.
             window_bytes: 8 << 20,
             cache_bytes: 64 << 20,

@@ -125,6 +125,6 @@ impl Snapshot {
             }
             pairs.push(pair);
         }
-        Ok(Chunk { applied: self.applied.clone(), from, next, pairs })
+        Ok(Chunk { applied: self.applied.clone(), from, next, pairs, is_followed: false })
     }
 }

@@ -3,6 +3,8 @@
 //! The receiver pulls, so it sets the pace and the sender needs no retries. Chunks are written under
 //! a new generation while readers still see the old one, and one synced checkpoint makes the switch.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use tidewater_protocol::NodeId;
 use tidewater_store::Fault;
@@ -30,6 +32,8 @@ pub struct Download {
     /// What the state will be. Until the first chunk has come, it is blank.
     checkpoint: Checkpoint,
     stage: Stage,
+    /// Chunks that came while an earlier one was being written.
+    early: VecDeque<Chunk>,
     _slot: Option<OwnedSemaphorePermit>,
 }
 
@@ -37,7 +41,7 @@ enum Stage {
     /// Waiting, since a pulse, for the chunk that starts at a key.
     Pulling { source: NodeId, from: Bytes, since: u64 },
     /// A chunk is on its way to the store.
-    Writing { source: NodeId, next: Option<Bytes> },
+    Writing { source: NodeId, next: Option<Bytes>, is_followed: bool },
     /// Waiting for the next flush.
     Whole,
     /// The checkpoint is on its way to the store, so nothing more is applied to the old state.
@@ -79,12 +83,20 @@ impl<M: Machine> Replica<M> {
             tracing::debug!(group = %self.group, %from, "pulling a snapshot");
             let checkpoint = self.next_checkpoint(Applied::default());
             let stage = Stage::Pulling { source: from, from: Bytes::new(), since: cx.pulse };
-            self.download = Some(Download { checkpoint, stage, _slot: Some(slot) });
+            self.download =
+                Some(Download { checkpoint, stage, early: VecDeque::new(), _slot: Some(slot) });
             self.pull(cx);
         }
     }
 
     pub(super) fn handle_chunk(&mut self, cx: &mut Context<M>, sender: NodeId, chunk: Chunk) {
+        if let Some(Download { stage: Stage::Writing { source, .. }, early, .. }) =
+            &mut self.download
+        {
+            return early.extend(
+                (sender == *source && early.len() < cx.limits.chunks_per_pull).then_some(chunk),
+            );
+        }
         let Some(Download { checkpoint, stage: Stage::Pulling { source, from, .. }, .. }) =
             &self.download
         else {
@@ -116,18 +128,19 @@ impl<M: Machine> Replica<M> {
         cx.ready_jobs.push_back(Job::WriteChunk(self.group, batch.collect()));
         let download = self.download.as_mut().expect("it was there above");
         download.checkpoint = checkpoint;
-        download.stage = Stage::Writing { source: sender, next: chunk.next };
+        download.stage =
+            Stage::Writing { source: sender, next: chunk.next, is_followed: chunk.is_followed };
     }
 
     pub fn handle_chunk_written(&mut self, cx: &mut Context<M>) {
-        let Some(Download { stage, .. }) = &mut self.download else { return };
-        *stage = match std::mem::replace(stage, Stage::Whole) {
-            Stage::Writing { source, next: Some(from) } => {
-                Stage::Pulling { source, from, since: cx.pulse }
-            }
-            _ => Stage::Whole,
-        };
-        self.pull(cx);
+        let Some(Download { stage, early, .. }) = &mut self.download else { return };
+        let (written, early) = (std::mem::replace(stage, Stage::Whole), std::mem::take(early));
+        let Stage::Writing { source, next: Some(from), is_followed } = written else { return };
+        *stage = Stage::Pulling { source, from, since: cx.pulse };
+        early.into_iter().for_each(|chunk| self.handle_chunk(cx, source, chunk));
+        if !is_followed {
+            self.pull(cx);
+        }
     }
 
     pub(super) fn retry_download(&mut self, cx: &mut Context<M>) {
@@ -154,7 +167,12 @@ impl<M: Machine> Replica<M> {
         if self.download.is_none() {
             tracing::info!(group = %self.group, "dropping a replica that has been removed");
             let checkpoint = self.next_checkpoint(Applied { members, ..Applied::default() });
-            self.download = Some(Download { checkpoint, stage: Stage::Whole, _slot: None });
+            self.download = Some(Download {
+                checkpoint,
+                stage: Stage::Whole,
+                early: VecDeque::new(),
+                _slot: None,
+            });
         }
     }
 

@@ -27,7 +27,12 @@ struct Region {
 impl Region {
     fn new(groups: u16, chunk_bytes: u64, log_bytes: u64, line_bytes: u64, rate: u64) -> Region {
         let limits =
-            Limits { chunk_bytes: chunk_bytes as usize, min_log_entries: 8, ..Limits::default() };
+            Limits { chunk_bytes: chunk_bytes as usize, chunks_per_pull: 1, ..Limits::default() };
+        Region::with(limits, groups, log_bytes, line_bytes, rate)
+    }
+
+    fn with(limits: Limits, groups: u16, log_bytes: u64, line_bytes: u64, rate: u64) -> Region {
+        let limits = Limits { min_log_entries: 8, ..limits };
         let mut cluster = Cluster::found(placement(1, &[VOTER], &[LEARNER]), groups, limits);
         cluster.server(VOTER).disks.set_log_bytes(log_bytes);
         cluster.server(LEARNER).distance_ms = 75;
@@ -136,6 +141,27 @@ fn a_follower_that_can_never_catch_up_does_not_fill_the_disk() {
     region.write_during_cut(30);
     region.write_for(60);
     assert!(region.peak_log_bytes < 800 * KB, "{} bytes", region.peak_log_bytes);
+}
+
+/// One chunk a round trip would be a fifth of the load, and the log grows by only four times what is sent.
+#[test]
+fn a_snapshot_is_not_limited_to_one_chunk_a_round_trip() {
+    let limits = Limits { chunk_bytes: 2000, ..Limits::default() };
+    let mut region = Region::with(limits, 1, 20 * KB, 100, 60 * KB);
+    region.write_during_cut(3);
+    region.write_until_caught_up(30);
+}
+
+/// Its region then shows the past, but a past that moves on, so its writes are still answered.
+#[test]
+fn a_follower_that_the_log_outruns_still_gets_each_snapshot_whole() {
+    let mut region = Region::new(1, 2 * KB, 20 * KB, KB, 100 * KB);
+    region.write_during_cut(2);
+    let applied = |region: &mut Region, id| region.cluster.statuses(id)[0].applied;
+    let at_heal = applied(&mut region, VOTER);
+    // The first snapshot has 236 lines, and one comes in each round trip.
+    region.write_for(45);
+    assert!(applied(&mut region, LEARNER) >= at_heal, "after {:?}", region.snapshots);
 }
 
 #[test]

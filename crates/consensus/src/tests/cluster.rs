@@ -33,6 +33,7 @@ pub const TINY: Limits = Limits {
     max_log_entries: 12,
     flush_bytes: 1024,
     chunk_bytes: 256,
+    chunks_per_pull: 1,
     window_bytes: 8 << 20,
     cache_bytes: 2048,
     inline_entries: 0,

@@ -9,9 +9,9 @@ use tidewater_protocol::{GroupId, Time};
 
 use super::cluster::{Cluster, TINY, placement};
 use super::script::{Pending, Written, poll, seeds};
-use crate::Placement;
 use crate::memory::Image;
 use crate::node::Request;
+use crate::{Limits, Placement};
 
 const NODES: u32 = 7;
 const FAULTY_MS: u64 = 15_000;
@@ -62,6 +62,7 @@ impl Run {
         let mut cluster = Cluster::plan(wanted.clone(), 3, seed);
         cluster.limits = TINY;
         cluster.limits.chunk_bytes = 4096;
+        cluster.limits.chunks_per_pull = Limits::default().chunks_per_pull;
         cluster.limits.max_log_entries = *[12, 300].choose(&mut cluster.rng).unwrap();
         (1..=NODES).for_each(|id| cluster.start(id));
         let shown = cluster.groups.iter().map(|&group| (group, 0)).collect();

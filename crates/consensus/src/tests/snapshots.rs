@@ -225,7 +225,7 @@ fn small_entries_that_a_learner_missed_during_a_cut_are_not_read_from_the_disk()
 
 #[test]
 fn a_snapshot_that_the_log_overtakes_is_given_up_while_writes_go_on() {
-    let limits = Limits { chunk_bytes: 256, ..Limits::default() };
+    let limits = Limits { chunk_bytes: 256, chunks_per_pull: 1, ..Limits::default() };
     let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 1, limits);
     let [leader, follower] = cluster.cast();
     cluster.tape = Some(Vec::new());

@@ -69,6 +69,7 @@ impl Default for Shape {
                 max_log_entries: 8,
                 flush_bytes: 2048,
                 chunk_bytes: 1024,
+                chunks_per_pull: 4,
                 cache_bytes: 4096,
                 inline_entries: 2,
                 ..Limits::default()
@@ -94,6 +95,7 @@ impl Shape {
                 max_log_entries: min_log_entries * world.pick(&[2, 8, 100]),
                 flush_bytes: world.pick(&[256, 4096, 1 << 20]),
                 chunk_bytes: world.pick(&[512, 4096, 1 << 20]),
+                chunks_per_pull: 4,
                 // From room for a few rows to room for all.
                 cache_bytes: 1024 * min_log_entries.pow(2),
                 inline_entries: min_log_entries as usize / 4,
