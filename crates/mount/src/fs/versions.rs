@@ -9,14 +9,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use tidewater_client::{Error as ClientError, Found, Id, Kind, No, Stat, Timed};
+use tidewater_client::{Error as ClientError, Found, Id, Kind, Located, No, Stat, Time, Timed};
 use tidewater_protocol::{Entry, File};
 
 use super::{FileSystem, OpenFile};
 use crate::caller::Caller;
 use crate::changes::Stamp;
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Inode, stat_of_found};
+use crate::inodes::{Ino, Inode, Place, Trail, stat_of_found};
 use crate::procfs::Pid;
 use crate::reading::Reading;
 
@@ -81,26 +81,46 @@ impl FileSystem {
 
     /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.
     async fn follow(&self, ino: Ino) -> Result<()> {
-        let place = {
-            let mut inodes = self.desk.inodes.lock();
-            let inode = inodes.get(ino)?;
-            let is_file = inode.stat.kind == Kind::File && inode.draft.is_none() && inode.has_name;
-            let is_due = |place: &_| {
-                inode.found_at.elapsed() >= TRUST_LENGTH_FOR
-                    || self.desk.changes.may_include(place, inode.stamp)
-            };
-            inode.place.clone().filter(|place| is_file && is_due(place))
-        };
-        let Some(place) = place else { return Ok(()) };
+        let inode = self.inode(ino)?;
+        let (Some(own), Some(place)) = (&inode.file, &inode.place) else { return Ok(()) };
+        let first = || Trail { place: place.clone(), since: inode.stat.as_of, has_ended: false };
+        let mut trail = inode.trail.as_deref().cloned().unwrap_or_else(first);
+        let is_due = inode.found_at.elapsed() >= TRUST_LENGTH_FOR
+            || [place, &trail.place]
+                .iter()
+                .any(|it| self.desk.changes.may_include(it, inode.stamp));
+        let is_file = inode.stat.kind == Kind::File && inode.draft.is_none();
+        if !is_file || !is_due || (trail.has_ended && !inode.has_name) {
+            return Ok(());
+        }
         let stamp = self.desk.changes.stamp();
-        let found = match self.client.lookup(&place).await {
-            Ok(found) => Some(found),
-            Err(error) if error.is(No::Pruned) => return Err(Error::OUT_OF_REACH),
-            // The name no longer leads to the file.
-            Err(ClientError::No(..) | ClientError::Forbidden) => None,
-            Err(_) => return Err(Error::OUT_OF_REACH),
-        };
+        let found = if_there(self.client.lookup(&trail.place).await)?;
+        if let Some(found) = found.as_ref().filter(|it| stat_of_found(it).id == Id::File(own.id)) {
+            (trail.since, trail.has_ended) = (found.time, false);
+        } else if !trail.has_ended
+            && let Some(last) = self.track(own, &mut trail).await?
+        {
+            self.grow(ino, Some(last), stamp).await?;
+        }
+        self.desk.inodes.lock().get(ino)?.trail = Some(trail.into());
         self.grow(ino, found, stamp).await
+    }
+
+    /// A version has left its name, and may have grown before or since. This finds it as it is, or as it last was.
+    async fn track(&self, own: &File, trail: &mut Trail) -> Result<Option<Timed<Found>>> {
+        // An inode's time may be that at which it lost its name.
+        for since in [trail.since, Time::ZERO] {
+            let name = (trail.place.dir, &trail.place.name);
+            let located = self.client.locate(name, since, own.inode(), Some(own.id)).await;
+            let Some(Located { found, place }) = if_there(located)? else { continue };
+            match place {
+                Some((dir, name)) => (trail.place, trail.since) = (Place { dir, name }, found.time),
+                None => trail.has_ended = true,
+            }
+            return Ok(Some(found));
+        }
+        trail.has_ended = true;
+        Ok(None)
     }
 
     /// Brings a descriptor that can only read up to date, for the grant of an exclusive lock.
@@ -194,6 +214,16 @@ impl Inode {
             (self.file, self.stat.as_of) = (Some(file.into()), self.stat.as_of.max(stat.as_of));
             stat
         })
+    }
+}
+
+/// Nothing if the name does not lead anywhere, for this mount.
+fn if_there<T>(answer: tidewater_client::Result<T>) -> Result<Option<T>> {
+    match answer {
+        Ok(found) => Ok(Some(found)),
+        Err(error) if error.is(No::Pruned) => Err(Error::OUT_OF_REACH),
+        Err(ClientError::No(..) | ClientError::Forbidden) => Ok(None),
+        Err(_) => Err(Error::OUT_OF_REACH),
     }
 }
 

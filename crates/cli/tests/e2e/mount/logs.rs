@@ -206,3 +206,28 @@ fn a_write_can_ask_not_to_be_appended() {
         "#,
     );
 }
+
+#[test]
+fn a_reader_gets_every_append_whatever_becomes_of_the_name() {
+    Machine::new().python(
+        r#"
+        def append(path, line):
+            with open(path, "ab") as file:
+                file.write(line)
+
+        os.mkdir("a/old")
+        for mount in "ab":
+            for end in os.remove, lambda path: write(path, b"rewritten"):
+                write("a/log", b"first ")
+                reader = os.open("a/log", os.O_RDONLY)
+                assert os.read(reader, 9999) == b"first "
+                append(f"{mount}/log", b"before "), os.rename(f"{mount}/log", f"{mount}/old/log")
+                write(f"{mount}/log", b"another file"), append(f"{mount}/old/log", b"after ")
+                time.sleep(0.6)
+                assert os.read(reader, 9999) == b"before after "
+                append(f"{mount}/old/log", b"x" * 5000), end(f"{mount}/old/log")
+                time.sleep(0.6)
+                assert os.read(reader, 9999) == b"x" * 5000 and os.read(reader, 9999) == b""
+        "#,
+    );
+}
