@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::read::GetExtents;
-use tidewater_protocol::{Extent, File, FileId, Tail, Time};
+use tidewater_protocol::{Extent, File, FileId, Tail, Time, Timed};
 
 use super::body::Body;
 use super::download::mismatch;
@@ -24,8 +24,8 @@ type Page = Vec<(Range<u64>, Extent)>;
 pub(crate) struct TailReader {
     client: Client,
     id: FileId,
-    /// The longest version of it that is known.
-    longest: Mutex<Tail>,
+    /// The longest version of it that is known, and when that was found.
+    longest: Mutex<Timed<Tail>>,
     /// Where in the file the tail begins.
     start: u64,
     /// The page that was fetched last.
@@ -35,10 +35,10 @@ pub(crate) struct TailReader {
 }
 
 impl TailReader {
-    /// The reader of the tail of `file`, if it has one.
-    pub fn of(client: &Client, file: &File) -> Option<TailReader> {
+    /// The reader of the tail of `file`, which was found at `time`, if it has one.
+    pub fn of(client: &Client, file: &File, time: Time) -> Option<TailReader> {
         let (tail, start, client) = (file.tail?, file.contents.size(), client.clone());
-        let (id, longest) = (tail.id, Mutex::new(tail));
+        let (id, longest) = (tail.id, Mutex::new(Timed { time, value: tail }));
         Some(TailReader {
             client,
             id,
@@ -50,9 +50,11 @@ impl TailReader {
     }
 
     /// Takes in a later version of the same tail.
-    pub fn grow(&self, file: &File) {
+    pub fn grow(&self, file: &File, time: Time) {
         let mut longest = self.longest.lock();
-        *longest = file.tail.filter(|tail| tail.len > longest.len).unwrap_or(*longest);
+        if let Some(value) = file.tail.filter(|tail| tail.len > longest.value.len) {
+            *longest = Timed { time, value };
+        }
     }
 
     /// Reads what the tail holds of a range of a version that was found at the time `seen`, and gives its chunks to `take`.
@@ -89,7 +91,10 @@ impl TailReader {
         if covers(&known) {
             return Ok(known);
         }
-        let call = GetExtents { tail: *self.longest.lock(), offset, seen };
+        // The tail may have grown since `seen`, and a replica must not deny a version that it has yet to get.
+        let Timed { time, value: tail } = *self.longest.lock();
+        let seen = seen.max(time);
+        let call = GetExtents { tail, offset, seen };
         let extents = self.client.call_replica(self.id.home().into(), &call).await?;
         let extents = extents.map_err(|no| Error::No(no, seen))?.into_iter();
         let page: Option<Page> =

@@ -6,14 +6,16 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tidewater_protocol::txn::{Effect, Prepare, Settle, Steps};
-use tidewater_protocol::{Reign, ShardCount, ShardId};
+use serde::Serialize;
+use tidewater_protocol::txn::{Prepare, Settle, Steps};
+use tidewater_protocol::{Reign, ShardCount, ShardId, codec};
 
-/// The most prepares and settles in one log entry. Each, and its vote, is at most a few kilobytes.
+/// A batch takes no more prepares and settles once they weigh this much.
 const MAX_BATCH: usize = 256;
 
-/// How many of a layout's spans count as one more step in a batch.
-const SPANS_PER_STEP: usize = 256;
+/// A step weighs one, and one more for each so many bytes. So a batch has at most 1 MiB before its
+/// last step, which is no longer than a request and the entries that it moves. That fits a log entry.
+const BYTES_PER_STEP: usize = 4096;
 
 #[derive(Debug)]
 pub struct Outboxes {
@@ -67,9 +69,14 @@ impl Outboxes {
             weight += weight_of(&settle);
             settles.push(settle);
         }
-        let count = MAX_BATCH.saturating_sub(weight).min(outbox.prepares.len());
-        let prepares = outbox.prepares.drain(..count).collect();
-        *room = room.saturating_sub(weight + count);
+        let mut prepares = Vec::new();
+        while weight < MAX_BATCH
+            && let Some(prepare) = outbox.prepares.pop_front()
+        {
+            weight += weight_of(&prepare);
+            prepares.push(prepare);
+        }
+        *room = room.saturating_sub(weight);
 
         let sweep = outbox.inherited == 0 && !outbox.is_sweep_sent;
         outbox.is_sweep_sent |= sweep;
@@ -97,8 +104,6 @@ impl Outboxes {
     }
 }
 
-fn weight_of(settle: &Settle) -> usize {
-    let spans =
-        |effect: &Effect| if let Effect::Record(_, it) = effect { it.spans.len() } else { 0 };
-    1 + settle.effects.iter().map(spans).sum::<usize>() / SPANS_PER_STEP
+pub fn weight_of(step: &impl Serialize) -> usize {
+    1 + codec::size(step) / BYTES_PER_STEP
 }
