@@ -175,8 +175,8 @@ impl Groups {
     }
 
     fn mutate(&mut self, request: Mutate) -> Result<(), Fault> {
-        match request.op.group(self.map.shards) {
-            _ if validate(&request.op, &self.map).is_err() => Ok(()),
+        match request.group(self.map.shards) {
+            _ if validate(&request, &self.map).is_err() => Ok(()),
             GroupId::Shard(id) => {
                 self.on_shard(id.0.into(), shard::Command::Mutate(request.into())).map(drop)
             }

@@ -10,9 +10,11 @@ use tidewater_protocol::read::When;
 use tidewater_protocol::{ClientId, ClusterMap, GroupId, RegionId, Time, User};
 
 use crate::Result;
+use crate::abandoned::Abandoned;
 use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
+use crate::retrace::Hop;
 use crate::retry::Pace;
 use crate::routing::Routing;
 use crate::spread::{BUSY_REQUESTS, Spread};
@@ -30,6 +32,8 @@ pub struct Client {
     pub(crate) is_past_named: bool,
     pub(crate) timeout: Duration,
     pub(crate) tally: Option<Arc<Tally>>,
+    /// How its caller has come to the directories that its writes name by id.
+    pub(crate) hops: Option<Arc<[Hop]>>,
 }
 
 pub(crate) struct Shared {
@@ -43,14 +47,14 @@ pub(crate) struct Shared {
     pub spread: Spread,
     pub pace: Pace,
     pub paths: PathCache,
+    pub abandoned: Abandoned,
     pub contents: Contents,
 }
 
 impl Client {
     /// A view that acts for `user`, if the credential speaks for them.
     pub fn as_user(&self, user: User) -> Client {
-        let tally = self.tally.clone();
-        Client { shared: self.shared.clone(), user: Arc::new(user), tally, ..*self }
+        Client { user: Arc::new(user), ..self.clone() }
     }
 
     /// A view of the tree as it was at `time`. It cannot write.

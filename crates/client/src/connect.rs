@@ -90,6 +90,7 @@ impl Client {
             )?,
             spread: Spread::new(),
             pace: Pace::default(),
+            abandoned: Default::default(),
             paths: Default::default(),
             contents: Contents::new(env.clone(), peers.clone()),
             env,
@@ -98,6 +99,7 @@ impl Client {
         let client = Client {
             shared: Arc::new(shared),
             user: Arc::new(user),
+            hops: None,
             past: None,
             tally: None,
             is_past_named: false,

@@ -97,7 +97,7 @@ fn errno_of(no: No) -> i32 {
         No::Pruned | No::Fenced | No::Outdated | No::LeaseLost | No::StalePath => libc::ESTALE,
         No::Locked | No::Claimed => libc::EWOULDBLOCK,
         No::NoXattr => libc::ENODATA,
-        No::NeedsCoordinator | No::SiteChanged => libc::EIO,
+        No::NeedsCoordinator | No::SiteChanged | No::TooLate => libc::EIO,
         No::OneRegion => libc::EOPNOTSUPP,
     }
 }

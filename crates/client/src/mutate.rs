@@ -2,15 +2,19 @@
 //!
 //! A request is sent again only as the very same message, which the servers recognise by its id. An
 //! operation gets a new request only once the last one is known to have done nothing, for good.
+//!
+//! A request that was given up may still be on its way. So each may take effect only for a short
+//! time, and `abandoned` keeps it from doing so after a later write of the same client.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidewater_net::Env;
-use tidewater_protocol::write::{Made, Mutate, Op, RequestId};
+use tidewater_protocol::write::{Made, Mutate, Op, Outcome, RequestId};
 use tidewater_protocol::{Failure, No, Place, Time, Timed};
 use tokio::time::{Instant, sleep};
 
+use crate::abandoned::UnderWay;
 use crate::error::answered;
 use crate::retry::Purpose;
 use crate::walk::Walk;
@@ -21,6 +25,10 @@ use crate::{Client, Error, Result};
 const MIN_PAUSE: Duration = Duration::from_millis(2);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 
+/// For how long a request may take effect, unless writes are slow. It outlasts a failover, so that few
+/// need a second request.
+const MIN_LIFETIME: Duration = Duration::from_secs(2);
+
 /// How long to pause in a wait that `began` then: a part of the wait so far, with jitter.
 pub(crate) fn pause_since(env: &Env, began: Instant) -> Duration {
     let pause = (began.elapsed() / 4).clamp(MIN_PAUSE, MAX_PAUSE);
@@ -29,8 +37,13 @@ pub(crate) fn pause_since(env: &Env, began: Instant) -> Duration {
 
 impl Walk<'_> {
     /// Applies `op` exactly once. If it needs a name that is claimed, it waits for the claim to end.
-    pub(crate) async fn mutate(&mut self, op: Op) -> Result<Timed<Option<Made>>> {
+    pub(crate) async fn mutate(&mut self, mut op: Op) -> Result<Timed<Option<Made>>> {
+        if self.client.hops.is_some() {
+            Box::pin(self.retrace(&mut op)).await?;
+        }
         let mut request = self.client.request(op, self.deadline).await?;
+        request.detours.clone_from(&self.detours);
+        self.has_written = true;
         loop {
             let sending = self.client.send_request(&mut request, self.deadline);
             let outcome = self.client.counted(sending).await;
@@ -44,7 +57,7 @@ impl Walk<'_> {
                 }
                 _ => return outcome,
             }
-            request = self.client.request(request.op, self.deadline).await?;
+            request.id = self.client.new_request_id(self.deadline).await?;
         }
     }
 
@@ -76,42 +89,64 @@ impl Client {
         request: &Mutate,
         deadline: Instant,
     ) -> Result<Timed<Option<Made>>> {
-        let group = request.op.group(self.shared.routing.shards);
-        let outcome = self.call(Purpose::Write, group, request, deadline).await;
-        let outcome = outcome.map_err(|error| match error {
+        let outcome = self.call_once(request, deadline).await.map_err(|error| match error {
             Error::Refused(failure) | Error::OutcomeUnknown(failure) => {
                 Error::OutcomeUnknown(failure)
             }
             _ => Error::OutcomeUnknown(Failure::Forbidden),
         })?;
-        self.shared.clock.saw(outcome.time);
         answered(outcome)
     }
 
+    /// Sends `request`, and a new one in its place whenever the last has certainly done nothing only
+    /// because it was late or went to the wrong group.
     async fn send_request(
         &self,
         request: &mut Mutate,
         deadline: Instant,
     ) -> Result<Timed<Option<Made>>> {
-        let group = request.op.group(self.shared.routing.shards);
-        let mut retry = self.retry(Purpose::Write, deadline);
-        let outcome = loop {
-            match self.call(Purpose::Write, group, request, deadline).await {
+        let (began, mut retry) = (Instant::now(), self.retry(Purpose::Write, deadline));
+        loop {
+            request.seen = self.fence_abandoned(deadline).await;
+            let slowest = self.shared.pace.slowest(Purpose::Write).max(began.elapsed());
+            let left = deadline.saturating_duration_since(Instant::now());
+            request.not_after = self.now().max(request.seen) + left.min(MIN_LIFETIME + 2 * slowest);
+
+            let under_way = UnderWay::new(self, request);
+            let outcome = self.call_once(request, deadline).await;
+            under_way.end(outcome.as_ref().is_err_and(Error::may_have_applied));
+            match outcome {
                 // The cluster's time has leapt away from the client's reckoning. No attempt was
                 // lost, so the request never ran and none is on its way: it can be dated anew.
-                Err(Error::Refused(Failure::Expired)) => self.refresh_aside(),
-                outcome => break outcome?,
+                Err(Error::Refused(Failure::Expired)) => {
+                    self.refresh_aside();
+                    retry.recover(Failure::Behind, 1).await?;
+                }
+                Ok(Timed { value: Err(No::TooLate), .. }) => {
+                    retry.recover(Failure::Behind, 2).await?
+                }
+                Ok(Timed { value: Err(No::NeedsCoordinator), .. }) if !request.to_coordinator => {
+                    request.to_coordinator = true;
+                }
+                outcome => return answered(outcome?),
             }
-            retry.recover(Failure::Behind, 1).await?;
             request.id = self.new_request_id(deadline).await?;
-        };
-        self.shared.clock.saw(outcome.time);
-        answered(outcome)
+        }
+    }
+
+    /// Sends the very same message until it has an outcome.
+    pub(crate) async fn call_once(&self, request: &Mutate, deadline: Instant) -> Result<Outcome> {
+        let group = request.group(self.shared.routing.shards);
+        let outcome = self.call(Purpose::Write, group, request, deadline).await?;
+        // An invalid request is not logged, and gets its own time back. That may be a fence's, and yet to come.
+        if outcome.time != request.seen {
+            self.shared.clock.saw(outcome.time);
+        }
+        Ok(outcome)
     }
 
     async fn request(&self, op: Op, deadline: Instant) -> Result<Mutate> {
-        let id = self.new_request_id(deadline).await?;
-        Ok(Mutate { id, seen: self.seen(), user: self.user().clone(), op })
+        Ok(Mutate::new(self.new_request_id(deadline).await?, self.user().clone(), op))
     }
 
     async fn new_request_id(&self, deadline: Instant) -> Result<RequestId> {

@@ -1,80 +1,136 @@
 //! Removing a whole subtree, which is many operations.
+//!
+//! Each of them relies on the whole path from the caller's, and follows no link below the top. So nothing is
+//! removed that is no longer there. If any directory on the way has moved, the removal starts over at the top.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_protocol::read::Listed;
-use tidewater_protocol::{DirId, Entry, Name, No, Time};
+use tidewater_protocol::read::{List, Listed};
+use tidewater_protocol::write::Op;
+use tidewater_protocol::{DirId, MAX_DEPTH, No, Place, Resolved, Time, Timed};
 
 use crate::error::IsNo;
 use crate::path::{Ending, Path};
-use crate::read::LastLink;
-use crate::{AsPath, Client, Error, Result};
+use crate::read::{LastLink, Reached};
+use crate::retry::deadline_after;
+use crate::walk::Walk;
+use crate::{AsPath, Client, Result};
 
 /// [`Client::remove_all`] empties so many directories at once, and removes so many entries of each.
 const PARALLEL_DIRECTORIES: usize = 32;
 const PARALLEL_REMOVES: usize = 64;
 
 struct Subdirectory {
-    id: DirId,
-    entry: (DirId, Name),
+    dir: Resolved,
+    entry: Place,
 }
 
-/// What someone else has removed meanwhile is gone too.
-async fn remove_each(removals: Vec<impl Future<Output = Result<Time>>>) -> Result<()> {
-    let results = stream::iter(removals).buffer_unordered(PARALLEL_REMOVES);
-    results.map(|it| if it.is_no(No::NotFound) { Ok(()) } else { it.map(drop) }).try_collect().await
+/// One try at emptying the directory that a walk has reached.
+struct Emptying<'a> {
+    top: &'a Walk<'a>,
+    has_removed: AtomicBool,
 }
 
 impl Client {
     /// Removes a file, or a directory with all that is in it. Links are removed, never followed.
     pub async fn remove_all(&self, path: impl AsPath) -> Result<Time> {
-        let parsed = Path::new(&path)?;
+        let parsed = Path::new(&path)?.without_slash();
         if parsed.ending == Ending::Dot {
             return Err(No::Invalid.into());
         }
-        let found = self.find(&parsed.without_slash(), LastLink::Keep).await;
-        let Entry::Directory(dir) = found.map_err(Error::before_write)?.value.entry else {
-            return self.remove(path).await;
-        };
-        self.empty_dir(dir).await?;
-        self.remove_dir(path).await
+        let mut walk = self.walk_to_write(&parsed)?;
+        let mut begun = None;
+        loop {
+            let is_directory = walk.empty_if_directory(&mut begun).await;
+            if walk.stands(&is_directory).await? {
+                return match is_directory? {
+                    true => self.remove_dir(path).await,
+                    false => self.remove(path).await,
+                };
+            }
+        }
     }
+}
 
-    /// Works by ids, so that a directory which is swapped for a link leads it nowhere else. The files
-    /// go level by level on the way down, and the directories on the way back up.
-    async fn empty_dir(&self, top: DirId) -> Result<()> {
-        let mut levels = vec![self.remove_files_in(top).await?];
+impl Walk<'_> {
+    /// Once it has `begun` on one directory, it leaves alone whatever else takes that one's name.
+    async fn empty_if_directory(&mut self, begun: &mut Option<DirId>) -> Result<bool> {
+        let dir = match self.reach_into(LastLink::Keep).await? {
+            Reached::Directory(dir) if begun.is_none_or(|id| id == dir.id) => dir,
+            _ => return Ok(begun.is_some()),
+        };
+        let id = dir.id;
+        let emptying = Emptying { top: self, has_removed: AtomicBool::new(false) };
+        let emptied = emptying.empty(dir).await;
+        if emptying.has_removed.into_inner() {
+            *begun = Some(id);
+            // The timeout is for each step.
+            self.deadline = deadline_after(self.client.timeout);
+        }
+        emptied.map(|()| true)
+    }
+}
+
+impl Emptying<'_> {
+    /// The files go level by level on the way down, and the directories on the way back up.
+    async fn empty(&self, top: Resolved) -> Result<()> {
+        let mut levels = vec![self.remove_files_in(&top).await?];
         while let Some(level) = levels.last().filter(|level| !level.is_empty()) {
-            let emptied: Vec<_> = level.iter().map(|dir| self.remove_files_in(dir.id)).collect();
+            let emptied: Vec<_> = level.iter().map(|it| self.remove_files_in(&it.dir)).collect();
             let below =
                 stream::iter(emptied).buffer_unordered(PARALLEL_DIRECTORIES).try_concat().await?;
             levels.push(below);
         }
         for level in levels.into_iter().rev() {
-            remove_each(level.into_iter().map(|dir| self.remove_dir(dir.entry)).collect()).await?;
+            self.remove_each(level.into_iter().map(|it| Op::RemoveDir { at: it.entry }).collect())
+                .await?;
         }
         Ok(())
     }
 
     /// Returns what is left in `dir`.
-    async fn remove_files_in(&self, dir: DirId) -> Result<Vec<Subdirectory>> {
-        let (mut left, mut after) = (Vec::new(), None);
+    async fn remove_files_in(&self, dir: &Resolved) -> Result<Vec<Subdirectory>> {
+        let (mut left, mut after, mut dir) = (Vec::new(), None, dir.clone());
         loop {
-            let page = match self.list_page(dir, after).await {
-                Err(error) if error.is(No::NotFound) => return Ok(Vec::new()),
-                page => page.map_err(Error::before_write)?,
-            };
+            let step = self.top.for_next_step();
+            let call = List { scope: step.scope(dir.clone()), after, limit: List::MAX_LIMIT };
+            let Timed { time, value: page } = step.ask(&call.scope, &call).await?;
+            dir.at = time;
             after = page.entries.last().filter(|_| page.more).map(|(name, _)| name.clone());
             let mut files = Vec::new();
             for (name, listed) in page.entries {
+                let entry = Place { dir: dir.clone(), name };
                 match listed {
-                    Listed::Directory(id) => left.push(Subdirectory { id, entry: (dir, name) }),
-                    Listed::File(_) => files.push(self.remove((dir, name))),
+                    Listed::Directory(id) => {
+                        left.push(Subdirectory { dir: below(&dir, id), entry })
+                    }
+                    Listed::File(_) => files.push(Op::Remove { at: entry }),
                 }
             }
-            remove_each(files).await?;
+            self.remove_each(files).await?;
             if after.is_none() {
                 return Ok(left);
             }
         }
     }
+
+    async fn remove_each(&self, removals: Vec<Op>) -> Result<()> {
+        let removals = stream::iter(removals).map(|op| self.remove(op));
+        removals.buffer_unordered(PARALLEL_REMOVES).try_collect().await
+    }
+
+    /// What someone else has removed meanwhile is gone too.
+    async fn remove(&self, op: Op) -> Result<()> {
+        let removed = self.top.for_next_step().mutate(op).await;
+        self.has_removed.fetch_or(removed.is_ok(), Relaxed);
+        if removed.is_no(No::NotFound) { Ok(()) } else { removed.map(drop) }
+    }
+}
+
+/// The directory `id`, which was in `parent` at the time of its path. A tree can be deeper than a path may
+/// be long. There it relies on as many directories from the top as fit, and on itself.
+fn below(parent: &Resolved, id: DirId) -> Resolved {
+    let via = parent.via.iter().copied().take(MAX_DEPTH - 1).chain([id]).collect();
+    Resolved { id, via, at: parent.at }
 }

@@ -1,12 +1,11 @@
 //! Renaming and moving. Two walks find the two places, and one request moves the entry.
 //!
-//! The client does not look at the entry first, and has no part in the commit. `Op::group` sends
+//! The client does not look at the entry first, and has no part in the commit. `Mutate::group` sends
 //! the request to the shard if both places are on one, and otherwise to the coordinator.
 
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{No, RegionId, Time};
 
-use crate::error::IsNo;
 use crate::path::{Ending, Path};
 use crate::walk::Walk;
 use crate::{AsPath, Client, Error, Result};
@@ -41,7 +40,9 @@ impl Client {
 impl Walk<'_> {
     async fn move_to(&mut self, target: &mut Walk<'_>, replace: bool) -> Result<Time> {
         let from = self.place(No::Invalid).await?;
-        let to = match target.place(No::Invalid).await {
+        let to = target.place(No::Invalid).await;
+        self.detours.append(&mut target.detours);
+        let to = match to {
             Err(no @ Error::No(..)) => {
                 // What is wrong with the source comes first, and no shard has checked its path yet.
                 let found = self.lookup(from, self.path.before(self.path.end())).await;
@@ -53,20 +54,10 @@ impl Walk<'_> {
         if has_slash {
             self.require_directory(from.clone()).await?;
         }
-        // Only the coordinator can move a directory. If the guess is wrong, the shard says so and
-        // has done nothing.
+        // Only the coordinator can move a directory. If the guess is wrong, the shard refers the
+        // request to it.
         let maybe_directory = has_slash || self.cached(self.path.end()).is_some();
-        let op = |maybe_directory| Op::Move {
-            from: from.clone(),
-            to: to.clone(),
-            replace,
-            maybe_directory,
-        };
-        let mut outcome = self.mutate(op(maybe_directory)).await;
-        if outcome.is_no(No::NeedsCoordinator) {
-            outcome = self.mutate(op(true)).await;
-        }
-        let time = outcome?.time;
+        let time = self.mutate(Op::Move { from, to, replace, maybe_directory }).await?.time;
         self.forget();
         target.forget();
         Ok(time)

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_protocol::read::{Answer, Found, Lookup, Resolve, Scope, StatDir};
-use tidewater_protocol::write::Mutate;
+use tidewater_protocol::write::{Detour, Mutate};
 use tidewater_protocol::{
     Access, Call, Contents, DirId, Directory, Entry, Failure, File, GroupId, No, Place, Resolved,
     Time, Timed,
@@ -30,7 +30,7 @@ const MAX_LINKS: u8 = 40;
 
 /// After this many stale tries, which used the cache and then a replica of the coordinator that may
 /// lag, only the shards are asked.
-const TRIES_WITH_SHORTCUTS: u32 = 2;
+pub(crate) const TRIES_WITH_SHORTCUTS: u32 = 2;
 
 /// A path that is in use is dated anew this often, so that shards need not remember old moves.
 const REDATE_AFTER: Duration = Duration::from_secs(1);
@@ -52,15 +52,10 @@ pub(crate) struct Walk<'a> {
     pub prefers_coordinator: bool,
     /// The request that was sent last, if its outcome is unknown.
     pub in_doubt: Option<Box<Mutate>>,
-    detours: Vec<Detour>,
-}
-
-/// Something that a read relied on, and that the shard which answers it cannot check.
-enum Detour {
-    /// A symbolic link, as it had been since that time.
-    Link(Place, Time),
-    /// A directory that was left by `..`.
-    Climb(Resolved),
+    /// What it has relied on that the shard at its end cannot check. A write takes these along.
+    pub detours: Vec<Detour>,
+    /// Whether a write has done so, and its outcome is therefore that of the whole path.
+    pub has_written: bool,
 }
 
 /// What a path means.
@@ -85,7 +80,13 @@ impl<'a> Walk<'a> {
             prefers_coordinator: false,
             in_doubt: None,
             detours: Vec::new(),
+            has_written: false,
         }
+    }
+
+    /// For one of several operations that all rely on the way so far. It has a timeout of its own.
+    pub fn for_next_step(&self) -> Walk<'a> {
+        Walk { detours: self.detours.clone(), ..Walk::new(self.client, self.given, self.purpose) }
     }
 
     /// Walks as far as the last name, and gives that as an entry. But if the path's ending is
@@ -199,7 +200,7 @@ impl<'a> Walk<'a> {
         else {
             return Err(no(No::NotDirectory));
         };
-        self.note(Detour::Link(at, found.value.since));
+        self.note(Detour::Entry(at, found.value.since));
         self.links += 1;
         if self.links > MAX_LINKS {
             return Err(no(No::SymlinkLoop));
@@ -216,8 +217,8 @@ impl<'a> Walk<'a> {
         self.path.to_mut().climb(dot_dot).map_err(|no| Error::No(no, time))
     }
 
-    fn note(&mut self, detour: Detour) {
-        if self.purpose == Purpose::Read && self.client.past.is_none() {
+    pub fn note(&mut self, detour: Detour) {
+        if self.client.past.is_none() && !self.detours.contains(&detour) {
             self.detours.push(detour);
         }
     }
@@ -228,6 +229,12 @@ impl<'a> Walk<'a> {
         let found = self.ask(&call.scope, &call).await?;
         self.redate(&call.scope.dir, end, found.time);
         Ok((Place { dir: call.scope.dir, name: call.name }, found))
+    }
+
+    /// Since when the entry at a place off the path has been as it is.
+    pub async fn since_of(&self, Place { dir, name }: Place) -> Result<Time> {
+        let call = Lookup { scope: self.scope(dir), name };
+        Ok(self.ask(&call.scope, &call).await?.value.since)
     }
 
     pub async fn stat_dir(&self, dir: Resolved) -> Result<Timed<Directory>> {
@@ -289,6 +296,7 @@ impl<'a> Walk<'a> {
     pub async fn stands<T: Sync>(&mut self, result: &Result<T>) -> Result<bool> {
         let stands = match result {
             _ if result.is_no(No::StalePath) => false,
+            _ if self.has_written => true,
             Ok(_) | Err(Error::No(..)) if !self.detours.is_empty() => {
                 Box::pin(self.detours_are_unchanged()).await?
             }
@@ -306,10 +314,7 @@ impl<'a> Walk<'a> {
         for detour in std::mem::take(&mut self.detours) {
             let unchanged = match detour {
                 Detour::Climb(dir) => self.stat_dir(dir).await.map(|_| true),
-                Detour::Link(Place { dir, name }, since) => {
-                    let call = Lookup { scope: self.scope(dir), name };
-                    self.ask(&call.scope, &call).await.map(|found| found.value.since == since)
-                }
+                Detour::Entry(at, since) => self.since_of(at).await.map(|it| it == since),
             };
             match unchanged {
                 Ok(true) => {}
@@ -332,6 +337,7 @@ impl<'a> Walk<'a> {
         self.links = 0;
         self.stale_tries += 1;
         self.detours.clear();
+        self.has_written = false;
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each write returns the log time at which it took effect.
 
-use tidewater_protocol::write::{Made, Op};
+use tidewater_protocol::write::{Detour, Made, Op};
 use tidewater_protocol::{DirId, Entry, Failure, No, Place, Time, Timed};
 
 use crate::error::IsNo;
@@ -115,8 +115,9 @@ impl Walk<'_> {
         Ok(place)
     }
 
-    pub(crate) async fn require_directory(&self, place: Place) -> Result<Time> {
-        let (_, found) = self.lookup(place, self.path.before(self.path.end())).await?;
+    pub(crate) async fn require_directory(&mut self, place: Place) -> Result<Time> {
+        let (place, found) = self.lookup(place, self.path.before(self.path.end())).await?;
+        self.note(Detour::Entry(place, found.value.since));
         match found.value.entry {
             Entry::Directory(_) => Ok(found.time),
             Entry::File(_) => Err(Error::No(No::NotDirectory, found.time)),

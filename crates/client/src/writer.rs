@@ -307,8 +307,9 @@ impl Writer {
         let mut walk = self.client.walk_to_write(&self.path)?;
         if let Some(request) = &self.in_doubt {
             let outcome = self.client.resend(request, walk.deadline).await;
-            // These two did nothing, and the loop below knows what to do about them.
-            if !outcome.is_no(No::StalePath) && !outcome.is_no(No::Claimed) {
+            // These did nothing, and the loop below knows what to do about them.
+            let is_void = [No::StalePath, No::Claimed, No::TooLate, No::NeedsCoordinator];
+            if !is_void.into_iter().any(|no| outcome.is_no(no)) {
                 self.in_doubt.take_if(|_| matches!(outcome, Err(Error::No(..))));
                 return outcome;
             }

@@ -19,7 +19,7 @@ use tidewater_net::{Context, Router};
 use tidewater_protocol::read::{
     Answer, ListRemoved, Locate, RemovedPage, Scope, When, Whereabouts,
 };
-use tidewater_protocol::write::Op;
+use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{
     Access, DirId, Failure, MAX_DEPTH, No, Resolved, Time, Timed, User, call,
 };
@@ -237,18 +237,22 @@ impl Node {
     /// If the way is closed, the write is made to name a directory that does not exist. To refuse it
     /// here would be wrong if it is a repeat of one that was applied while the way was open. As it
     /// is, the log gives that one's outcome, and otherwise finds no such directory.
-    pub async fn bind_to_ancestors(&self, context: &Context, op: &mut Op) -> Result<(), Failure> {
+    pub async fn bind_to_ancestors(
+        &self,
+        context: &Context,
+        request: &mut Mutate,
+    ) -> Result<(), Failure> {
         let Some(user) = checked_user(context) else { return Ok(()) };
         if !self.is_primary() {
             self.require_primary()?;
         }
-        for dir in op.dirs_mut().filter(|dir| dir.id != DirId::ROOT) {
+        for dir in request.dirs_mut().filter(|dir| dir.id != DirId::ROOT) {
             match Box::pin(self.open_chain(user, dir.id)).await? {
                 Some(chain) => chain.bind(dir),
                 None => dir.id = dir.id.nonexistent_twin(),
             }
         }
-        if let Op::Restore { from, .. } = op
+        if let Op::Restore { from, .. } = &mut request.op
             && !self.could_search(user, from.dir, from.until.previous()).await?
         {
             from.dir = from.dir.nonexistent_twin();
@@ -350,8 +354,12 @@ impl Node {
         if !call.may_be_earlier {
             self.bring_to(shard, call.time).await?;
         }
+        // The time is chosen once, or intents that keep coming would always be in its way.
+        let mut time = call.time;
         self.read_until(shard, self.patience(shard, When::At(call.time)), |it, state, now| {
-            let time = if call.may_be_earlier { call.time.min(now) } else { call.time };
+            if call.may_be_earlier {
+                time = time.min(now);
+            }
             if now < time || it.may_yet_change(call.dir, time) {
                 return Ok(None);
             }

@@ -75,6 +75,15 @@ impl Node {
         Ok(time)
     }
 
+    /// Waits until this node's clock is past every decision that the coordinator has answered.
+    pub async fn pass_decisions(&self) -> Result<(), Failure> {
+        let map = self.map();
+        let voters = map.replicas(GroupId::Coordinator, RegionId::PRIMARY);
+        let time = self.call_any(voters, &LogTime(vec![GroupId::Coordinator])).await;
+        // The write that waits for this has not been logged, whatever became of the question.
+        self.wait_for_clock(time.map_err(|_| Failure::Behind)?).await
+    }
+
     async fn log_time(
         self: Arc<Self>,
         _: Context,

@@ -55,13 +55,16 @@ pub enum No {
     #[error("a directory on the path has moved")]
     StalePath,
     /// Only for clients, which ask the coordinator instead.
-    #[error("only the coordinator can move a directory")]
+    #[error("only the coordinator can decide that")]
     NeedsCoordinator,
     #[error("the cluster has no second region")]
     OneRegion,
     /// Only for clients, which look for the blocks on the disks that the volume has now.
     #[error("a volume of the file has other disks than its writer knew of")]
     SiteChanged,
+    /// Only for clients, which send a new request if their caller still waits.
+    #[error("the request came too late")]
+    TooLate,
 }
 
 /// Why a call got no answer.

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::lease::{Grant, Leased};
 use crate::write::{Change, Removed};
 use crate::{
-    Access, DateOffset, DirId, Entry, Extent, File, FileId, Inode, Layout, Name, Reign, ShardId,
-    Tail, Time, TxnId, Xattrs, call,
+    Access, DateOffset, DirId, Entry, Extent, File, FileId, Inode, Layout, Name, No, Reign,
+    ShardId, Tail, Time, TxnId, Xattrs, call,
 };
 
 /// Everything that the coordinator has for one shard at the moment. It becomes one log entry.
@@ -73,6 +73,22 @@ pub enum Lock {
     Lease(Inode),
     /// Every path through a directory. Taken on the shards where such a path can end.
     PathsThrough(DirId),
+    /// An entry that a path went through, which has been as it is since that time. Unlike the
+    /// others this lock is shared: it excludes only [`Lock::Name`], and no read waits for it.
+    Passed(DirId, Name, Time),
+    /// Holds nothing, and asks the shard for a fact.
+    Ask(Question),
+}
+
+/// What only a shard can tell.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Question {
+    /// Whether this version is the last that was removed under its name, as it was at that time.
+    IsLastRemoved(Removed, Time),
+    /// Whether the user with this id may take another lease on that shard.
+    HasRoomForLease(ShardId, u32),
+    /// The extended attributes of a directory.
+    Xattrs(DirId),
 }
 
 /// What a shard found under a [`Lock`].
@@ -90,6 +106,8 @@ pub enum Fact {
     Leased(Leased, Grant),
     /// The directory whose extended attributes are being changed has these.
     Xattrs(Xattrs),
+    /// An entry that was [`Lock::Passed`] has changed, or the answer to a [`Question`] is no.
+    No(No),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, or if a

@@ -17,7 +17,7 @@ use crate::{
 /// How long after a request was first sent its outcome is kept. An older one is never run.
 pub const HORIZON: Duration = Duration::from_secs(10 * 60);
 
-/// Applies an operation exactly once. It goes to the leader of [`Op::group`]; outside the primary,
+/// Applies an operation exactly once. It goes to the leader of [`Mutate::group`]; outside the primary,
 /// to any local replica of that group.
 ///
 /// A retry must be the very same message. Only after an [`Outcome`], or if it has expired with no
@@ -32,8 +32,63 @@ pub struct Mutate {
     pub user: User,
     /// What for.
     pub op: Op,
+    /// What else must still hold for the caller's paths to lead to the operation's directories.
+    pub detours: Vec<Detour>,
+    /// The latest time at which the operation may take effect. After that its outcome is
+    /// [`No::TooLate`], so a request that was held up on its way cannot undo what was written since.
+    pub not_after: Time,
+    /// Whether the coordinator decides it even if one shard could, after [`No::NeedsCoordinator`].
+    pub to_coordinator: bool,
 }
 call!(Mutate => Outcome);
+
+/// Something that a path relied on, other than the directories above its end. If it has changed, the
+/// outcome is [`No::StalePath`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detour {
+    /// An entry, such as a symbolic link, as it had been since that time.
+    Entry(Place, Time),
+    /// A directory that was left by `..`.
+    Climb(Resolved),
+}
+
+impl Detour {
+    /// The directory that it was in.
+    pub fn dir(&self) -> &Resolved {
+        let (Detour::Entry(Place { dir, .. }, _) | Detour::Climb(dir)) = self;
+        dir
+    }
+}
+
+impl Mutate {
+    /// A request that relies on nothing but what `op` names, and is good until the horizon.
+    pub fn new(id: RequestId, user: User, op: Op) -> Mutate {
+        let (seen, not_after) = (Time::ZERO, Time::MAX);
+        Mutate { id, seen, user, op, detours: Vec::new(), not_after, to_coordinator: false }
+    }
+
+    /// The group that decides it: [`Op::group`], unless it relies on another shard too.
+    pub fn group(&self, shards: ShardCount) -> GroupId {
+        let group = self.op.group(shards);
+        let is_there = |detour: &Detour| group == shards.of(detour.dir().id).into();
+        match !self.to_coordinator && self.detours.iter().all(is_there) {
+            true => group,
+            false => GroupId::Coordinator,
+        }
+    }
+
+    /// The directories of the operation, and those of its detours.
+    pub fn dirs(&self) -> impl Iterator<Item = &Resolved> {
+        self.op.dirs().chain(self.detours.iter().map(Detour::dir))
+    }
+
+    /// The directories of [`Mutate::dirs`], to be changed.
+    pub fn dirs_mut(&mut self) -> impl Iterator<Item = &mut Resolved> {
+        let passed = self.detours.iter_mut();
+        let passed = passed.map(|(Detour::Entry(Place { dir, .. }, _) | Detour::Climb(dir))| dir);
+        self.op.dirs_mut().chain(passed)
+    }
+}
 
 /// What became of an operation, and its time.
 pub type Outcome = Timed<Result<Option<Made>, No>>;
@@ -97,6 +152,8 @@ pub enum Op {
     Renew(Lease),
     /// Ends a lock or claim.
     Release(Lease),
+    /// Changes nothing. Like any operation, it fails if the path to `dir` no longer leads there.
+    CheckPath { dir: Resolved },
 }
 
 /// What a save expects of its name, and what becomes of the file that is there.
@@ -187,7 +244,8 @@ impl Op {
             | Op::ChangeDirXattr { .. }
             | Op::Lock { .. }
             | Op::Renew(_)
-            | Op::Release(_) => [None, None],
+            | Op::Release(_)
+            | Op::CheckPath { .. } => [None, None],
         };
         places.into_iter().flatten()
     }
@@ -195,7 +253,9 @@ impl Op {
     /// The directories that the operation reaches by path.
     pub fn dirs(&self) -> impl Iterator<Item = &Resolved> {
         let own = match self {
-            Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } => Some(dir),
+            Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } | Op::CheckPath { dir } => {
+                Some(dir)
+            }
             _ => None,
         };
         self.places().map(|place| &place.dir).chain(own)
@@ -225,7 +285,9 @@ impl Op {
             | Op::ListClaim { at, .. }
             | Op::Restore { to: at, .. } => [Some(&mut at.dir), None],
             Op::Move { from, to, .. } => [Some(&mut from.dir), Some(&mut to.dir)],
-            Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } => [Some(dir), None],
+            Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } | Op::CheckPath { dir } => {
+                [Some(dir), None]
+            }
             Op::Lock { .. } | Op::Renew(_) | Op::Release(_) => [None, None],
         };
         dirs.into_iter().flatten()

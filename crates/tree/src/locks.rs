@@ -4,12 +4,25 @@ use std::collections::hash_map::Entry;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::lease::Leased;
-use tidewater_protocol::txn::Lock;
-use tidewater_protocol::write::Op;
-use tidewater_protocol::{DirId, HashMap, Name, Time};
+use tidewater_protocol::txn::{Lock, Question};
+use tidewater_protocol::write::{Detour, Mutate, Op};
+use tidewater_protocol::{DirId, HashMap, Name, ShardCount, Time};
 
-/// The locks that `op` needs whatever it finds. The coordinator adds those for directories.
-pub fn needed_by(op: &Op) -> Vec<Lock> {
+/// The locks that a request needs whatever it finds. The coordinator adds those for directories.
+pub fn needed_by(Mutate { op, user, detours, .. }: &Mutate, shards: ShardCount) -> Vec<Lock> {
+    let passed = detours.iter().filter_map(|detour| match detour {
+        Detour::Entry(at, since) => Some(Lock::Passed(at.dir.id, at.name.clone(), *since)),
+        Detour::Climb(_) => None,
+    });
+    let question = match op {
+        Op::Restore { from, last_as_of, .. } => {
+            last_as_of.map(|time| Question::IsLastRemoved(from.clone(), time))
+        }
+        Op::Lock { inode, .. } => Some(Question::HasRoomForLease(inode.home(), user.uid)),
+        Op::Claim { at, .. } => Some(Question::HasRoomForLease(shards.of(at.dir.id), user.uid)),
+        Op::ChangeDirXattr { dir, .. } => Some(Question::Xattrs(dir.id)),
+        _ => None,
+    };
     let names = op.places().map(|place| Lock::Name(place.dir.id, place.name.clone()));
     let other = match op {
         Op::Save { file, onto, .. } => file.needs_home(*onto).then_some(Lock::Record(file.id)),
@@ -21,7 +34,7 @@ pub fn needed_by(op: &Op) -> Vec<Lock> {
         Leased::File(inode) => Lock::Lease(inode),
         Leased::Name(dir, name) => Lock::Name(dir, name),
     });
-    names.chain(other).chain(lease).collect()
+    passed.chain(question.map(Lock::Ask)).chain(names).chain(other).chain(lease).collect()
 }
 
 /// The times of an intent, or the earliest of those of several.
@@ -43,11 +56,14 @@ impl Held {
 
 /// Held locks, each with the times of its intent. A lock excludes itself, and a whole directory
 /// excludes the names in it and the paths through it, so that its making, moves and removal settle
-/// in order. Nothing else conflicts: moves into one directory run side by side.
+/// in order. A name that paths have passed excludes only changes to it. Nothing else conflicts:
+/// moves into one directory run side by side.
 #[derive(Debug, Default)]
 pub struct Locks {
     names: HashMap<DirId, HashMap<Name, Held>>,
     dirs: HashMap<DirId, Held>,
+    /// How many share each.
+    passed: HashMap<(DirId, Name), usize>,
     others: HashMap<Lock, Held>,
 }
 
@@ -56,11 +72,15 @@ impl Locks {
         for lock in locks {
             match lock {
                 Lock::Name(dir, name) => {
-                    self.names.entry(*dir).or_default().insert(name.clone(), held)
+                    self.names.entry(*dir).or_default().insert(name.clone(), held);
                 }
-                Lock::Directory(dir) | Lock::NewDirectory(dir) => self.dirs.insert(*dir, held),
-                _ => self.others.insert(lock.clone(), held),
-            };
+                Lock::Directory(dir) | Lock::NewDirectory(dir) => _ = self.dirs.insert(*dir, held),
+                Lock::Passed(dir, name, _) => {
+                    *self.passed.entry((*dir, name.clone())).or_default() += 1;
+                }
+                Lock::Ask(_) => {}
+                _ => _ = self.others.insert(lock.clone(), held),
+            }
         }
     }
 
@@ -69,6 +89,10 @@ impl Locks {
             match lock {
                 Lock::Name(dir, name) => self.release_name(*dir, name),
                 Lock::Directory(dir) | Lock::NewDirectory(dir) => _ = self.dirs.remove(dir),
+                Lock::Passed(dir, name, _) => match self.passed.entry((*dir, name.clone())) {
+                    Entry::Occupied(last) if *last.get() == 1 => _ = last.remove(),
+                    shared => _ = shared.and_modify(|count| *count -= 1),
+                },
                 _ => _ = self.others.remove(lock),
             }
         }
@@ -86,7 +110,13 @@ impl Locks {
     /// Whether any of `locks` would have to wait.
     pub fn excludes(&self, locks: &[Lock]) -> bool {
         locks.iter().any(|lock| match lock {
-            Lock::Name(dir, name) => self.on_name(*dir, name).is_some(),
+            Lock::Name(dir, name) => {
+                self.on_name(*dir, name).is_some()
+                    || (!self.passed.is_empty() && self.passed.contains_key(&(*dir, name.clone())))
+            }
+            Lock::Passed(dir, name, _) => {
+                self.names.get(dir).is_some_and(|names| names.contains_key(name))
+            }
             Lock::Directory(dir) | Lock::NewDirectory(dir) => {
                 self.names.contains_key(dir)
                     || self.dirs.contains_key(dir)
@@ -111,6 +141,11 @@ impl Locks {
     pub fn on_name(&self, dir: DirId, name: &Name) -> Option<Held> {
         let own = self.names.get(&dir).and_then(|names| names.get(name)).copied();
         own.into_iter().chain(self.on_dir(dir)).reduce(Held::earliest)
+    }
+
+    /// Whether any name in a directory is locked.
+    pub fn any_name_in(&self, dir: DirId) -> bool {
+        self.names.contains_key(&dir)
     }
 
     /// The intents that lock anything in a directory.

@@ -13,8 +13,8 @@ use tidewater_protocol::registry::Care;
 use tidewater_protocol::volume::{Epoch, GetVolumes, RegionHealth};
 use tidewater_protocol::write::{Mutate, NewContents, NewFile, Onto, Op, RequestId};
 use tidewater_protocol::{
-    ClientId, DirId, FileId, GroupId, Layout, Name, NodeId, Place, RegionId, Resolved, Role, Time,
-    User, VolumeId,
+    ClientId, DirId, FileId, GroupId, Layout, Name, NodeId, Place, RegionId, Resolved, Role, User,
+    VolumeId,
 };
 
 use crate::shelf::{Shelf, contents, violation};
@@ -69,12 +69,9 @@ async fn save_a_bad_span_in_every_volume(shelf: &Shelf<'_>) -> Outcome {
     let contents = NewContents::Stored(Layout { origin: EAST, crc: 0, spans });
     let file = NewFile { key: Some(key), ..NewFile::new(id, contents) };
     let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("bad").unwrap() };
-    let save = Mutate {
-        id: RequestId { first_sent: client.now(), client: ClientId(1), sequence: 0 },
-        seen: Time::ZERO,
-        user: User::ROOT,
-        op: Op::Save { at, file, onto: Onto::Nothing, lock: None },
-    };
+    let request = RequestId { first_sent: client.now(), client: ClientId(1), sequence: 0 };
+    let op = Op::Save { at, file, onto: Onto::Nothing, lock: None };
+    let save = Mutate::new(request, User::ROOT, op);
     let saved = client.call_leader(id.home().into(), &save).await.map_err(violation)?;
     saved.value.map(drop).map_err(violation)
 }

@@ -6,7 +6,7 @@ use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Caller, Cluster, Node, PATIENCE, Shape};
 use tidewater_lab::sim::{Death, Detail, World};
 use tidewater_protocol::write::{HORIZON, Mutate, Op, Outcome, RequestId};
-use tidewater_protocol::{ClientId, Failure, GroupId, Name, Place, Resolved, ShardId, Time, User};
+use tidewater_protocol::{ClientId, Failure, GroupId, Name, Place, Resolved, ShardId, User};
 use tokio::time::sleep;
 
 use crate::EAST;
@@ -49,7 +49,7 @@ async fn prepare_move(caller: &Caller<'_>, target_shard: ShardId) -> Result<Muta
     caller.must("put /s/x 1").await?;
     let id = RequestId { first_sent: caller.client.now(), client: ClientId(1), sequence: 0 };
     let op = Op::Move { from, to, replace: true, maybe_directory: false };
-    Ok(Mutate { id, seen: Time::ZERO, user: User::ROOT, op })
+    Ok(Mutate::new(id, User::ROOT, op))
 }
 
 async fn follower(cluster: &Cluster, group: GroupId) -> Result<Node, Violation> {

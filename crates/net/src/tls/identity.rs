@@ -114,6 +114,8 @@ impl Identity {
     /// The dialer's side of the handshake.
     pub async fn connect(&self, tcp: TcpStream) -> io::Result<(Stream, Role)> {
         let name = ServerName::try_from(NODE_NAME).map_err(io::Error::other)?;
+        // Once a connection is given up, the kernel must not go on sending the calls that were left in it.
+        socket2::SockRef::from(&tcp).set_linger(Some(std::time::Duration::ZERO))?;
         let mut stream = self.connector.connect(name, Socket::new(tcp)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let (role, serial) = self.other_end(stream.get_ref().1)?;

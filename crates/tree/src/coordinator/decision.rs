@@ -99,8 +99,11 @@ fn judge(
     vote: &Vote,
 ) -> Result<Result<Plan, No>, Fault> {
     let Mutate { op, user, .. } = &txn.request;
+    if now > txn.request.not_after {
+        return Ok(Err(No::TooLate));
+    }
     let mut known = Vec::new();
-    for dir in op.dirs() {
+    for dir in txn.request.dirs() {
         match dirs::access(state, dir.id)? {
             Some(access) if dirs::path_holds(state, dir)? => known.push((dir.id, access)),
             _ => return Ok(Err(dir.gone())),

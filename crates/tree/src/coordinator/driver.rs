@@ -83,7 +83,7 @@ impl Driver {
             shards,
             next_id: TxnId { reign, number: 0 },
             requests: HashSet::default(),
-            queue: Queue::default(),
+            queue: Queue::new(shards),
             started: HashMap::default(),
             voting: HashMap::default(),
             to_decide: VecDeque::new(),
@@ -241,7 +241,14 @@ impl Driver {
         self.started.insert(id, Started { request: txn.request.id, locks });
         let (missing, vote) = (reach.len(), Vote { txn: id, time: Time::ZERO, facts: Vec::new() });
         let prepared = Prepared { txn, reach, vote };
-        self.voting.insert(id, Voting { prepared, missing, began: self.clock, commits_after });
+        match missing {
+            // A check of paths alone locks nothing.
+            0 => self.to_decide.push_front((Time::ZERO, prepared)),
+            _ => {
+                let voting = Voting { prepared, missing, began: self.clock, commits_after };
+                self.voting.insert(id, voting);
+            }
+        }
     }
 
     fn count_vote(&mut self, vote: Vote) {
@@ -264,7 +271,10 @@ impl Driver {
         let shard_of = |effect: &_| shard_of_effect(self.shards, effect);
         let is_prepared = |effect| shard_of(effect).is_none_or(|shard| reach.contains(&shard));
         assert!(effects.iter().all(is_prepared), "only a shard that holds an intent is changed");
-        self.settling.insert(id, reach.len());
+        match reach.len() {
+            0 => self.to_finish.push(id),
+            shards => _ = self.settling.insert(id, shards),
+        }
         for shard in reach {
             let effects = part(&effects, shard, shard_of);
             self.outboxes.settle(shard, Settle { txn: id, time, offset, effects });

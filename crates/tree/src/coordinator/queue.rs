@@ -1,11 +1,14 @@
 //! Which transactions may be prepared now.
 //!
 //! Two that are both undecided never want the same lock on a shard, so none can deadlock.
+//!
+//! Users take turns (start-time fair queueing). However many requests one user has waiting for a
+//! lock, allowed or not, another's waits for only one or two of them.
 
 use tidewater_protocol::permissions::changed_access;
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::write::{Mutate, Op};
-use tidewater_protocol::{Access, Place};
+use tidewater_protocol::{Access, HashMap, Place, ShardCount};
 use tidewater_store::{Fault, State};
 
 use super::{Txn, dirs};
@@ -19,12 +22,17 @@ pub struct Claim {
     pub locks: Vec<Lock>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Queue {
+    shards: ShardCount,
     /// The locks of those that have started, and are not decided.
     held: Locks,
-    /// Each with the locks that it needed when it was last looked at.
-    waiting: Vec<Claim>,
+    /// By their turns, each with the locks that it needed when it was last looked at.
+    waiting: Vec<(u64, Claim)>,
+    /// The latest turn that has started.
+    turn: u64,
+    /// The last turn of each user who has one after that.
+    last_turns: HashMap<u32, u64>,
     /// Those locks. A newcomer queues behind these too, so nobody starves.
     wanted: Locks,
     /// Whether locks have been freed since those who wait were looked at.
@@ -32,15 +40,23 @@ pub struct Queue {
 }
 
 impl Queue {
+    pub fn new(shards: ShardCount) -> Queue {
+        let (held, waiting, turn, last_turns, wanted, can_move_up) = Default::default();
+        Queue { shards, held, waiting, turn, last_turns, wanted, can_move_up }
+    }
+
     /// Starts `txn` if it need not wait.
     pub fn line_up(&mut self, state: &dyn State, mut txn: Txn) -> Result<Option<Claim>, Fault> {
-        let locks = locks_for(state, &mut txn)?;
-        if self.must_wait(&locks) {
-            self.wait(Claim { txn, locks });
-            return Ok(None);
+        let locks = locks_for(state, self.shards, &mut txn)?;
+        if !self.must_wait(&locks) {
+            self.held.take(&locks, Held::default());
+            return Ok(Some(Claim { txn, locks }));
         }
-        self.held.take(&locks, Held::default());
-        Ok(Some(Claim { txn, locks }))
+        let last = self.last_turns.entry(txn.request.user.uid).or_default();
+        *last = self.turn.max(*last) + 1;
+        let turn = *last;
+        self.wait(turn, Claim { txn, locks });
+        Ok(None)
     }
 
     /// Frees the locks of a transaction whose decision has been applied.
@@ -60,13 +76,20 @@ impl Queue {
             return Ok(started);
         }
         self.wanted = Locks::default();
-        for claim in std::mem::take(&mut self.waiting) {
-            match self.must_wait(&claim.locks) {
-                true => self.wait(claim),
+        for (turn, mut claim) in std::mem::take(&mut self.waiting) {
+            if !self.must_wait(&claim.locks) {
                 // Decisions may have changed which locks it needs.
-                false => started.extend(self.line_up(state, claim.txn)?),
+                claim.locks = locks_for(state, self.shards, &mut claim.txn)?;
+                if !self.must_wait(&claim.locks) {
+                    self.held.take(&claim.locks, Held::default());
+                    self.turn = self.turn.max(turn);
+                    started.push(claim);
+                    continue;
+                }
             }
+            self.wait(turn, claim);
         }
+        self.last_turns.retain(|_, last| *last > self.turn);
         Ok(started)
     }
 
@@ -74,18 +97,19 @@ impl Queue {
         self.held.excludes(locks) || self.wanted.excludes(locks)
     }
 
-    fn wait(&mut self, claim: Claim) {
+    fn wait(&mut self, turn: u64, claim: Claim) {
         self.wanted.take(&claim.locks, Held::default());
-        self.waiting.push(claim);
+        let place = self.waiting.partition_point(|(other, _)| *other <= turn);
+        self.waiting.insert(place, (turn, claim));
     }
 }
 
 /// All the locks that a transaction needs if it starts now. That depends on the directories at its
 /// places and on their permissions, which the same locks hold still until it is decided. Also gives
 /// it an unused id for a new directory.
-fn locks_for(state: &dyn State, txn: &mut Txn) -> Result<Vec<Lock>, Fault> {
+fn locks_for(state: &dyn State, shards: ShardCount, txn: &mut Txn) -> Result<Vec<Lock>, Fault> {
     let Mutate { op, user, .. } = &txn.request;
-    let mut locks = locks::needed_by(op);
+    let mut locks = locks::needed_by(&txn.request, shards);
     let dir_at = |place: &Place| dirs::child(state, place.dir.id, &place.name);
     match op {
         Op::MakeDir { .. } => {

@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::txn::{Effect, Lock};
+use tidewater_protocol::txn::{Effect, Lock, Question};
 use tidewater_protocol::{DirId, ShardCount, ShardId};
 use tidewater_store::{Fault, State};
 
@@ -74,10 +74,15 @@ fn around(state: &dyn State, shards: ShardCount, dir: DirId) -> Result<Reach, Fa
 /// The shard that takes `lock`, or `None` if all do that take part.
 pub fn shard_of_lock(shards: ShardCount, lock: &Lock) -> Option<ShardId> {
     match lock {
-        Lock::Name(dir, _) | Lock::Directory(dir) | Lock::NewDirectory(dir) => {
-            Some(shards.of(*dir))
+        Lock::Name(dir, _)
+        | Lock::Directory(dir)
+        | Lock::NewDirectory(dir)
+        | Lock::Passed(dir, ..)
+        | Lock::Ask(Question::Xattrs(dir)) => Some(shards.of(*dir)),
+        Lock::Ask(Question::HasRoomForLease(shard, _)) => Some(*shard),
+        Lock::Removed(removed) | Lock::Ask(Question::IsLastRemoved(removed, _)) => {
+            Some(shards.of(removed.dir))
         }
-        Lock::Removed(removed) => Some(shards.of(removed.dir)),
         Lock::Record(file) => Some(file.home()),
         Lock::Lease(inode) => Some(inode.home()),
         Lock::PathsThrough(_) => None,

@@ -76,6 +76,15 @@ impl Case<'_> {
     }
 
     fn ruling(&self) -> Ruling {
+        // Any other answer would be about a place that the caller's path no longer leads to.
+        if self.facts.contains(&Fact::No(No::StalePath)) {
+            return Err(No::StalePath);
+        }
+        for fact in self.facts {
+            if let Fact::No(no) = fact {
+                return Err(*no);
+            }
+        }
         for place in self.op.places() {
             self.require(place.dir.id, Access::SEARCH)?;
         }
@@ -98,6 +107,7 @@ impl Case<'_> {
             Op::Lock { inode, id } => self.lock(*inode, *id),
             Op::Renew(lease) => self.renew(lease),
             Op::Release(lease) => self.release(lease),
+            Op::CheckPath { .. } => Ok(Vec::new()),
         }
     }
 

@@ -150,9 +150,11 @@ impl Case<'_> {
             return Ok(old.clone());
         }
         // A name changes at most once at any time, so no other append draws this. Only the writer knows
-        // the extent's id, so nobody else can work it out.
+        // the extent's id, and only those who may read the file know its id and its last key. So nobody
+        // can work out a key to bytes that they could neither read nor have written.
         let home = new.id.home();
-        let drawn = FileId::derived(home, self.now, &(new.id, at.dir.id, &at.name));
+        let secrets = (new.id, old.id, old.tail.map(|tail| tail.key));
+        let drawn = FileId::derived(home, self.now, &(secrets, at.dir.id, &at.name));
         let key = drawn.random();
         let mut tail =
             old.tail.map_or(Tail { id: drawn, len: 0, key }, |tail| Tail { key, ..tail });

@@ -2,14 +2,26 @@
 
 use tidewater_protocol::block::MAX_SPAN_BYTES;
 use tidewater_protocol::lease::Leased;
-use tidewater_protocol::write::{NewContents, NewFile, Op};
+use tidewater_protocol::write::{Detour, Mutate, NewContents, NewFile, Op};
 use tidewater_protocol::{
     ClusterMap, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, No, Xattrs,
 };
 
-/// Checks an operation before it is logged. A repeat gets the same answer, so none need be stored.
-pub fn validate(op: &Op, map: &ClusterMap) -> Result<(), No> {
-    if op.dirs().any(|dir| dir.via.len() > MAX_DEPTH) {
+/// The most entries that a request's paths may have passed. Each of two paths can have 40 links.
+const MAX_PASSED: usize = 128;
+
+/// The most directories that they may rely on in all. That is far more than a real path takes, and
+/// keeps the work of checking them bounded.
+const MAX_RELIED_ON: usize = 8 * MAX_DEPTH;
+
+/// Checks a request before it is logged. A repeat gets the same answer, so none need be stored.
+pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), No> {
+    let Mutate { op, detours, .. } = request;
+    if request.dirs().any(|dir| dir.via.len() > MAX_DEPTH)
+        || detours.len() > MAX_DEPTH
+        || detours.iter().filter(|it| matches!(it, Detour::Entry(..))).count() > MAX_PASSED
+        || request.dirs().map(|dir| dir.via.len()).sum::<usize>() > MAX_RELIED_ON
+    {
         return Err(No::NameTooLong);
     }
     if op.leased().is_some_and(|on| !map.shards.contains(on.shard(map.shards))) {
@@ -24,7 +36,9 @@ pub fn validate(op: &Op, map: &ClusterMap) -> Result<(), No> {
             require((is_bytes || onto.is_new_file()) && has_home && is_lock)?;
             validate_file(file, map)
         }
-        Op::Claim { file, .. } => require(file.contents == NewContents::EMPTY),
+        Op::Claim { file, .. } => {
+            require(file.contents == NewContents::EMPTY).and(validate_file(file, map))
+        }
         Op::ChangeFileXattr { change, .. } | Op::ChangeDirXattr { change, .. } => change.validate(),
         _ => Ok(()),
     }

@@ -26,9 +26,10 @@ mod youngest;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::upkeep::Task;
-use tidewater_protocol::write::{Mutate, Op, Outcome, Removed};
+use tidewater_protocol::write::{Mutate, Outcome, Removed, RequestId};
 use tidewater_protocol::{
-    ClusterMap, DateOffset, Entry, Failure, FileId, MAX_DEPTH, RegionId, Resolved, ShardId, Time,
+    ClusterMap, DateOffset, Entry, Failure, FileId, MAX_DEPTH, No, RegionId, Resolved, ShardCount,
+    ShardId, Time,
 };
 use tidewater_store::{Fault, State};
 
@@ -62,6 +63,11 @@ pub enum Command {
     ExpireChores(Time),
     /// The map says that this region is retired.
     RetireRegion(RegionId),
+    /// Like [`Command::Mutate`], from a leader whose clock has passed every decision that was made
+    /// before the request came. See [`Shard::is_among_intents`].
+    MutateAfterDecisions(Box<Mutate>),
+    /// Sends a request to the coordinator's queue, because one intent after another is in its way.
+    Refer(RequestId),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -82,6 +88,7 @@ pub enum Output {
 /// The part of a shard that is also kept in memory. All of it can be loaded from the shard's keys.
 #[derive(Debug)]
 pub struct Shard {
+    shards: ShardCount,
     intents: Intents,
     breaks: Breaks,
     files: Files,
@@ -95,6 +102,7 @@ impl Shard {
     /// Loads shard `id`. Of the map it uses only what never changes.
     pub fn load(id: ShardId, map: &ClusterMap, state: &dyn State) -> Result<Shard, Fault> {
         Ok(Shard {
+            shards: map.shards,
             intents: Intents::load(state)?,
             breaks: Breaks::load(state)?,
             files: Files::load(id, map.regions.len(), state)?,
@@ -115,7 +123,11 @@ impl Shard {
     ) -> Result<Output, Fault> {
         self.files.begin_command();
         Ok(match command {
-            Command::Mutate(request) => self.mutate(state, *now, offset, &request)?,
+            Command::Mutate(request) => self.mutate(state, *now, offset, &request, false)?,
+            Command::MutateAfterDecisions(request) => {
+                self.mutate(state, *now, offset, &request, true)?
+            }
+            Command::Refer(id) => self.decline(state, *now, &id, No::NeedsCoordinator)?,
             Command::Steps(steps) => Output::Votes(self.take_steps(state, now, steps)?),
             Command::Upkeep(task) => {
                 Output::Fenced(self.files.upkeep(state, *now, task, self.intents.locks())?)
@@ -141,11 +153,18 @@ impl Shard {
         })
     }
 
-    /// Whether `op` would meet an intent now.
-    pub fn meets_intent(&self, op: &Op) -> bool {
+    /// Whether `request` would meet an intent now.
+    pub fn meets_intent(&self, request: &Mutate) -> bool {
         self.intents.len() > 0
-            && (self.intents.locks().excludes(&locks::needed_by(op))
-                || op.dirs().any(|dir| self.intents.on_path(dir).is_some()))
+            && (self.intents.locks().excludes(&locks::needed_by(request, self.shards))
+                || request.dirs().any(|dir| self.intents.on_path(dir).is_some()))
+    }
+
+    /// Whether `request` changes a directory in which some name has an intent. That transaction may
+    /// have been answered already, at a time that this shard has yet to reach. A listing shows the
+    /// directory as of one time, so the request must not be given an earlier one.
+    pub fn is_among_intents(&self, request: &Mutate) -> bool {
+        request.op.places().any(|at| self.intents.locks().any_name_in(at.dir.id))
     }
 
     /// The *safe time*: the latest time whose state is final here. It is the log time `now`, unless

@@ -9,7 +9,8 @@
 //! * A read at a given time waits until the shard has reached that time, and for the intents that
 //!   may commit by then.
 //!
-//! Both also wait for a transaction that is about to break their path.
+//! Both treat a transaction that is about to break their path in the same way. Neither waits for
+//! intents that keep coming, so a read is never starved.
 
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::read::{Answer, When};
@@ -53,6 +54,8 @@ enum Stage {
     /// The same, and only intents from this log time or before can have been decided before the
     /// call.
     LatestSince(Time),
+    /// The state at this time was the newest, if the intents that were on the path by then leave it whole.
+    LatestIfPathHolds(Time),
     /// The state at this time is wanted, by a path that has yet to be checked.
     At(Time),
     /// The path has been checked, and the snapshot's time chosen.
@@ -110,16 +113,23 @@ impl<Q: Query> Reading<Q> {
         };
         loop {
             self.stage = match self.stage {
-                Stage::Latest | Stage::LatestSince(_) if on_path.is_some() => {
-                    self.stage = Stage::Latest;
+                Stage::Latest => Stage::LatestSince(now),
+                Stage::LatestSince(time) | Stage::LatestIfPathHolds(time)
+                    if on_path.is_some_and(|it| it.since <= time) =>
+                {
                     return Ok(Polled::Blocked);
                 }
-                Stage::Latest => Stage::LatestSince(now),
-                Stage::LatestSince(_) if !shard.breaks.holds(dir, Time::MAX) => return stale(now),
+                Stage::LatestSince(_) | Stage::LatestIfPathHolds(_)
+                    if !shard.breaks.holds(dir, Time::MAX) =>
+                {
+                    return stale(now);
+                }
+                Stage::LatestIfPathHolds(time) => Stage::Snapshot(time),
                 Stage::LatestSince(arrived) => match on_target.map(logged) {
                     // Postdating is no excuse: the coordinator's time may be past the promised one,
                     // and the move decided, while this shard's time is not.
                     Some(since) if since <= arrived => return Ok(Polled::Blocked),
+                    _ if on_path.is_some() => Stage::LatestIfPathHolds(now),
                     // Later intents are not waited for, or a busy name would never be read. Under
                     // one, a name is as it was when the intent was logged, which was during this
                     // call.

@@ -6,8 +6,8 @@
 
 use tidewater_protocol::lease::Leased;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::txn::{Effect, Fact, Lock, Steps, Vote};
-use tidewater_protocol::write::{Mutate, Op};
+use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Vote};
+use tidewater_protocol::write::{Mutate, RequestId};
 use tidewater_protocol::{Date, DateOffset, No, Time, Timed};
 use tidewater_store::{Fault, State};
 
@@ -23,11 +23,15 @@ impl Shard {
         now: Time,
         offset: DateOffset,
         request: &Mutate,
+        is_after_decisions: bool,
     ) -> Result<Output, Fault> {
         if let Some(reply) = self.outcomes.recall(state, &request.id, now)? {
             return Ok(Output::Outcome(reply));
         }
-        if self.meets_intent(&request.op) {
+        if now > request.not_after {
+            return self.decline(state, now, &request.id, No::TooLate);
+        }
+        if self.meets_intent(request) || (!is_after_decisions && self.is_among_intents(request)) {
             return Ok(Output::MetIntent);
         }
         let value = match self.judge(state, now, offset.date_of(now), request)? {
@@ -41,37 +45,42 @@ impl Shard {
         Ok(Output::Outcome(Ok(outcome)))
     }
 
+    /// Gives a request the outcome `no`, unless it has one. No copy of it is run after that.
+    pub(super) fn decline(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        id: &RequestId,
+        no: No,
+    ) -> Result<Output, Fault> {
+        if let Some(reply) = self.outcomes.recall(state, id, now)? {
+            return Ok(Output::Outcome(reply));
+        }
+        let outcome = Timed { time: now, value: Err(no) };
+        self.outcomes.remember(state, id, &outcome, now)?;
+        Ok(Output::Outcome(Ok(outcome)))
+    }
+
     /// Checks the request's paths, and puts what is under its names before the rules.
     fn judge(
         &self,
         state: &dyn State,
         now: Time,
         date: Date,
-        Mutate { op, user, .. }: &Mutate,
+        request: &Mutate,
     ) -> Result<Result<Plan, No>, Fault> {
-        if !op.dirs().all(|dir| self.breaks.holds(dir, Time::MAX)) {
+        let Mutate { op, user, .. } = request;
+        if !request.dirs().all(|dir| self.breaks.holds(dir, Time::MAX)) {
             return Ok(Err(No::StalePath));
         }
         let mut dirs = Vec::new();
-        for dir in op.dirs() {
+        for dir in request.dirs() {
             match dirs::get(state, dir.id)? {
                 Some(live) => dirs.push((dir.id, live.version.value.access)),
                 None => return Ok(Err(dir.gone())),
             }
         }
-        if let Op::Restore { from, last_as_of: Some(time), .. } = op
-            && !history::is_last_removed(state, from, *time)?
-        {
-            return Ok(Err(No::StalePath));
-        }
-        if matches!(op, Op::Lock { .. } | Op::Claim { .. }) && !self.leases.has_room_for(user.uid) {
-            return Ok(Err(No::NoSpace));
-        }
-        let mut facts = self.facts(state, &locks::needed_by(op))?;
-        if let Op::ChangeDirXattr { dir, .. } = op {
-            facts.extend(dirs::get(state, dir.id)?.map(|it| Fact::Xattrs(it.version.value.xattrs)));
-        }
-        let facts = &facts;
+        let facts = &self.facts(state, &locks::needed_by(request, self.shards))?;
         Ok(Case { op, user, now, date, facts, dirs: &dirs, new_dir: None, fits_in_tree: None }
             .plan())
     }
@@ -122,6 +131,19 @@ impl Shard {
                 Lock::Removed(removed) => history::owned(state, removed)?.map(Fact::Restorable),
                 Lock::Record(file) => {
                     self.files.is_spent(state, *file)?.then_some(Fact::Spent(*file))
+                }
+                Lock::Passed(dir, name, since) => dirs::entry(state, *dir, name)?
+                    .is_none_or(|found| found.since != *since)
+                    .then_some(Fact::No(No::StalePath)),
+                Lock::Ask(Question::IsLastRemoved(removed, time)) => {
+                    (!history::is_last_removed(state, removed, *time)?)
+                        .then_some(Fact::No(No::StalePath))
+                }
+                Lock::Ask(Question::HasRoomForLease(_, uid)) => {
+                    (!self.leases.has_room_for(*uid)).then_some(Fact::No(No::NoSpace))
+                }
+                Lock::Ask(Question::Xattrs(dir)) => {
+                    dirs::get(state, *dir)?.map(|it| Fact::Xattrs(it.version.value.xattrs))
                 }
                 Lock::NewDirectory(_) | Lock::PathsThrough(_) => None,
             });

@@ -151,7 +151,7 @@ impl World {
         self.entries += 1;
         let first_sent = self.shards.iter().map(|shard| shard.now).max().unwrap();
         let id = RequestId { first_sent, client: ClientId(1), sequence: self.entries };
-        Mutate { id, seen: Time::ZERO, user: User::ROOT, op }
+        Mutate::new(id, User::ROOT, op)
     }
 
     /// Gives the coordinator a new leader, and returns the old.
@@ -218,9 +218,14 @@ impl World {
 
     /// Sends `request` where it belongs, and sees it through.
     pub fn send(&mut self, request: &Mutate) -> Result<Outcome, Failure> {
-        if let tidewater_protocol::GroupId::Shard(id) = request.op.group(self.map.shards) {
-            let output =
-                self.on_shard(id.0.into(), shard::Command::Mutate(Box::new(request.clone())));
+        if let tidewater_protocol::GroupId::Shard(id) = request.group(self.map.shards) {
+            let (id, request) = (usize::from(id.0), Box::new(request.clone()));
+            let mut output = self.on_shard(id, shard::Command::Mutate(request.clone()));
+            // As the shard's leader does.
+            if output == shard::Output::MetIntent && self.shard(id).is_among_intents(&request) {
+                self.shards[id].now = self.shards[id].now.max(self.coordinator.now);
+                output = self.on_shard(id, shard::Command::MutateAfterDecisions(request));
+            }
             let shard::Output::Outcome(reply) = output else { panic!("{output:?}") };
             return reply;
         }
