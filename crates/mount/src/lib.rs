@@ -30,6 +30,7 @@ mod scout;
 mod sightings;
 mod stats;
 mod trim;
+mod walks;
 
 pub use mount::{Mount, Options};
 pub use stats::Stats;

@@ -90,6 +90,11 @@ impl Scout {
             && self.call_in(&trail.window).is_some_and(|call| call == trail.call)
     }
 
+    /// The system call that the caller is in, if that can be read now.
+    pub fn call_of(&self, caller: &Caller) -> Option<SystemCall> {
+        self.call_in(&caller.window()?)
+    }
+
     fn call_in(&self, window: &Window) -> Option<SystemCall> {
         let _reading = self.readers.try_acquire().ok()?;
         window.call()

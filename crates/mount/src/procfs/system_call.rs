@@ -67,6 +67,23 @@ pub struct SystemCall {
     pub paths: Vec<Vec<u8>>,
 }
 
+impl SystemCall {
+    /// Whether it is a rename whose paths end in these names.
+    pub fn renames(&self, source: &[u8], target: &[u8]) -> bool {
+        let last_names = self.paths.iter().map(|path| {
+            path.rsplit(|&byte| byte == b'/').find(|name| !name.is_empty()).unwrap_or_default()
+        });
+        last_names.eq([source, target])
+    }
+
+    /// Whether it has `RENAME_NOREPLACE`.
+    pub fn keeps_target(&self) -> bool {
+        number(&self.registers) == Some(libc::SYS_renameat2)
+            && argument(&self.registers, 4)
+                .is_some_and(|it| it & libc::RENAME_NOREPLACE as usize != 0)
+    }
+}
+
 impl Window {
     pub(super) fn on(thread: Pid) -> Option<Window> {
         Some(Window { thread, file: File::open(format!("/proc/{thread}/syscall")).ok()? })
