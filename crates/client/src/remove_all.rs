@@ -5,7 +5,6 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::read::{List, Listed};
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{DirId, MAX_DEPTH, No, Place, Resolved, Time, Timed};
@@ -15,7 +14,7 @@ use crate::path::{Ending, Path};
 use crate::read::{LastLink, Reached};
 use crate::retry::deadline_after;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Result};
+use crate::{AsPath, Client, Result, run_steps};
 
 /// [`Client::remove_all`] empties so many directories at once, and removes so many entries of each.
 const PARALLEL_DIRECTORIES: usize = 32;
@@ -35,6 +34,11 @@ struct Emptying<'a> {
 impl Client {
     /// Removes a file, or a directory with all that is in it. Links are removed, never followed.
     pub async fn remove_all(&self, path: impl AsPath) -> Result<Time> {
+        let steps = self.in_steps();
+        steps.remove_tree(path).await.map_err(|error| steps.after_steps(error))
+    }
+
+    async fn remove_tree(&self, path: impl AsPath) -> Result<Time> {
         let parsed = Path::new(&path)?.without_slash();
         if parsed.ending == Ending::Dot {
             return Err(No::Invalid.into());
@@ -78,9 +82,9 @@ impl Emptying<'_> {
         let mut levels = vec![self.remove_files_in(&top).await?];
         while let Some(level) = levels.last().filter(|level| !level.is_empty()) {
             let emptied: Vec<_> = level.iter().map(|it| self.remove_files_in(&it.dir)).collect();
-            let below =
-                stream::iter(emptied).buffer_unordered(PARALLEL_DIRECTORIES).try_concat().await?;
-            levels.push(below);
+            levels.push(
+                run_steps(emptied, PARALLEL_DIRECTORIES).await?.into_iter().flatten().collect(),
+            );
         }
         for level in levels.into_iter().rev() {
             self.remove_each(level.into_iter().map(|it| Op::RemoveDir { at: it.entry }).collect())
@@ -116,8 +120,8 @@ impl Emptying<'_> {
     }
 
     async fn remove_each(&self, removals: Vec<Op>) -> Result<()> {
-        let removals = stream::iter(removals).map(|op| self.remove(op));
-        removals.buffer_unordered(PARALLEL_REMOVES).try_collect().await
+        let removals = removals.into_iter().map(|op| self.remove(op)).collect();
+        run_steps(removals, PARALLEL_REMOVES).await.map(drop)
     }
 
     /// What someone else has removed meanwhile is gone too.
