@@ -12,8 +12,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
-use tidewater_protocol::txn::{Steps, Vote, Wave};
-use tidewater_protocol::{Failure, HashMap, NodeId, ShardId, call};
+use tidewater_protocol::txn::{Fact, Lock, Prepare, Question, Steps, Vote, Wave};
+use tidewater_protocol::{Failure, HashMap, No, NodeId, ShardId, call};
 use tidewater_tree::coordinator::Driver;
 use tidewater_tree::shard::{Command, Output};
 use tokio::time::{Instant, sleep, timeout};
@@ -164,8 +164,21 @@ impl Node {
     }
 
     async fn log_steps(&self, steps: Steps) -> Result<Vec<Vote>, Failure> {
+        // The shard knows only its own leases, and not those of the node's other shards.
+        let lacks_room = |prepare: &&Prepare| {
+            prepare.locks.iter().any(|lock| {
+                matches!(*lock, Lock::Ask(Question::HasRoomForLease(shard, uid))
+                    if !self.has_room_for_lease(shard, uid))
+            })
+        };
+        let refused: Vec<_> = steps.prepares.iter().filter(lacks_room).map(|it| it.txn).collect();
         match self.propose(steps.shard, &Command::Steps(steps)).await? {
-            Output::Votes(votes) => Ok(votes),
+            Output::Votes(mut votes) => {
+                for vote in votes.iter_mut().filter(|vote| refused.contains(&vote.txn)) {
+                    vote.facts.push(Fact::No(No::NoSpace));
+                }
+                Ok(votes)
+            }
             other => unreachable!("steps are answered with votes, not {other:?}"),
         }
     }

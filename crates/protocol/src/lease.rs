@@ -22,6 +22,10 @@ pub const LIST_CLAIM_AFTER: Duration = Duration::from_secs(1);
 /// claim by each of 40,000 machines in one directory.
 pub const MAX_LEASES_OF_A_USER: usize = 1 << 16;
 
+/// A user who has this many leases on the shards of one node gets no more on a shard that has more than
+/// its share of them. Each takes up to 1.3 kB, so that is at most about 330 MB.
+pub const MAX_LEASES_ON_A_NODE: usize = 1 << 17;
+
 /// What a lease is on.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Leased {

@@ -4,16 +4,32 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
-use crate::No;
+use crate::{No, codec};
 
 /// The most bytes of names and values on one file or directory. ext4 allows about as many.
 pub const MAX_XATTR_BYTES: usize = 4096;
 
 /// The extended attributes of a file or directory.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Xattrs(BTreeMap<Bytes, Bytes>);
+///
+/// They are kept encoded, and are empty if there are none. As a map, many short ones would take thirty
+/// times the memory that their call is counted with.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "BTreeMap<Bytes, Bytes>")]
+pub struct Xattrs(Bytes);
+
+impl From<BTreeMap<Bytes, Bytes>> for Xattrs {
+    fn from(map: BTreeMap<Bytes, Bytes>) -> Xattrs {
+        if map.is_empty() { Xattrs::default() } else { Xattrs(codec::encode_shared(&map)) }
+    }
+}
+
+impl Serialize for Xattrs {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.pairs())
+    }
+}
 
 /// Sets or removes one extended attribute.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,34 +44,43 @@ pub struct XattrChange {
 
 impl Xattrs {
     /// The value of one attribute.
-    pub fn get(&self, name: &[u8]) -> Option<&Bytes> {
-        self.0.get(name)
+    pub fn get(&self, name: &[u8]) -> Option<Bytes> {
+        self.pairs().find(|(other, _)| other == name).map(|(_, value)| value)
     }
 
     /// The names, in order.
-    pub fn names(&self) -> impl Iterator<Item = &Bytes> {
-        self.0.keys()
+    pub fn names(&self) -> impl Iterator<Item = Bytes> {
+        self.pairs().map(|(name, _)| name)
+    }
+
+    fn pairs(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
+        let pairs: Vec<(&[u8], &[u8])> = match self.0.is_empty() {
+            true => Vec::new(),
+            false => postcard::from_bytes(&self.0).expect("they were encoded here"),
+        };
+        pairs.into_iter().map(|(name, value)| (self.0.slice_ref(name), self.0.slice_ref(value)))
     }
 
     /// Makes `change`, or nothing.
     pub fn apply(&mut self, change: &XattrChange) -> Result<(), No> {
         let must_exist = change.value.as_ref().map_or(Some(true), |_| change.expect);
-        match (must_exist, self.0.contains_key(&change.name)) {
+        let mut map: BTreeMap<_, _> = self.pairs().collect();
+        match (must_exist, map.contains_key(&change.name)) {
             (Some(true), false) => return Err(No::NoXattr),
             (Some(false), true) => return Err(No::Exists),
             _ => {}
         }
-        let mut changed = self.clone();
         match &change.value {
-            Some(value) => changed.0.insert(change.name.clone(), value.clone()),
-            None => changed.0.remove(&change.name),
+            Some(value) => map.insert(change.name.clone(), value.clone()),
+            None => map.remove(&change.name),
         };
+        let changed = Xattrs::from(map);
         changed.validate().map(|()| *self = changed)
     }
 
     /// Checks the names, and the size of the whole.
     pub fn validate(&self) -> Result<(), No> {
-        self.0.iter().try_fold(0, |bytes, (name, value)| add(bytes, name, value)).map(drop)
+        self.pairs().try_fold(0, |bytes, (name, value)| add(bytes, &name, &value)).map(drop)
     }
 }
 

@@ -18,7 +18,7 @@ impl FileSystem {
     pub async fn xattr(&self, caller: &Caller, ino: Ino, name: &[u8]) -> Result<Bytes> {
         require_namespace(name)?;
         self.access(caller, ino, Access::READ).await?;
-        self.xattrs(caller, ino).await?.get(name).cloned().ok_or(No::NoXattr.into())
+        self.xattrs(caller, ino).await?.get(name).ok_or(No::NoXattr.into())
     }
 
     /// The names, each followed by a zero byte.
@@ -29,7 +29,7 @@ impl FileSystem {
             xattrs => xattrs?,
         };
         let names = xattrs.names().filter(|name| name.starts_with(NAMESPACE));
-        Ok(names.flat_map(|name| name.iter().copied().chain([0])).collect())
+        Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
     }
 
     async fn xattrs(&self, caller: &Caller, ino: Ino) -> Result<Xattrs> {

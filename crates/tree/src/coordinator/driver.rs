@@ -10,19 +10,21 @@ use std::time::Duration;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Lock, Prepare, Settle, Steps, Vote};
 use tidewater_protocol::write::RequestId;
-use tidewater_protocol::{
-    Failure, HashMap, HashSet, Reign, ShardCount, ShardId, Time, TxnId, codec,
-};
+use tidewater_protocol::{Failure, HashMap, Reign, ShardCount, ShardId, Time, TxnId, codec};
 use tidewater_store::{Fault, State};
 
 use super::forecast::Forecast;
-use super::outbox::Outboxes;
+use super::outbox::{Outboxes, weight_of};
 use super::queue::{Claim, Queue};
 use super::reach::{self, Reach, shard_of_effect, shard_of_lock};
 use super::{Command, Coordinator, Decision, Prepared, Reply, Txn, Verdict};
 
 /// Beyond this many transactions that are not settled, new ones are told to try again later.
+/// A long request counts as many, so that they take at most 64 MiB.
 const MAX_OPEN: usize = 16_384;
+
+/// One user's requests leave room for those of others.
+const MAX_OPEN_OF_A_USER: usize = MAX_OPEN / 4 * 3;
 
 /// A log entry takes no more decisions once it is this large.
 const FULL_COMMAND_BYTES: usize = 256 << 10;
@@ -35,8 +37,11 @@ const FULL_COMMAND_BYTES: usize = 256 << 10;
 pub struct Driver {
     shards: ShardCount,
     next_id: TxnId,
-    /// The requests that are in the queue, or have started and are not decided.
-    requests: HashSet<RequestId>,
+    /// The requests that are in the queue, or have started and are not decided, each with its user and weight.
+    requests: HashMap<RequestId, (u32, usize)>,
+    /// What they weigh, in all and for each user.
+    weight: usize,
+    weight_by_uid: HashMap<u32, usize>,
     queue: Queue,
     /// Those that hold their locks: from their first prepare until their decision.
     started: HashMap<TxnId, Started>,
@@ -82,7 +87,9 @@ impl Driver {
         let mut driver = Driver {
             shards,
             next_id: TxnId { reign, number: 0 },
-            requests: HashSet::default(),
+            requests: HashMap::default(),
+            weight: 0,
+            weight_by_uid: HashMap::default(),
             queue: Queue::new(shards),
             started: HashMap::default(),
             voting: HashMap::default(),
@@ -116,15 +123,19 @@ impl Driver {
         txn: Txn,
     ) -> Result<(), Fault> {
         let request = txn.request.id;
-        if self.requests.contains(&request) {
+        if self.requests.contains_key(&request) {
             return Ok(());
         }
         let recalled = coordinator.outcomes.recall(state, &request, now)?;
-        let is_full = self.requests.len() + self.settling.len() >= MAX_OPEN;
+        let (uid, weight) = (txn.request.user.uid, weight_of(&txn.request));
+        let is_full = self.weight + self.settling.len() >= MAX_OPEN
+            || self.weight_by_uid.get(&uid).is_some_and(|&own| own >= MAX_OPEN_OF_A_USER);
         match recalled.or(is_full.then_some(Err(Failure::Busy))) {
             Some(reply) => self.answers.push_back((request, reply)),
             None => {
-                self.requests.insert(request);
+                self.requests.insert(request, (uid, weight));
+                self.weight += weight;
+                *self.weight_by_uid.entry(uid).or_default() += weight;
                 if let Some(claim) = self.queue.line_up(state, txn)? {
                     self.start(state, claim)?;
                 }
@@ -194,7 +205,7 @@ impl Driver {
             let started = self.started.remove(&id).expect("it is decided once");
             match verdict {
                 Verdict::Decided(reply, decision) => {
-                    self.requests.remove(&started.request);
+                    self.forget(started.request);
                     self.answers.push_back((started.request, reply));
                     self.queue.release(&started.locks);
                     self.settle(id, decision);
@@ -222,6 +233,15 @@ impl Driver {
     /// A request that can be answered.
     pub fn poll_answer(&mut self) -> Option<(RequestId, Reply)> {
         self.answers.pop_front()
+    }
+
+    fn forget(&mut self, request: RequestId) {
+        let (uid, weight) = self.requests.remove(&request).expect("it is decided once");
+        self.weight -= weight;
+        match self.weight_by_uid.get_mut(&uid) {
+            Some(own) if *own > weight => *own -= weight,
+            _ => _ = self.weight_by_uid.remove(&uid),
+        }
     }
 
     fn start(&mut self, state: &dyn State, claim: Claim) -> Result<(), Fault> {

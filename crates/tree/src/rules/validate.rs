@@ -10,6 +10,9 @@ use tidewater_protocol::{
 /// The most entries that a request's paths may have passed. Each of two paths can have 40 links.
 const MAX_PASSED: usize = 128;
 
+/// The most entries and `..` together.
+const MAX_DETOURS: usize = 256;
+
 /// The most directories that they may rely on in all. That is far more than a real path takes, and
 /// keeps the work of checking them bounded.
 const MAX_RELIED_ON: usize = 8 * MAX_DEPTH;
@@ -18,7 +21,7 @@ const MAX_RELIED_ON: usize = 8 * MAX_DEPTH;
 pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), No> {
     let Mutate { op, detours, .. } = request;
     if request.dirs().any(|dir| dir.via.len() > MAX_DEPTH)
-        || detours.len() > MAX_DEPTH
+        || detours.len() > MAX_DETOURS
         || detours.iter().filter(|it| matches!(it, Detour::Entry(..))).count() > MAX_PASSED
         || request.dirs().map(|dir| dir.via.len()).sum::<usize>() > MAX_RELIED_ON
     {

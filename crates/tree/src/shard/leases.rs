@@ -36,7 +36,11 @@ impl Leases {
     }
 
     pub fn has_room_for(&self, uid: u32) -> bool {
-        self.count_by_uid.get(&uid).is_none_or(|&count| count < MAX_LEASES_OF_A_USER)
+        self.count_of(uid) < MAX_LEASES_OF_A_USER
+    }
+
+    pub fn count_of(&self, uid: u32) -> usize {
+        self.count_by_uid.get(&uid).copied().unwrap_or(0)
     }
 
     pub fn fact(&self, on: Leased) -> Option<Fact> {

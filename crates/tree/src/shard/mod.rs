@@ -66,8 +66,8 @@ pub enum Command {
     /// Like [`Command::Mutate`], from a leader whose clock has passed every decision that was made
     /// before the request came. See [`Shard::is_among_intents`].
     MutateAfterDecisions(Box<Mutate>),
-    /// Sends a request to the coordinator's queue, because one intent after another is in its way.
-    Refer(RequestId),
+    /// Gives a request this outcome unless it has one, for a reason that only the leader can see.
+    Decline(RequestId, No),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -127,7 +127,7 @@ impl Shard {
             Command::MutateAfterDecisions(request) => {
                 self.mutate(state, *now, offset, &request, true)?
             }
-            Command::Refer(id) => self.decline(state, *now, &id, No::NeedsCoordinator)?,
+            Command::Decline(id, no) => self.decline(state, *now, &id, no)?,
             Command::Steps(steps) => Output::Votes(self.take_steps(state, now, steps)?),
             Command::Upkeep(task) => {
                 Output::Fenced(self.files.upkeep(state, *now, task, self.intents.locks())?)
@@ -186,6 +186,11 @@ impl Shard {
     /// How many intents are waiting to be settled.
     pub fn intents(&self) -> usize {
         self.intents.len()
+    }
+
+    /// How many locks and claims a user has here.
+    pub fn leases_of(&self, uid: u32) -> usize {
+        self.leases.count_of(uid)
     }
 
     /// The records and chores.
