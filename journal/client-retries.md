@@ -81,4 +81,5 @@ resolved too late for it.
 
 A read that went through a symbolic link or `..` looks at them again afterwards, and starts over if they changed. That makes it
 linearizable for one more request each. Reading the rest of the path at the link's time was rejected: an idle shard's time can be
-earlier than writes that other shards have answered. A write cannot be taken back, so there the link is only read first.
+earlier than writes that other shards have answered. A write cannot be taken back, so it takes them along, and they are checked in the same step
+([bug 213](bugs/213-write-through-a-switched-link.md)).

@@ -1,6 +1,6 @@
 //! Commands that take several paths.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -69,9 +69,12 @@ pub fn destination(source: &Path, sources: usize, target: &Path) -> PathBuf {
 /// The [`destination`] of each source. Two that share one are refused, since the second would replace the first.
 pub fn destinations(sources: &[PathBuf], target: &Path) -> Result<Vec<PathBuf>> {
     let all: Vec<_> = sources.iter().map(|it| destination(it, sources.len(), target)).collect();
-    let mut taken = HashSet::new();
-    match all.iter().find(|&path| !taken.insert(path)) {
-        Some(path) => bail!(Exit::no(format!("two of the sources would be {}", path.display()))),
+    let mut taken = HashMap::new();
+    // The same source twice loses nothing.
+    match all.iter().zip(sources).find(|&(to, from)| *taken.entry(to).or_insert(from) != from) {
+        Some((path, _)) => {
+            bail!(Exit::no(format!("two of the sources would be {}", path.display())))
+        }
         None => Ok(all),
     }
 }
