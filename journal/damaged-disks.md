@@ -8,12 +8,13 @@ short without a word.
 
 ## What we do
 
-The log and the store are set aside separately, since either is useful without the other. Only the libraries' own
+The log and the store are set aside separately, since either is useful without the other. A store is first
+[salvaged](bugs/107-one-bad-block-cost-every-group.md): the groups that can be read whole are copied into its successor. Only the libraries' own
 errors count as damage. A fault that a machine raises stops the node and erases nothing, because a bug would raise
-it on every replica. Damage found while running leaves a note for the next start.
+it on every replica. Damage found in the store while running leaves a note for the next start. What is set aside is never deleted.
 
-`EIO` can mean a bad sector or a disk that is away. At a start it counts as damage if it comes twice, and in between a file beside the directory could
-be written and synced. While running it stops the node and leaves a note, which has the next start read every file as part of opening. At first there was no such note, so a bad sector in a table
+`EIO` can mean a bad sector or a disk that is away. It counts as damage only if [one place fails again and again](bugs/123-flaky-syncs-erased-the-stores.md) while the disk
+otherwise works. While running it stops the node and leaves a note, which has the next start read every file as part of opening. At first there was no such note, so a bad sector in a table
 that opening does not read stopped the node again and again. Setting the directory aside at once would have been simpler, but would give up good data whenever a disk was away for a moment.
 
 A damaged entry that has been applied stops nothing: the log is cut past it, and a follower that needs it gets a

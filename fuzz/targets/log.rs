@@ -135,8 +135,8 @@ impl Harm {
 fn with_checksums(mut bytes: Vec<u8>) -> Vec<u8> {
     let (mut rest, mut checksum) = (&mut bytes[..], 0);
     while let Some(mut sizes) = rest.get(12..20) {
-        let size = 20 + sizes.get_u32() as usize + sizes.get_u32() as usize;
-        let Some(frame) = rest.split_off_mut(..size).filter(|_| size > 20) else { break };
+        let size = 28 + sizes.get_u32() as usize + sizes.get_u32() as usize;
+        let Some(frame) = rest.split_off_mut(..size).filter(|_| size > 28) else { break };
         checksum = xxh3_64_with_seed(&frame[8..], checksum);
         frame[..8].copy_from_slice(&checksum.to_be_bytes());
     }

@@ -128,7 +128,8 @@ async fn serve_metadata(
     };
     let _writing = revoked::recall(env, config).await?;
     let (listen, map) = (config.listen.clone(), config.founding.clone());
-    let settings = Config { node, listen, map, limits };
+    let contacts = config.cluster.regions.iter().flat_map(|it| it.metadata.clone()).collect();
+    let settings = Config { node, listen, map, contacts, data_dir: Some(data_dir.into()), limits };
     let server = match MetadataServer::start(env, settings, disks).await {
         Ok(server) => server,
         Err(StartError::Fault(fault)) => Err(fault)?,

@@ -17,7 +17,7 @@ use crate::members::Members;
 use crate::message::{MAX_NUMBER, Position};
 use crate::{Mark, Placement};
 
-/// A key in the store that the host leaves to the server that uses it.
+/// The host leaves this key in the store, and all that start with it, to the server that uses it.
 pub const SERVER_KEY: &[u8] = &[2];
 
 /// Where the log of a founder starts.
@@ -25,6 +25,9 @@ pub const FOUNDING: Position = Position { term: 1, index: 1 };
 
 const CHECKPOINTS: u8 = 0;
 const STATES: u8 = 1;
+
+pub const CHECKPOINT_KEYS: Range<Bytes> =
+    Bytes::from_static(&[CHECKPOINTS])..Bytes::from_static(&[STATES]);
 
 /// Each snapshot takes one generation, so no replica comes near this, and those below have successors.
 const MAX_GENERATION: u32 = 1 << 31;
@@ -122,7 +125,7 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     /// Decodes a checkpoint, and checks that a replica can start from it.
-    fn decode(bytes: &[u8]) -> Result<Checkpoint, Fault> {
+    pub fn decode(bytes: &[u8]) -> Result<Checkpoint, Fault> {
         let checkpoint: Checkpoint = decode(bytes)?;
         let Applied { position: Position { term, index }, members, .. } = &checkpoint.applied;
         let is_sound = *term.max(index) < MAX_NUMBER
@@ -149,7 +152,7 @@ fn group_bytes(group: GroupId) -> [u8; 2] {
     u16::try_from(group.number()).expect("there are at most a few thousand groups").to_be_bytes()
 }
 
-fn group_in(key: &[u8]) -> Option<GroupId> {
+pub fn group_in(key: &[u8]) -> Option<GroupId> {
     GroupId::from_number(u16::from_be_bytes(key.get(1..3)?.try_into().ok()?).into())
 }
 

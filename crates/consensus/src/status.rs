@@ -41,6 +41,8 @@ pub struct Status {
     pub caught_up: bool,
     /// Whether it has committed entries that its group has given up, and so stands still.
     pub diverged: bool,
+    /// Whether its node's disk has not finished a write for many seconds.
+    pub is_disk_hung: bool,
     /// The voter that is suspended, as far as it knows.
     pub suspended: Option<NodeId>,
     /// The index of its last applied entry.

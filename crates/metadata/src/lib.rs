@@ -14,10 +14,11 @@
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
 //! 5. In the background: `pruning`, which waits for `replication`, the `upkeep` of blocks, the
-//!    `registry` and its `map`, `dates` and `founding`.
-//! 6. For operators: `status`, `vitals` and `inspect`.
+//!    `registry` and its `map` and `stored_map`, `dates` and `founding`.
+//! 6. For operators: `status`, `data_disk`, `vitals` and `inspect`.
 
 mod ancestry;
+mod data_disk;
 mod dates;
 mod detached;
 mod fetcher;
@@ -38,6 +39,7 @@ mod routing;
 mod seals;
 mod status;
 mod steps;
+mod stored_map;
 mod tide;
 mod transactions;
 mod upkeep;
@@ -45,6 +47,7 @@ mod vitals;
 mod window;
 mod writes;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use tidewater_consensus::{Disks, Limits};
@@ -64,6 +67,10 @@ pub struct Config {
     /// The map that the cluster was founded with or, for a node that joined later, one that has it.
     /// The registry's map takes over as soon as it can be had.
     pub map: ClusterMap,
+    /// More addresses of metadata nodes to ask for a map, in case all those in `map` are gone.
+    pub contacts: Vec<String>,
+    /// Where its disks are, unless they are simulated.
+    pub data_dir: Option<PathBuf>,
     /// How much log is kept.
     pub limits: Limits,
 }
@@ -93,6 +100,7 @@ impl MetadataServer {
     /// Recovers what is on `disks`, and starts to serve.
     pub async fn start(env: &Env, config: Config, disks: Disks) -> Result<Self, StartError> {
         let Disks { store, high_water, .. } = disks.clone();
+        let stored_map = stored_map::load(&*store)?;
         let node = Arc::new(Node::start(env, &config, disks).await?);
 
         let mut router = Router::new();
@@ -118,11 +126,13 @@ impl MetadataServer {
             routes(&node, &mut router);
         }
         let mut tasks = vec![
-            env.spawn_owned(node.clone().follow_registry()),
+            env.spawn_owned(node.clone().follow_registry(stored_map, config.contacts)),
+            env.spawn_owned(node.clone().store_maps(store.clone())),
             env.spawn_owned(node.clone().keep_calendar()),
             env.spawn_owned(node.clone().take_census()),
             env.spawn_owned(node.clone().summon_the_silent()),
         ];
+        tasks.extend(config.data_dir.map(|it| env.spawn_owned(node.clone().watch_data_disk(it))));
         if node.is_primary() {
             seals::routes(&node, &mut router);
             tasks.push(env.spawn_owned(node.clone().found_if_new()));

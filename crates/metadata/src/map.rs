@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tidewater_consensus::Placement;
-use tidewater_protocol::node::Hello;
-use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionId, codec};
+use tidewater_net::Peer;
+use tidewater_protocol::node::{ConfirmMap, Hello};
+use tidewater_protocol::{ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, codec};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
@@ -16,10 +17,15 @@ use crate::node::Node;
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
 impl Node {
-    pub async fn follow_registry(self: Arc<Self>) {
+    /// `stored` is the last map that an earlier process knew, and `contacts` are configured addresses.
+    pub async fn follow_registry(
+        self: Arc<Self>,
+        stored: Option<ClusterMap>,
+        contacts: Vec<String>,
+    ) {
         self.place_groups().await;
         loop {
-            if let Some(map) = self.newer_map().await {
+            if let Some(map) = self.newer_map(self.any_contact(stored.as_ref(), &contacts)).await {
                 tracing::info!(version = map.version, "the cluster map has changed");
                 self.env.revocations().add(&map.revoked);
                 self.news.send_replace(codec::encode(&map).into());
@@ -30,7 +36,17 @@ impl Node {
         }
     }
 
-    async fn newer_map(&self) -> Option<ClusterMap> {
+    /// One of the addresses that this node knows from elsewhere than its map. Only those are left if
+    /// the nodes of the map that it started with have all been replaced.
+    fn any_contact(&self, stored: Option<&ClusterMap>, contacts: &[String]) -> Option<Peer> {
+        let newer = stored.filter(|stored| stored.version > self.map().version);
+        let remembered = newer.into_iter().flat_map(metadata_nodes).map(|(_, address)| address);
+        let all: Vec<_> = remembered.chain(contacts.iter().map(String::as_str)).collect();
+        let draw = || all[self.env.random() as usize % all.len()];
+        (!all.is_empty()).then(|| self.peers.metadata_at(draw()))
+    }
+
+    async fn newer_map(&self, contact: Option<Peer>) -> Option<ClusterMap> {
         let map = self.map();
         // A region that is retired keeps its last map, and so behaves as if it were cut off.
         let is_newer =
@@ -56,7 +72,33 @@ impl Node {
             }
             welcome.map
         });
-        join_all(asks).await.into_iter().flatten().filter(is_newer).max_by_key(|map| map.version)
+        let ask_contact = async {
+            let hello = contact?.call(&Hello { map_version: map.version });
+            timeout(POLL_PERIOD, hello).await.ok()?.ok()?.map
+        };
+        let (heard, from_contact) = join(join_all(asks), ask_contact).await;
+        heard
+            .into_iter()
+            .chain([from_contact])
+            .flatten()
+            .filter(is_newer)
+            .max_by_key(|it| it.version)
+    }
+
+    /// Whether the map of `version` has every change that was made before this call.
+    pub async fn is_map_current(&self, version: u64) -> bool {
+        let map = self.map();
+        let voters = map.replicas(GroupId::Registry, RegionId::PRIMARY);
+        let confirmed = match voters.contains(&self.id) {
+            true => self.confirmed_map_version().await,
+            false => self.call_any(voters, &ConfirmMap).await,
+        };
+        confirmed.is_ok_and(|confirmed| confirmed <= version)
+    }
+
+    pub async fn confirmed_map_version(&self) -> Result<u64, Failure> {
+        self.host.confirm(GroupId::Registry).await?;
+        self.read(TheRegistry, |registry, _, _| Ok(registry.map().version))
     }
 
     async fn place_groups(&self) {

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidewater_consensus::{Disks, Host};
 use tidewater_net::{Context, Env, Peer, Peers};
-use tidewater_protocol::node::Past;
+use tidewater_protocol::node::{DataDisk, Past};
 use tidewater_protocol::{
     ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardCount, ShardId, Time, User,
     codec,
@@ -15,7 +15,7 @@ use tidewater_protocol::{
 use tidewater_store::{Fault, Miss, State};
 use tidewater_tree::registry::Census;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ancestry::AncestorCache;
 use crate::dates::Dates;
@@ -62,7 +62,9 @@ pub struct Node {
     pub news: watch::Sender<Bytes>,
     /// What this node has heard from the storage nodes.
     pub census: RwLock<Census>,
-    peers: Peers,
+    /// When the data directory last took a write for `status`, and how it was then.
+    pub last_look: Mutex<Option<(Instant, DataDisk)>>,
+    pub peers: Peers,
     fetcher: Arc<Fetcher>,
     /// A fault that a read ran into. The host reports its own.
     fault: watch::Sender<Option<Fault>>,
@@ -100,6 +102,7 @@ impl Node {
             map: RwLock::new(map),
             news: watch::Sender::default(),
             census: RwLock::default(),
+            last_look: Mutex::default(),
             peers,
             fetcher: Fetcher::new(env.clone(), fault.clone()),
             fault,

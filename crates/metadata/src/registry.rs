@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::generation::ListGenerations;
 use tidewater_protocol::losses::{ListLosses, ReportLosses};
-use tidewater_protocol::node::{BadMap, SetMap};
+use tidewater_protocol::node::{BadMap, ConfirmMap, SetMap};
 use tidewater_protocol::registry::{
     AcceptDisks, ConfirmDisks, ConfirmSite, Drain, Heartbeat, ListDisks, Succeed, Summons,
     VolumeChanges,
@@ -31,6 +31,7 @@ const SUMMONS_PERIOD: Duration = Duration::from_secs(2);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::set_map).on(node, Node::drain);
+    router.on(node, |node, _, ConfirmMap| async move { node.confirmed_map_version().await });
     router.on(node, Node::succeed).on(node, Node::confirm_site);
     router.on(node, Node::accept_disks).on(node, Node::report_losses);
     router.on(node, |node, _, ListLosses(region)| async move {

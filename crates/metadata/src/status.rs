@@ -44,7 +44,9 @@ impl Node {
 
     async fn status(self: Arc<Self>, _: Context, _: Status) -> Result<NodeStatus, Failure> {
         let serves_reads = self.is_primary() || self.can_read_at_mark().await;
-        let replicas = self.host.status().await.into_iter().filter_map(|status| {
+        let (statuses, mut disk) = (self.host.status().await, self.data_disk());
+        disk.is_stalled |= statuses.iter().any(|status| status.is_disk_hung);
+        let replicas = statuses.into_iter().filter_map(|status| {
             let (mut oldest_intent, mut lost_files) = (None, 0);
             let work = self.host.read(status.group, |machine, state, _| match machine {
                 Machine::Shard(shard) => {
@@ -87,6 +89,7 @@ impl Node {
             marks,
             serves_reads,
             replicas,
+            disk,
         })
     }
 }

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Call, Failure, HashMap, NodeId, codec};
 use tokio::time::Instant;
 
-use crate::link::{Audience, Link, PING_INTERVAL, Place, SILENCE, STARVED_SILENCE};
+use crate::link::{Audience, Expected, Link, PING_INTERVAL, Place, SILENCE, STARVED_SILENCE};
 use crate::{Env, Frame, FrameKind, Task};
 
 /// A pool of connections, each made when it is first used. Clones share the pool.
@@ -44,15 +44,20 @@ impl Peers {
 
     /// Whichever node of this cluster listens at `address`.
     pub fn at(&self, address: &str) -> Peer {
-        self.get(address, None)
+        self.get(address, Expected::AnyNode)
+    }
+
+    /// Whichever metadata node of this cluster listens at `address`.
+    pub fn metadata_at(&self, address: &str) -> Peer {
+        self.get(address, Expected::Metadata)
     }
 
     /// The node `id`. It is unreachable while another node listens at `address`.
     pub fn node(&self, id: NodeId, address: &str) -> Peer {
-        self.get(address, Some(id))
+        self.get(address, Expected::Node(id))
     }
 
-    fn get(&self, address: &str, expected: Option<NodeId>) -> Peer {
+    fn get(&self, address: &str, expected: Expected) -> Peer {
         let find = |peers: &Vec<Peer>| peers.iter().find(|p| p.lanes.expected == expected).cloned();
         if let Some(peer) = self.by_address.read().get(address).and_then(find) {
             return peer;
@@ -79,7 +84,7 @@ impl Peers {
 struct Lanes {
     env: Env,
     address: Arc<str>,
-    expected: Option<NodeId>,
+    expected: Expected,
     max_silence: Duration,
     audience: Audience,
     links: Mutex<BTreeMap<u8, (Arc<Link>, Task)>>,

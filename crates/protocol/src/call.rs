@@ -121,11 +121,12 @@ methods! {
     25 PassSteps: Meta,
     27 GetChain: Meta,
     29 Wave: Meta,
+    39 ConfirmMap: Meta,
 
     // The time, from any metadata node.
     28 ReadClock: Reader | Storage,
 
-    // Consensus: 30 to 39.
+    // Consensus: 30 to 38.
     30 Envelope: Meta,
     31 Ask: Meta,
     32 Bootstrap: Admin,

@@ -88,6 +88,19 @@ pub struct NodeStatus {
     pub serves_reads: bool,
     /// Its replicas.
     pub replicas: Vec<ReplicaStatus>,
+    /// The disk that they are on.
+    pub disk: DataDisk,
+}
+
+/// How a metadata node's data directory is.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataDisk {
+    /// Whether it has taken no write for many seconds, though it was given one.
+    pub is_stalled: bool,
+    /// Whether the node may soon stop for lack of room.
+    pub is_nearly_full: bool,
+    /// The names of the damaged logs and stores that it keeps.
+    pub set_aside: Vec<String>,
 }
 
 impl NodeStatus {
@@ -97,13 +110,16 @@ impl NodeStatus {
     }
 
     /// The groups that `map` gives to `id`, the node that said this, and that it cannot yet be relied
-    /// on for: it has no replica, or one that is to vote and is unproven.
+    /// on for: it has no replica, or one that is to vote and is unproven, or its disk is stalled.
     pub fn catching_up(&self, id: NodeId, map: &ClusterMap) -> Vec<GroupId> {
         let Some(region) = map.nodes.get(&id).map(|node| node.region) else { return Vec::new() };
         let is_sound = |replica: &ReplicaStatus| replica.proven || region != RegionId::PRIMARY;
         let holds = |group| self.replicas.iter().any(|it| it.group == group && is_sound(it));
         let is_given = |group| map.replicas(group, region).contains(&id);
-        map.shards.groups().filter(|&group| is_given(group) && !holds(group)).collect()
+        map.shards
+            .groups()
+            .filter(|&group| is_given(group) && (self.disk.is_stalled || !holds(group)))
+            .collect()
     }
 }
 
@@ -172,6 +188,11 @@ impl Outline {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetMap(pub ClusterMap);
 call!(SetMap => Result<(), BadMap>);
+
+/// Asks a voter of the registry for the version of the map, as of some moment after the call was made.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmMap;
+call!(ConfirmMap => u64);
 
 /// Why the registry did not take a map.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -15,7 +15,8 @@
 //! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row` and
 //!    `run` are what it holds, and `resident` lets a reader avoid waiting for a slow disk.
 //!    `detached` lets it scan without holding up the writer.
-//! 4. `disk`: the real store, on fjall. `damage` says what becomes of files that are wrong.
+//! 4. `disk`: the real store, on fjall. `damage` says what becomes of files that are wrong, and
+//!    `sectors` tells those from a disk that fails.
 
 mod cache;
 mod damage;
@@ -26,16 +27,18 @@ mod overlay;
 mod resident;
 mod row;
 mod run;
+mod sectors;
 mod state;
 mod store;
 mod stored;
 
 pub use cache::Cache;
 pub use damage::{Trouble, Ward};
-pub use disk::DiskStore;
+pub use disk::{DiskStore, Salvage};
 pub use overlay::{Changes, Overlay};
 pub use resident::Miss;
 pub use run::IN_RUN;
+pub use sectors::write_again;
 pub use state::{Fault, MemoryState, Scan, State, Write};
 pub use store::{Batch, Source, Store};
 pub use stored::successor;

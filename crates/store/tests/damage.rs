@@ -101,7 +101,7 @@ fn damage_that_only_a_compaction_meets_is_noted_too() {
 }
 
 #[test]
-fn a_directory_that_stays_unreadable_on_a_disk_that_works_is_set_aside() {
+fn a_directory_is_set_aside_after_io_errors_only_if_it_has_a_bad_sector_on_a_disk_that_works() {
     let directory = TempDir::new().unwrap();
     let (store, unreadable) = (directory.path().join("store"), Error::from_raw_os_error);
     let (ward, failures) = (Ward::new(store.clone()), Cell::new(0));
@@ -112,12 +112,20 @@ fn a_directory_that_stays_unreadable_on_a_disk_that_works_is_set_aside() {
             _ => Ok(path.exists()),
         })
     };
+    let is_kept = || open_failing(u32::MAX).is_err() && ward.set_aside_so_far().is_empty();
     fs::create_dir(&store).unwrap();
     assert!(open_failing(1).unwrap(), "one error may pass");
+    assert!(is_kept(), "every file can be read, so the errors are those of syncs");
+
+    // Nothing is mapped at address zero, so reading these fails as a bad sector does.
+    let add_bad_file = |name| std::os::unix::fs::symlink("/proc/self/mem", store.join(name));
+    add_bad_file("1").and_then(|()| add_bad_file("2")).unwrap();
+    assert!(is_kept(), "no file can be read at all, so the disk is failing");
+    fs::remove_file(store.join("2")).unwrap();
 
     // Nothing can be written beside it, as when the whole disk is out of order.
     fs::create_dir(store.with_extension("probe")).unwrap();
-    assert!(open_failing(u32::MAX).is_err() && !ward.is_damaged());
+    assert!(is_kept() && !ward.is_damaged());
     fs::remove_dir(store.with_extension("probe")).unwrap();
 
     assert!(!open_failing(u32::MAX).unwrap() && store.with_extension("set-aside").exists());
@@ -139,4 +147,55 @@ fn after_an_io_error_the_next_start_finds_a_file_that_opening_does_not_read() {
     assert!(is_kept(), "nothing is suspected");
     ward.report(error().into());
     assert!(!is_kept() && store.with_extension("set-aside").exists());
+}
+
+#[test]
+fn nothing_that_was_set_aside_is_deleted_by_later_damage() {
+    let directory = TempDir::new().unwrap();
+    let ward = Ward::new(directory.path().join("store"));
+    for count in 1..=3 {
+        fill(&ward, count);
+        ward.report(Trouble::damage("a checksum is wrong"));
+    }
+    assert_eq!(keys_in(&ward), 0);
+    let kept = ward.set_aside_so_far().into_iter().map(|path| keys_in(&Ward::new(path)));
+    assert_eq!(kept.collect::<Vec<_>>(), [1, 2, 3]);
+}
+
+#[test]
+fn a_missing_lock_file_is_no_damage() {
+    let directory = TempDir::new().unwrap();
+    let ward = Ward::new(directory.path().join("store"));
+    fill(&ward, 5);
+    fs::remove_file(directory.path().join("store/lock")).unwrap();
+    assert_eq!(keys_in(&ward), 5);
+}
+
+#[test]
+fn writes_after_the_loss_of_the_journal_win_over_those_in_the_tables() {
+    let directory = TempDir::new().unwrap();
+    let ward = Ward::new(directory.path().join("store"));
+    fill(&ward, 50);
+    fs::remove_file(directory.path().join("store/0.jnl")).unwrap();
+    let store = DiskStore::open(ward.clone(), 1 << 20).unwrap();
+    let left = store.scan(&[], &[0xff]).count();
+    assert!(left > 0 && ward.set_aside_so_far().is_empty());
+    store.write((0..50).map(|key| (vec![key].into(), None)).collect(), true).unwrap();
+    assert_eq!(store.scan(&[], &[0xff]).count(), 0);
+}
+
+#[test]
+fn the_tables_of_a_store_that_lacks_a_small_file_are_set_aside_and_not_deleted() {
+    for missing in ["keyspaces/0/current", "keyspaces/1/current", "version"] {
+        let directory = TempDir::new().unwrap();
+        let store = directory.path().join("store");
+        let ward = Ward::new(store.clone());
+        fill(&ward, 50);
+        let bytes = fs::read(store.join(missing)).unwrap();
+        fs::remove_file(store.join(missing)).unwrap();
+        assert_eq!(keys_in(&ward), 0);
+        let aside = store.with_extension("set-aside");
+        fs::write(aside.join(missing), bytes).unwrap();
+        assert_eq!(keys_in(&Ward::new(aside)), 50, "{missing}");
+    }
 }

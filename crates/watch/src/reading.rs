@@ -75,6 +75,7 @@ impl MetaReading {
         let unproven = self.status.catching_up(node, &self.map).len();
         match (self.region_of(node), self.leaderless()) {
             (None, _) => Some("the node is no longer in the cluster's map".into()),
+            _ if self.status.disk.is_stalled => Some("the node's disk takes no writes".into()),
             _ if unproven > 0 => Some(format!("{unproven} replicas have yet to catch up")),
             _ if !self.status.serves_reads => Some("the node cannot read at the tide mark".into()),
             (Some(RegionId::PRIMARY), count @ 1..) => {

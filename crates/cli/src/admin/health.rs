@@ -88,6 +88,8 @@ fn node_trouble(status: &ClusterStatus, id: NodeId, goals: &Goals) -> Option<&'s
     let is_behind = said.replicas.iter().any(|it| Some(&it.log.applied.1) < goals.get(&it.group));
     if status.diverged.contains_key(&id) {
         Some("has diverged from the primary")
+    } else if said.disk.is_stalled {
+        Some("has a disk that takes no writes")
     } else if is_behind || !said.catching_up(id, &status.map).is_empty() {
         Some("is catching up")
     } else {

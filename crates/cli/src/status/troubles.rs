@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_client::ClusterStatus;
+use tidewater_protocol::node::NodeStatus;
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId, RegionState};
 
@@ -65,6 +66,7 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
             doctor.secondary(region);
         }
         doctor.metadata_nodes(region);
+        doctor.metadata_disks(region);
         doctor.losses(region);
         doctor.storage_nodes(region, storage);
         doctor.room(region, storage);
@@ -209,10 +211,13 @@ impl Doctor<'_> {
             all.filter(|replica| groups.contains(&replica.group))
         };
         let suspended = replicas().filter_map(|it| it.suspended).find(|it| present.contains(it));
+        let damaged = present.iter().filter(|it| !self.status.nodes[it].disk.set_aside.is_empty());
         if !self.most_answer(set) {
             format!(
                 "Most of their replica set is down. Start {absent}, with the disks that they have."
             )
+        } else if 2 * damaged.count() > set.len() && !waiting.is_empty() && absent.is_empty() {
+            "Most of their nodes have set a damaged log or store aside, which may hold the only copy. Erase nothing, and read docs/operations.md#a-metadata-nodes-disk before you vouch.".into()
         } else if replicas().all(|replica| replica.log.is_empty()) {
             "Their nodes' disks are empty. If the cluster has been in use, put the right disks back and restart the nodes. Only if it is new, start every node and run `tidewater admin bootstrap`.".into()
         } else if suspended.is_some() && present.len() == set.len() / 2 + 1 {
@@ -242,6 +247,7 @@ impl Doctor<'_> {
         let said = self.status.nodes.get(&node);
         said.is_some_and(|said| !said.catching_up(node, &self.status.map).is_empty())
             && !said.is_some_and(|said| said.replicas.iter().any(|replica| replica.diverged))
+            && !said.is_some_and(|said| said.disk.is_stalled)
     }
 
     fn secondary(&mut self, region: RegionId) {
@@ -304,6 +310,36 @@ impl Doctor<'_> {
             let what = format!("Still catching up: {}.", some_of(&behind));
             let remedy = "Wait, and stop no other metadata node meanwhile.";
             self.note(Degraded, "a-dead-metadata-node", what, remedy);
+        }
+    }
+
+    fn metadata_disks(&mut self, region: RegionId) {
+        let (status, section) = (self.status, "a-metadata-nodes-disk");
+        for (id, node) in status.map.nodes_in(region, NodeKind::Meta) {
+            let Some(NodeStatus { disk, .. }) = status.nodes.get(&id) else { continue };
+            let name = &node.name;
+            if disk.is_stalled {
+                let what = format!("The disk of {name} takes no writes.");
+                let remedy =
+                    "Mend the disk, or replace the node. Stop no other metadata node meanwhile.";
+                self.note(Degraded, section, what, remedy);
+            }
+            if disk.is_nearly_full {
+                let what = format!("The disk of {name} is nearly full.");
+                self.note(
+                    Degraded,
+                    section,
+                    what,
+                    "Give it more room. It stops when there is none.",
+                );
+            }
+            if !disk.set_aside.is_empty() {
+                let kept = some_of(&disk.set_aside);
+                let what =
+                    format!("{name} has found damage, and keeps {kept} in its data directory.");
+                let remedy = "It may be the last copy of some files. Remove it once the verdict is OK and `tidewater check` finds nothing.";
+                self.note(Verdict::Ok, section, what, remedy);
+            }
         }
     }
 

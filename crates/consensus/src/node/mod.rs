@@ -61,6 +61,7 @@ impl<M: Machine> Node<M> {
             Request::Place(group, placement) => self.place(group, placement),
             Request::Status(reply) => {
                 let mut all: Vec<_> = self.replicas.values().filter_map(|r| r.status()).collect();
+                all.iter_mut().for_each(|status| status.is_disk_hung = self.schedule.is_hung());
                 all.sort_by_key(|status| status.group);
                 drop(reply.send(all));
             }
@@ -101,7 +102,7 @@ impl<M: Machine> Node<M> {
         self.cx.wall = wall;
         self.cx.links.handle_pulse(&self.cx.shared.clock);
         self.schedule.handle_pulse();
-        self.cx.is_log_stalled = self.schedule.is_log_stalled();
+        self.cx.is_disk_stalled = self.schedule.is_stalled(&self.cx);
         self.cx.willing = !self.cx.must_hand_over() && self.cx.pulse >= self.cx.lagging_until;
         if std::mem::take(&mut self.cx.members_changed) {
             self.find_partners();

@@ -7,8 +7,6 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
-use tidewater_store::Trouble;
-
 use super::{OpenError, at, wards};
 
 /// The version of all that a data directory holds.
@@ -43,8 +41,8 @@ pub fn check_identity(directory: &Path, owner: &str) -> Result<(), OpenError> {
         Some(_) => replace(&path, &line.repeat(3)).map_err(at(&path)),
         None => {
             // Nothing says whose the contents are, so they cannot be used.
-            for ward in wards(&directory).iter().filter(|ward| ward.exists()) {
-                ward.report(Trouble::damage("the directory has no identity"));
+            for ward in wards(&directory) {
+                ward.set_aside().map_err(at(&directory))?;
             }
             replace(&path, &line.repeat(3)).map_err(at(&path))
         }
@@ -56,7 +54,9 @@ fn replace(path: &Path, text: &str) -> io::Result<()> {
     let mut file = File::create(&draft)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
-    fs::rename(draft, path)
+    fs::rename(draft, path)?;
+    // Otherwise a power cut could leave a log and a store that seem to be nobody's.
+    File::open(path.parent().unwrap_or(path))?.sync_all()
 }
 
 #[cfg(test)]

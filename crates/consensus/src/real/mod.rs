@@ -2,28 +2,36 @@
 //!
 //! * `identity`: the format's version, the cluster and the node, as a line of text;
 //! * `lock`: held by the process that has the directory open;
-//! * `log/` and `store/`, and beside each the last damaged one that was set aside.
+//! * `log/` and `store/`, and beside each any damaged ones that were set aside.
 
 mod high_water;
 mod identity;
 mod lock;
 mod log;
+mod salvage;
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use tidewater_protocol::node::DataDisk;
 use tidewater_protocol::{ClusterId, NodeId};
 use tidewater_store::{DiskStore, Fault, Ward};
 
-use crate::Disks;
+use crate::{Disks, Log};
 use identity::{FORMAT, check_identity};
 use lock::Lock;
 pub use log::{FileLog, Ring};
 
 /// What a data directory may hold, each with any extension. The process keeps `revoked` there.
 const OWN_NAMES: [&str; 6] = ["identity", "lock", "log", "store", "revoked", "lost+found"];
+
+/// A disk is nearly full if it has less than this share free, and also less than the node holds or than
+/// the floor, so that a large disk which others have filled does not count. Both are guesses.
+const AMPLE_FREE_PERCENT: u64 = 15;
+const AMPLE_FREE_BYTES: u64 = 128 << 20;
 
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -44,7 +52,7 @@ pub enum OpenError {
 }
 
 /// Opens a node's data directory, or makes it. A damaged log or store is set aside, and the node
-/// then catches up like one with an empty disk. The store gets `store_bytes` of memory, and the log
+/// then catches up like one with an empty disk, but for the groups whose states were sound. The store gets `store_bytes` of memory, and the log
 /// up to `log_bytes` of the disk.
 pub fn open(
     directory: &Path,
@@ -58,9 +66,12 @@ pub fn open(
     let lock = Lock::take(directory)?;
     check_identity(directory, &format!("node {node} of cluster {cluster}"))?;
     let [log, store] = wards(directory);
+    let log = FileLog::open(log, lock, Ring::of(log_bytes))?;
+    let logged: Vec<_> = log.recover()?.records.into_iter().map(|(group, _)| group).collect();
+    let salvage = |it: &_| salvage::sound_groups(it, &logged);
     let disks = Disks {
-        store: Arc::new(DiskStore::open(store, store_bytes)?),
-        log: Arc::new(FileLog::open(log, lock, Ring::of(log_bytes))?),
+        store: Arc::new(DiskStore::open_or_salvage(store, store_bytes, salvage)?),
+        log: Arc::new(log),
         high_water: Arc::new(high_water::SharedMemory::open(cluster, node)?),
     };
     File::open(directory).and_then(|entries| entries.sync_all()).map_err(at(directory))?;
@@ -74,6 +85,27 @@ pub fn open(
 /// Whether damage has been found that the next [`open`] will set aside. If so, starting again helps.
 pub fn is_damaged(directory: &Path) -> bool {
     wards(directory).iter().any(Ward::is_damaged)
+}
+
+/// Says how an open data directory is, once its disk has taken a write.
+pub fn look_at(directory: &Path) -> io::Result<DataDisk> {
+    let lock = File::options().write(true).open(directory.join("lock"))?;
+    lock.write_all_at(b"\n", 0).and_then(|()| lock.sync_data())?;
+    let disk = rustix::fs::statvfs(directory)?;
+    let free_bytes = disk.f_bavail * disk.f_frsize;
+    let is_nearly_full = disk.f_bavail * 100 < disk.f_blocks * AMPLE_FREE_PERCENT
+        && free_bytes < AMPLE_FREE_BYTES.max(bytes_under(&directory.join("store")));
+    let set_aside = wards(directory).into_iter().flat_map(|ward| ward.set_aside_so_far());
+    let names = set_aside.filter_map(|path| Some(path.file_name()?.to_str()?.to_owned()));
+    Ok(DataDisk { is_stalled: false, is_nearly_full, set_aside: names.collect() })
+}
+
+/// Files come and go meanwhile, so errors are passed over.
+fn bytes_under(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.blocks() * 512),
+    }
 }
 
 /// Forgets the high-water mark of a node that is not running, as a reboot would.

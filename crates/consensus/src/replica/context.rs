@@ -46,7 +46,7 @@ pub struct Context<M> {
     pub willing: bool,
     /// The two reasons to give up those that it has.
     pub is_leaving: bool,
-    pub is_log_stalled: bool,
+    pub is_disk_stalled: bool,
     /// The pulse until which it counts as catching up in some group.
     pub lagging_until: u64,
     /// Where each group should be.
@@ -104,7 +104,7 @@ impl<M> Context<M> {
             wall: Date(0),
             willing: true,
             is_leaving: false,
-            is_log_stalled: false,
+            is_disk_stalled: false,
             lagging_until: 0,
             wanted: HashMap::default(),
             seal_wanted: Time::ZERO,
@@ -121,7 +121,7 @@ impl<M> Context<M> {
     }
 
     pub fn must_hand_over(&self) -> bool {
-        self.is_leaving || self.is_log_stalled
+        self.is_leaving || self.is_disk_stalled
     }
 
     /// As many fetches as could fill one window.

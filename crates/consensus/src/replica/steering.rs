@@ -83,7 +83,7 @@ impl<M: Machine> Replica<M> {
         if let Some(reign) = &mut self.reign
             && let Some(HandOver { to, is_sent: is_sent @ false, .. }) = &mut reign.hand_over
             && reign.followers.get(to).is_some_and(|follower| follower.holds == last)
-            && (applied == last || cx.is_log_stalled)
+            && (applied == last || cx.is_disk_stalled)
         {
             *is_sent = true;
             cx.links.send(*to, self.group, Message::Succeed { term: self.raft.term });

@@ -108,6 +108,8 @@ pub struct Server {
     pub batch_delay_ms: u64,
     /// Holds back the writes to its log, and no other job.
     pub is_log_stuck: bool,
+    /// The same for the flushes to its store.
+    pub is_store_stuck: bool,
     /// What stopped its last process.
     pub fault: Option<Fault>,
 }
@@ -271,7 +273,11 @@ impl Server {
         process.confirm(id, now_ms, sent);
         let Process { node, disks, inbox, jobs, batches, applied, next_pulse_ms, .. } = process;
         let wall = Date(EPOCH.0 + (now_ms as i64 + self.wall_error_s * 1000) * 1_000_000);
-        let is_stuck = |job: &Job| self.is_log_stuck && matches!(job, Job::WriteLog(..));
+        let is_stuck = |job: &Job| match job {
+            Job::WriteLog(..) => self.is_log_stuck,
+            Job::Flush(_) => self.is_store_stuck,
+            _ => false,
+        };
         for (_, job) in jobs.extract_if(.., |(due_ms, job)| *due_ms <= now_ms && !is_stuck(job)) {
             node.handle_done(job.run(disks)?)?;
         }

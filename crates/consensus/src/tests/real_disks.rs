@@ -10,10 +10,11 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
-use tidewater_protocol::{ClusterId, NodeId, Time};
+use tidewater_protocol::{ClusterId, GroupId, NodeId, ShardId, Time, codec};
 use tidewater_store::Fault;
 
 use super::script::{FIRST, seeds};
+use crate::layout::{self, Checkpoint, checkpoint_key, state_keys};
 use crate::{
     Disks, Entry, GroupWrite, LogWrite, Mark, OpenError, forget_high_water, is_damaged, open,
 };
@@ -244,4 +245,44 @@ fn a_flipped_bit_in_the_store_makes_it_old_or_empty_and_never_wrong() {
         assert_eq!(last, pairs.last().map(|(_, value)| value.clone()));
         assert!(pairs.into_iter().zip(0..).all(|(pair, at)| pair == (text(at), text(at))));
     }
+}
+
+#[test]
+fn a_bad_block_in_the_store_costs_only_the_group_that_it_belongs_to() {
+    const ROWS: u8 = 40;
+    let (site, groups) = (Site::new(NodeId(1)), [0, 1, 2].map(|it| GroupId::from(ShardId(it))));
+    let value = |group: GroupId, row: u8| -> Bytes {
+        let mut rng = StdRng::seed_from_u64(u64::from(group.number()) << 8 | u64::from(row));
+        (0..1000).map(|_| rng.random::<u8>()).collect()
+    };
+    let store = site.open().unwrap().store;
+    let mut batch = vec![(crate::SERVER_KEY.into(), Some("floor".into()))];
+    for group in groups {
+        let key = |row| [&state_keys(group, 0).start[..], &[row]].concat().into();
+        batch.extend((0..ROWS).map(|row| (key(row), Some(value(group, row)))));
+        batch.push((checkpoint_key(group), Some(codec::encode(&Checkpoint::default()).into())));
+    }
+    store.write(batch, true).unwrap();
+    let keyspace = site.path().join("store/keyspaces/1");
+    while !keyspace.join("v1").exists() && !keyspace.join("v2").exists() {
+        std::thread::yield_now();
+    }
+    drop(store);
+    let (table, bad) = (&files_under(&keyspace.join("tables"))[0], value(groups[1], ROWS / 2));
+    let mut bytes = fs::read(table).unwrap();
+    let at = bytes.windows(100).position(|it| it == &bad[400..500]).unwrap();
+    bytes[at] ^= 1;
+    fs::write(table, bytes).unwrap();
+    assert!(site.open().unwrap().store.scan(&[], &[0xff]).any(|pair| pair.is_err()));
+
+    let store = site.open().unwrap().store;
+    let checkpoints = layout::checkpoints(&*store).unwrap().into_iter().map(|(group, _)| group);
+    assert_eq!(checkpoints.collect::<Vec<_>>(), [groups[0], groups[2]]);
+    for (group, rows) in groups.into_iter().zip([ROWS, 0, ROWS]) {
+        let keys = state_keys(group, 0);
+        let values = store.scan(&keys.start, &keys.end).map(|pair| pair.unwrap().1);
+        assert!(values.eq((0..rows).map(|row| value(group, row))));
+    }
+    assert_eq!(store.get(crate::SERVER_KEY).unwrap().unwrap(), "floor");
+    assert_eq!(crate::look_at(site.path()).unwrap().set_aside, ["store.set-aside"]);
 }

@@ -326,3 +326,27 @@ fn a_disk_that_fills_under_the_log_loses_no_write_and_is_no_damage() {
         assert!(!log.recover().unwrap().is_cut_short);
     }
 }
+
+#[test]
+fn entries_that_look_like_frames_are_not_taken_for_damage_when_their_segment_is_used_again() {
+    let write = |log: &FileLog, data: Bytes| {
+        let (entries, record) = (vec![Entry { index: 1, term: 1, data }], Bytes::new());
+        let groups =
+            vec![GroupWrite { group: FIRST, clear: true, entries, first_index: 1, record }];
+        log.write(LogWrite { header: Bytes::new(), groups }).unwrap();
+    };
+    // These are real frames, of a log that is some segments ahead.
+    let (other, site) = (Site::new(NodeId(1)), Site::new(NodeId(1)));
+    (0..20).for_each(|_| write(&open(&other), Bytes::new()));
+    let log = open(&other);
+    (0..3).for_each(|_| write(&log, Bytes::new()));
+    let files = files_under(&other.path().join("log")).into_iter();
+    let frames = Bytes::from(files.flat_map(|it| fs::read(it).unwrap()).collect::<Vec<_>>());
+
+    write(&open(&site), [&[0; 200][..], &frames].concat().into());
+    (0..3).for_each(|_| {
+        let log = open(&site);
+        assert!(!log.recover().unwrap().is_cut_short);
+        write(&log, Bytes::new());
+    });
+}

@@ -60,3 +60,23 @@ fn half_an_entry_is_neither_flushed_nor_shown_before_the_node_hears_of_the_fault
     cluster.expect(failing, &["a", "b", "c"]);
     assert_eq!(shown.read(|ledger, _, _| ledger.count), Err(Failure::NotHere));
 }
+
+#[test]
+fn a_node_whose_log_or_store_hangs_leads_nothing_and_says_so_until_its_disk_is_back() {
+    for is_log in [true, false] {
+        let mut cluster = Cluster::of(3);
+        let [sick] = cluster.cast();
+        let server = cluster.server(sick);
+        (server.is_log_stuck, server.is_store_stuck) = (is_log, !is_log);
+        cluster.write("a");
+        cluster.run(12_000);
+        assert!(cluster.leader_of(FIRST).is_some_and(|leader| leader != sick));
+        assert!(cluster.status(sick).is_disk_hung);
+
+        let server = cluster.server(sick);
+        (server.is_log_stuck, server.is_store_stuck) = (false, false);
+        cluster.write("b");
+        cluster.expect(sick, &["a", "b"]);
+        assert!(!cluster.status(sick).is_disk_hung);
+    }
+}

@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use supply::{Cut, Supply};
 use tidewater_consensus::{Disks, Entry, FileLog, GroupWrite, Log, LogWrite, Ring};
 use tidewater_protocol::{ClusterId, GroupId, NodeId, ShardId};
-use tidewater_store::{DiskStore, Fault, Store, Ward};
+use tidewater_store::{DiskStore, Fault, Store, Trouble, Ward};
 
 const GROUP: GroupId = GroupId::Shard(ShardId(0));
 
@@ -168,4 +168,49 @@ fn a_store_keeps_all_that_was_synced_though_its_writer_is_killed_again_and_again
     let open = |ward| DiskStore::open(ward, CACHE_BYTES / 4);
     let write = |store: &DiskStore, number| put(store, number, true);
     kill_again_and_again((0..4, 50), open, write, |store| last_in_store(store));
+}
+
+#[test]
+fn syncs_that_fail_at_random_cost_a_data_directory_nothing() {
+    let (supply, cluster) = (Supply::new(0), ClusterId(rand::random()));
+    let data = supply.path().join("data");
+    let Disks { log, store, .. } = open(supply.path(), cluster);
+    append(&*log, 1).and_then(|()| put(&*store, 1, true)).unwrap();
+    drop((log, store));
+    supply.set_flakiness(0.2);
+    for _ in 0..40 {
+        drop(tidewater_consensus::open(&data, cluster, NodeId(1), CACHE_BYTES, 256 << 20));
+        supply.confirm(0);
+    }
+    supply.set_flakiness(0.0);
+    let Disks { log, store, .. } = open(supply.path(), cluster);
+    assert_eq!((last_in_log(&*log), last_in_store(&*store)), (1, 1));
+}
+
+#[test]
+fn a_store_keeps_all_that_is_sound_though_its_salvage_is_cut_short() {
+    let ward = |directory: &Path| Ward::new(directory.join("ward"));
+    let open = |directory: &Path| {
+        let everything = || Bytes::new()..Bytes::from_static(&[0xff]);
+        DiskStore::open_or_salvage(ward(directory), CACHE_BYTES, |it| {
+            it.copy(everything()).map(drop)
+        })
+    };
+    let supply = Supply::new(0);
+    let store = open(supply.path()).unwrap();
+    (1..=10).try_for_each(|number| put(&store, number, true)).unwrap();
+    drop(store);
+    File::open(supply.path()).unwrap().sync_all().unwrap();
+    supply.confirm(10);
+    ward(supply.path()).report(Trouble::damage("a checksum is wrong"));
+    for successes in (20..).step_by(9) {
+        supply.fail_after(successes, u32::MAX);
+        let opened = open(supply.path()).map(|store| last_in_store(&store));
+        for Cut { remains, .. } in supply.confirm(10) {
+            assert_eq!(last_in_store(&open(remains.path()).unwrap()), 10);
+        }
+        if let Ok(last) = opened {
+            return assert_eq!((last, ward(supply.path()).set_aside_so_far().len()), (10, 1));
+        }
+    }
 }

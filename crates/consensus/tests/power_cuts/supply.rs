@@ -3,16 +3,22 @@
 //! This program has its own `fsync` and `fdatasync`, which the linker prefers to the C library's. They
 //! note what has become durable. Just before each, the directory is copied as a cut could leave it:
 //! every name and every sector that has changed since its last sync is either old or new, by chance.
+//!
+//! A sync can also fail. As on Linux, later syncs then pass over what it should have written, until
+//! that is written again. To see that, the program has its own `pwrite64` too.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{OsString, c_int};
+use std::ffi::{OsString, c_int, c_void};
 use std::fs::{self, File};
+use std::io::Write;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::thread::{self, ThreadId};
 
 use nix::errno::Errno;
+use nix::libc;
 use nix::unistd::{Whence, lseek};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -46,6 +52,10 @@ struct Disk {
     syncs: u64,
     /// The numbers of the syncs that fail.
     failing: Range<u64>,
+    /// The chance that any other fails, with `EIO`.
+    flakiness: f64,
+    /// The thread of the test.
+    owner: ThreadId,
 }
 
 /// A file or a directory, as it was last synced.
@@ -54,6 +64,8 @@ struct Inode {
     file: File,
     contents: Contents,
     names: BTreeMap<OsString, u64>,
+    /// The sectors that a failed sync has left in the cache alone, by their offsets.
+    dropped: BTreeMap<usize, Vec<u8>>,
 }
 
 /// The bytes before a file's first hole, and its length.
@@ -63,8 +75,9 @@ struct Contents(Vec<u8>, u64);
 impl Supply {
     pub fn new(seed: u64) -> Supply {
         let (directory, rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(seed));
-        let (inodes, cuts, confirmed, syncs, failing) = Default::default();
-        let disk = Disk { inodes, rng, confirmed, cuts, syncs, failing };
+        let (inodes, cuts, confirmed, syncs, failing, flakiness) = Default::default();
+        let owner = thread::current().id();
+        let disk = Disk { inodes, rng, confirmed, cuts, syncs, failing, flakiness, owner };
         DISKS.lock().insert(directory.path().to_owned(), disk);
         Supply(directory)
     }
@@ -85,6 +98,10 @@ impl Supply {
     pub fn fail_after(&self, successes: u32, failures: u32) {
         let failing = u64::from(successes)..u64::from(successes) + u64::from(failures);
         self.with_disk(|disk| (disk.syncs, disk.failing) = (0, failing));
+    }
+
+    pub fn set_flakiness(&self, chance: f64) {
+        self.with_disk(|disk| disk.flakiness = chance);
     }
 
     fn with_disk<T>(&self, work: impl FnOnce(&mut Disk) -> T) -> T {
@@ -113,12 +130,35 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
     disk.cut(root);
     let fails = disk.failing.contains(&disk.syncs);
     disk.syncs += 1;
-    if fails {
-        Errno::ENOSPC.set();
+    if fails || (disk.flakiness > 0.0 && disk.rng.random_bool(disk.flakiness)) {
+        // Only journals and segments are written to again after a restart. fjall's workers are left
+        // out, since another thread's sync can succeed before they have made their error known.
+        let is_appended = path.extension().is_some_and(|it| it == "jnl")
+            || (path.parent().is_some_and(|it| it.ends_with("ward")) && path.is_file());
+        if is_appended && thread::current().id() == disk.owner {
+            disk.drop_unsynced(&link);
+        }
+        if fails { Errno::ENOSPC } else { Errno::EIO }.set();
         return -1;
     }
     disk.sync(&link);
     0
+}
+
+#[allow(unsafe_code, reason = "it passes its arguments on, as the function that it replaces does")]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(
+    descriptor: c_int,
+    from: *const c_void,
+    size: usize,
+    at: i64,
+) -> isize {
+    let number = fs::metadata(link_to(descriptor)).map_or(0, |file| file.ino());
+    let written = (at as usize / SECTOR_BYTES * SECTOR_BYTES)..at as usize + size;
+    for inode in DISKS.lock().values_mut().filter_map(|disk| disk.inodes.get_mut(&number)) {
+        inode.dropped.retain(|offset, _| !written.contains(offset));
+    }
+    unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, from, size, at) as isize }
 }
 
 fn link_to(descriptor: c_int) -> PathBuf {
@@ -130,14 +170,26 @@ impl Disk {
         let number = self.find(path).unwrap();
         let names = self.names_now(number);
         let inode = self.inodes.get_mut(&number).unwrap();
-        (inode.contents, inode.names) = (Contents::of(&inode.file), names);
+        (inode.contents, inode.names) = (inode.syncable(), names);
+    }
+
+    fn drop_unsynced(&mut self, path: &Path) {
+        let number = self.find(path).unwrap();
+        let inode = self.inodes.get_mut(&number).unwrap();
+        let cached = Contents::of(&inode.file).0;
+        for (at, sector) in (0..).step_by(SECTOR_BYTES).zip(cached.chunks(SECTOR_BYTES)) {
+            if inode.contents.0.get(at..at + sector.len()) != Some(sector) {
+                inode.dropped.insert(at, sector.to_vec());
+            }
+        }
     }
 
     /// Nothing if another thread has just removed it.
     fn find(&mut self, path: &Path) -> Option<u64> {
         let file = File::open(path).ok()?;
-        let (number, (contents, names)) = (file.metadata().unwrap().ino(), Default::default());
-        self.inodes.entry(number).or_insert(Inode { file, contents, names });
+        let (number, (contents, names, dropped)) =
+            (file.metadata().unwrap().ino(), Default::default());
+        self.inodes.entry(number).or_insert(Inode { file, contents, names, dropped });
         Some(number)
     }
 
@@ -155,9 +207,9 @@ impl Disk {
     }
 
     fn copy(&mut self, number: u64, to: &Path, chance: f64) {
-        let Inode { file, contents, names } = &self.inodes[&number];
+        let inode @ Inode { file, contents, names, .. } = &self.inodes[&number];
         if file.metadata().unwrap().is_file() {
-            return contents.mix(&Contents::of(file), || self.rng.random_bool(chance)).write(to);
+            return contents.mix(&inode.syncable(), || self.rng.random_bool(chance)).write(to);
         }
         fs::create_dir_all(to).unwrap();
         let (old, new) = (names.clone(), self.names_now(number));
@@ -165,6 +217,21 @@ impl Disk {
             let names = if self.rng.random_bool(chance) { &new } else { &old };
             names.get(name).inspect(|&&number| self.copy(number, &to.join(name), chance));
         }
+    }
+}
+
+impl Inode {
+    /// What a sync would leave on the disk.
+    fn syncable(&self) -> Contents {
+        let mut now = Contents::of(&self.file);
+        for (&at, dropped) in &self.dropped {
+            let end = now.0.len().min(at + SECTOR_BYTES);
+            if let Some(sector) = now.0.get_mut(at..end).filter(|it| it == dropped) {
+                let old = self.contents.0.iter().skip(at).copied().chain(std::iter::repeat(0));
+                sector.iter_mut().zip(old).for_each(|(to, from)| *to = from);
+            }
+        }
+        now
     }
 }
 
@@ -187,7 +254,8 @@ impl Contents {
     }
 
     fn write(&self, path: &Path) {
-        let file = File::create(path).unwrap();
-        file.write_all_at(&self.0, 0).and_then(|()| file.set_len(self.1)).unwrap();
+        // This runs under the lock that `pwrite64` takes.
+        let mut file = File::create(path).unwrap();
+        file.write_all(&self.0).and_then(|()| file.set_len(self.1)).unwrap();
     }
 }

@@ -305,7 +305,9 @@ impl Cluster {
         disks.set_slow(self.shape.slow_reads);
         self.shape.log_bytes.into_iter().for_each(|size| disks.set_log_bytes(size));
         let (listen, limits) = (map.nodes[&id].address.clone(), self.shape.limits);
-        let config = tidewater_metadata::Config { node: id, listen, map: map.clone(), limits };
+        let (map, contacts) = (map.clone(), Vec::new());
+        let config =
+            tidewater_metadata::Config { node: id, listen, map, contacts, data_dir: None, limits };
         Arc::new(MetaServer { config, disks })
     }
 }

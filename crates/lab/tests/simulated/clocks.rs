@@ -8,6 +8,7 @@ use tidewater_client::{Client, Date, No};
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Cluster, Node, Shape};
 use tidewater_lab::sim::{Death, Detail, World};
+use tidewater_protocol::node::Status;
 use tidewater_protocol::write::HORIZON;
 use tidewater_protocol::{GroupId, NodeKind, ShardId};
 use tokio::time::sleep;
@@ -173,6 +174,15 @@ fn a_client_that_met_only_the_set_that_was_behind_gets_over_the_leap() {
         let caller = cluster.caller(EAST).await?;
         ahead.iter().for_each(Node::start);
         cluster.until_caught_up().await?;
+        // The sets share no group, so they meet only when one happens to ask the other for a map.
+        for node in &behind {
+            let has_leapt = async || match cluster.observer.call(node.machine.name(), &Status).await
+            {
+                Ok(status) if status.clock.since(caller.client.now()) > HORIZON => Ok(()),
+                _ => Err("there was no leap".into()),
+            };
+            cluster.world.until(5 * SECOND, has_leapt).await?;
+        }
         let reckoned = caller.client.now();
         let saved = caller.client.put("/x", "1").await.map_err(violation)?.time;
         assert!(saved.since(reckoned) > HORIZON, "there was no leap");

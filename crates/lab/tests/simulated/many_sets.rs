@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use tidewater_lab::cluster::Shape;
+use tidewater_lab::cluster::{Shape, add_node};
 use tidewater_lab::faults::{Fault, Nemesis};
 use tidewater_lab::seed::Load;
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_lab::workload::Mix;
-use tidewater_protocol::NodeKind;
+use tidewater_protocol::node::Status;
+use tidewater_protocol::{NodeKind, ShardId};
 use tokio::time::{Instant, sleep};
 
-use crate::{WEST, check};
+use crate::{EAST, WEST, check};
 
 fn shape() -> Shape {
     Shape { regions: 2, sets: 2, learner_sets: 4, shards: 8, ..Shape::default() }
@@ -67,6 +68,55 @@ fn a_region_that_is_cut_off_reads_again_after_a_power_cut() {
             cluster.caller(WEST).await?.must("get /dir/file").await?;
         }
         cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_set_that_restarts_without_the_registry_does_not_prune_by_the_founding_retention() {
+    let shape = Shape { sets: 2, shards: 2, retention: Duration::from_secs(2), ..Shape::default() };
+    check(0..2, shape, async |cluster| {
+        let mut map = cluster.map();
+        map.retention = Duration::from_secs(3600);
+        cluster.set_map(map).await?;
+        let caller = cluster.caller(EAST).await?;
+        caller.mkdir_on("/d", ShardId(1)).await?;
+        caller.client.put("/d/file", "1").await.unwrap();
+        caller.client.remove("/d/file").await.unwrap();
+
+        let [first, second] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
+        first.iter().chain(&second).for_each(|node| node.machine.stop(Death::PowerCut));
+        for set in [second, first] {
+            set.iter().for_each(|node| node.start());
+            sleep(Duration::from_secs(10)).await;
+        }
+        caller.client.restore("/d/file").await.unwrap();
+        caller.client.remove("/d/file").await.unwrap();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_set_finds_the_map_after_a_restart_though_all_that_it_was_founded_with_are_gone() {
+    check(0..2, Shape { sets: 2, shards: 2, ..Shape::default() }, async |cluster| {
+        for place in 0..cluster.map().sets(EAST)[0].len() {
+            let mut map = cluster.map();
+            let new = add_node(&mut map, EAST, NodeKind::Meta);
+            let old = cluster.node(std::mem::replace(&mut map.regions[0].sets[0][place], new));
+            map.nodes.remove(&old.id);
+            cluster.set_map(map).await?;
+            cluster.until_caught_up().await?;
+            sleep(Duration::from_secs(5)).await;
+            old.machine.stop(Death::Kill);
+        }
+        let second = cluster.voters(ShardId(1).into());
+        second.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        second.iter().for_each(|node| node.start());
+        sleep(Duration::from_secs(20)).await;
+        for node in second {
+            let status = cluster.observer.call(node.machine.name(), &Status).await.unwrap();
+            assert_eq!(status.map_version, cluster.map().version);
+        }
         Ok(())
     });
 }

@@ -78,7 +78,7 @@ impl Link {
         let dial = timeout(DIAL_TIMEOUT, self.env.platform().connect(&self.address));
         let connection = dial.await.map_err(|_| Failure::Unreachable)??;
         match connection.role.node() {
-            Some(id) if self.expected.is_none_or(|expected| expected == id) => Ok(connection),
+            _ if self.expected.admits(&connection.role) => Ok(connection),
             // The address has passed to another node, and the caller's map will catch up.
             found => {
                 tracing::debug!(address = %self.address, ?found, ?self.expected, "wrong node");

@@ -44,11 +44,29 @@ pub type Answer = Result<Frame, Failure>;
 /// Who is given the news that servers send, once anybody wants it.
 pub type Audience = Arc<OnceLock<Box<dyn Fn(&[u8]) + Send + Sync>>>;
 
+/// Who must answer at an address.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Expected {
+    AnyNode,
+    Metadata,
+    Node(NodeId),
+}
+
+impl Expected {
+    fn admits(self, role: &Role) -> bool {
+        match self {
+            Expected::AnyNode => role.node().is_some(),
+            Expected::Metadata => matches!(role, Role::Meta(_)),
+            Expected::Node(id) => role.node() == Some(id),
+        }
+    }
+}
+
 pub struct Link {
     env: Env,
     address: Arc<str>,
     /// The node that must be at the address, if any one must.
-    expected: Option<NodeId>,
+    expected: Expected,
     max_silence: Duration,
     audience: Audience,
     state: Mutex<State>,
@@ -93,7 +111,7 @@ impl Link {
     pub fn new(
         env: Env,
         address: Arc<str>,
-        expected: Option<NodeId>,
+        expected: Expected,
         max_silence: Duration,
         audience: Audience,
     ) -> Link {

@@ -17,48 +17,47 @@ use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Trouble;
+use crate::{Trouble, write_again};
 
-/// Leaves each keyspace with a durable manifest that has the checksum in its `current`. fjall never
-/// checks that, and it panics on some damaged manifests.
-pub fn recover_manifests(directory: &Path) -> Result<(), Trouble> {
-    let mut keyspaces = fs::read_dir(directory.join("keyspaces")).into_iter().flatten();
-    keyspaces.try_for_each(|keyspace| recover_manifest(&keyspace?.path()))
-}
-
+/// Leaves the keyspace with a durable manifest that has the checksum in its `current`, and says whether
+/// it has one at all. fjall never checks that, and it panics on some damaged manifests.
+///
 /// A manifest that took effect and was damaged later looks like one that was overwritten. If fjall has
 /// since deleted what the one before needs, opening finds a table or a numbered write missing.
-fn recover_manifest(keyspace: &Path) -> Result<(), Trouble> {
+pub fn recover_manifest(keyspace: &Path, may_go_back: bool) -> Result<bool, Trouble> {
     let current = match fs::read(keyspace.join("current")) {
         // The keyspace's creation was cut short, which fjall deals with.
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
         current => current?,
     };
     let damage = || Trouble::damage(format!("the manifest in {} is wrong", keyspace.display()));
     let number = u64::from_le_bytes(*current.first_chunk().ok_or_else(damage)?);
-    if current == pointer_to(keyspace, number)? {
+    let listed = fs::read(manifest(keyspace, number))?;
+    if current == pointer_to(number, &listed) {
         // It may have been overwritten with the same bytes, which are not yet synced.
-        return Ok(File::open(manifest(keyspace, number))?.sync_all()?);
+        write_again(&File::options().write(true).open(manifest(keyspace, number))?, &listed)?;
+        return Ok(true);
     }
-    let before = number.checked_sub(1).filter(|&before| manifest(keyspace, before).exists());
-    let before = before.ok_or_else(damage)?;
+    let before = number.checked_sub(1).filter(|_| may_go_back).ok_or_else(damage)?;
+    if !manifest(keyspace, before).try_exists()? {
+        return Err(damage());
+    }
     tracing::warn!(keyspace = %keyspace.display(), number, "going back from a torn manifest");
-    Ok(set_current(keyspace, before)?)
+    Ok(set_current(keyspace, before).map(|()| true)?)
 }
 
 fn manifest(keyspace: &Path, number: u64) -> PathBuf {
     keyspace.join(format!("v{number}"))
 }
 
-/// What `current` holds when it names the manifest `number`, as that is now.
-fn pointer_to(keyspace: &Path, number: u64) -> io::Result<Vec<u8>> {
-    let checksum = xxh3_128(&fs::read(manifest(keyspace, number))?);
-    Ok([&number.to_le_bytes()[..], &checksum.to_le_bytes(), &[0]].concat())
+/// What `current` holds when it names the manifest `number`, which has the bytes `listed`.
+fn pointer_to(number: u64, listed: &[u8]) -> Vec<u8> {
+    [&number.to_le_bytes()[..], &xxh3_128(listed).to_le_bytes(), &[0]].concat()
 }
 
 fn set_current(keyspace: &Path, number: u64) -> io::Result<()> {
     let draft = keyspace.join("current.new");
-    fs::write(&draft, pointer_to(keyspace, number)?)?;
+    fs::write(&draft, pointer_to(number, &fs::read(manifest(keyspace, number))?))?;
     File::open(&draft)?.sync_all()?;
     fs::rename(draft, keyspace.join("current"))?;
     File::open(keyspace)?.sync_all()

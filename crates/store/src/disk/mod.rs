@@ -6,7 +6,9 @@ mod manifest;
 mod memtables;
 mod read_ahead;
 mod recovery;
+mod salvage;
 mod torn;
+mod write_halt;
 
 use std::sync::Arc;
 
@@ -19,7 +21,8 @@ use frozen::Frozen;
 use latency::Latency;
 use memtables::Memtables;
 use read_ahead::ReadAhead;
-use recovery::recover;
+use recovery::{Opened, Workers, recover};
+pub use salvage::Salvage;
 
 /// Starts the keys that number the writes.
 const SERIAL_PREFIX: u8 = 0xff;
@@ -51,15 +54,36 @@ impl DiskStore {
     /// Opens the ward's directory, empty if it was damaged. Its recent writes and its cache of blocks
     /// take about `memory_bytes`.
     pub fn open(ward: Ward, memory_bytes: u64) -> Result<DiskStore, Fault> {
-        let (database, keys, serial) = ward.open(|directory| recover(directory, memory_bytes))?;
-        Ok(DiskStore {
+        let opened = ward.open(|directory| recover(directory, memory_bytes, Workers::Usual))?;
+        Ok(DiskStore::new(ward, opened))
+    }
+
+    /// Like [`DiskStore::open`], but a damaged store's successor has whatever `choose` copies to it.
+    pub fn open_or_salvage(
+        ward: Ward,
+        memory_bytes: u64,
+        choose: impl Fn(&Salvage) -> Result<(), Trouble>,
+    ) -> Result<DiskStore, Fault> {
+        let opened = ward.open_or_salvage(
+            |directory| recover(directory, memory_bytes, Workers::Usual),
+            |draft| Salvage::run(&ward, draft, memory_bytes, &choose),
+        )?;
+        Ok(DiskStore::new(ward, opened))
+    }
+
+    fn new(ward: Ward, Opened { database, keys, serial }: Opened) -> DiskStore {
+        DiskStore {
             tree: Tree { keys, ward },
             database,
             memtables: Memtables::default(),
             latency: Latency::default(),
             read_ahead: ReadAhead::default(),
             serial: serial.into(),
-        })
+        }
+    }
+
+    fn sync(&self) -> fjall::Result<()> {
+        self.database.persist(PersistMode::SyncData)
     }
 
     fn commit(&self, changes: &Batch) -> fjall::Result<()> {
@@ -73,6 +97,7 @@ impl DiskStore {
             }
         }
         let mut serial = self.serial.lock();
+        write_halt::make_room(&self.database, keys)?;
         if *serial > 0 {
             batch.remove(keys, serial_key(*serial));
         }
@@ -140,7 +165,7 @@ impl Store for DiskStore {
     fn write(&self, batch: Batch, sync: bool) -> Result<(), Fault> {
         self.commit(&batch).map_err(|error| self.tree.fault(error))?;
         if sync {
-            self.database.persist(PersistMode::SyncData).map_err(|error| self.tree.fault(error))?;
+            self.sync().map_err(|error| self.tree.fault(error))?;
         }
         Ok(())
     }

@@ -1,41 +1,124 @@
 //! Opening fjall's directory, with the checks and the syncs that fjall leaves out.
 
-use std::path::Path;
-use std::{fs, io};
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
 
 use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 
-use super::manifest::recover_manifests;
+use super::manifest::recover_manifest;
 use super::{SERIAL_PREFIX, serial_key, torn, trouble};
-use crate::Trouble;
+use crate::{Trouble, write_again};
 
 /// Small enough that replaying the journal at start takes about a second.
 const MEMTABLE_BYTES: u64 = 32 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
 
-/// Returns the database, its one keyspace, and the number of its last write.
-pub fn recover(directory: &Path, memory_bytes: u64) -> Result<(Database, Keyspace, u64), Trouble> {
-    sync_leftovers(directory)?;
-    recover_manifests(directory)?;
-    // Few blocks are read again soon, since what was wanted of them is cached above the store.
-    let builder = || Database::builder(directory).cache_size(memory_bytes / 4);
-    let open = || builder().max_journaling_size(JOURNAL_BYTES).open();
+/// A journal begins as a file of zeros. No batch has this many in a row, since long values are compressed.
+const ZEROS: &[u8] = &[0; 128 << 10];
+
+/// The keyspace in which fjall lists the others.
+const CATALOG: &str = "0";
+
+pub struct Opened {
+    pub database: Database,
+    pub keys: Keyspace,
+    /// The number of the last write.
+    pub serial: u64,
+}
+
+/// The threads that flush and compact. A store that is only read needs none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Workers {
+    Usual,
+    None,
+}
+
+pub fn recover(directory: &Path, memory_bytes: u64, workers: Workers) -> Result<Opened, Trouble> {
+    if directory.try_exists()? {
+        prepare(directory)?;
+    }
+    let open = || {
+        // Few blocks are read again soon, since what was wanted of them is cached above the store.
+        let builder = Database::builder(directory).cache_size(memory_bytes / 4);
+        match workers {
+            Workers::Usual => builder.max_journaling_size(JOURNAL_BYTES).open(),
+            Workers::None => builder.worker_threads_unchecked(0).open(),
+        }
+    };
     let database = match open() {
         Err(fjall::Error::JournalRecovery(_)) => torn::cut_journal(directory).map(|()| open())?,
         opened => opened,
     };
     let database = database.map_err(trouble)?;
     let keys = database.keyspace("state", || options(memory_bytes)).map_err(trouble)?;
-    if keys.is_empty().map_err(trouble)? {
-        keys.insert(serial_key(0), []).map_err(trouble)?;
-    }
-    let serial = last_serial(&keys)?;
-    // After a kill, the last writes may be only in the page cache, yet they count as synced now.
-    database.persist(PersistMode::SyncAll).map_err(trouble)?;
     // fjall does not sync the name of a new keyspace's directory.
-    fs::File::open(directory.join("keyspaces"))?.sync_all()?;
-    Ok((database, keys, serial))
+    File::open(directory.join("keyspaces"))?.sync_all()?;
+    if keys.prefix([SERIAL_PREFIX]).next().is_none() && keys.is_empty().map_err(trouble)? {
+        keys.insert(serial_key(0), []).map_err(trouble)?;
+        database.persist(PersistMode::SyncAll).map_err(trouble)?;
+    }
+    Ok(Opened { serial: last_serial(&keys)?, database, keys })
+}
+
+/// Makes durable what the last process left, and checks for what fjall would get wrong.
+fn prepare(directory: &Path) -> Result<(), Trouble> {
+    sync_names(directory)?;
+    let (keyspaces, mut journals) = (list(&directory.join("keyspaces"))?, list(directory)?);
+    journals.retain(|path| path.extension().is_some_and(|it| it == "jnl"));
+    let (mut has_writes, mut with_manifest) = (false, Vec::new());
+    for journal in &journals {
+        has_writes |= write_used_part_again(journal)? > 0;
+    }
+    for keyspace in &keyspaces {
+        has_writes |= !keyspace.ends_with(CATALOG) && !list(&keyspace.join("tables"))?.is_empty();
+    }
+    for keyspace in &keyspaces {
+        if recover_manifest(keyspace, !(has_writes && keyspace.ends_with(CATALOG)))? {
+            with_manifest.push(keyspace);
+        }
+    }
+    // fjall would take these for signs of a creation that was cut short, and delete the tables.
+    let version = directory.join("version");
+    let has_manifests =
+        with_manifest.len() > 1 && with_manifest.iter().any(|it| it.ends_with(CATALOG));
+    if has_writes && !(has_manifests && version.try_exists()?) {
+        return Err(Trouble::damage("a manifest or the file `version` is missing"));
+    }
+    if version.try_exists()? {
+        write_used_part_again(&version)?;
+        File::options().append(true).create(true).open(directory.join("lock"))?;
+        // Without any journal fjall would number its writes from zero again, and they would lose to
+        // those in the tables. With an empty one it goes on from the tables, as an older store.
+        if journals.is_empty() {
+            tracing::warn!(directory = %directory.display(), "the journal is missing");
+            File::create_new(directory.join("0.jnl"))?.sync_all()?;
+            File::open(directory)?.sync_all()?;
+        }
+    }
+    Ok(())
+}
+
+/// Makes a file durable up to the zeros at its end, and returns how many bytes that is.
+fn write_used_part_again(path: &Path) -> io::Result<usize> {
+    let (file, mut bytes) = (File::options().read(true).write(true).open(path)?, Vec::new());
+    loop {
+        let start = bytes.len();
+        (&file).take(ZEROS.len() as u64).read_to_end(&mut bytes)?;
+        if ZEROS.starts_with(&bytes[start..]) {
+            bytes.truncate(bytes[..start].iter().rposition(|&it| it != 0).map_or(0, |at| at + 1));
+            return write_again(&file, &bytes).map(|()| bytes.len());
+        }
+    }
+}
+
+/// What is in `directory`, if there is one.
+fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    match fs::read_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries?.map(|entry| Ok(entry?.path())).collect(),
+    }
 }
 
 /// Every table's index and filter stay in memory, so that a get reads one block. They are about a
@@ -68,13 +151,14 @@ fn last_serial(keys: &Keyspace) -> Result<u64, Trouble> {
     Ok(serial)
 }
 
-/// Syncs every directory, and the file `version`. A process that was killed may have left those
-/// unsynced, yet fjall builds on them and deletes what they replace.
-fn sync_leftovers(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
-        fs::read_dir(path)?.try_for_each(|entry| sync_leftovers(&entry?.path()))?;
-    } else if !path.ends_with("version") {
-        return Ok(());
+/// Syncs every directory. A process that was killed may have left those unsynced, yet fjall builds on
+/// them and deletes what they replace.
+fn sync_names(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            sync_names(&entry.path())?;
+        }
     }
-    fs::File::open(path)?.sync_all()
+    File::open(directory)?.sync_all()
 }

@@ -20,7 +20,8 @@ const LAST_BYTES: &[u8] = b"FJL\x03";
 
 /// Cuts the newest journal before its first batch that is not whole. Older ones were synced to the end.
 pub fn cut_journal(directory: &Path) -> io::Result<()> {
-    let names = fs::read_dir(directory)?.flatten().map(|entry| entry.file_name());
+    let entries = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
+    let names = entries.iter().map(|entry| entry.file_name());
     let numbers = names.filter_map(|name| name.to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok());
     let path = directory.join(format!("{}.jnl", numbers.max().ok_or(io::ErrorKind::NotFound)?));
     let (journal, mut whole_bytes) = (fs::read(&path)?, 0);

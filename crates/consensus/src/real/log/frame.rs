@@ -1,7 +1,8 @@
 //! The bytes of one write to the log.
 //!
 //! ```text
-//! frame = checksum (8), sequence (4), size of the summary (4), size of the entries (4), summary, entries
+//! frame = checksum (8), sequence (4), size of the summary (4), size of the entries (4), secret (8),
+//!         summary, entries
 //! entry = size of the data (4), term (8), data
 //! ```
 //!
@@ -18,12 +19,17 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Entry;
 
-pub const HEAD_BYTES: usize = 20;
+pub const HEAD_BYTES: usize = 28;
+const SECRET_AT: usize = 20;
 const CHECKSUM_BYTES: usize = 8;
 const ENTRY_HEAD_BYTES: usize = 12;
 
 /// Counts the uses of segments, from 1.
 pub type Sequence = u32;
+
+/// A random number that is in all frames of one log, and never leaves its files. Entries hold bytes that
+/// users chose, and this keeps those from passing for frames.
+pub type Secret = u64;
 
 /// All of a write but its entries.
 #[derive(Serialize, Deserialize)]
@@ -64,6 +70,7 @@ impl<'a> Frame<'a> {
         buffer: &'a mut Vec<u8>,
         before: u64,
         sequence: Sequence,
+        secret: Secret,
         summary: Summary,
         entries: impl Iterator<Item = &'e Entry>,
     ) -> Frame<'a> {
@@ -80,6 +87,7 @@ impl<'a> Frame<'a> {
         let fields = [sequence, size(entries_at - HEAD_BYTES), size(buffer.len() - entries_at)];
         let mut head = &mut buffer[CHECKSUM_BYTES..];
         fields.into_iter().for_each(|field| head.put_u32(field));
+        head.put_u64(secret);
         let checksum = xxh3_64_with_seed(&buffer[CHECKSUM_BYTES..], before);
         buffer.as_mut_slice().put_u64(checksum);
         Frame { bytes: buffer, checksum, summary, entries_at }
@@ -114,9 +122,18 @@ impl<'a> Frame<'a> {
 /// Searches `rest` for a frame that a whole frame follows, both of one of `sequences`, and returns
 /// that sequence. Only the last write can be torn by a power cut, so such a pair beyond the end of
 /// a log shows that the log was cut short by damage.
-pub fn find_pair(rest: &[u8], sequences: &Range<Sequence>) -> Option<Sequence> {
+///
+/// The `secret` is unknown only if the log has no sound frame, and then it has lost all anyway.
+pub fn find_pair(
+    rest: &[u8],
+    sequences: &Range<Sequence>,
+    secret: Option<Secret>,
+) -> Option<Sequence> {
+    let is_head = |head: &[u8]| {
+        sequences.contains(&sequence_in(head)) && secret.is_none_or(|it| it == secret_in(head))
+    };
     let heads = rest.windows(HEAD_BYTES).enumerate();
-    heads.filter(|(_, head)| sequences.contains(&sequence_in(head))).find_map(|(at, mut head)| {
+    heads.filter(|(_, head)| is_head(head)).find_map(|(at, mut head)| {
         let (checksum, sequence) = (head.get_u64(), head.get_u32());
         let end = at + HEAD_BYTES + head.get_u32() as usize + head.get_u32() as usize;
         let is_alike = |next: &&[u8]| next.len() >= HEAD_BYTES && sequence_in(next) == sequence;
@@ -126,6 +143,10 @@ pub fn find_pair(rest: &[u8], sequences: &Range<Sequence>) -> Option<Sequence> {
 
 pub fn sequence_in(head: &[u8]) -> Sequence {
     (&head[CHECKSUM_BYTES..]).get_u32()
+}
+
+pub fn secret_in(head: &[u8]) -> Secret {
+    (&head[SECRET_AT..]).get_u64()
 }
 
 impl Place {
@@ -141,6 +162,6 @@ impl Place {
 #[cfg(test)]
 tidewater_formats::pin!(Metadata: |samples| {
     let (entry, mut buffer) = (Entry { index: 1, term: 2, data: "data".into() }, Vec::new());
-    let frame = Frame::encode(&mut buffer, 3, 4, tidewater_formats::example(), [&entry].into_iter());
+    let frame = Frame::encode(&mut buffer, 3, 4, 5, tidewater_formats::example(), [&entry].into_iter());
     samples.bytes("frame", frame.bytes).of::<Summary>();
 });

@@ -17,6 +17,7 @@ mod segment;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -25,10 +26,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_protocol::GroupId;
-use tidewater_store::{Fault, Trouble, Ward};
+use tidewater_store::{Fault, Trouble, Ward, write_again};
 
 use crate::{Entry, Log, LogWrite, Recovered};
-use frame::{Frame, Sequence};
+use frame::{Frame, Secret, Sequence};
 use index::Index;
 use segment::{Segment, Writer};
 
@@ -84,6 +85,8 @@ struct State {
     /// The sequence of later writes that the start found and could not use. It is not given out
     /// again, or they would seem to follow the new ones too.
     lost: Option<Sequence>,
+    /// That of the newest segment.
+    secret: Option<Secret>,
     /// The highest name of a file.
     last_name: u64,
     /// Since the last tidying.
@@ -102,8 +105,9 @@ impl FileLog {
         Ok(FileLog { directory, ring, ward, writer: None.into(), state: state.into(), _lock })
     }
 
+    /// It leaves no note, since the next start reads every segment anyway, and judges for itself.
     fn fault(&self, error: io::Error) -> Fault {
-        self.ward.report(error.into())
+        self.ward.report(Trouble::other(error))
     }
 
     fn append(&self, write: LogWrite) -> io::Result<()> {
@@ -128,8 +132,9 @@ impl FileLog {
         let mut state = self.state.lock();
         state.release();
         let (sequence, free) = (state.newest().max(state.lost.unwrap_or(0)) + 1, state.free.pop());
+        let secret = *state.secret.get_or_insert_with(|| RandomState::new().hash_one(()));
         drop(state);
-        Ok(Writer::new(free.map_or_else(|| self.create(0), Ok)?, sequence))
+        Ok(Writer::new(free.map_or_else(|| self.create(0), Ok)?, sequence, secret))
     }
 
     fn create(&self, zero_bytes: u64) -> io::Result<Arc<Segment>> {
@@ -196,9 +201,15 @@ impl State {
             found.push((segment.claimed_sequence()?, Arc::new(segment)));
         }
         found.sort_by_key(|(sequence, _)| *sequence);
-        let mut rests = Vec::new();
+        let (mut rests, mut newest) = (Vec::new(), None);
         for (sequence, segment) in found {
-            let whole_bytes = state.replay(&segment.read_from(0)?)?;
+            let mut bytes = segment.read_from(0)?;
+            let whole_bytes = state.replay(&bytes)?;
+            if whole_bytes > 0 {
+                bytes.truncate(whole_bytes);
+                state.secret = Some(frame::secret_in(&bytes));
+                newest = Some((segment.clone(), bytes));
+            }
             rests.push((segment.clone(), whole_bytes as u64));
             if whole_bytes == 0 {
                 state.free.push(segment);
@@ -212,10 +223,12 @@ impl State {
         // Any file may have been the newest, since damage to a first frame hides its sequence.
         let later = state.newest().max(1)..state.newest().saturating_add(SEQUENCES_AHEAD);
         for (segment, offset) in rests {
-            state.lost = state.lost.max(frame::find_pair(&segment.read_from(offset)?, &later));
+            let pair = frame::find_pair(&segment.read_from(offset)?, &later, state.secret);
+            state.lost = state.lost.max(pair);
         }
-        // What a killed process wrote last is about to be relied on, and so is a file that it was making.
-        state.used.values().next_back().map(|newest| newest.file.sync_data()).transpose()?;
+        // What the last process wrote last is about to be relied on, though it may have been killed before
+        // its sync, or that may have failed. So is a file that it was making.
+        newest.map(|(segment, bytes)| write_again(&segment.file, &bytes)).transpose()?;
         File::open(directory)?.sync_all()?;
         Ok(state)
     }

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use super::frame::{self, Frame, Sequence, Summary};
+use super::frame::{self, Frame, Secret, Sequence, Summary};
 use crate::Entry;
 
 /// Zeros are written in pieces, since the kernel would keep a larger write in larger pages.
@@ -59,6 +59,7 @@ impl Segment {
 pub struct Writer {
     pub segment: Arc<Segment>,
     pub sequence: Sequence,
+    secret: Secret,
     pub offset: u64,
     /// Of the last frame.
     checksum: u64,
@@ -66,8 +67,8 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(segment: Arc<Segment>, sequence: Sequence) -> Writer {
-        Writer { segment, sequence, offset: 0, checksum: 0, buffer: Vec::new() }
+    pub fn new(segment: Arc<Segment>, sequence: Sequence, secret: Secret) -> Writer {
+        Writer { segment, sequence, secret, offset: 0, checksum: 0, buffer: Vec::new() }
     }
 
     /// Writes and syncs a frame.
@@ -76,7 +77,14 @@ impl Writer {
         summary: Summary,
         entries: impl Iterator<Item = &'a Entry>,
     ) -> io::Result<Frame<'_>> {
-        let frame = Frame::encode(&mut self.buffer, self.checksum, self.sequence, summary, entries);
+        let frame = Frame::encode(
+            &mut self.buffer,
+            self.checksum,
+            self.sequence,
+            self.secret,
+            summary,
+            entries,
+        );
         self.segment.file.write_all_at(frame.bytes, self.offset)?;
         self.segment.file.sync_data()?;
         (self.offset, self.checksum) = (self.offset + frame.bytes.len() as u64, frame.checksum);

@@ -1,0 +1,34 @@
+//! Watching the disk of the data directory, for `status`. An idle node writes nothing else, and so would
+//! not notice that its disk hangs.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::node::DataDisk;
+use tokio::time::{Instant, sleep};
+
+use crate::node::Node;
+
+/// Both are guesses. A disk that is only busy must not be reported.
+const LOOK_PERIOD: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(15);
+
+impl Node {
+    pub async fn watch_data_disk(self: Arc<Self>, directory: PathBuf) {
+        *self.last_look.lock() = Some((Instant::now(), DataDisk::default()));
+        loop {
+            let directory = directory.clone();
+            match self.env.blocking(move || tidewater_consensus::look_at(&directory)).await {
+                Ok(found) => *self.last_look.lock() = Some((Instant::now(), found)),
+                Err(error) => tracing::warn!(%error, "cannot write to the data directory"),
+            }
+            sleep(LOOK_PERIOD).await;
+        }
+    }
+
+    pub fn data_disk(&self) -> DataDisk {
+        let Some((at, found)) = self.last_look.lock().clone() else { return DataDisk::default() };
+        DataDisk { is_stalled: at.elapsed() > PATIENCE, ..found }
+    }
+}

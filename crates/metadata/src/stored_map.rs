@@ -1,0 +1,38 @@
+//! The newest map that the node has heard of, kept so that it knows whom to ask after a restart.
+//!
+//! The node does not act on it. A map only ever gives way to a higher version, so if the registry was
+//! restored from a backup, a stored map would stand in the way of the real one for good.
+
+use std::sync::Arc;
+
+use tidewater_consensus::SERVER_KEY;
+use tidewater_protocol::{ClusterMap, codec};
+use tidewater_store::{Fault, Store};
+
+use crate::node::Node;
+
+fn key() -> Vec<u8> {
+    [SERVER_KEY, b"map"].concat()
+}
+
+pub fn load(store: &dyn Store) -> Result<Option<ClusterMap>, Fault> {
+    let stored = store.get(&key())?.map(|bytes| codec::decode(&bytes)).transpose();
+    stored.map_err(|error| Fault(error.to_string()))
+}
+
+impl Node {
+    pub async fn store_maps(self: Arc<Self>, store: Arc<dyn Store>) {
+        let mut news = self.news.subscribe();
+        news.mark_changed();
+        while news.changed().await.is_ok() {
+            let (store, map) = (store.clone(), news.borrow_and_update().clone());
+            if !map.is_empty() {
+                let write = move || store.write(vec![(key().into(), Some(map))], true);
+                drop(self.env.blocking(write).await.map_err(|fault| self.stop(fault)));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+tidewater_formats::pin!(Metadata: |samples| _ = samples.after::<ClusterMap>("map", &key()));
