@@ -9,4 +9,4 @@
 **Test.** The scripts.
 
 **Cost.** One `stat` in `/proc` for each write. The kernel does not wait for a `RELEASE`, so that save comes just after the close has returned, and cannot fail it. The mount is also not told why a
-direct descriptor went, so it saves when its process is killed too.
+direct descriptor went, so it saves when its process is killed too: see [703](703-killed-io-uring-writer.md).

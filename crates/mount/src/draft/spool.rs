@@ -129,7 +129,8 @@ impl Spool {
 
     /// Keeps the bytes for a while, in a file that only the mount's own user can read.
     pub async fn keep(&mut self) -> io::Result<PathBuf> {
-        let file = self.file().await?;
+        // This file is closed at once, so it may take any descriptor.
+        let file = self.file_below(u64::MAX).await?;
         let path =
             self.room.directory.join(format!("{KEPT_PREFIX}{:016x}", self.room.env.random()));
         file.set_permissions(Permissions::from_mode(0o600))?;
@@ -163,6 +164,12 @@ impl Spool {
 
     /// Moves the bytes to a file, unless they are there already.
     async fn file(&mut self) -> io::Result<Arc<File>> {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        self.file_below(limit - limit / RESERVED_SHARE).await
+    }
+
+    /// The lowest free descriptor is given out, so a high one means that few are left.
+    async fn file_below(&mut self, max_descriptor: u64) -> io::Result<Arc<File>> {
         if let Some(file) = &self.file {
             return Ok(file.clone());
         }
@@ -170,9 +177,7 @@ impl Spool {
         let len = bytes.len();
         let make = move || {
             let file = tempfile::tempfile_in(&room.directory)?;
-            // The lowest free number is given out, so a high one means that few are left.
-            let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-            if file.as_raw_fd() as u64 >= limit - limit / RESERVED_SHARE {
+            if file.as_raw_fd() as u64 >= max_descriptor {
                 return Err(io::Error::from_raw_os_error(libc::ENFILE));
             }
             file.write_all_at(&bytes, 0).map(|()| Arc::new(file))
