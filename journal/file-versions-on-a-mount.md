@@ -49,7 +49,7 @@ by our reading of it, so the mount drops that page first.
 ## A save whose outcome is unknown
 
 A log is saved every two seconds, and a cut takes about that long to notice, so most cuts leave one save in doubt. Failing the file would end the job; sending the bytes again could double
-them. The draft keeps the request, and sends it again before any other. After ten minutes the cluster has forgotten its answer. The draft then goes on only if the file is unchanged.
+them. The draft keeps the request, and sends it again before any other. After ten minutes the cluster has forgotten its answer. The draft then looks in the file for what it sent.
 
 ## What growing costs
 

@@ -136,7 +136,8 @@ impl Claim {
     }
 
     /// Gives the name up. It returns false if the claim had ended: the name was listed, or taken.
-    pub async fn release(self) -> Result<bool> {
+    /// After a refusal the claim is still held.
+    pub async fn release(&self) -> Result<bool> {
         let released = self.held.release().await;
         if released.is_no(No::LeaseLost) { Ok(false) } else { released.map(|_| true) }
     }
@@ -168,7 +169,7 @@ impl Held {
         Ok(())
     }
 
-    async fn release(self) -> Result<Time> {
+    async fn release(&self) -> Result<Time> {
         let released = self.client.mutate_lease(Op::Release(self.lease.clone())).await;
         self.is_over.store(released.is_ok() || released.is_no(No::LeaseLost), Relaxed);
         released

@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::Lease;
+use tidewater_protocol::read::{Found, GetExtents};
 use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op, Opened};
 use tidewater_protocol::{
-    Entry, Failure, FileId, MAX_SYMLINK_BYTES, No, ShardId, Special, Time, Timed, User, Version,
-    Xattrs,
+    Entry, Extent, Failure, FileId, MAX_SYMLINK_BYTES, No, ShardId, Special, Time, Timed, User,
+    Version, Xattrs,
 };
 use tokio::time::Instant;
 
@@ -35,6 +36,7 @@ pub struct Writer {
     change: Change,
     xattrs: Option<Xattrs>,
     opened: Option<Opened>,
+    continues_overwrite: bool,
     lock: Option<Box<Lease>>,
     upload: Upload,
     /// What the upload came to, once it is finished.
@@ -100,6 +102,7 @@ impl Client {
             change: Change::default(),
             xattrs: None,
             opened: None,
+            continues_overwrite: false,
             lock: None,
             upload: Upload::new(self.clone(), id, key),
             contents: None,
@@ -209,6 +212,12 @@ impl Writer {
         self
     }
 
+    /// Says that the version which it follows is one by which the same writer overwrote the file.
+    pub fn set_continues_overwrite(&mut self, continues: bool) -> &mut Writer {
+        self.continues_overwrite = continues;
+        self
+    }
+
     /// Sets all the extended attributes, in the same step as the save.
     pub fn set_xattrs(&mut self, xattrs: Xattrs) -> &mut Writer {
         self.xattrs = Some(xattrs);
@@ -264,6 +273,34 @@ impl Writer {
         Ok(Timed { time, value })
     }
 
+    /// Whether the bytes of a save that is in doubt are in the file that was `found`, for when the cluster has
+    /// forgotten its answer. An append is looked for beyond the first `skip` bytes. One that is short enough to
+    /// have no id cannot be told from another writer's of the very same bytes.
+    pub async fn is_saved_in(&self, found: &Timed<Found>, skip: u64) -> Result<bool> {
+        let Entry::File(file) = &found.value.entry else { return Ok(false) };
+        let is_own = |extent: &Extent| match (extent, &self.contents) {
+            (Extent::Stored(id, _), _) => *id == self.id,
+            (Extent::Inline { bytes, .. }, Some(NewContents::Inline { bytes: own, .. })) => {
+                bytes == own
+            }
+            _ => false,
+        };
+        if file.id.veiled() == self.id.veiled() {
+            return Ok(true);
+        }
+        let Some(tail) = file.tail.filter(|_| self.onto.appends()) else { return Ok(false) };
+        let mut next = Some(skip.saturating_sub(file.contents.size())).filter(|&it| it < tail.len);
+        while let Some(offset) = next {
+            let call = GetExtents { tail, offset, seen: found.time };
+            let page = self.client.call_replica(tail.id.home().into(), &call).await??;
+            if page.iter().any(|(end, extent)| *end <= tail.len && is_own(extent)) {
+                return Ok(true);
+            }
+            next = tail.goes_on_at(&page).filter(|&next| next > offset);
+        }
+        Ok(false)
+    }
+
     /// If this future is dropped the contents go with it, so they cannot be saved a second time.
     async fn commit(&mut self) -> Result<Timed<Option<Made>>> {
         let began = Instant::now();
@@ -314,12 +351,21 @@ impl Writer {
                 return outcome;
             }
         }
-        let Writer { id, key, mode, change, onto, opened, .. } = *self;
+        let Writer { id, key, mode, change, onto, opened, continues_overwrite, .. } = *self;
         loop {
             let (xattrs, contents) = (self.xattrs.clone(), contents.clone());
             let epochs = self.upload.whereabouts.epochs();
-            let file =
-                NewFile { id, key: Some(key), mode, change, xattrs, opened, contents, epochs };
+            let file = NewFile {
+                id,
+                key: Some(key),
+                mode,
+                change,
+                xattrs,
+                opened,
+                continues_overwrite,
+                contents,
+                epochs,
+            };
             let outcome = match walk.file_place(No::IsDirectory).await {
                 Ok(at) => walk.mutate(Op::Save { at, file, onto, lock: self.lock.clone() }).await,
                 Err(error) => Err(error),

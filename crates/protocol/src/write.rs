@@ -168,6 +168,9 @@ pub enum Onto {
     Replace,
     /// The bytes are the next version of whichever file has the name, or else a new file.
     Overwrite,
+    /// Like `Overwrite`, for a writer that truncated the file when it held this version, or none. Of two
+    /// who overwrite the last wins, but bytes that anyone else has saved since make it [`No::Outdated`].
+    Truncate(Option<Version>),
     /// The bytes are the next version after exactly this one.
     Follow(Version),
     /// The bytes go on the end of exactly this version.
@@ -193,12 +196,18 @@ impl Onto {
         matches!(self, Onto::Extend(_) | Onto::Append(_))
     }
 
-    /// The version that it names.
+    /// Whether it asks to be rid of what the name holds.
+    pub fn overwrites(self) -> bool {
+        matches!(self, Onto::Replace | Onto::Overwrite | Onto::Supersede { .. } | Onto::Truncate(_))
+    }
+
+    /// The version whose file the name must hold.
     pub fn version(self) -> Option<Version> {
         match self {
             Onto::Follow(version) | Onto::Extend(version) => Some(version),
             Onto::Append(version) => version,
             Onto::Nothing | Onto::Replace | Onto::Overwrite | Onto::Supersede { .. } => None,
+            Onto::Truncate(_) => None,
         }
     }
 }
@@ -309,6 +318,8 @@ pub struct NewFile {
     pub xattrs: Option<Xattrs>,
     /// The file that its writer meant it for, if the save may find another under the name.
     pub opened: Option<Opened>,
+    /// Whether it goes on with a version by which the same writer overwrote the file.
+    pub continues_overwrite: bool,
     /// What it holds.
     pub contents: NewContents,
     /// The epochs of the sites on which its writer found its blocks. The primary takes them out if the
@@ -349,8 +360,18 @@ impl NewContents {
 impl NewFile {
     /// A file with the usual permissions, and no key.
     pub fn new(id: FileId, contents: NewContents) -> NewFile {
-        let (key, change, xattrs, opened, epochs) = Default::default();
-        NewFile { id, key, mode: 0o644, change, xattrs, opened, contents, epochs }
+        let (key, change, xattrs, opened, continues_overwrite, epochs) = Default::default();
+        NewFile {
+            id,
+            key,
+            mode: 0o644,
+            change,
+            xattrs,
+            opened,
+            continues_overwrite,
+            contents,
+            epochs,
+        }
     }
 
     /// Whether saving it `onto` that writes a row at its id's home: a record, or an extent.

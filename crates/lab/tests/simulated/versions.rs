@@ -5,7 +5,8 @@ use tidewater_client::{Client, Error, No, Onto, Result, User, Version, XattrChan
 use tidewater_lab::cluster::{Cluster, Shape};
 use tidewater_lab::sim::{Detail, Route, Side, Trouble, World};
 use tidewater_protocol::read::GetExtents;
-use tidewater_protocol::{Entry, Role, ShardId, Tail};
+use tidewater_protocol::write::HORIZON;
+use tidewater_protocol::{Entry, Failure, Role, ShardId, Tail};
 
 use crate::{ALICE, EAST, WEST};
 
@@ -239,6 +240,51 @@ fn what_is_appended_after_a_file_was_closed_to_a_user_stays_closed() {
             assert_eq!(ends(Tail { len, ..earlier }).await, Err(No::NotFound));
             assert_eq!(ends(Tail { len, id: earlier.id, ..veiled }).await, Err(No::NotFound));
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_truncation_undoes_only_what_it_saw_or_an_overwrite() {
+    check(async |_, east, _| {
+        let seen = save(east, "/a/f", Onto::Nothing, "old").await?;
+        assert_no(save(east, "/a/f", Onto::Truncate(None), "").await, No::Outdated);
+        save(east, "/a/f", Onto::Truncate(Some(seen)), "first").await?;
+        let last = save(east, "/a/f", Onto::Truncate(Some(seen)), "second").await?;
+        save(east, "/a/f", Onto::Append(None), "+").await?;
+        assert_no(save(east, "/a/f", Onto::Truncate(Some(last)), "").await, No::Outdated);
+        assert_eq!(east.get("/a/f").await?, "second+");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_save_whose_answer_is_forgotten_is_found_in_the_file() {
+    check(async |cluster, east, _| {
+        let caller = cluster.caller(EAST).await.unwrap();
+        let client = caller.client.with_timeout(std::time::Duration::from_secs(1));
+        let mut others = cluster.world.machines();
+        others.retain(|it| it.name() != caller.machine.name());
+        let [own, others] = [Side::of([&caller.machine]), Side::of(&others)];
+        let first = save(&client, "/a/log", Onto::Append(None), "line").await?;
+        let mut writers = Vec::new();
+        for text in ["lost", "line"] {
+            let mut writer = client.writer("/a/log", Onto::Append(Some(first))).await?;
+            writer.write(text).await?;
+            writers.push(writer);
+        }
+        let replies = cluster.world.afflict(Route::one_way(others, own), Trouble::Cut);
+        assert!(matches!(writers[1].save().await, Err(Error::OutcomeUnknown(_))));
+        save(east, "/a/log", Onto::Append(None), "other").await?;
+        tokio::time::sleep(HORIZON * 2).await;
+        cluster.world.mend(replies);
+        tokio::time::sleep(std::time::Duration::from_secs(30)).await;
+        assert_eq!(writers[1].save().await, Err(Error::OutcomeUnknown(Failure::Expired)));
+
+        let found = east.lookup("/a/log").await?;
+        assert!(writers[1].is_saved_in(&found, first.size).await?);
+        assert!(!writers[1].is_saved_in(&found, 2 * first.size).await?);
+        assert!(!writers[0].is_saved_in(&found, first.size).await?);
         Ok(())
     });
 }

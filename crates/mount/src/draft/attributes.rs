@@ -17,6 +17,7 @@ use crate::inodes::Place;
 impl Draft {
     pub async fn change(&self, caller: &Caller, change: &Change) -> Result<()> {
         let mut work = self.work.lock().await;
+        self.settle_first(&mut work).await?;
         let is_opener = self.outline.lock().client.user().uid == caller.user().uid;
         if !is_opener && !self.is_listed() && change.uid.or(change.gid).is_some() {
             // The opener's rights may not be enough for this, and the caller's must not be lent to the save.
@@ -118,7 +119,8 @@ impl Draft {
     }
 
     pub async fn change_xattr(&self, caller: &Caller, change: XattrChange) -> Result<()> {
-        let _work = self.work.lock().await;
+        let mut work = self.work.lock().await;
+        self.settle_first(&mut work).await?;
         caller.require(self.attributes().stat.access, Access::WRITE)?;
         let change_listed = async |place: Place, number| {
             caller.client().change_xattr(place, Some(number), change.clone()).await.map(drop)

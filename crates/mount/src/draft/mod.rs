@@ -4,14 +4,16 @@
 //! sees it. Only its writers and their descendants find it by name.
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` keeps those that are local.
-//! `save` and `upload` make it the next version. `names`, `attributes` and `locking` are the calls that do
-//! not write bytes.
+//! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
+//! `reading`, `names`, `attributes` and `locking` are the calls that do not write bytes.
 
 mod attributes;
 mod body;
 mod locking;
+mod merge;
 mod names;
 mod outline;
+mod reading;
 mod save;
 mod spool;
 mod table;
@@ -28,6 +30,7 @@ use bytes::Bytes;
 pub use names::Frozen;
 pub use outline::{Origin, Outline};
 use parking_lot::Mutex;
+use reading::Readers;
 use save::Unsettled;
 pub use spool::Room;
 pub use table::Desk;
@@ -48,6 +51,7 @@ pub struct Draft {
     /// Held through each write, flush, rename and save, so that they happen one after another.
     work: tokio::sync::Mutex<Work>,
     writers: Mutex<Writers>,
+    readers: Mutex<Readers>,
     /// Whether a periodic save is under way.
     is_ticking: AtomicBool,
 }
@@ -129,6 +133,7 @@ impl Draft {
             outline: Mutex::new(outline),
             work: work.into(),
             writers: Mutex::new(writers),
+            readers: Mutex::default(),
             is_ticking: AtomicBool::new(false),
         });
         desk.drafts.lock().insert(place.expect("a draft begins with a name"), draft.clone());
@@ -203,23 +208,15 @@ impl Draft {
         }
     }
 
-    pub async fn read(&self, thread: Pid, offset: u64, len: u32) -> Result<Bytes> {
-        // The kernel lets a read run beside a truncation.
-        let work = self.work.lock().await;
-        // After a conflict it still has all of its bytes.
-        work.failure.filter(|&it| it != Error::CONFLICT).map_or(Ok(()), Err)?;
-        let len = self.size().saturating_sub(offset).min(len.into());
-        self.desk.outages.ride_out(thread, || work.body.read(offset, len)).await
-    }
-
     /// Writes at `offset`, or at the end if there is none.
     pub async fn write(&self, thread: Pid, offset: Option<u64>, bytes: Bytes) -> Result<()> {
         let (mut work, len) = (self.work.lock().await, bytes.len() as u64);
         work.require_sound()?;
         let (size, appends) = (self.size(), offset.is_none());
-        let offset = offset.unwrap_or(size);
         self.writers.lock().note_message(thread, len);
         let admitted = self.writers.lock().written_by(thread, appends);
+        let is_log = || self.writers.lock().is_log();
+        let offset = offset.map_or(size, |it| self.outline.lock().locate(it, len, is_log));
         let written = async {
             require_seen(thread).and(admitted)?;
             if offset < work.body.kept {

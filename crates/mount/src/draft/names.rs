@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_client::{Found, Kind, Time, Timed};
+use tidewater_client::{Found, InodeNumber, Kind, Time, Timed};
 use tidewater_protocol::{Entry, File};
 use tokio::sync::MutexGuard;
 
@@ -44,13 +44,6 @@ impl Draft {
         is_same_file && (outline.is_ahead_of(file, found.time) || is_in_use)
     }
 
-    /// Whether its name holds its file, as far as is known. Another mount may have moved that away, and then
-    /// what becomes of the name must not happen to the draft: it would stop being saved, without an error.
-    pub fn is_in_place(&self) -> bool {
-        let outline = self.outline.lock();
-        outline.is_listed() && !outline.is_displaced
-    }
-
     /// Whether the thread finds it under a name at which the cluster does not list it.
     pub fn is_new_file_of(&self, thread: Pid) -> bool {
         let is_new = |outline: &Outline| !outline.is_listed() && !outline.is_displaced;
@@ -64,6 +57,7 @@ impl Draft {
             let mut outline = self.outline.lock();
             // A save that was made meanwhile knows better.
             if outline.origin == followed {
+                outline.seen = file.map(File::version);
                 outline.is_displaced = file.map_or(outline.is_listed(), |it| !outline.is_of(it));
             }
         }
@@ -89,6 +83,15 @@ impl Draft {
         is_current && (both_append || self.is_kin(caller.thread))
     }
 
+    /// The caller holds `work`.
+    pub(super) fn move_to(&self, place: &Place) {
+        let mut drafts = self.desk.drafts.lock();
+        let from = self.outline.lock().place.replace(place.clone());
+        if let Some(draft) = from.and_then(|from| drafts.remove(&from, self)) {
+            drafts.insert(place.clone(), draft);
+        }
+    }
+
     /// Freezes several drafts. The fixed order keeps two renames from waiting for each other.
     pub async fn freeze(drafts: &mut Vec<Arc<Draft>>) -> Vec<Frozen<'_>> {
         drafts.sort_by_key(|draft| draft.ino);
@@ -107,8 +110,21 @@ impl Frozen<'_> {
         self.draft.place().as_ref() == Some(place)
     }
 
-    pub fn has_claim(&self) -> bool {
-        self.work.claim.is_some()
+    /// Whether the cluster lists its file, or would by listing its claim.
+    pub fn has_file(&self) -> bool {
+        self.draft.outline.lock().version().is_some()
+    }
+
+    pub fn is_of(&self, file: Option<InodeNumber>) -> bool {
+        self.draft.outline.lock().version().is_some_and(|own| Some(own.inode.number()) == file)
+    }
+
+    pub fn is_listed_as(&self, file: Option<InodeNumber>) -> bool {
+        self.draft.is_listed() && self.is_of(file)
+    }
+
+    pub async fn settle(&mut self) -> Result<()> {
+        self.draft.settle_first(&mut self.work).await
     }
 
     pub async fn sync(&mut self, thread: Pid) -> Result<()> {
@@ -116,19 +132,24 @@ impl Frozen<'_> {
     }
 
     pub fn move_to(&self, place: &Place) {
-        self.draft.leave_table();
-        self.draft.outline.lock().place = Some(place.clone());
-        self.draft.desk.drafts.lock().insert(place.clone(), self.draft.clone());
+        self.draft.move_to(place);
     }
 
-    /// Takes its name, so that it is never saved again. Returns whether its claim may have been listed.
-    pub async fn unlink(&mut self) -> Result<bool> {
+    /// Gives up its claim, if it has one. Returns whether the claim may have been listed instead.
+    pub async fn release_claim(&mut self) -> Result<bool> {
+        let is_released = match &self.work.claim {
+            Some(claim) => claim.release().await?,
+            None => false,
+        };
+        self.work.claim = None;
+        Ok(self.has_file() && !is_released)
+    }
+
+    /// Takes its name, so that it is never saved again. Call this only once nothing can fail any more.
+    pub fn unlink(&mut self) {
         self.draft.leave_table();
         self.draft.outline.lock().place = None;
         self.work.upload.restart(u64::MAX);
-        match self.work.claim.take() {
-            Some(claim) => Ok(!claim.release().await?),
-            None => Ok(false),
-        }
+        self.work.claim = None;
     }
 }

@@ -1,8 +1,10 @@
 //! All that is known of a draft but for its bytes: its attributes, which version it follows, and what has
 //! changed since. From that follows how it is saved.
 
+use std::time::Duration;
+
 use tidewater_client::{
-    Change, Client, FileId, FileStat, Id, Kind, Onto, Opened, SetTime, Stat, Time, Version,
+    Change, Client, Date, FileId, FileStat, Id, Kind, Onto, Opened, SetTime, Stat, Time, Version,
     WriteKey, Writer, Xattrs,
 };
 use tidewater_protocol::permissions::{after_write, changed_access, changed_times};
@@ -11,6 +13,10 @@ use tidewater_protocol::{Access, File, ShardId, Times};
 use crate::caller::Caller;
 use crate::error::Result;
 use crate::inodes::Place;
+
+/// A new file that is saved this soon after its last write keeps that date. Programs such as git remember what
+/// `fstat` showed just before the close. A guess, far above the time between those calls.
+const KEEP_DATE_FOR: Duration = Duration::from_secs(1);
 
 /// What the cluster has of a draft's file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -52,6 +58,18 @@ pub struct Outline {
     /// Whether its name has been seen to hold another file, or none.
     pub is_displaced: bool,
     pub origin: Origin,
+    /// What its name was last seen to hold.
+    pub seen: Option<Version>,
+    /// What its name held when it was last opened with `O_TRUNC`.
+    pub truncated: Option<Version>,
+    /// Whether all of its bytes have been written through it since then.
+    pub is_overwrite: bool,
+    /// Whether its unsaved bytes include some that other writers had appended.
+    pub has_carried: bool,
+    /// Where the last write that was made at an offset ended, as its writer counts.
+    pub own_end: Option<u64>,
+    /// Whether others' bytes have come after that, which a log's writer must not write over.
+    pub is_overtaken: bool,
     /// How long the draft was when it was opened, or last saved.
     pub saved_len: u64,
     pub unsaved: Option<Unsaved>,
@@ -105,6 +123,12 @@ impl Outline {
             place: Some(place),
             is_displaced: false,
             origin: Origin::Free,
+            seen: None,
+            truncated: None,
+            is_overwrite: false,
+            has_carried: false,
+            own_end: None,
+            is_overtaken: false,
             saved_len: 0,
             unsaved: None,
             being_saved: None,
@@ -124,12 +148,13 @@ impl Outline {
     pub fn move_to(&mut self, stat: Stat, file: &File) {
         self.stat = Stat { size: file.size(), ..stat };
         (self.xattrs, self.saved_len, self.unsaved) = (file.xattrs.clone(), file.size(), None);
-        (self.pending, self.has_pending_xattrs) = Default::default();
+        (self.pending, self.has_pending_xattrs, self.is_overwrite) = Default::default();
         self.follow(Origin::Saved(file.version()));
     }
 
     pub fn follow(&mut self, origin: Origin) {
         self.origin = origin;
+        self.seen = self.version();
         if let Some(version) = self.version() {
             (self.stat.id, self.stat.inherited) =
                 (Id::File(version.id), Some(version.inode.number()));
@@ -176,6 +201,34 @@ impl Outline {
     pub fn emptied(&mut self) {
         self.modified(0, 0, false);
         self.unsaved = Some(Unsaved { from: 0, only_appends: false, overwrites: true });
+        (self.truncated, self.is_overwrite, self.has_carried) = (self.seen, true, false);
+        (self.own_end, self.is_overtaken) = (Some(0), false);
+    }
+
+    /// Notes that other writers have made the file `size` bytes long.
+    pub fn overtaken(&mut self, size: u64) {
+        self.is_overtaken |= size != self.stat.size && self.own_end == Some(self.stat.size);
+        self.stat.size = size;
+    }
+
+    /// Notes a write of `len` bytes at `offset`, and returns where they go. A log's writer that goes on where it
+    /// had stopped means the end.
+    pub fn locate(&mut self, offset: u64, len: u64, is_log: impl FnOnce() -> bool) -> u64 {
+        self.is_overtaken = self.is_overtaken && self.own_end == Some(offset) && is_log();
+        self.own_end = Some(offset + len);
+        if self.is_overtaken { self.stat.size } else { offset }
+    }
+
+    /// Whether all that is unsaved lies beyond what is saved.
+    pub fn only_grows(&self) -> bool {
+        let changes = self.being_saved.map(|it| it.and(self.unsaved)).or(self.unsaved);
+        changes.is_none_or(|it| it.only_appends || (!it.overwrites && it.from >= self.saved_len))
+    }
+
+    /// Has what is unsaved go on the end of whatever version there is by then.
+    pub fn append_instead(&mut self) {
+        self.unsaved =
+            Some(Unsaved { from: self.saved_len, only_appends: true, overwrites: false });
     }
 
     /// Notes that the bytes `from` an offset on may have changed, and that there are now `size`.
@@ -246,7 +299,21 @@ impl Outline {
 
     /// What the next save goes onto, and from which offset on it takes the draft's bytes.
     pub fn plan(&self) -> Option<(Onto, u64)> {
-        Some(plan(self.origin, self.is_exclusive, self.unsaved?, self.saved_len))
+        let (unsaved, saved_len) = (self.unsaved?, self.saved_len);
+        Some(match self.origin {
+            Origin::Claimed(claim) if unsaved.only_appends => (Onto::Append(Some(claim)), 0),
+            Origin::Claimed(claim) => (Onto::Follow(claim), 0),
+            Origin::Free if self.is_exclusive => (Onto::Nothing, 0),
+            _ if let Some(carried) = self.truncated.filter(|_| self.has_carried) => {
+                (Onto::Follow(carried), 0)
+            }
+            _ if unsaved.overwrites => (Onto::Truncate(self.truncated), 0),
+            Origin::Free if unsaved.only_appends => (Onto::Append(None), 0),
+            Origin::Free => (Onto::Nothing, 0),
+            Origin::Saved(last) if unsaved.only_appends => (Onto::Append(Some(last)), saved_len),
+            Origin::Saved(last) if unsaved.from >= saved_len => (Onto::Extend(last), saved_len),
+            Origin::Saved(last) => (Onto::Follow(last), 0),
+        })
     }
 
     /// Whether its claim was made only for the sake of a lock, and it may overwrite whatever has come of that.
@@ -270,37 +337,31 @@ impl Outline {
         self.follow(Origin::Saved(Version { size: 0, ..file.version() }));
     }
 
-    /// Has `writer` save the file with the attributes that `fstat` has been showing.
-    pub fn describe(&self, writer: &mut Writer, onto: Onto) {
-        // The date of an append is the cluster's, so that it follows those of other machines.
-        let may_date =
-            !matches!(onto, Onto::Append(_)) && self.stat.access.is_owned_by(self.client.user());
+    /// Whether a save is dated by the last write. Otherwise it is dated when it becomes visible, so that it is
+    /// newer than all that was made of the version before it.
+    fn keeps_date(&self, onto: Onto) -> bool {
+        let age = self.client.date().since(Date(self.stat.times.mtime_ns));
+        let is_first = !self.is_listed() && !matches!(onto, Onto::Append(_));
+        is_first && age < KEEP_DATE_FOR && self.stat.access.is_owned_by(self.client.user())
+    }
+
+    /// Has `writer` save the file with the attributes that `fstat` has been showing. Returns whether the time of
+    /// modification is among them.
+    pub fn describe(&self, writer: &mut Writer, onto: Onto) -> bool {
+        let may_date = self.keeps_date(onto);
         let last_write = may_date.then_some(SetTime::To(self.stat.times.mtime_ns));
         let change = Change { mtime: self.pending.mtime.or(last_write), ..self.pending };
         writer.set_onto(onto).set_mode(self.stat.access.mode).set_change(change);
         writer.set_opened(self.opened);
+        writer.set_continues_overwrite(self.is_overwrite && !matches!(onto, Onto::Append(_)));
         if self.has_pending_xattrs {
             writer.set_xattrs(self.xattrs.clone());
         }
+        change.mtime.is_some()
     }
 }
 
 pub fn opened(stat: &Stat) -> Opened {
     let inode = stat.inode().expect("a file has an inode number");
     Opened { inode, access: stat.access, is_shared: false }
-}
-
-/// Only `O_TRUNC` and `O_APPEND` may go ahead whatever another machine has saved meanwhile.
-fn plan(origin: Origin, is_exclusive: bool, unsaved: Unsaved, saved_len: u64) -> (Onto, u64) {
-    match origin {
-        Origin::Claimed(claim) if unsaved.only_appends => (Onto::Append(Some(claim)), 0),
-        Origin::Claimed(claim) => (Onto::Follow(claim), 0),
-        Origin::Free if is_exclusive => (Onto::Nothing, 0),
-        _ if unsaved.overwrites => (Onto::Overwrite, 0),
-        Origin::Free if unsaved.only_appends => (Onto::Append(None), 0),
-        Origin::Free => (Onto::Nothing, 0),
-        Origin::Saved(last) if unsaved.only_appends => (Onto::Append(Some(last)), saved_len),
-        Origin::Saved(last) if unsaved.from >= saved_len => (Onto::Extend(last), saved_len),
-        Origin::Saved(last) => (Onto::Follow(last), 0),
-    }
 }

@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
-use tidewater_client::{Error as ClientError, FileId, No, Onto, Timed, Version, Writer};
+use tidewater_client::{Error as ClientError, FileId, Found, No, Onto, Timed, Version, Writer};
 use tidewater_protocol::{Entry, Failure};
 
 use super::body::Base;
+use super::merge::Carried;
 use super::upload::Sending;
 use super::{Draft, Origin, Work};
 use crate::close::Decision;
@@ -26,8 +27,11 @@ pub struct Unsettled {
 /// What one save takes of the draft.
 struct Attempt {
     place: Place,
+    onto: Onto,
     from: u64,
     size: u64,
+    /// Whether it sets the time of modification.
+    is_dated: bool,
 }
 
 impl Draft {
@@ -119,6 +123,7 @@ impl Draft {
 
     async fn try_to_save(&self, work: &mut Work) -> Result<()> {
         self.settle(work).await?;
+        let mut carried = Carried::default();
         loop {
             let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };
             let Some(place) = self.place() else { return Ok(()) };
@@ -130,10 +135,10 @@ impl Draft {
             };
             let (attempt, fence) = {
                 let mut outline = self.outline.lock();
-                outline.describe(sending.writer.set_path(&place)?, onto);
+                let is_dated = outline.describe(sending.writer.set_path(&place)?, onto);
                 let fence = self.desk.locks.fence(outline.stat.inode(), &mut sending.writer);
                 outline.being_saved = outline.unsaved.take();
-                (Attempt { place, from, size: outline.stat.size }, fence)
+                (Attempt { place, onto, from, size: outline.stat.size, is_dated }, fence)
             };
             let error = match sending.writer.save().await {
                 Ok(version) => break self.note_saved(work, attempt, version),
@@ -146,6 +151,10 @@ impl Draft {
             };
             self.note_not_saved();
             if error.is(No::Outdated) && self.find_tail(onto, sending.writer.id()).await? {
+                continue;
+            }
+            drop(sending);
+            if error.is(No::Outdated) && self.merge(work, onto, &mut carried).await? {
                 continue;
             }
             let may_overwrite_claim = self.outline.lock().may_overwrite_claim();
@@ -187,18 +196,26 @@ impl Draft {
         Ok(is_elsewhere)
     }
 
+    /// Settles a save that is in doubt, ahead of a call that must know whether the file is listed. If that fails
+    /// the call has done nothing.
+    pub(super) async fn settle_first(&self, work: &mut Work) -> Result<()> {
+        match self.settle(work).await {
+            Err(_) if work.failure.is_none() => Err(Error(libc::EROFS)),
+            _ => Ok(()),
+        }
+    }
+
     /// Finds out what became of a save whose outcome was unknown.
     async fn settle(&self, work: &mut Work) -> Result<()> {
-        let Some(Unsettled { writer, attempt }) = &mut work.unsettled else { return Ok(()) };
-        let saved = match writer.save().await {
+        let Some(unsettled) = &mut work.unsettled else { return Ok(()) };
+        let saved = match unsettled.writer.save().await {
             Ok(version) => Some(version),
             Err(ClientError::No(..)) => None,
-            // The cluster has forgotten its answer, so only a file that has not changed settles it.
-            Err(error @ ClientError::OutcomeUnknown(Failure::Expired)) => {
-                if !self.is_as_it_was(&attempt.place).await? {
-                    return Err(self.fail(work, error.into()));
+            Err(ClientError::OutcomeUnknown(Failure::Expired)) => {
+                match self.look_for(unsettled).await {
+                    Err(Error::OUT_OF_REACH) => return Err(Error(libc::ETIMEDOUT)),
+                    saved => saved.map_err(|_| self.fail(work, Error(libc::ETIMEDOUT)))?,
                 }
-                None
             }
             Err(_) => return Err(Error(libc::ETIMEDOUT)),
         };
@@ -210,14 +227,29 @@ impl Draft {
         Ok(())
     }
 
-    async fn is_as_it_was(&self, place: &Place) -> Result<bool> {
-        self.desk.client.sync().await.map_err(|_| Error(libc::ETIMEDOUT))?;
-        let found = self.look_up(place).await?;
-        let outline = self.outline.lock();
-        Ok(match found.map(|found| found.value.entry) {
-            Some(Entry::File(file)) => outline.version() == Some(file.version()),
-            _ => !outline.is_listed(),
-        })
+    /// The cluster has forgotten its answer, and will never apply the request now. So the file tells: this is
+    /// the version that the save made, if any.
+    async fn look_for(&self, unsettled: &Unsettled) -> Result<Option<Timed<Version>>> {
+        let Unsettled { writer, attempt } = unsettled;
+        self.desk.client.sync().await?;
+        let (last, is_listed) = (self.outline.lock().version(), self.is_listed());
+        let appends = matches!(attempt.onto, Onto::Append(_));
+        let found = match attempt.onto.appends() && is_listed {
+            true => self.find_file(&attempt.place).await?.map(|located| located.found),
+            false => self.look_up(&attempt.place).await?,
+        };
+        let Some(found @ Timed { value: Found { entry: Entry::File(file), .. }, .. }) = &found
+        else {
+            return if is_listed { Err(Error::CONFLICT) } else { Ok(None) };
+        };
+        let now = file.version();
+        let skip = last.filter(|last| last.id == now.id).map_or(0, |last| last.size);
+        if writer.is_saved_in(found, skip).await? {
+            let value = if appends { now } else { Version { size: attempt.size, ..now } };
+            return Ok(Some(Timed { time: found.time, value }));
+        }
+        // It may have been saved, and overwritten since. Only an append can then be repeated without undoing that.
+        if attempt.onto.appends() || last == Some(now) { Ok(None) } else { Err(Error::CONFLICT) }
     }
 
     fn note_not_saved(&self) {
@@ -226,23 +258,31 @@ impl Draft {
     }
 
     fn note_saved(&self, work: &mut Work, attempt: Attempt, saved: Timed<Version>) {
-        let (Attempt { place, from, size }, Timed { time, value: version }) = (attempt, saved);
+        let (Attempt { place, onto, from, size, is_dated }, Timed { time, value: version }) =
+            (attempt, saved);
         self.desk.stats.count_save(size - from);
         self.desk.changes.note(&place);
         if let Some(claim) = work.claim.take() {
             claim.saved();
         }
         let mut outline = self.outline.lock();
-        (outline.being_saved, outline.stat.as_of) = (None, time);
+        (outline.being_saved, outline.stat.as_of, outline.has_carried) = (None, time, false);
+        outline.is_overwrite &= !matches!(onto, Onto::Append(_));
         if outline.unsaved.is_some() {
             // It has been written to while this save was unsettled, and keeps its own offsets. If another
             // machine's appends came in between, no version has this length, and only an append can follow.
             outline.follow(Origin::Saved(Version { size, ..version }));
             outline.saved_len = size;
+            // An `O_TRUNC` in that time came after this save.
+            outline.truncated = Some(version);
         } else {
             outline.follow(Origin::Saved(version));
-            (outline.stat.size, outline.saved_len) = (version.size, version.size);
-            outline.stat.ctime = outline.client.date_of(time);
+            outline.overtaken(version.size);
+            self.readers.lock().settle(version.size == size);
+            (outline.saved_len, outline.stat.ctime) = (version.size, outline.client.date_of(time));
+            if !is_dated && (size > from || !onto.appends()) {
+                outline.stat.times.mtime_ns = outline.stat.ctime.0;
+            }
             (outline.pending, outline.has_pending_xattrs, outline.is_reopened) = Default::default();
             if !work.body.is_updated_in_place || from != 0 || version.size != size {
                 work.body.reset(Some(Base { version, place, time }));

@@ -62,6 +62,13 @@ impl Desk {
         failed
     }
 
+    /// Whether a file that the cluster does not list yet is still to be saved in `dir`. The kernel tells of a last
+    /// close only after it has returned, so the draft of a writer that has gone may linger.
+    pub fn has_new_files_within(&self, dir: DirId) -> bool {
+        let drafts = self.drafts.lock().within(dir);
+        drafts.values().flatten().any(|it| !it.is_listed() && !it.writers.lock().are_all_gone())
+    }
+
     /// Gives the error of any draft at `place` that the thread has open and can never save. The kernel repeats a
     /// rename that says `ESTALE`, and the second try must not move the file as if it held the thread's bytes.
     pub async fn require_none_failed(&self, place: &Place, thread: Pid) -> Result<()> {

@@ -43,6 +43,9 @@ impl Case<'_> {
             Some(opened) => self.changed_in_place_of(opened, at, file, new, onto)?,
             None => self.changed_file(file, &new.change)?,
         };
+        if old.is_none_or(|old| old.version() != file.version()) {
+            file.is_overwrite = onto.overwrites() || new.continues_overwrite;
+        }
         if let Some(xattrs) = &new.xattrs {
             file.xattrs = xattrs.clone();
         }
@@ -107,6 +110,9 @@ impl Case<'_> {
         let is_expected = |file: &&File| match onto {
             _ if file.contents.kind() != Kind::File => false,
             Onto::Append(Some(version)) => file.inode() == version.inode,
+            Onto::Truncate(seen) => {
+                seen == Some(file.version()) || file.is_overwrite || file.size() == 0
+            }
             _ => named.is_none_or(|version| file.version() == version),
         };
         current.filter(is_expected).map(Some).ok_or(No::Outdated)
@@ -129,6 +135,7 @@ impl Case<'_> {
             access: of_new_file(self.access(at.dir.id)?, self.user, new.mode),
             times: times_at(self.date),
             tail: None,
+            is_overwrite: false,
             xattrs: Xattrs::default(),
         })
     }

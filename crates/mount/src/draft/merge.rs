@@ -1,0 +1,131 @@
+//! What a save does when another writer has got in first.
+//!
+//! Mostly that is a conflict, and the writer is told. But a log's writer would not hear of it, since its errors
+//! go to the log. And a bare truncation has an outcome that loses nothing: it came first, as on a local disk.
+
+use tidewater_client::{Kind, Located, Onto, Version};
+use tidewater_protocol::{Entry, File};
+
+use super::body::{Body, PIECE_BYTES};
+use super::{Base, Draft, Origin, Work};
+use crate::error::Result;
+use crate::inodes::Place;
+
+/// How often a truncation is tried while others append. A guess.
+const MAX_CARRIES: usize = 64;
+
+/// What one save has taken over of others' appends.
+#[derive(Default)]
+pub struct Carried {
+    bytes: u64,
+    times: usize,
+}
+
+impl Draft {
+    /// The save `onto` that was refused, because the name holds something else by now. Returns whether the draft
+    /// has been changed so that another save can succeed.
+    pub(super) async fn merge(
+        &self,
+        work: &mut Work,
+        onto: Onto,
+        carried: &mut Carried,
+    ) -> Result<bool> {
+        let Some(place) = self.place() else { return Ok(false) };
+        let is_log = self.writers.lock().is_log();
+        let (truncates, seen) = {
+            let outline = self.outline.lock();
+            (outline.has_carried || matches!(onto, Onto::Truncate(_)), outline.truncated)
+        };
+        match onto {
+            _ if truncates && (is_log || self.size() == carried.bytes) => {
+                self.truncate_first(work, (place, seen), is_log, carried).await
+            }
+            Onto::Extend(_) if is_log => {
+                self.outline.lock().append_instead();
+                Ok(true)
+            }
+            Onto::Append(Some(_)) if self.is_listed() => self.follow_move(&place).await,
+            _ => Ok(false),
+        }
+    }
+
+    /// Has the truncation take away only what was `seen` at the open.
+    async fn truncate_first(
+        &self,
+        work: &mut Work,
+        (place, seen): (Place, Option<Version>),
+        is_log: bool,
+        carried: &mut Carried,
+    ) -> Result<bool> {
+        carried.times += 1;
+        let is_in_time = carried.times < MAX_CARRIES;
+        let Some(found) = self.look_up(&place).await? else {
+            self.outline.lock().has_carried = false;
+            return Ok(is_in_time);
+        };
+        let file = match &found.value.entry {
+            Entry::File(file) if file.contents.kind() == Kind::File => file,
+            _ => return Ok(false),
+        };
+        let version = file.version();
+        let Some(seen) = seen.filter(|seen| seen.inode == version.inode) else {
+            return Ok(self.append_to(file));
+        };
+        if is_in_time && seen.id == version.id && seen.size <= version.size {
+            let base = Base { version, place, time: found.time };
+            if let Ok(len) = self.carry(work, base, seen.size).await {
+                carried.bytes += len;
+                return Ok(true);
+            }
+        }
+        Ok(is_log && self.append_to(file))
+    }
+
+    /// Gives up the truncation, since nothing that it was to take away is in `file`, or lines would be lost.
+    fn append_to(&self, file: &File) -> bool {
+        let mut outline = self.outline.lock();
+        outline.follow(Origin::Saved(Version { size: 0, ..file.version() }));
+        (outline.saved_len, outline.has_carried) = (0, false);
+        outline.append_instead();
+        true
+    }
+
+    /// Adds the bytes of `base` `from` an offset on to the draft's, and returns how many they are.
+    async fn carry(&self, work: &mut Work, base: Base, from: u64) -> Result<u64> {
+        let (version, size) = (base.version, self.size());
+        let mut theirs = Body::new(self.outline.lock().client.clone(), self.desk.room.clone());
+        theirs.reset(Some(base));
+        for offset in (from..version.size).step_by(PIECE_BYTES as usize) {
+            let piece = theirs.read(offset, PIECE_BYTES.min(version.size - offset)).await;
+            let copy = async { work.body.write(size + offset - from, piece?).await };
+            if let Err(error) = copy.await {
+                return work.body.resize(size).await.and(Err(error));
+            }
+        }
+        let mut outline = self.outline.lock();
+        outline.overtaken(size + version.size - from);
+        outline.truncated = Some(version);
+        (outline.is_overwrite, outline.has_carried) = (false, true);
+        Ok(version.size - from)
+    }
+
+    /// Takes the name that another mount has moved its file to, if it has.
+    async fn follow_move(&self, from: &Place) -> Result<bool> {
+        let to = self.find_file(from).await?.and_then(|located| located.place);
+        let to = to.map(|(dir, name)| Place { dir, name }).filter(|to| to != from);
+        Ok(to.map(|to| self.move_to(&to)).is_some())
+    }
+
+    /// What has become of its file, which was listed at `place`. Nothing if that is too long ago to tell.
+    pub(super) async fn find_file(&self, place: &Place) -> Result<Option<Located>> {
+        let (version, since) = {
+            let outline = self.outline.lock();
+            (outline.version(), outline.stat.as_of)
+        };
+        let Some(Version { inode, .. }) = version else { return Ok(None) };
+        match self.desk.client.locate((place.dir, &place.name), since, inode, None).await {
+            Err(tidewater_client::Error::No(..)) => Ok(None),
+            located => Ok(Some(located?)),
+        }
+    }
+}

@@ -1,0 +1,14 @@
+# 314: an earlier truncation wiped out later saves
+
+**Showed.** A process held a file open with `O_TRUNC`. Another saved bytes in it, and the first one's close took them away. Nobody got an error.
+
+**Cause.** The first save after `O_TRUNC` replaced whatever the name held.
+
+**Fix.** The save names the version that its open saw, and a version records whether it is all one overwriting writer's. The shard lets the save replace only
+those two, or an empty file. Otherwise a log or a bare truncation keeps the others' bytes, as if it had come first, and any other writer gets `ESTALE`.
+
+**Test.** `earlier-truncation-wipes-out-later-saves.py`, `a_truncation_undoes_only_what_it_saw_or_an_overwrite` in the simulator, and the mount's model, which
+has the new rule.
+
+**Cost.** A flag in each entry and in each save, and `Onto::Truncate`. Outside the primary an open sees a version that may lag, so `> f` just after another
+region's append or create can now give `ESTALE`.
