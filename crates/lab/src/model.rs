@@ -25,6 +25,8 @@ const SET_GID: u16 = 0o2000;
 /// The permissions of a new cluster's root, which belongs to root.
 const ROOT_MODE: u16 = 0o1777;
 
+const MAX_LINKS: usize = 40;
+
 /// A whole file system. Copies share what they have in common.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Tree(Node);
@@ -33,6 +35,8 @@ pub struct Tree(Node);
 struct Node {
     stat: Stat,
     data: Option<Data>,
+    /// Where a symbolic link leads.
+    target: Option<String>,
     entries: BTreeMap<String, Arc<Node>>,
     /// The files that were removed or replaced under each name, the latest last.
     removed: BTreeMap<String, Vec<Arc<Node>>>,
@@ -53,7 +57,12 @@ impl Default for Tree {
 impl Tree {
     /// Does what `op` says. After a no, the tree is as it was.
     pub fn apply(&mut self, user: &User, op: &Op) -> Result<Answer, No> {
-        match op {
+        let mut op = op.clone();
+        let follows_last = matches!(op, Op::Get { .. } | Op::List { .. });
+        for path in paths_mut(&mut op) {
+            *path = self.without_links(user, path, follows_last)?;
+        }
+        match &op {
             Op::Stat { path } => return Ok(Answer::Stat(self.find(user, path)?.stat)),
             Op::Get { path } => return self.get(user, path),
             Op::List { path, recursive } => {
@@ -65,7 +74,7 @@ impl Tree {
             }
             Op::Symlink { path, target } => {
                 let link = Node::new(Kind::Symlink, target.len() as u64, 0o777, user);
-                self.create(user, path, link, false)
+                self.create(user, path, Node { target: Some(target.clone()), ..link }, false)
             }
             Op::MakeDir { path, mode } => {
                 self.create(user, path, Node::new(Kind::Directory, 0, mode & !SET_GID, user), false)
@@ -81,13 +90,38 @@ impl Tree {
 
     /// Why `user` cannot get to the directory that `path` is in, if they cannot.
     pub fn obstacle(&self, user: &User, path: &str) -> Option<No> {
-        self.walk(user, path).err()
+        self.without_links(user, path, false).and_then(|it| self.walk(user, &it).map(drop)).err()
+    }
+
+    /// The same place by a path that has no link and no `..` before its last name, or in it if it `follows_last`.
+    fn without_links(&self, user: &User, path: &str, follows_last: bool) -> Result<String, No> {
+        let (mut passed, mut links) = (Vec::new(), 0);
+        let mut ahead: Vec<_> = names(path).into_iter().rev().collect();
+        while let Some(name) = ahead.pop() {
+            let dir = self.node(&passed);
+            require(dir.is_dir(), No::NotDirectory)?;
+            dir.permit(user, SEARCH)?;
+            if name == ".." {
+                passed.pop();
+            } else if ahead.is_empty() && !follows_last {
+                passed.push(name);
+            } else if let Some(target) = &dir.entry(name)?.target {
+                links += 1;
+                require(links <= MAX_LINKS, No::SymlinkLoop)?;
+                passed.truncate(if target.starts_with('/') { 0 } else { passed.len() });
+                ahead.extend(names(target).into_iter().rev());
+            } else {
+                passed.push(name);
+            }
+        }
+        Ok(format!("/{}", passed.join("/")))
     }
 
     /// The entries of a directory, or of a whole subtree.
     pub fn list(&self, user: &User, path: &str, recursive: bool) -> Result<Listing, No> {
         let mut listing = Listing::new();
-        let mut dirs = vec![(String::new(), self.find(user, path)?)];
+        let top = self.find(user, &self.without_links(user, path, true)?)?;
+        let mut dirs = vec![(String::new(), top)];
         while let Some((prefix, dir)) = dirs.pop() {
             require(dir.is_dir(), No::NotDirectory)?;
             dir.permit(user, READ | SEARCH)?;
@@ -240,7 +274,7 @@ impl Tree {
 impl Node {
     fn new(kind: Kind, size: u64, mode: u16, user: &User) -> Node {
         let stat = Stat { kind, size, mode, uid: user.uid, gid: user.gid, chosen_mtime_ns: None };
-        Node { stat, data: None, entries: BTreeMap::new(), removed: BTreeMap::new() }
+        Node { stat, data: None, target: None, entries: BTreeMap::new(), removed: BTreeMap::new() }
     }
 
     fn is_dir(&self) -> bool {
@@ -289,6 +323,22 @@ impl Node {
         }
         self.entries.extend(node.map(|node| (name.into(), node)));
         self.stat.chosen_mtime_ns = None;
+    }
+}
+
+fn paths_mut(op: &mut Op) -> Vec<&mut String> {
+    match op {
+        Op::Move { from, to, .. } => vec![from, to],
+        Op::Stat { path }
+        | Op::Get { path }
+        | Op::List { path, .. }
+        | Op::Save { path, .. }
+        | Op::Symlink { path, .. }
+        | Op::MakeDir { path, .. }
+        | Op::Remove { path }
+        | Op::RemoveDir { path }
+        | Op::Change { path, .. }
+        | Op::Restore { path } => vec![path],
     }
 }
 

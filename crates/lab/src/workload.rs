@@ -14,9 +14,11 @@ use crate::model::Tree;
 const DIRECTORIES: &[&str] = &["a", "b", "c"];
 const FILES: &[&str] = &["x", "y", "z"];
 
-/// Links keep to names of their own. Following one takes several steps, in POSIX too, and so is not
-/// linearizable: no path leads through a link.
+/// Links keep to names of their own.
 const LINKS: &[&str] = &["k", "l"];
+
+/// Where they lead, in a mix that follows them.
+const TARGETS: &[&str] = &["a", "b", "c", "/a", "/b", "/c", "../a", "../b", "/a/b", "/l"];
 
 const DIRECTORY_MODES: &[u16] = &[0o777, 0o777, 0o777, 0o1777, 0o2775, 0o755, 0o711, 0o766, 0o700];
 const FILE_MODES: &[u16] = &[0o666, 0o644, 0o640, 0o600, 0o060];
@@ -59,6 +61,9 @@ pub struct Mix {
     pub users: Vec<User>,
     /// How long saved files are.
     pub sizes: RangeInclusive<u64>,
+    /// Whether paths go through links. A read's time is then that of its last shard alone, which may
+    /// be earlier than the link, so such a history has no timeline to check.
+    pub follows_links: bool,
 }
 
 impl Default for Mix {
@@ -69,7 +74,7 @@ impl Default for Mix {
         let shapes = [(MakeDir, 4), (RemoveDir, 2), (MoveFile, 6), (MoveDir, 4)];
         let reads = [(Stat, 5), (Get, 6), (List, 3), (ListTree, 3)];
         let weights = [&writes[..], &shapes, &reads].concat();
-        Mix { weights, users: vec![User::ROOT], sizes: Data::MIN_SIZE..=200 }
+        Mix { weights, users: vec![User::ROOT], sizes: Data::MIN_SIZE..=200, follows_links: false }
     }
 }
 
@@ -151,6 +156,9 @@ impl Workload {
                 let (data, mode) = (Data { number: self.saves, size }, self.pick(FILE_MODES));
                 Op::Save { path: self.file_path(), data, mode, replace }
             }
+            Verb::Symlink if self.mix.follows_links => {
+                Op::Symlink { path: self.path(LINKS), target: self.pick(TARGETS).into() }
+            }
             Verb::Symlink => {
                 let target = "t".repeat(self.chance.random_range(1..100));
                 Op::Symlink { path: self.path(LINKS), target }
@@ -160,7 +168,9 @@ impl Workload {
                 Op::MakeDir { path: self.path(DIRECTORIES), mode: self.pick(DIRECTORY_MODES) }
             }
             Verb::RemoveDir => Op::RemoveDir { path: self.path(DIRECTORIES) },
-            Verb::MoveFile if self.chance.random_bool(0.1) => {
+            Verb::MoveFile
+                if self.chance.random_bool(if self.mix.follows_links { 0.5 } else { 0.1 }) =>
+            {
                 Op::Move { from: self.path(LINKS), to: self.path(LINKS), replace }
             }
             Verb::MoveFile => {
@@ -211,8 +221,14 @@ impl Workload {
 
     fn path(&mut self, names: &[&'static str]) -> String {
         let depth = self.pick(&[0, 0, 1, 1, 1, 1, 2, 2, 2, MAX_DEPTH]);
-        let dirs: String = (0..depth).map(|_| format!("/{}", self.pick(DIRECTORIES))).collect();
+        let dirs: String = (0..depth).map(|_| format!("/{}", self.passage())).collect();
         format!("{dirs}/{}", self.pick(names))
+    }
+
+    /// A name for a path to go through.
+    fn passage(&mut self) -> &'static str {
+        let is_link = self.mix.follows_links && self.chance.random();
+        self.pick(if is_link { LINKS } else { DIRECTORIES })
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {

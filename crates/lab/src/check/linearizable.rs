@@ -22,10 +22,26 @@ const END: i64 = i64::MAX - 1;
 ///
 /// A listing counts as one read of each name here. That it is a snapshot is for the timeline.
 pub fn linearizable(history: &[Record]) -> Result<(), Violation> {
-    if history.iter().any(|it| it.outcome == Outcome::Unknown) && has_likely_order(history) {
+    check(history, Listings::ByName)
+}
+
+/// Like [`linearizable`], but all of one directory's listing must have been true at one instant.
+pub fn linearizable_with_whole_listings(history: &[Record]) -> Result<(), Violation> {
+    check(history, Listings::Whole)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Listings {
+    ByName,
+    Whole,
+}
+
+fn check(history: &[Record], listings: Listings) -> Result<(), Violation> {
+    let has_unknowns = history.iter().any(|it| it.outcome == Outcome::Unknown);
+    if has_unknowns && has_likely_order(history, listings) {
         return Ok(());
     }
-    let search = Search::new(history);
+    let search = Search::new(history, listings);
     match search.run() {
         CheckResult::Ok => Ok(()),
         CheckResult::Illegal => Err(Violation(format!("not linearizable:{}", search.explain()))),
@@ -42,13 +58,13 @@ pub fn linearizable(history: &[Record]) -> Result<(), Violation> {
 /// where an earlier write with the same effect is the true cause. So when no order gets past an
 /// answer, the writes that began after that answer must follow it in the next timeline. Each round
 /// raises a bound, so the rounds end. This is counterexample-guided refinement.
-fn has_likely_order(history: &[Record]) -> bool {
+fn has_likely_order(history: &[Record], listings: Listings) -> bool {
     let ended = history.iter().map(|record| record.ended).max().unwrap_or_default();
     let mut bounds = LowerBounds::new();
     while let Ok(settled) = settle_unknowns(history, &bounds) {
         let known = history.iter().filter(|record| record.outcome != Outcome::Unknown).cloned();
         let open_ended = settled.iter().map(|write| Record { ended, ..write.clone() });
-        let search = Search::new(&known.chain(open_ended).collect::<Vec<_>>());
+        let search = Search::new(&known.chain(open_ended).collect::<Vec<_>>(), listings);
         if search.run() == CheckResult::Ok {
             return true;
         }
@@ -130,12 +146,12 @@ struct Watched {
 }
 
 impl Search {
-    fn new(history: &[Record]) -> Search {
+    fn new(history: &[Record], listings: Listings) -> Search {
         let (mut search, rivals) = (Search(Vec::new()), rivals(history));
         for (id, record) in history.iter().enumerate().filter(|(_, it)| it.result().is_some()) {
             // Other regions may lag, and a no can come from their own copy of the tree.
             if record.region == RegionId::PRIMARY || record.is_applied() {
-                search.push_answered(id, record, &rivals);
+                search.push_answered(id, record, &rivals, listings);
             }
         }
         for record in history.iter().filter(|record| record.outcome == Outcome::Unknown) {
@@ -145,10 +161,17 @@ impl Search {
         search
     }
 
-    fn push_answered(&mut self, id: usize, record: &Record, rivals: &[(usize, usize)]) {
+    fn push_answered(
+        &mut self,
+        id: usize,
+        record: &Record,
+        rivals: &[(usize, usize)],
+        listings: Listings,
+    ) {
         let ((began, ended), record) = (bounds(record), Arc::new(record.clone()));
         if let (Op::List { path, recursive }, Some(Ok(Answer::Listing(listing)))) =
             (record.op.clone(), record.result().cloned())
+            && (recursive || listings == Listings::ByName)
         {
             let (user, listing) = (record.user.clone(), Arc::new(listing));
             let watched = Watched { user, path, recursive, listing, disputed: None };

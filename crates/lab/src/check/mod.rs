@@ -8,7 +8,7 @@ mod timeline;
 
 use std::fmt;
 
-pub use self::linearizable::linearizable;
+pub use self::linearizable::{linearizable, linearizable_with_whole_listings};
 pub use self::order::{closed_is_visible, never_back_in_time};
 pub use self::timeline::one_timeline;
 use crate::history::{Op, Record};
