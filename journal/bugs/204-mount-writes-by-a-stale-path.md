@@ -11,3 +11,6 @@ An open to write has no write of its own, so outside the primary it sends `Check
 **Test.** `mount-in-another-region-changes-a-published-directory.py`, and `mount-in-another-region-writes-by-a-stale-path.py` for the other calls, links and working directories.
 
 **Cost.** Outside the primary, an open to write below the caller's working directory or the mount's root takes one more round trip to the primary (none with `O_EXCL`), and is refused in a cut. Most writes through a link take the coordinator.
+
+**Limit.** Opening a directory, or changing to it, is a read, and may be behind. What is then done by that descriptor goes by id, as GNU `rm -r` does it. The mount cannot tell a move just before that open from
+one just after it, unless the open waits for the primary, and reads must not (P5).

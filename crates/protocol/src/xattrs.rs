@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{No, codec};
 
@@ -15,20 +15,19 @@ pub const MAX_XATTR_BYTES: usize = 4096;
 ///
 /// They are kept encoded, and are empty if there are none. As a map, many short ones would take thirty
 /// times the memory that their call is counted with.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Deserialize)]
-#[serde(from = "BTreeMap<Bytes, Bytes>")]
-pub struct Xattrs(Bytes);
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Xattrs(#[serde(serialize_with = "as_map", deserialize_with = "from_map")] Bytes);
 
-impl From<BTreeMap<Bytes, Bytes>> for Xattrs {
-    fn from(map: BTreeMap<Bytes, Bytes>) -> Xattrs {
-        if map.is_empty() { Xattrs::default() } else { Xattrs(codec::encode_shared(&map)) }
-    }
+fn as_map<S: Serializer>(encoded: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(Xattrs(encoded.clone()).pairs())
 }
 
-impl Serialize for Xattrs {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map(self.pairs())
-    }
+fn from_map<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    BTreeMap::deserialize(deserializer).map(|map| encode(&map))
+}
+
+fn encode(map: &BTreeMap<Bytes, Bytes>) -> Bytes {
+    if map.is_empty() { Bytes::new() } else { codec::encode_shared(map) }
 }
 
 /// Sets or removes one extended attribute.
@@ -74,7 +73,7 @@ impl Xattrs {
             Some(value) => map.insert(change.name.clone(), value.clone()),
             None => map.remove(&change.name),
         };
-        let changed = Xattrs::from(map);
+        let changed = Xattrs(encode(&map));
         changed.validate().map(|()| *self = changed)
     }
 
