@@ -133,12 +133,14 @@ impl Rmdir {
 }
 
 /// Bring back the last removed or replaced version of a file or a directory
+///
+/// A directory gets what it held when its removal began. If that is interrupted, run it again.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  tidewater restore /shared/result-7\n  tidewater restore --at '3h ago' /shared/result-7"
 )]
 pub struct Restore {
-    /// Instead, the version that a file had at TIME, or else the next that is still kept
+    /// Instead, the version that a file had at TIME. Before the retention period, the next that is still kept
     #[arg(long, value_name = "TIME")]
     at: Option<When>,
     #[arg(required = true, value_name = "PATH")]

@@ -3,8 +3,10 @@
 //! Each of them relies on the whole path from the caller's, and follows no link below the top. So nothing is
 //! removed that is no longer there. If any directory on the way has moved, the removal starts over at the top.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use tidewater_protocol::read::{List, Listed};
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{DirId, MAX_DEPTH, No, Place, Resolved, Time, Timed};
@@ -29,7 +31,11 @@ struct Subdirectory {
 struct Emptying<'a> {
     top: &'a Walk<'a>,
     has_removed: AtomicBool,
+    first_listed: &'a FirstListed,
 }
+
+/// When each directory was first listed, in any try. A restore brings back what was removed from it since.
+type FirstListed = Mutex<HashMap<DirId, Time>>;
 
 impl Client {
     /// Removes a file, or a directory with all that is in it. Links are removed, never followed.
@@ -44,14 +50,13 @@ impl Client {
             return Err(No::Invalid.into());
         }
         let mut walk = self.walk_to_write(&parsed)?;
-        let mut begun = None;
+        let (mut begun, first_listed) = (None, FirstListed::default());
         loop {
-            let is_directory = walk.empty_if_directory(&mut begun).await;
-            if walk.stands(&is_directory).await? {
-                return match is_directory? {
-                    true => self.remove_dir(path).await,
-                    false => self.remove(path).await,
-                };
+            let emptied = walk.empty_if_directory(&mut begun, &first_listed).await;
+            if walk.stands(&emptied).await? {
+                let Some(dir) = emptied? else { return self.remove(path).await };
+                let after = first_listed.lock().get(&dir).copied();
+                return self.remove_emptied_dir(path, after).await;
             }
         }
     }
@@ -59,20 +64,24 @@ impl Client {
 
 impl Walk<'_> {
     /// Once it has `begun` on one directory, it leaves alone whatever else takes that one's name.
-    async fn empty_if_directory(&mut self, begun: &mut Option<DirId>) -> Result<bool> {
+    async fn empty_if_directory(
+        &mut self,
+        begun: &mut Option<DirId>,
+        first_listed: &FirstListed,
+    ) -> Result<Option<DirId>> {
         let dir = match self.reach_into(LastLink::Keep).await? {
             Reached::Directory(dir) if begun.is_none_or(|id| id == dir.id) => dir,
-            _ => return Ok(begun.is_some()),
+            _ => return Ok(*begun),
         };
         let id = dir.id;
-        let emptying = Emptying { top: self, has_removed: AtomicBool::new(false) };
+        let emptying = Emptying { top: self, has_removed: AtomicBool::new(false), first_listed };
         let emptied = emptying.empty(dir).await;
         if emptying.has_removed.into_inner() {
             *begun = Some(id);
             // The timeout is for each step.
             self.deadline = deadline_after(self.client.timeout);
         }
-        emptied.map(|()| true)
+        emptied.map(|()| Some(id))
     }
 }
 
@@ -87,8 +96,11 @@ impl Emptying<'_> {
             );
         }
         for level in levels.into_iter().rev() {
-            self.remove_each(level.into_iter().map(|it| Op::RemoveDir { at: it.entry }).collect())
-                .await?;
+            let removal = |Subdirectory { dir, entry: at }| Op::RemoveDir {
+                at,
+                emptied_after: self.first_listed.lock().get(&dir.id).copied(),
+            };
+            self.remove_each(level.into_iter().map(removal).collect()).await?;
         }
         Ok(())
     }
@@ -101,6 +113,7 @@ impl Emptying<'_> {
             let call = List { scope: step.scope(dir.clone()), after, limit: List::MAX_LIMIT };
             let Timed { time, value: page } = step.ask(&call.scope, &call).await?;
             dir.at = time;
+            self.first_listed.lock().entry(dir.id).or_insert(time);
             after = page.entries.last().filter(|_| page.more).map(|(name, _)| name.clone());
             let mut files = Vec::new();
             for (name, listed) in page.entries {

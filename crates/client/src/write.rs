@@ -60,10 +60,18 @@ impl Client {
 
     /// Removes an empty directory.
     pub async fn remove_dir(&self, path: impl AsPath) -> Result<Time> {
+        self.remove_emptied_dir(path, None).await
+    }
+
+    pub(crate) async fn remove_emptied_dir(
+        &self,
+        path: impl AsPath,
+        after: Option<Time>,
+    ) -> Result<Time> {
         let path = Path::new(path)?;
         let mut walk = self.walk_to_write(&path)?;
         loop {
-            let removed = walk.remove_dir().await;
+            let removed = walk.remove_dir(after).await;
             if walk.stands(&removed).await? {
                 return removed;
             }
@@ -136,9 +144,9 @@ impl Walk<'_> {
         Ok(Timed { time, value: id })
     }
 
-    async fn remove_dir(&mut self) -> Result<Time> {
+    async fn remove_dir(&mut self, emptied_after: Option<Time>) -> Result<Time> {
         let at = self.place(No::Invalid).await?;
-        let time = self.mutate(Op::RemoveDir { at }).await?.time;
+        let time = self.mutate(Op::RemoveDir { at, emptied_after }).await?.time;
         self.forget();
         Ok(time)
     }

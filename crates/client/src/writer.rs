@@ -218,6 +218,11 @@ impl Writer {
         self
     }
 
+    /// Has it save a link or a special file, and no bytes.
+    pub(crate) fn set_contents(&mut self, contents: NewContents) {
+        self.contents = Some(contents);
+    }
+
     /// Sets all the extended attributes, in the same step as the save.
     pub fn set_xattrs(&mut self, xattrs: Xattrs) -> &mut Writer {
         self.xattrs = Some(xattrs);

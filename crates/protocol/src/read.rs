@@ -208,6 +208,8 @@ pub struct RemovedPage {
     pub entries: Vec<(Time, Name, Listed)>,
     /// Whether others may follow. If so, this page is not empty.
     pub more: bool,
+    /// If a client emptied the directory in order to remove it, what that client first listed was of this time.
+    pub emptied_after: Option<Time>,
 }
 
 impl RemovedPage {

@@ -167,8 +167,8 @@ pub enum Effect {
     ChangeDir(DirId, Access, Change),
     /// Sets a directory's extended attributes.
     DirXattrs(DirId, Xattrs),
-    /// Removes an empty directory.
-    RemoveDir(DirId),
+    /// Removes an empty directory. With it is the time after which it was emptied for that, if known.
+    RemoveDir(DirId, Option<Time>),
     /// Makes every cached path through a directory stale. Applied wherever those are locked.
     BreakPaths(DirId),
 }

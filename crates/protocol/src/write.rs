@@ -123,8 +123,9 @@ pub enum Op {
     Remove { at: Place },
     /// Makes an empty directory.
     MakeDir { at: Place, mode: u16 },
-    /// Removes an empty directory.
-    RemoveDir { at: Place },
+    /// Removes an empty directory. A client that has emptied it for that says after which time it did, so
+    /// that a restore can leave out what had been removed before.
+    RemoveDir { at: Place, emptied_after: Option<Time> },
     /// Renames or moves. Without `maybe_directory`, a move within one shard takes one log entry,
     /// and ends in [`No::NeedsCoordinator`] if it finds a directory.
     Move { from: Place, to: Place, replace: bool, maybe_directory: bool },
@@ -242,7 +243,7 @@ impl Op {
             Op::Save { at, .. }
             | Op::Remove { at }
             | Op::MakeDir { at, .. }
-            | Op::RemoveDir { at }
+            | Op::RemoveDir { at, .. }
             | Op::ChangeFile { at, .. }
             | Op::ChangeFileXattr { at, .. }
             | Op::Claim { at, .. }
@@ -287,7 +288,7 @@ impl Op {
             Op::Save { at, .. }
             | Op::Remove { at }
             | Op::MakeDir { at, .. }
-            | Op::RemoveDir { at }
+            | Op::RemoveDir { at, .. }
             | Op::ChangeFile { at, .. }
             | Op::ChangeFileXattr { at, .. }
             | Op::Claim { at, .. }

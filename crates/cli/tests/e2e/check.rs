@@ -187,7 +187,7 @@ fn each_kind_of_damage_to_the_tree_is_reported() {
         (
             "unreachable-directory",
             vec![Effect::MakeDir(DirId(8), DirId::ROOT, access)],
-            vec![Effect::RemoveDir(DirId(8))],
+            vec![Effect::RemoveDir(DirId(8), None)],
         ),
         (
             "coordinator-disagrees",

@@ -273,6 +273,54 @@ fn a_removed_tree_is_restored_with_its_files_and_permissions() {
 }
 
 #[test]
+fn a_restored_directory_has_what_its_last_removal_took_and_no_more() {
+    with_two_clients(async |client, _| {
+        client.make_dir_all("/top/a/old", 0o750).await?;
+        for path in ["/top/part", "/top/a/part", "/top/a/old/part", "/top/a/kept"] {
+            client.put(path, "bytes").await?;
+        }
+        client.remove_all("/top/a/old").await?;
+        client.remove("/top/part").await?;
+        client.remove("/top/a/part").await?;
+        client.remove_all("/top").await?;
+        for moved in ["/first", "/second"] {
+            client.restore("/top").await?;
+            assert_eq!(tree(&client, "/top").await?, ["a", "a/kept"]);
+            assert_eq!(client.get("/top/a/kept").await?, "bytes");
+            assert_no(client.restore("/top").await, No::Exists);
+            client.rename("/top", moved).await?;
+        }
+
+        // As on a mount, where no call says that a removal begins.
+        client.put("/first/a/draft", "unfinished").await?;
+        client.replace("/first/a/draft", "finished").await?;
+        client.rename("/first/a/draft", "/first/a/kept").await?;
+        client.remove("/first/a/kept").await?;
+        client.remove_dir("/first/a").await?;
+        client.remove_dir("/first").await?;
+        client.restore("/first").await?;
+        assert_eq!(tree(&client, "/first").await?, ["a", "a/kept"]);
+        assert_eq!(client.get("/first/a/kept").await?, "finished");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_unfinished_restore_is_finished_even_after_it_was_removed() {
+    with_two_clients(async |client, _| {
+        client.make_dir_all("/top/a", 0o750).await?;
+        client.put("/top/a/file", "bytes").await?;
+        client.remove_all("/top").await?;
+        client.make_dir_all("/top/a", 0o1700).await?;
+        client.remove_all("/top").await?;
+        client.restore("/top").await?;
+        assert_eq!(client.get("/top/a/file").await?, "bytes");
+        assert_eq!(client.stat("/top/a").await?.access.mode, 0o750);
+        Ok(())
+    });
+}
+
+#[test]
 fn in_another_region_a_new_client_sees_earlier_writes_and_a_cut_refuses_only_writes() {
     let cluster = Cluster::up("--regions 2 --storage-nodes 0 --shards 8");
     let west = cluster.client("west");

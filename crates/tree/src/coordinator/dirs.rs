@@ -141,8 +141,9 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
     };
     // Most names that end are those of files, which have no row here. Looking for one would miss
     // every cache. A directory's name ends only along with one of these two effects.
-    let ends_a_link =
-        effects.iter().any(|effect| matches!(effect, Effect::RemoveDir(_) | Effect::BreakPaths(_)));
+    let ends_a_link = effects
+        .iter()
+        .any(|effect| matches!(effect, Effect::RemoveDir(..) | Effect::BreakPaths(_)));
     for effect in effects {
         match effect {
             Effect::MakeDir(id, _, access) => {
@@ -156,7 +157,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             Effect::Remove(parent, name) | Effect::MoveOut(parent, name) if ends_a_link => {
                 CHILDREN.delete(state, &(*parent, name.clone()));
             }
-            Effect::RemoveDir(id) => DIRS.put(state, id, &None),
+            Effect::RemoveDir(id, _) => DIRS.put(state, id, &None),
             Effect::ChangeDir(id, access, _) => {
                 update(state, id, &|dir| Dir { access: *access, ..dir })?
             }

@@ -116,7 +116,7 @@ fn locks_for(state: &dyn State, shards: ShardCount, txn: &mut Txn) -> Result<Vec
             txn.new_dir = dirs::unused_id(state, txn.new_dir)?;
             locks.push(Lock::NewDirectory(txn.new_dir));
         }
-        Op::RemoveDir { at } => locks.extend(dir_at(at)?.map(Lock::Directory)),
+        Op::RemoveDir { at, .. } => locks.extend(dir_at(at)?.map(Lock::Directory)),
         Op::Move { from, to, .. } => {
             // A move that is bound to be denied must not stop everyone's paths on its way there.
             if let Some(moved) = dir_at(from)?

@@ -102,7 +102,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::MakeDir(dir, ..)
         | Effect::SetParent(dir, _)
         | Effect::ChangeDir(dir, ..)
-        | Effect::RemoveDir(dir) => Some(shards.of(*dir)),
+        | Effect::RemoveDir(dir, _) => Some(shards.of(*dir)),
         Effect::Reclaim(removed) => Some(shards.of(removed.dir)),
         Effect::Record(file, _) => Some(file.home()),
         Effect::Extend(tail, _) => Some(tail.id.home()),

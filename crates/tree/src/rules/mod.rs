@@ -95,7 +95,7 @@ impl Case<'_> {
             }
             Op::Remove { at } => self.remove(at),
             Op::MakeDir { at, mode } => self.make_dir(at, *mode),
-            Op::RemoveDir { at } => self.remove_dir(at),
+            Op::RemoveDir { at, emptied_after } => self.remove_dir(at, *emptied_after),
             Op::Move { from, to, replace, .. } => self.move_entry(from, to, *replace),
             Op::ChangeFile { at, only, change } => self.change_file(at, *only, change),
             Op::ChangeDir { dir, change } => self.change_dir(dir.id, change),
@@ -128,11 +128,11 @@ impl Case<'_> {
         Ok(vec![Effect::MakeDir(dir, at.dir.id, access), put(at, Entry::Directory(dir))])
     }
 
-    fn remove_dir(&self, at: &Place) -> Ruling {
+    fn remove_dir(&self, at: &Place, emptied_after: Option<Time>) -> Ruling {
         let entry = self.entry(at).ok_or(No::NotFound)?;
         let dir = self.may_remove_dir(at, entry)?;
         self.require_empty(dir)?;
-        Ok(vec![Effect::Remove(at.dir.id, at.name.clone()), Effect::RemoveDir(dir)])
+        Ok(vec![Effect::Remove(at.dir.id, at.name.clone()), Effect::RemoveDir(dir, emptied_after)])
     }
 
     fn move_entry(&self, from: &Place, to: &Place, replace: bool) -> Ruling {
@@ -176,7 +176,8 @@ impl Case<'_> {
         }
         replaced.map_or(Ok(()), |replaced| self.require_empty(replaced))?;
         let set_parent = (from.dir.id != to.dir.id).then_some(Effect::SetParent(dir, to.dir.id));
-        let effects = [replaced.map(Effect::RemoveDir), set_parent, Some(Effect::BreakPaths(dir))];
+        let remove = replaced.map(|replaced| Effect::RemoveDir(replaced, None));
+        let effects = [remove, set_parent, Some(Effect::BreakPaths(dir))];
         Ok(effects.into_iter().flatten().collect())
     }
 

@@ -37,6 +37,9 @@ const PAST_PARENTS: Table<(DirId, Time), Timed<DirId>> = Table::new(b'P');
 /// Directories as they last were, with when they were removed.
 const REMOVED_DIRS: Table<DirId, Timed<Live>> = Table::new(b'G');
 
+/// For those that a client emptied in order to remove them, the time after which it did.
+const EMPTIED: Table<DirId, Time> = Table::new(b'Y');
+
 /// The keys of all those, by time across the whole shard. A directory's own version has no name.
 const ENDED: Table<Ended, ()> = Table::new(b'x');
 type Ended = (Time, DirId, Option<Name>);
@@ -123,6 +126,14 @@ pub fn add_parent(state: &mut dyn State, dir: DirId, until: Time, parent: &Timed
 pub fn add_removed_dir(state: &mut dyn State, dir: DirId, until: Time, last: Live) {
     REMOVED_DIRS.put(state, &dir, &Timed { time: until, value: last });
     ENDED.put(state, &(until, dir, None), &());
+}
+
+pub fn note_emptied(state: &mut dyn State, dir: DirId, after: Time) {
+    EMPTIED.put(state, &dir, &after);
+}
+
+pub fn emptied_after(state: &dyn State, dir: DirId) -> Result<Option<Time>, Fault> {
+    EMPTIED.get(state, &dir)
 }
 
 /// Corrects when a version of a directory ended.
@@ -338,6 +349,7 @@ fn drop_dir(state: &mut dyn State, dir: DirId, until: Time) -> Result<(), Fault>
     PAST_PARENTS.delete(state, &(dir, until));
     if removed_dir(state, dir)?.is_some_and(|removed| removed.time == until) {
         REMOVED_DIRS.delete(state, &dir);
+        EMPTIED.delete(state, &dir);
     }
     Ok(())
 }
@@ -365,4 +377,4 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
     })
 }
 
-pin_tables!(PAST_ENTRIES, BY_TIME, PAST_DIRS, PAST_PARENTS, REMOVED_DIRS, ENDED, PRUNED);
+pin_tables!(PAST_ENTRIES, BY_TIME, PAST_DIRS, PAST_PARENTS, REMOVED_DIRS, EMPTIED, ENDED, PRUNED);

@@ -217,7 +217,8 @@ impl Query for ListRemoved {
         passed: &mut Self::Progress,
     ) -> Result<Option<Result<RemovedPage, No>>, Fault> {
         let after = passed.clone().or_else(|| self.after.clone());
-        let mut page = RemovedPage { entries: Vec::new(), more: false };
+        let emptied_after = history::emptied_after(view.state, view.id)?;
+        let mut page = RemovedPage { entries: Vec::new(), more: false, emptied_after };
         let rows = history::versions(view.state, view.id, self.only.as_ref(), after);
         for (count, row) in (1..).zip(rows) {
             let (name, until, past) = row?;

@@ -197,7 +197,12 @@ impl Shard {
             Effect::ChangeDir(dir, access, change) => {
                 dirs::change(state, time, offset, dir, access, &change)
             }
-            Effect::RemoveDir(dir) => dirs::remove(state, time, dir),
+            Effect::RemoveDir(dir, emptied_after) => {
+                if let Some(after) = emptied_after {
+                    history::note_emptied(state, dir, after);
+                }
+                dirs::remove(state, time, dir)
+            }
             Effect::BreakPaths(dir) => {
                 self.breaks.add(state, time, dir);
                 Ok(())

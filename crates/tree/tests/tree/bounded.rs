@@ -173,7 +173,7 @@ fn a_removed_directory_is_found_without_its_earlier_versions() {
     let mut world = World::new();
     let touch = Op::ChangeDir { dir: Resolved::handle(A), change: Change::default() };
     (0..LONG).for_each(|_| _ = world.run(touch.clone()).unwrap());
-    world.run(Op::RemoveDir { at: at(DirId::ROOT, "a") }).unwrap();
+    world.run(Op::RemoveDir { at: at(DirId::ROOT, "a"), emptied_after: None }).unwrap();
     world.rows_read();
     assert_eq!(world.read(&list_removed(A)).unwrap().unwrap().entries, []);
     assert!(world.rows_read().most <= FEW_ROWS);

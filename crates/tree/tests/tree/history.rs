@@ -49,7 +49,8 @@ fn a_directory_has_its_old_permissions_and_entries_at_an_old_time() {
     let change = Change { mode: Some(0o700), ..Change::default() };
     let closed = world.run(Op::ChangeDir { dir: Resolved::handle(A), change }).unwrap();
     world.run(Op::Remove { at: at(A, "f") }).unwrap();
-    let removed = world.run(Op::RemoveDir { at: at(DirId::ROOT, "a") }).unwrap();
+    let removed =
+        world.run(Op::RemoveDir { at: at(DirId::ROOT, "a"), emptied_after: None }).unwrap();
 
     let mode_at = |time| {
         let stat = StatDir { scope: scope(Resolved::handle(A), When::At(time)) };

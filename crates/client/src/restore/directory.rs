@@ -1,0 +1,170 @@
+//! Bringing back a directory, as it was when its removal began.
+//!
+//! That takes many writes. Until the last one the new directory has a mode that means nothing else,
+//! so a second run can tell that it is unfinished, and goes on filling it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_protocol::read::Listed;
+use tidewater_protocol::write::{Change, Op, Removed};
+use tidewater_protocol::{Access, DirId, Name, No, Resolved, Time, Timed};
+
+use crate::error::IsNo;
+use crate::path::Path;
+use crate::retry::Purpose;
+use crate::walk::Walk;
+use crate::{Client, Error, Id, Onto, Result, run_steps};
+
+/// How many files of one directory are restored at once.
+const PARALLEL_RESTORES: usize = 128;
+
+/// Closed to others, and sticky, which does nothing in such a directory.
+const UNFINISHED_MODE: u16 = 0o1700;
+
+/// A mount sees `rm -r` only as single calls. Those count as one removal unless a pause between them
+/// is longer than this, the default timeout of a call.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+/// What the removal of a directory took.
+struct Taken {
+    access: Access,
+    began: Time,
+    entries: BTreeMap<Name, Part>,
+}
+
+enum Part {
+    File(Removed),
+    Directory(Taken),
+}
+
+impl Taken {
+    /// Adds what an unfinished restore had yet to take from the directory that it was restoring.
+    fn finish_from(&mut self, original: Taken) {
+        if self.access.mode & 0o1777 != UNFINISHED_MODE {
+            return;
+        }
+        self.access = original.access;
+        for (name, part) in original.entries {
+            match (self.entries.get_mut(&name), part) {
+                (Some(Part::Directory(half)), Part::Directory(whole)) => half.finish_from(whole),
+                (Some(_), _) => {}
+                (None, part) => _ = self.entries.insert(name, part),
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Restores the last of the directories that were `removed` at a path, which come oldest first.
+    pub(super) async fn restore_dir(
+        &self,
+        at: (DirId, &[u8]),
+        mut removed: Vec<Timed<DirId>>,
+    ) -> Result<Timed<DirId>> {
+        let survey = async |Timed { time, value }| {
+            self.at(time).survey(value, time).await.map_err(Error::before_write)
+        };
+        let mut taken = survey(removed.pop().ok_or(No::NotFound)?).await?;
+        while taken.access.mode & 0o1777 == UNFINISHED_MODE
+            && let Some(earlier) = removed.pop()
+        {
+            taken.finish_from(survey(earlier).await?);
+        }
+        self.fill(at, taken).await
+    }
+
+    /// Finds what the removal of `dir` took, which ended at `until`. This view is of a time after that
+    /// and before any restore, so each run finds the same.
+    async fn survey(&self, dir: DirId, until: Time) -> Result<Taken> {
+        let access = self.at(until.previous()).stat(dir).await?.access;
+        let path = Path::new(dir)?;
+        let walk = Walk::new(self, &path, Purpose::Read);
+        let page = walk.versions(Resolved::handle(dir), None).await?.value;
+        let mut versions = page.entries;
+        versions.sort_by_key(|(until, ..)| Reverse(*until));
+        let mut taken = Taken { access, began: until, entries: BTreeMap::new() };
+        for (until, name, listed) in versions {
+            let earliest = page.emptied_after.unwrap_or(taken.began - LONGEST_PAUSE);
+            if until <= earliest {
+                break;
+            }
+            // A version that was replaced was not there for the removal to take.
+            if taken.entries.contains_key(&name)
+                || (page.emptied_after.is_none() && self.at(until).has(dir, &name).await?)
+            {
+                continue;
+            }
+            let (began, part) = match listed {
+                Listed::File(_) => (until, Part::File(Removed { dir, name: name.clone(), until })),
+                Listed::Directory(child) => {
+                    let child = Box::pin(self.survey(child, until)).await?;
+                    (child.began, Part::Directory(child))
+                }
+            };
+            taken.began = taken.began.min(began);
+            taken.entries.insert(name, part);
+        }
+        Ok(taken)
+    }
+
+    async fn has(&self, dir: DirId, name: &Name) -> Result<bool> {
+        let found = self.lookup((dir, name)).await;
+        if found.is_no(No::NotFound) { Ok(false) } else { found.map(|_| true) }
+    }
+
+    async fn fill(&self, at: (DirId, &[u8]), taken: Taken) -> Result<Timed<DirId>> {
+        let new = self.unfinished_dir(at).await?;
+        let mut files = Vec::new();
+        for (name, part) in taken.entries {
+            match part {
+                Part::File(removed) => files.push(self.restore_into(new, removed)),
+                Part::Directory(child) => {
+                    unless_there(Box::pin(self.fill((new, name.as_bytes()), child)).await)?;
+                }
+            }
+        }
+        run_steps(files, PARALLEL_RESTORES).await?;
+        let Access { mode, uid, gid } = taken.access;
+        let is_root = self.user().is_root();
+        let (uid, gid) =
+            (is_root.then_some(uid), (is_root || self.user().is_in(gid)).then_some(gid));
+        let access = Change { mode: Some(mode), uid, gid, ..Change::default() };
+        Ok(Timed { time: self.change(new, access).await?, value: new })
+    }
+
+    /// Makes the directory, or finds the one that an earlier run of this user has left.
+    async fn unfinished_dir(&self, at: (DirId, &[u8])) -> Result<DirId> {
+        let made = self.make_dir(at, UNFINISHED_MODE).await;
+        if made.is_no(No::Exists) {
+            let there = self.lstat(at).await.map_err(Error::before_write)?;
+            if let Id::Directory(dir) = there.id
+                && there.access.mode & 0o1777 == UNFINISHED_MODE
+                && there.access.uid == self.user().uid
+            {
+                return Ok(dir);
+            }
+        }
+        Ok(made?.value)
+    }
+
+    async fn restore_into(&self, dir: DirId, from: Removed) -> Result<()> {
+        let restore = |to| Op::Restore { from: from.clone(), to, replace: false, last_as_of: None };
+        let to = (dir, &from.name);
+        let restored = self.write_file_at(&Path::new(to)?, No::Invalid, restore).await;
+        if !restored.is_no(No::NotFound) {
+            return unless_there(restored);
+        }
+        // An earlier run has restored it. If it has gone elsewhere since, this is a copy.
+        if self.has(dir, &from.name).await.map_err(Error::before_write)? {
+            return Ok(());
+        }
+        let old = self.at(from.until.previous()).lookup((from.dir, &from.name)).await;
+        unless_there(self.copy_version(old.map_err(Error::before_write)?, to, Onto::Nothing).await)
+    }
+}
+
+fn unless_there<T>(restored: Result<T>) -> Result<()> {
+    if restored.is_no(No::Exists) { Ok(()) } else { restored.map(drop) }
+}

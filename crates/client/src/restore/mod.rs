@@ -1,0 +1,211 @@
+//! Bringing back what was removed or replaced.
+
+mod directory;
+
+use tidewater_protocol::read::{FileStat, Found, ListRemoved, Listed, RemovedPage};
+use tidewater_protocol::write::{Change, NewContents, Op, Removed, SetTime};
+use tidewater_protocol::{Access, Contents, Date, DirId, Entry, Name, No, Resolved, Time, Timed};
+
+use crate::error::IsNo;
+use crate::path::Path;
+use crate::retry::Purpose;
+use crate::walk::Walk;
+use crate::{AsPath, Client, Error, Onto, Result};
+
+/// What was last removed at a name.
+enum Last {
+    /// A file, which is now back.
+    Restored(Timed<Listed>),
+    /// A directory. It comes last among those that were removed there.
+    Directories(Vec<Timed<DirId>>),
+}
+
+impl Client {
+    /// Brings back the version of `path` that was last removed or replaced.
+    ///
+    /// A file replaces the one that is there, which can be restored in its turn. A directory is made
+    /// anew, with what it held when its removal began. If that is interrupted, another call finishes it.
+    pub async fn restore(&self, path: impl AsPath) -> Result<Timed<Listed>> {
+        let parsed = Path::new(&path)?;
+        let mut walk = self.walk_to_write(&parsed)?;
+        let removed = loop {
+            let last = walk.restore_file().await;
+            if walk.stands(&last).await? {
+                match last? {
+                    Last::Restored(file) => return Ok(file),
+                    Last::Directories(removed) => break removed,
+                }
+            }
+        };
+        let steps = self.in_steps();
+        let restored = steps.restore_dir(path.parts(), removed).await;
+        let Timed { time, value: new } = restored.map_err(|error| steps.after_steps(error))?;
+        Ok(Timed { time, value: Listed::Directory(new) })
+    }
+
+    /// Gives `path` the file that it had on `date`, in place of the one that is there. If that is before
+    /// the retention period, it is the oldest version that was replaced since and is still kept.
+    pub async fn restore_as_of(&self, path: impl AsPath, date: Date) -> Result<Time> {
+        let then = self.at_date(date).await.map_err(Error::before_write)?;
+        let time = then.past.expect("it is a view of the past");
+        let old = match then.lookup(&path).await {
+            Err(error) if error.is(No::Pruned) => None,
+            old => Some(old.map_err(Error::before_write)?),
+        };
+        // A region that lags could show the file as it was, and have nothing to undo.
+        self.sync().await.map_err(Error::before_write)?;
+        let current = match self.lookup(&path).await {
+            Err(error) if error.is(No::NotFound) => None,
+            found => match found.map_err(Error::before_write)?.value.entry {
+                Entry::File(file) => Some(file),
+                Entry::Directory(_) => return Err(Error::No(No::IsDirectory, self.seen())),
+            },
+        };
+        let Some(old) = old else {
+            // The version that replaced it is no older, unless it is back already.
+            let born = current.map_or(Time::MAX, |it| it.id.born()).max(time);
+            let mut is_back = false;
+            let wanted = |it: &FileStat| {
+                is_back |= it.id.born() > born;
+                !is_back
+            };
+            let restored = self.restore_first_after(&path, time, wanted).await;
+            return if is_back { Ok(self.seen()) } else { restored };
+        };
+        let Entry::File(file) = &old.value.entry else {
+            return Err(Error::No(No::IsDirectory, old.time));
+        };
+        let is_same = |id, size| (id, size) == (file.id, file.size());
+        let onto = match current {
+            // What a link leads to may have changed, and is not restored.
+            Some(it) if it.id == file.id && matches!(it.contents, Contents::Symlink(_)) => {
+                return Err(Error::No(No::NotFound, self.seen()));
+            }
+            Some(it) if is_same(it.id, it.size()) => return Ok(self.seen()),
+            Some(it) if it.inode() == file.inode() => Onto::Follow(it.version()),
+            _ => Onto::Replace,
+        };
+        let restored = self.restore_first_after(&path, time, |it| is_same(it.id, it.size)).await;
+        if !restored.is_no(No::NotFound) {
+            return restored;
+        }
+        // It has grown, been moved or been restored, so its bytes belong to another version now.
+        self.copy_version(old, path, onto).await
+    }
+
+    /// Restores the first file that was removed at `path` after `time`, and is `wanted`.
+    async fn restore_first_after(
+        &self,
+        path: impl AsPath,
+        time: Time,
+        mut wanted: impl FnMut(&FileStat) -> bool,
+    ) -> Result<Time> {
+        let path = Path::new(path)?;
+        let mut walk = self.walk_to_write(&path)?;
+        loop {
+            let restored = walk.restore_first_after(time, &mut wanted).await;
+            if walk.stands(&restored).await? {
+                return restored;
+            }
+        }
+    }
+
+    /// Saves a copy of a version that was found in the past, with its attributes unless it follows another.
+    async fn copy_version(&self, old: Timed<Found>, to: impl AsPath, onto: Onto) -> Result<Time> {
+        let Entry::File(file) = old.value.entry.clone() else {
+            return Err(Error::No(No::IsDirectory, old.time));
+        };
+        let mut writer = self.writer(to, onto).await?;
+        if onto.is_new_file() {
+            let (Access { mode, uid, gid }, user) = (file.access, self.user());
+            let is_owner = file.access.is_owned_by(user);
+            writer.set_mode(if is_owner { mode } else { mode & 0o777 }).set_change(Change {
+                mode: is_owner.then_some(mode),
+                uid: user.is_root().then_some(uid),
+                gid: (user.is_root() || user.is_in(gid)).then_some(gid),
+                mtime: Some(SetTime::To(file.times.mtime_ns)),
+                ..Change::default()
+            });
+            writer.set_xattrs(file.xattrs);
+        }
+        match file.contents {
+            Contents::Symlink(target) => writer.set_contents(NewContents::Symlink(target)),
+            Contents::Special(special) => writer.set_contents(NewContents::Special(special)),
+            _ if !file.access.allows(self.user(), Access::READ) => {
+                return Err(Error::No(No::AccessDenied, old.time));
+            }
+            _ => {
+                let mut reader = self.open_found(old).await.map_err(Error::before_write)?;
+                while let Some(bytes) = reader.read().await.map_err(Error::before_write)? {
+                    writer.write(bytes).await?;
+                }
+            }
+        }
+        Ok(writer.close().await?.time)
+    }
+
+    /// One page of what was removed from or replaced in `dir` and is still kept, by name and then
+    /// oldest first. `after` is the `next` of the page before.
+    pub async fn list_removed(
+        &self,
+        dir: DirId,
+        after: Option<(Name, Time)>,
+    ) -> Result<RemovedPage> {
+        let path = Path::new(dir)?;
+        let walk = Walk::new(self, &path, Purpose::Read);
+        let call = ListRemoved { scope: walk.scope(Resolved::handle(dir)), only: None, after };
+        Ok(walk.ask(&call.scope, &call).await?.value)
+    }
+}
+
+impl Walk<'_> {
+    /// Restores the last version if that is a file.
+    async fn restore_file(&mut self) -> Result<Last> {
+        let to = self.place(No::Invalid).await?;
+        let Timed { time: as_of, value: all } =
+            self.versions(to.dir.clone(), Some(&to.name)).await?;
+        let (until, _, last) = all.entries.last().ok_or(Error::No(No::NotFound, as_of))?;
+        let Listed::File(file) = *last else {
+            let directories = all.entries.iter().filter_map(|&(time, _, listed)| match listed {
+                Listed::Directory(value) => Some(Timed { time, value }),
+                Listed::File(_) => None,
+            });
+            return Ok(Last::Directories(directories.collect()));
+        };
+        let from = Removed { dir: to.dir.id, name: to.name.clone(), until: *until };
+        let restore = Op::Restore { from, to, replace: true, last_as_of: Some(as_of) };
+        let time = self.mutate(restore).await?.time;
+        let value = Listed::File(FileStat { ctime: self.client.date_of(time), ..file });
+        Ok(Last::Restored(Timed { time, value }))
+    }
+
+    async fn restore_first_after(
+        &mut self,
+        time: Time,
+        mut wanted: impl FnMut(&FileStat) -> bool,
+    ) -> Result<Time> {
+        let to = self.place(No::Invalid).await?;
+        let Timed { time: as_of, value: all } =
+            self.versions(to.dir.clone(), Some(&to.name)).await?;
+        let first = all.entries.into_iter().find(|(until, _, listed)| {
+            *until > time && matches!(listed, Listed::File(file) if wanted(file))
+        });
+        let (until, name, _) = first.ok_or(Error::No(No::NotFound, as_of))?;
+        let from = Removed { dir: to.dir.id, name, until };
+        Ok(self.mutate(Op::Restore { from, to, replace: true, last_as_of: None }).await?.time)
+    }
+
+    /// All that can be restored from `dir`, under `only` that name or under any.
+    async fn versions(&self, dir: Resolved, only: Option<&Name>) -> Result<Timed<RemovedPage>> {
+        let mut call = ListRemoved { scope: self.scope(dir), only: only.cloned(), after: None };
+        let mut entries = Vec::new();
+        loop {
+            let Timed { time, value: mut page } = self.ask(&call.scope, &call).await?;
+            call.after = page.next();
+            entries.append(&mut page.entries);
+            if call.after.is_none() {
+                return Ok(Timed { time, value: RemovedPage { entries, ..page } });
+            }
+        }
+    }
+}
