@@ -52,6 +52,11 @@ impl Clock {
         reckoned + behind
     }
 
+    /// Whether the node that was last asked could not hear most voters.
+    pub fn is_stopped(&self) -> bool {
+        !self.reading.lock().node.stopped_for.is_zero()
+    }
+
     pub fn offset(&self) -> DateOffset {
         self.reading.lock().node.offset
     }

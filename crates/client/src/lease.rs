@@ -9,7 +9,7 @@ use tidewater_net::Task;
 use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::{LIST_CLAIM_AFTER, Lease, Leased, TERM};
 use tidewater_protocol::write::{NewContents, NewFile, Op};
-use tidewater_protocol::{FileId, Inode, LeaseId, No, Time, Version};
+use tidewater_protocol::{DirId, FileId, Inode, LeaseId, Name, No, Time, Version};
 use tokio::time::{Instant, sleep};
 
 use crate::error::IsNo;
@@ -83,6 +83,21 @@ impl Client {
             if walk.stands(&claim).await? {
                 return claim;
             }
+        }
+    }
+
+    /// Gives the refusal that a write in `dir` would get, if there is a sign of an outage. Only then does it ask
+    /// the primary, by renewing a lease that nobody has.
+    pub async fn require_no_outage(&self, dir: DirId) -> Result<()> {
+        self.refresh_date().await;
+        if !self.shared.clock.is_stopped() {
+            return Ok(());
+        }
+        let lease =
+            Lease { on: Leased::Name(dir, Name::new("-")?), id: LeaseId(self.env().random()) };
+        match self.mutate_lease(Op::Renew(lease)).await {
+            Err(Error::Refused(why) | Error::OutcomeUnknown(why)) => Err(Error::Refused(why)),
+            _ => Ok(()),
         }
     }
 

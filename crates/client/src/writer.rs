@@ -110,6 +110,27 @@ impl Client {
         })
     }
 
+    /// Takes up a save that another client has left [in doubt](Writer::in_doubt), for [`Writer::ask_again`] alone.
+    pub fn resume(&self, request: Mutate) -> Option<Writer> {
+        let Op::Save { at, file, onto, lock } = request.op.clone() else { return None };
+        Some(Writer {
+            client: self.clone(),
+            id: file.id,
+            key: file.key?,
+            path: Path::new((at.dir.id, &at.name)).ok()?,
+            mode: file.mode,
+            onto,
+            change: file.change,
+            xattrs: file.xattrs,
+            opened: file.opened,
+            continues_overwrite: file.continues_overwrite,
+            lock,
+            upload: Upload::new(self.clone(), file.id, file.key?),
+            contents: Some(file.contents),
+            in_doubt: Some(Box::new(request)),
+        })
+    }
+
     /// The shard that keeps the tail of the file at `path`. A move does not take the tail along.
     async fn tail_home_at(&self, path: &Path) -> Result<Option<ShardId>> {
         match self.find(path, LastLink::Keep).await.map(|found| found.value.entry) {
@@ -181,6 +202,16 @@ impl Writer {
     /// The id that the file will have.
     pub fn id(&self) -> FileId {
         self.id
+    }
+
+    /// What the save expects of the name.
+    pub fn onto(&self) -> Onto {
+        self.onto
+    }
+
+    /// The request of a save whose outcome is unknown.
+    pub fn in_doubt(&self) -> Option<&Mutate> {
+        self.in_doubt.as_deref()
     }
 
     /// Has the file saved at another path than it was created at.
@@ -266,10 +297,24 @@ impl Writer {
     /// was unknown, that asks what became of the same request. The cluster can tell for
     /// [`HORIZON`](tidewater_protocol::write::HORIZON), and after that never applies it.
     pub async fn save(&mut self) -> Result<Timed<Version>> {
-        let Timed { time, value } = self.commit().await?;
+        let made = self.commit().await?;
+        self.version_of(made, self.upload.len())
+    }
+
+    /// Asks what became of the save that is in doubt, and never makes a new attempt. After a definite no nothing
+    /// has been saved, or ever will be.
+    pub async fn ask_again(&self) -> Result<Timed<Version>> {
+        let (request, contents) =
+            self.in_doubt.as_ref().zip(self.contents.as_ref()).ok_or(No::Invalid)?;
+        let made = self.client.resend(request, deadline_after(self.client.timeout)).await?;
+        self.version_of(made, contents.size().unwrap_or_default())
+    }
+
+    fn version_of(&self, made: Timed<Option<Made>>, size: u64) -> Result<Timed<Version>> {
+        let Timed { time, value } = made;
         let value = match value {
             Some(Made::Version(version)) => version,
-            None if self.onto.is_new_file() => Version::first(self.id, self.upload.len()),
+            None if self.onto.is_new_file() => Version::first(self.id, size),
             _ => {
                 let unreadable = Failure::Malformed("a save came without its version".into());
                 return Err(Error::OutcomeUnknown(unreadable));

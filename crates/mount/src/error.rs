@@ -29,6 +29,9 @@ impl Error {
     /// A process was killed while it wrote the file.
     pub const WRITER_KILLED: Error = Error(libc::ECANCELED);
 
+    /// A close failed to save the file, and its writer may not have heard of that.
+    pub const NOT_SAVED: Error = Error(libc::ECANCELED);
+
     /// The mount cannot look at the writer, and so could not tell its close from its death.
     pub const WRITER_UNSEEN: Error = Error(libc::ESRCH);
 }

@@ -356,6 +356,15 @@ pub enum NewContents {
 impl NewContents {
     /// No bytes.
     pub const EMPTY: NewContents = NewContents::Inline { bytes: Bytes::new(), crc: 0 };
+
+    /// How many bytes they are, if they are a regular file's.
+    pub fn size(&self) -> Option<u64> {
+        match self {
+            NewContents::Inline { bytes, .. } => Some(bytes.len() as u64),
+            NewContents::Stored(layout) => Some(layout.size()),
+            NewContents::Symlink(_) | NewContents::Special(_) => None,
+        }
+    }
 }
 
 impl NewFile {

@@ -253,6 +253,11 @@ impl Writers {
         }
     }
 
+    /// Whether the thread's process may have another descriptor that can write to the draft.
+    pub fn may_still_write(&self, thread: Pid) -> bool {
+        self.processes.has_open(thread, self.file, &WRITING) != Some(false)
+    }
+
     /// Whether every writer has ended, or has been told that its last close failed.
     pub fn are_all_gone(&self) -> bool {
         self.by_process.is_empty()

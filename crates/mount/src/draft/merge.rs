@@ -34,7 +34,9 @@ impl Draft {
         let is_log = self.writers.lock().is_log();
         let (truncates, seen) = {
             let outline = self.outline.lock();
-            (outline.has_carried || matches!(onto, Onto::Truncate(_)), outline.truncated)
+            let is_claimed = matches!(outline.origin, Origin::Claimed(_));
+            let is_exclusive = is_claimed || (outline.is_exclusive && !outline.is_listed());
+            (outline.overwrites() && !is_exclusive, outline.truncated)
         };
         match onto {
             _ if truncates && (is_log || self.size() == carried.bytes) => {
@@ -60,7 +62,7 @@ impl Draft {
         carried.times += 1;
         let is_in_time = carried.times < MAX_CARRIES;
         let Some(found) = self.look_up(&place).await? else {
-            self.outline.lock().has_carried = false;
+            self.outline.lock().truncates_exactly = false;
             return Ok(is_in_time);
         };
         let file = match &found.value.entry {
@@ -68,6 +70,11 @@ impl Draft {
             _ => return Ok(false),
         };
         let version = file.version();
+        if file.is_overwrite && Some(version) != seen {
+            // Of two who overwrite, the last to close wins.
+            self.outline.lock().truncates_exactly = false;
+            return Ok(is_in_time && !self.outline.lock().is_left);
+        }
         let Some(seen) = seen.filter(|seen| seen.inode == version.inode) else {
             return Ok(self.append_to(file));
         };
@@ -85,7 +92,7 @@ impl Draft {
     fn append_to(&self, file: &File) -> bool {
         let mut outline = self.outline.lock();
         outline.follow(Origin::Saved(Version { size: 0, ..file.version() }));
-        (outline.saved_len, outline.has_carried) = (0, false);
+        (outline.saved_len, outline.truncates_exactly) = (0, false);
         outline.append_instead();
         true
     }
@@ -105,7 +112,7 @@ impl Draft {
         let mut outline = self.outline.lock();
         outline.overtaken(size + version.size - from);
         outline.truncated = Some(version);
-        (outline.is_overwrite, outline.has_carried) = (false, true);
+        (outline.is_overwrite, outline.truncates_exactly) = (false, true);
         Ok(version.size - from)
     }
 

@@ -5,14 +5,17 @@
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` keeps those that are local.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
-//! `reading`, `names`, `attributes` and `locking` are the calls that do not write bytes.
+//! `reading`, `names`, `attributes` and `locking` are the calls that do not write bytes. `lines` and `pending` are what outages do to a log.
 
 mod attributes;
 mod body;
+mod lines;
 mod locking;
+mod long_write;
 mod merge;
 mod names;
 mod outline;
+mod pending;
 mod reading;
 mod save;
 mod spool;
@@ -27,6 +30,8 @@ use std::sync::atomic::Ordering::SeqCst;
 pub use body::Base;
 use body::Body;
 use bytes::Bytes;
+use lines::Lines;
+use long_write::LongWrites;
 pub use names::Frozen;
 pub use outline::{Origin, Outline};
 use parking_lot::Mutex;
@@ -40,6 +45,7 @@ use upload::Upload;
 use crate::attributes::Attributes;
 use crate::close::{Writers, require_seen};
 use crate::error::{Error, Result};
+use crate::fs::Handle;
 use crate::inodes::{Ino, Place, number_of};
 use crate::procfs::Pid;
 
@@ -52,6 +58,7 @@ pub struct Draft {
     work: tokio::sync::Mutex<Work>,
     writers: Mutex<Writers>,
     readers: Mutex<Readers>,
+    long_writes: LongWrites,
     /// Whether a periodic save is under way.
     is_ticking: AtomicBool,
 }
@@ -62,6 +69,7 @@ struct Work {
     upload: Upload,
     claim: Option<Claim>,
     unsettled: Option<Unsettled>,
+    lines: Lines,
     /// Why the last save failed, if it did.
     last_failure: Option<Error>,
     /// Why the draft can never be saved.
@@ -69,6 +77,11 @@ struct Work {
 }
 
 impl Work {
+    /// How much of the draft is part of a save whose outcome is unknown.
+    fn in_doubt(&self) -> u64 {
+        self.unsettled.as_ref().map_or(0, |it| it.attempt.size)
+    }
+
     fn require_sound(&self) -> Result<()> {
         self.failure.map_or(Ok(()), Err)
     }
@@ -110,9 +123,20 @@ impl Draft {
     pub fn begin(
         desk: &Arc<Desk>,
         opener: Pid,
+        outline: Outline,
+        base: Option<Base>,
+        claim: Option<Claim>,
+    ) -> Hold {
+        Draft::begin_with(desk, opener, outline, base, claim, |_, _| {})
+    }
+
+    fn begin_with(
+        desk: &Arc<Desk>,
+        opener: Pid,
         mut outline: Outline,
         base: Option<Base>,
         claim: Option<Claim>,
+        prepare: impl FnOnce(&mut Outline, &mut Work),
     ) -> Hold {
         if let Some(claim) = &claim {
             outline.follow(Origin::Claimed(claim.version()));
@@ -123,8 +147,10 @@ impl Draft {
             (Body::new(outline.client.clone(), desk.room.clone()), Upload::default());
         body.reset(base);
         upload.restart(body.kept);
-        let (unsettled, last_failure, failure) = Default::default();
-        let work = Work { holds: 1, body, upload, claim, unsettled, last_failure, failure };
+        let (unsettled, lines, last_failure, failure) = Default::default();
+        let mut work =
+            Work { holds: 1, body, upload, claim, unsettled, lines, last_failure, failure };
+        prepare(&mut outline, &mut work);
         let place = outline.place.clone();
         let writers = Writers::new(desk.processes.clone(), [ino, number], opener);
         let draft = Arc::new(Draft {
@@ -134,6 +160,7 @@ impl Draft {
             work: work.into(),
             writers: Mutex::new(writers),
             readers: Mutex::default(),
+            long_writes: LongWrites::default(),
             is_ticking: AtomicBool::new(false),
         });
         desk.drafts.lock().insert(place.expect("a draft begins with a name"), draft.clone());
@@ -144,7 +171,8 @@ impl Draft {
     pub async fn hold(self: &Arc<Draft>) -> Option<Hold> {
         let mut work = self.work.lock().await;
         work.failure.is_none().then(|| {
-            assert!(work.holds > 0, "a draft that nothing holds has ended");
+            let was_left = std::mem::take(&mut self.outline.lock().is_left);
+            assert!(work.holds > 0 || was_left, "a draft that nothing holds has ended");
             work.holds += 1;
             Hold { draft: self.clone(), is_released: AtomicBool::new(false) }
         })
@@ -153,6 +181,10 @@ impl Draft {
     async fn release(self: Arc<Draft>) {
         let mut work = self.work.lock().await;
         work.holds -= 1;
+        if work.last_failure.is_some() && work.failure.is_none() {
+            self.withdraw(&mut work).await;
+            self.keep_pending(&mut work).await;
+        }
         if work.holds == 0 {
             let decision = self.writers.lock().released();
             tracing::debug!(ino = self.ino, ?decision, "released");
@@ -196,6 +228,7 @@ impl Draft {
         if flags & libc::O_TRUNC != 0 {
             outline.emptied();
             work.body.reset(None);
+            work.lines.forget();
             work.upload.restart(0);
         }
         Ok(())
@@ -209,8 +242,19 @@ impl Draft {
     }
 
     /// Writes at `offset`, or at the end if there is none.
-    pub async fn write(&self, thread: Pid, offset: Option<u64>, bytes: Bytes) -> Result<()> {
-        let (mut work, len) = (self.work.lock().await, bytes.len() as u64);
+    pub async fn write(
+        &self,
+        thread: Pid,
+        handle: Handle,
+        offset: Option<u64>,
+        bytes: Bytes,
+    ) -> Result<()> {
+        let len = bytes.len() as u64;
+        let long = match offset {
+            None => self.long_writes.resume(&*self.desk.processes, thread, len).await,
+            Some(_) => None,
+        };
+        let mut work = self.work.lock().await;
         work.require_sound()?;
         let (size, appends) = (self.size(), offset.is_none());
         self.writers.lock().note_message(thread, len);
@@ -232,8 +276,14 @@ impl Draft {
         );
         // Not every program checks its writes, and none wants a file with a piece missing.
         written.map_err(|error| self.fail(&mut work, error))?;
-        let Work { upload, body, .. } = &mut *work;
+        let in_doubt = work.in_doubt();
+        let Work { upload, body, lines, .. } = &mut *work;
+        match appends {
+            true => lines.add(thread, handle, offset..offset + len, in_doubt),
+            false => lines.forget(),
+        }
         upload.follow(self, body, offset, len).await;
+        self.long_writes.pause(long, len);
         Ok(())
     }
 
@@ -249,6 +299,7 @@ impl Draft {
         if size != old {
             work.body.resize(size).await?;
             work.upload.touch(size);
+            work.lines.forget();
             self.outline.lock().modified(size.min(old), size, false);
         }
         Ok(())

@@ -98,7 +98,7 @@ impl Draft {
         drafts.dedup_by_key(|draft| draft.ino);
         let mut frozen = Vec::new();
         for draft in &*drafts {
-            frozen.push(Frozen { draft, work: draft.work.lock().await });
+            frozen.push(Frozen { draft, work: draft.between_writes(0).await });
         }
         frozen.retain(|it| it.work.failure.is_none());
         frozen
@@ -121,6 +121,11 @@ impl Frozen<'_> {
 
     pub fn is_listed_as(&self, file: Option<InodeNumber>) -> bool {
         self.draft.is_listed() && self.is_of(file)
+    }
+
+    /// Saves the lines whose writers have closed it and heard of no failure.
+    pub async fn save_if_owed(&mut self) -> Result<()> {
+        if self.draft.is_owed(&self.work) { self.draft.save(&mut self.work).await } else { Ok(()) }
     }
 
     pub async fn settle(&mut self) -> Result<()> {
@@ -150,6 +155,7 @@ impl Frozen<'_> {
         self.draft.leave_table();
         self.draft.outline.lock().place = None;
         self.work.upload.restart(u64::MAX);
+        self.work.body.spool.unname();
         self.work.claim = None;
     }
 }

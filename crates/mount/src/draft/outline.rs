@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tidewater_client::{
     Change, Client, Date, FileId, FileStat, Id, Kind, Onto, Opened, SetTime, Stat, Time, Version,
     WriteKey, Writer, Xattrs,
@@ -19,7 +20,7 @@ use crate::inodes::Place;
 const KEEP_DATE_FOR: Duration = Duration::from_secs(1);
 
 /// What the cluster has of a draft's file.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
     /// Nothing. The name was free at the open.
     Free,
@@ -30,7 +31,7 @@ pub enum Origin {
 }
 
 /// What has been done to a draft since its last save.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unsaved {
     /// No byte before this offset has changed.
     from: u64,
@@ -64,8 +65,9 @@ pub struct Outline {
     pub truncated: Option<Version>,
     /// Whether all of its bytes have been written through it since then.
     pub is_overwrite: bool,
-    /// Whether its unsaved bytes include some that other writers had appended.
-    pub has_carried: bool,
+    /// Whether it must not replace even what another has overwritten that with. It then holds bytes that others had
+    /// appended, or its writer has closed it already.
+    pub truncates_exactly: bool,
     /// Where the last write that was made at an offset ended, as its writer counts.
     pub own_end: Option<u64>,
     /// Whether others' bytes have come after that, which a log's writer must not write over.
@@ -77,6 +79,8 @@ pub struct Outline {
     pub being_saved: Option<Unsaved>,
     /// Whether it has been opened to write since its last save.
     pub is_reopened: bool,
+    /// Whether it is a log that nothing holds, and that waits for the end of an outage.
+    pub is_left: bool,
     /// Whether it has ever been opened with `O_APPEND`.
     pub appends: bool,
     /// Whether it was created with `O_EXCL`.
@@ -126,13 +130,14 @@ impl Outline {
             seen: None,
             truncated: None,
             is_overwrite: false,
-            has_carried: false,
+            truncates_exactly: false,
             own_end: None,
             is_overtaken: false,
             saved_len: 0,
             unsaved: None,
             being_saved: None,
             is_reopened: false,
+            is_left: false,
             appends: false,
             is_exclusive: false,
             pending: Change::default(),
@@ -201,7 +206,7 @@ impl Outline {
     pub fn emptied(&mut self) {
         self.modified(0, 0, false);
         self.unsaved = Some(Unsaved { from: 0, only_appends: false, overwrites: true });
-        (self.truncated, self.is_overwrite, self.has_carried) = (self.seen, true, false);
+        (self.truncated, self.is_overwrite, self.truncates_exactly) = (self.seen, true, false);
         (self.own_end, self.is_overtaken) = (Some(0), false);
     }
 
@@ -217,6 +222,18 @@ impl Outline {
         self.is_overtaken = self.is_overtaken && self.own_end == Some(offset) && is_log();
         self.own_end = Some(offset + len);
         if self.is_overtaken { self.stat.size } else { offset }
+    }
+
+    pub fn overwrites(&self) -> bool {
+        self.unsaved.is_some_and(|it| it.overwrites)
+    }
+
+    /// Notes that appends have been taken out, which leaves `size` bytes.
+    pub fn withdraw_to(&mut self, size: u64) {
+        self.stat.size = size;
+        if self.is_listed() && self.being_saved.is_none() && !self.has_unsaved_bytes() {
+            self.unsaved = None;
+        }
     }
 
     /// Whether all that is unsaved lies beyond what is saved.
@@ -304,8 +321,8 @@ impl Outline {
             Origin::Claimed(claim) if unsaved.only_appends => (Onto::Append(Some(claim)), 0),
             Origin::Claimed(claim) => (Onto::Follow(claim), 0),
             Origin::Free if self.is_exclusive => (Onto::Nothing, 0),
-            _ if let Some(carried) = self.truncated.filter(|_| self.has_carried) => {
-                (Onto::Follow(carried), 0)
+            _ if unsaved.overwrites && self.truncates_exactly => {
+                (self.truncated.map_or(Onto::Nothing, Onto::Follow), 0)
             }
             _ if unsaved.overwrites => (Onto::Truncate(self.truncated), 0),
             Origin::Free if unsaved.only_appends => (Onto::Append(None), 0),
@@ -318,8 +335,7 @@ impl Outline {
 
     /// Whether its claim was made only for the sake of a lock, and it may overwrite whatever has come of that.
     pub fn may_overwrite_claim(&self) -> bool {
-        let overwrites = self.unsaved.is_some_and(|it| it.overwrites);
-        matches!(self.origin, Origin::Claimed(_)) && overwrites && !self.is_exclusive
+        matches!(self.origin, Origin::Claimed(_)) && self.overwrites() && !self.is_exclusive
     }
 
     /// The claim's file may have been listed and moved, and it keeps the inode number that the old key gives.

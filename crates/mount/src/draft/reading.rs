@@ -23,9 +23,9 @@ const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
 /// Who has a draft open.
 #[derive(Default)]
 pub struct Readers {
-    /// How many open files can only read, and how many can write.
-    reading: usize,
-    writing: usize,
+    /// The open files that can only read, and those that can write.
+    reading: HashSet<Handle>,
+    writing: HashSet<Handle>,
     last_followed: Option<(Instant, Stamp)>,
     /// Those that have been given unsaved bytes of a log.
     early: HashSet<Handle>,
@@ -34,6 +34,10 @@ pub struct Readers {
 }
 
 impl Readers {
+    pub fn is_writing(&self, handle: Handle) -> bool {
+        self.writing.contains(&handle)
+    }
+
     /// Notes that the unsaved bytes have been saved or dropped, and whether they `stayed` where they were read.
     pub fn settle(&mut self, stayed: bool) {
         let early = std::mem::take(&mut self.early);
@@ -42,11 +46,16 @@ impl Readers {
 }
 
 impl Draft {
-    /// Notes that a file has been opened (1) or released (-1).
-    pub fn count_open(&self, can_write: bool, change: isize) {
+    pub fn note_open(&self, handle: Handle, can_write: bool) {
         let Readers { reading, writing, .. } = &mut *self.readers.lock();
-        let count = if can_write { writing } else { reading };
-        *count = count.strict_add_signed(change);
+        if can_write { writing } else { reading }.insert(handle);
+    }
+
+    pub fn note_release(&self, handle: Handle) {
+        let Readers { reading, writing, early, misled, .. } = &mut *self.readers.lock();
+        for handles in [reading, writing, early, misled] {
+            handles.remove(&handle);
+        }
     }
 
     pub async fn read(&self, thread: Pid, handle: Handle, offset: u64, len: u32) -> Result<Bytes> {
@@ -55,7 +64,7 @@ impl Draft {
             self.follow_appends().await;
         }
         // The kernel lets a read run beside a truncation.
-        let mut work = self.work.lock().await;
+        let mut work = self.between_writes(thread).await;
         if self.reaches_lines(&work, end) && work.last_failure.is_none() {
             let _ = self.save(&mut work).await;
         }
@@ -81,7 +90,7 @@ impl Draft {
 
     /// For `fstat`, by which `tail -f` sees that a file has grown.
     pub async fn follow_for_readers(&self) {
-        if self.readers.lock().reading > 0 {
+        if !self.readers.lock().reading.is_empty() {
             self.follow_appends().await;
         }
     }
@@ -89,7 +98,7 @@ impl Draft {
     /// Takes in what others have appended. A writer that is not a log's must meet that as a conflict instead.
     async fn follow_appends(&self) {
         let may_follow = || {
-            let is_unwritten = self.readers.lock().writing == 0;
+            let is_unwritten = self.readers.lock().writing.is_empty();
             self.is_listed() && !self.is_dirty() && (is_unwritten || self.writers.lock().is_log())
         };
         let Some(place) = self.place() else { return };

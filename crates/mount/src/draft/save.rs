@@ -10,44 +10,54 @@ use tidewater_protocol::{Entry, Failure};
 
 use super::body::Base;
 use super::merge::Carried;
+use super::spool::Spool;
 use super::upload::Sending;
 use super::{Draft, Origin, Work};
 use crate::close::Decision;
 use crate::error::{Error, Result};
+use crate::fs::Handle;
 use crate::inodes::Place;
 use crate::procfs::{Mode, Pid};
 
 /// A save whose outcome is unknown. It is sent again before any other, so that an append is neither lost
 /// nor made twice.
 pub struct Unsettled {
-    writer: Writer,
-    attempt: Attempt,
+    pub writer: Writer,
+    pub attempt: Attempt,
 }
 
 /// What one save takes of the draft.
-struct Attempt {
-    place: Place,
-    onto: Onto,
-    from: u64,
-    size: u64,
+pub struct Attempt {
+    pub place: Place,
+    pub onto: Onto,
+    pub from: u64,
+    pub size: u64,
     /// Whether it sets the time of modification.
-    is_dated: bool,
+    pub is_dated: bool,
 }
 
 impl Draft {
     /// One descriptor has been closed. This is the answer to that close.
-    pub async fn flush(&self, thread: Pid, mode: Mode) -> Result<()> {
-        let mut work = self.work.lock().await;
+    pub async fn flush(&self, thread: Pid, handle: Handle, mode: Mode) -> Result<()> {
+        let mut work = self.between_writes(thread).await;
         let decision = self.writers.lock().flushed_by(thread, mode, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
         let outcome = self.act_on(decision, &mut work).await;
         self.writers.lock().closed_by(thread, outcome.is_err());
+        if outcome.is_err() && decision == Decision::Save && work.failure.is_none() {
+            self.note_failed_close(&mut work, thread, handle).await;
+        }
         outcome
     }
 
     /// Saves it now, for an `fsync` or an unlock.
     pub async fn sync(&self, thread: Pid) -> Result<()> {
-        self.sync_with(thread, &mut *self.work.lock().await).await
+        let mut work = self.between_writes(thread).await;
+        let outcome = self.sync_with(thread, &mut work).await;
+        if outcome == Err(Error(libc::EROFS)) {
+            self.note_failed_sync(&mut work, thread).await;
+        }
+        outcome
     }
 
     /// The same, for a call that has just changed it. The change stays for a later save if this one is refused, so
@@ -79,10 +89,10 @@ impl Draft {
         {
             return;
         }
-        let mut work = self.work.lock().await;
+        let mut work = self.between_writes(0).await;
         // This may have waited behind the last close. If that failed, its caller may append the same again.
         let is_given_up = work.last_failure.is_some() && self.writers.lock().are_all_gone();
-        if !is_given_up {
+        if !is_given_up || work.lines.are_owed {
             let _ = self.act_on(Decision::Save, &mut work).await;
         }
         self.is_ticking.store(false, super::SeqCst);
@@ -118,11 +128,15 @@ impl Draft {
             }
         }
         work.last_failure = outcome.err();
+        self.keep_pending(work).await;
+        self.finish_if_left(work).await;
         outcome
     }
 
     async fn try_to_save(&self, work: &mut Work) -> Result<()> {
         self.settle(work).await?;
+        self.withdraw(work).await;
+        work.require_sound()?;
         let mut carried = Carried::default();
         loop {
             let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };
@@ -133,6 +147,7 @@ impl Draft {
                 Some(sending) => sending,
                 None => work.upload.send_all(self, &work.body, from).await?,
             };
+            work.body.spool.drop_note().await?;
             let (attempt, fence) = {
                 let mut outline = self.outline.lock();
                 let is_dated = outline.describe(sending.writer.set_path(&place)?, onto);
@@ -154,7 +169,8 @@ impl Draft {
                 continue;
             }
             drop(sending);
-            if error.is(No::Outdated) && self.merge(work, onto, &mut carried).await? {
+            let is_overtaken = error.is(No::Outdated) || error.is(No::Exists);
+            if is_overtaken && self.merge(work, onto, &mut carried).await? {
                 continue;
             }
             let may_overwrite_claim = self.outline.lock().may_overwrite_claim();
@@ -199,16 +215,17 @@ impl Draft {
     /// Settles a save that is in doubt, ahead of a call that must know whether the file is listed. If that fails
     /// the call has done nothing.
     pub(super) async fn settle_first(&self, work: &mut Work) -> Result<()> {
-        match self.settle(work).await {
-            Err(_) if work.failure.is_none() => Err(Error(libc::EROFS)),
-            _ => Ok(()),
+        if self.settle(work).await.is_err() && work.failure.is_none() {
+            return Err(Error(libc::EROFS));
         }
+        self.finish_if_left(work).await;
+        Ok(())
     }
 
     /// Finds out what became of a save whose outcome was unknown.
     async fn settle(&self, work: &mut Work) -> Result<()> {
         let Some(unsettled) = &mut work.unsettled else { return Ok(()) };
-        let saved = match unsettled.writer.save().await {
+        let saved = match unsettled.writer.ask_again().await {
             Ok(version) => Some(version),
             Err(ClientError::No(..)) => None,
             Err(ClientError::OutcomeUnknown(Failure::Expired)) => {
@@ -261,12 +278,13 @@ impl Draft {
         let (Attempt { place, onto, from, size, is_dated }, Timed { time, value: version }) =
             (attempt, saved);
         self.desk.stats.count_save(size - from);
-        self.desk.changes.note(&place);
+        self.desk.note_saved(&place);
         if let Some(claim) = work.claim.take() {
             claim.saved();
         }
         let mut outline = self.outline.lock();
-        (outline.being_saved, outline.stat.as_of, outline.has_carried) = (None, time, false);
+        (outline.being_saved, outline.stat.as_of, outline.truncates_exactly) = (None, time, false);
+        work.lines.saved(size, outline.unsaved.is_none());
         outline.is_overwrite &= !matches!(onto, Onto::Append(_));
         if outline.unsaved.is_some() {
             // It has been written to while this save was unsettled, and keeps its own offsets. If another
@@ -307,15 +325,35 @@ impl Draft {
     }
 
     /// Nothing holds it any more, or the mount is ending. It is saved only if `decision` says so and no
-    /// close has reported an error, since the caller of that close may have written the file anew.
+    /// close has reported an error, since the caller of that close may have written the file anew. A log whose
+    /// writer has heard of none is left to wait for the end of the outage.
     pub(super) async fn end(&self, work: &mut Work, decision: Decision) {
         let is_in_use = decision != Decision::Wait || work.last_failure.is_some();
-        if work.last_failure.is_none() {
-            let _ = self.act_on(decision, work).await;
+        if work.last_failure.is_none() && self.act_on(decision, work).await.is_err() {
+            work.lines.are_owed = true;
         }
+        if !self.is_owed(work) {
+            return self.finish(work, is_in_use).await;
+        }
+        self.keep_pending(work).await;
+        let mut outline = self.outline.lock();
+        (outline.is_left, outline.truncates_exactly) = (true, outline.overwrites());
+    }
+
+    async fn finish_if_left(&self, work: &mut Work) {
+        if self.outline.lock().is_left && !self.is_owed(work) {
+            self.finish(work, true).await;
+        }
+    }
+
+    pub(super) async fn finish(&self, work: &mut Work, is_in_use: bool) {
+        self.outline.lock().is_left = false;
         let why = work.failure.or(work.last_failure).unwrap_or(Error::WRITER_KILLED);
         if self.is_dirty() && is_in_use {
-            self.keep_unsaved(work, why).await;
+            // A full spool has no room to spare.
+            let from = work.body.kept;
+            let has_bytes = self.size() > from && work.failure != Some(Error(libc::ENOSPC));
+            self.keep_unsaved(Some(&mut work.body.spool).filter(|_| has_bytes), from, why).await;
         } else if let Some(place) = self.place().filter(|_| !self.is_dirty()) {
             self.desk.inodes.lock().retire(self.ino, place, self.attributes().stat);
         }
@@ -329,12 +367,11 @@ impl Draft {
         }
     }
 
-    async fn keep_unsaved(&self, work: &mut Work, why: Error) {
+    /// The `spool` has the bytes `from` that offset on.
+    pub(super) async fn keep_unsaved(&self, spool: Option<&mut Spool>, from: u64, why: Error) {
         self.desk.stats.count_unsaved_file();
-        let (path, from) = (self.path(), work.body.kept);
-        // A full spool has no room to spare.
-        let has_bytes = self.size() > from && work.failure != Some(Error(libc::ENOSPC));
-        let kept = if has_bytes { work.body.spool.keep().await.map(Some) } else { Ok(None) };
+        let path = self.path();
+        let kept = if let Some(spool) = spool { spool.keep().await.map(Some) } else { Ok(None) };
         match kept {
             Ok(Some(kept)) => {
                 let kept = kept.display();

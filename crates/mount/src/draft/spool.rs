@@ -1,11 +1,12 @@
 //! Where a draft's unsaved bytes are kept. A few that are written in order stay in memory. Any others go
-//! to a local file without a name, which vanishes with the mount. It gets a name only if the draft ends unsaved.
+//! to a local file without a name, which vanishes with the mount. It gets a name only if the draft ends unsaved,
+//! or is a log that has to wait for the end of an outage.
 
 use std::fs::{File, Permissions};
-use std::io;
+use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::PathBuf;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,7 +33,11 @@ const RESERVED_SHARE: u64 = 4;
 const KEPT_PREFIX: &str = "tidewater-unsaved-";
 
 /// How long those are kept: enough to notice a failed job, and short, since a killed one may leave gigabytes.
-const KEEP_FOR: Duration = Duration::from_secs(3600);
+pub const KEEP_FOR: Duration = Duration::from_secs(3600);
+
+/// How the names begin of logs that are still to be saved, and how those of their notes end.
+const PENDING_PREFIX: &str = "tidewater-pending-";
+const NOTE: &str = "note";
 
 /// What the spools of one mount share.
 pub struct Room {
@@ -67,6 +72,36 @@ impl Room {
         self.env.blocking(remove).await;
     }
 
+    /// The spools that mounts of this user have left with a note, if `read` makes something of that and of their
+    /// length. A living mount has its own locked.
+    pub async fn take_left<T: Send + 'static>(
+        self: &Arc<Room>,
+        read: impl Fn(&[u8], u64) -> Option<T> + Send + 'static,
+    ) -> Vec<(T, Spool)> {
+        let room = self.clone();
+        let take = move |path: PathBuf| {
+            let id = path.file_name()?.to_str()?.strip_prefix(PENDING_PREFIX)?;
+            let file = path.extension().is_none().then(|| open_own(&path))??;
+            // Its mount may have saved and removed it just before the lock came free.
+            let len =
+                file.try_lock().ok().and(file.metadata().ok()).filter(|it| it.nlink() > 0)?.len();
+            let mut note = Vec::new();
+            if !path.with_extension(NOTE).try_exists().ok()? {
+                let kept = room.directory.join(format!("{KEPT_PREFIX}{id}"));
+                std::fs::rename(&path, &kept).ok()?;
+                tracing::warn!(kept = %kept.display(), "a mount died while it tried to save a log");
+                return None;
+            }
+            open_own(&path.with_extension(NOTE))?.read_to_end(&mut note).ok()?;
+            let (value, mut spool) = (read(&note, len)?, Spool::new(room.clone()));
+            (spool.file, spool.name) = (Some(file.into()), Some(Name { path, has_note: true }));
+            Some((value, spool))
+        };
+        let directory = self.directory.clone();
+        let entries = move || directory.read_dir().into_iter().flatten().flatten();
+        self.env.blocking(move || entries().map(|it| it.path()).filter_map(take).collect()).await
+    }
+
     async fn run<T: Send + 'static>(
         &self,
         len: usize,
@@ -81,11 +116,34 @@ pub struct Spool {
     /// The bytes, until there is a file. Each piece comes with its share of the memory.
     held: Vec<(Bytes, OwnedSemaphorePermit)>,
     file: Option<Arc<File>>,
+    name: Option<Name>,
+}
+
+/// Where a log that is still to be saved is kept. It is removed along with its spool.
+struct Name {
+    path: PathBuf,
+    has_note: bool,
+}
+
+impl Drop for Name {
+    fn drop(&mut self) {
+        drop(std::fs::remove_file(self.path.with_extension(NOTE)));
+        drop(std::fs::remove_file(&self.path));
+    }
+}
+
+/// Opens a file that nobody else can have made or changed. The directory may be one that all users share.
+fn open_own(path: &Path) -> Option<File> {
+    let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+    let file = File::options().read(true).write(true).custom_flags(flags).open(path).ok()?;
+    let (own, found) = (rustix::process::geteuid().as_raw(), file.metadata().ok()?);
+    (found.uid() == own && found.mode() == libc::S_IFREG | 0o600 && found.nlink() == 1)
+        .then_some(file)
 }
 
 impl Spool {
     pub fn new(room: Arc<Room>) -> Spool {
-        Spool { room, held: Vec::new(), file: None }
+        Spool { room, held: Vec::new(), file: None, name: None }
     }
 
     /// Bytes that are being written come before those that are kept of unsaved files.
@@ -131,8 +189,52 @@ impl Spool {
     pub async fn keep(&mut self) -> io::Result<PathBuf> {
         // This file is closed at once, so it may take any descriptor.
         let file = self.file_below(u64::MAX).await?;
-        let path =
-            self.room.directory.join(format!("{KEPT_PREFIX}{:016x}", self.room.env.random()));
+        self.link(&file, KEPT_PREFIX)
+    }
+
+    /// Has the bytes outlive this process and a power cut, along with `note`.
+    pub async fn keep_note(&mut self, note: Vec<u8>) -> io::Result<()> {
+        let file = self.file().await?;
+        if self.name.is_none() {
+            file.try_lock()?;
+            self.name = Some(Name { path: self.link(&file, PENDING_PREFIX)?, has_note: false });
+        }
+        let name = self.name.as_mut().expect("it has just been named");
+        let (path, directory) = (name.path.with_extension(NOTE), self.room.directory.clone());
+        name.has_note = true;
+        let write = move || {
+            let mut new = tempfile::NamedTempFile::new_in(&directory)?;
+            new.write_all(&note).and(file.sync_data()).and(new.as_file().sync_data())?;
+            new.persist(path)?;
+            File::open(directory)?.sync_all()
+        };
+        self.room.env.blocking(write).await
+    }
+
+    /// Once this has returned, no other mount will save the bytes.
+    pub async fn drop_note(&mut self) -> io::Result<()> {
+        let Some(name) = self.name.as_mut().filter(|it| it.has_note) else { return Ok(()) };
+        let (path, directory) = (name.path.with_extension(NOTE), self.room.directory.clone());
+        let remove = move || match std::fs::remove_file(path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => File::open(directory)?.sync_all(),
+        };
+        self.room.env.blocking(remove).await.map(|()| name.has_note = false)
+    }
+
+    /// The bytes will never have to be saved.
+    pub fn unname(&mut self) {
+        self.name = None;
+    }
+
+    /// Leaves the bytes and their note to the next mount. Returns where, unless there is no note.
+    pub fn leave(&mut self) -> Option<PathBuf> {
+        let name = self.name.take_if(|it| it.has_note && it.path.with_extension(NOTE).exists())?;
+        Some(std::mem::take(&mut std::mem::ManuallyDrop::new(name).path))
+    }
+
+    fn link(&self, file: &File, prefix: &str) -> io::Result<PathBuf> {
+        let path = self.room.directory.join(format!("{prefix}{:016x}", self.room.env.random()));
         file.set_permissions(Permissions::from_mode(0o600))?;
         file.set_modified(std::time::SystemTime::now())?;
         let open = format!("/proc/self/fd/{}", file.as_raw_fd());

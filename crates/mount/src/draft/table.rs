@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_client::{Client, DirId, Name};
+use tidewater_client::{Client, DirId, Name, Version};
+use tidewater_protocol::Entry;
 use tokio::runtime::Handle as Runtime;
 
+use super::spool::KEEP_FOR;
 use super::upload::Turns;
 use super::{Draft, Room};
 use crate::changes::Changes;
@@ -25,6 +28,8 @@ pub struct Desk {
     pub drafts: Mutex<Drafts>,
     /// Those that are still open but can never be saved. No name leads to them.
     pub(super) failed: Mutex<Drafts>,
+    /// The versions that a close was to replace and failed to, with when that was.
+    outdated: Mutex<HashMap<Place, (Version, Instant)>>,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
     pub locks: Locks,
@@ -43,6 +48,7 @@ impl Desk {
             client,
             drafts: Mutex::default(),
             failed: Mutex::default(),
+            outdated: Mutex::default(),
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
             locks,
@@ -66,7 +72,28 @@ impl Desk {
     /// close only after it has returned, so the draft of a writer that has gone may linger.
     pub fn has_new_files_within(&self, dir: DirId) -> bool {
         let drafts = self.drafts.lock().within(dir);
-        drafts.values().flatten().any(|it| !it.is_listed() && !it.writers.lock().are_all_gone())
+        let is_wanted = |it: &Draft| !it.writers.lock().are_all_gone() || it.outline.lock().is_left;
+        drafts.values().flatten().any(|it| !it.is_listed() && is_wanted(it))
+    }
+
+    pub(super) fn note_outdated(&self, place: Place, version: Version) {
+        self.outdated.lock().insert(place, (version, Instant::now()));
+    }
+
+    pub(super) fn note_saved(&self, place: &Place) {
+        self.outdated.lock().remove(place);
+        self.changes.note(place);
+    }
+
+    /// Refuses to publish a version that a failed close was to replace. `job > tmp && mv tmp final` hears of
+    /// no close, and would put an empty file in the place of a good one.
+    pub async fn require_not_outdated(&self, place: &Place) -> Result<()> {
+        let Some((version, _)) = self.outdated.lock().get(place).copied() else { return Ok(()) };
+        let found = self.client.lookup(place).await.map_err(|error| error.before_write())?;
+        match found.value.entry {
+            Entry::File(file) if file.version() == version => Err(Error::NOT_SAVED),
+            _ => Ok(()),
+        }
     }
 
     /// Gives the error of any draft at `place` that the thread has open and can never save. The kernel repeats a
@@ -83,6 +110,7 @@ impl Desk {
 
     /// Begins to save each log that has grown, and keeps the date fresh for files that stay open.
     pub fn tend_drafts(&self) {
+        self.outdated.lock().retain(|_, (_, since)| since.elapsed() < KEEP_FOR);
         let (drafts, client) = (self.drafts.lock().all(), self.client.clone());
         if !drafts.is_empty() {
             self.runtime.spawn(async move { client.refresh_date().await });
@@ -97,6 +125,15 @@ impl Desk {
             let is_log = draft.writers.lock().is_log();
             work.last_failure = (!is_log).then_some(Error(libc::ENOTCONN));
             draft.end(&mut work, Decision::Save).await;
+            if draft.outline.lock().is_left {
+                if let Some(left) = work.body.spool.leave() {
+                    let (path, left) = (draft.path(), left.display());
+                    tracing::warn!(path, %left, "a log is left to the next mount with this spool");
+                    draft.leave_table();
+                    draft.outline.lock().place = None;
+                }
+                draft.finish(&mut work, true).await;
+            }
         };
         let drafts = [&self.drafts, &self.failed].map(|table| table.lock().all()).concat();
         join_all(drafts.into_iter().map(end)).await;

@@ -53,6 +53,15 @@ const OPENING_CALLS: &[libc::c_long] = &[
     322,
 ];
 
+const SILENTLY_CLOSING_CALLS: &[libc::c_long] = &[
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_dup2,
+    libc::SYS_dup3,
+    libc::SYS_close_range,
+    libc::SYS_execve,
+    libc::SYS_execveat,
+];
+
 /// Shows what one thread is doing, as often as it is asked.
 pub struct Window {
     thread: Pid,
@@ -105,6 +114,39 @@ impl Window {
     /// Like [`Window::may_be_renaming`].
     pub fn may_be_opening(&self) -> bool {
         self.may_be_in(OPENING_CALLS)
+    }
+
+    /// Whether the thread is seen to close a descriptor by a call that does not say how that went. This blocks
+    /// for as long as the thread is in `exec`.
+    pub fn closes_in_passing(&self) -> bool {
+        for _ in 0..MAX_SLEEP_PAUSES / 5 {
+            if let Some(registers) = self.registers() {
+                return number(&registers).is_some_and(|it| SILENTLY_CLOSING_CALLS.contains(&it));
+            }
+            if self.file.read_at(&mut [0], 0).is_err() {
+                break;
+            }
+            std::thread::sleep(SLEEP_PAUSE);
+        }
+        false
+    }
+
+    /// How many bytes the thread has asked to write, if it is seen to be writing.
+    pub async fn write_len(&self) -> Option<u64> {
+        let registers = self.once_asleep().await?;
+        let (base, count) = (argument(&registers, 1)?, argument(&registers, 2)?);
+        match number(&registers)? {
+            libc::SYS_write | libc::SYS_pwrite64 => Some(count as u64),
+            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+                let mut list = vec![0; count.min(libc::UIO_MAXIOV as usize) * 16];
+                let (remote, thread) = (RemoteIoVec { base, len: list.len() }, self.thread);
+                let thread = nix::unistd::Pid::from_raw(thread.cast_signed());
+                process_vm_readv(thread, &mut [IoSliceMut::new(&mut list)], &[remote]).ok()?;
+                let lens = list.as_chunks().0.iter().skip(1).step_by(2);
+                Some(lens.map(|&len| u64::from_ne_bytes(len)).fold(0, u64::saturating_add))
+            }
+            _ => None,
+        }
     }
 
     fn may_be_in(&self, calls: &[libc::c_long]) -> bool {

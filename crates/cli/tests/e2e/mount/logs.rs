@@ -231,3 +231,65 @@ fn a_reader_gets_every_append_whatever_becomes_of_the_name() {
         "#,
     );
 }
+
+const TWO_REGIONS: &str = "--regions 2 --storage-nodes 3 --shards 8";
+
+/// All have the log open before the cut, and share one draft.
+#[test]
+fn what_becomes_of_a_line_in_a_cut_depends_on_whether_its_writer_was_told() {
+    Machine::up(TWO_REGIONS, &["a", "b --region west"]).python(
+        r#"
+        write("b/log", b"before\n")
+        told, synced, killed = writers = Process(), Process(), Process()
+        [it("fd = create('b/log', os.O_APPEND)") for it in writers]
+        told("other = create('b/log', os.O_APPEND)")
+        shell = subprocess.Popen(["bash", "-c", "exec 3>> b/log; echo; read; echo shell >&3; exec 3>&-"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        shell.stdout.readline(), tidewater("dev", "cut", "tw", "west")
+        eventually(lambda: subprocess.call([os.environ["TIDEWATER"], "--region", "west", "mkdir", f"/{time.time()}"]) == 69)
+
+        told("os.write(fd, b'told\\n')"), killed("os.write(fd, b'killed\\n')")
+        told("os.write(other, b'other\\n')"), synced("os.write(fd, b'synced\\n')")
+        with raises(errno.EROFS):
+            told("os.close(fd)")
+        with raises(errno.EROFS):
+            synced("os.fsync(fd)")
+        shell.communicate(b"\n"), [it.kill() for it in writers]
+        tidewater("dev", "heal", "tw")
+        eventually(lambda: read("a/log") != b"before\n")
+        assert read("a/log") == b"before\nkilled\nother\nshell\n", read("a/log")
+        "#,
+    );
+}
+
+/// The second mount ends during the cut too.
+#[test]
+fn a_log_that_waits_for_the_end_of_a_cut_outlives_its_mount() {
+    Machine::up(TWO_REGIONS, &["a"]).python(
+        r#"
+        def mount():
+            command = [os.environ["TIDEWATER"], "--region", "west", "mount", "b", "--spool", "left"]
+            process = subprocess.Popen(command, stdout=subprocess.PIPE)
+            assert process.stdout.readline()
+            return process
+
+        def stop(process):
+            process.terminate(), process.wait()
+
+        os.mkdir("b"), os.mkdir("left")
+        west, job = mount(), Process()
+        try:
+            job("fd = create('b/log', os.O_APPEND); os.write(fd, b'1'); os.fsync(fd)")
+            tidewater("dev", "cut", "tw", "west")
+            with raises(errno.ETIMEDOUT, errno.EROFS):
+                job("os.write(fd, b'2'); os.mkdir('b/probe')")
+            job("os.write(fd, b'3')"), job.kill()
+            stop(west)
+            west = mount()
+            time.sleep(3), stop(west), tidewater("dev", "heal", "tw")
+            west = mount()
+            eventually(lambda: holds("a/log", b"123") and not os.listdir("left"))
+        finally:
+            stop(west)
+        "#,
+    );
+}

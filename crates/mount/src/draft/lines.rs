@@ -1,0 +1,266 @@
+//! What becomes of a draft's bytes when a close fails to save them. That depends on whether their writer was told.
+//!
+//! One that was may write them again, so its appends are taken out of the draft, which others share. A process that
+//! ends is told nothing, and neither is a shell that takes back a redirection. Their lines are *owed*: the draft of
+//! a log outlives them, until it has been saved.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use super::body::PIECE_BYTES;
+use super::spool::Spool;
+use super::{Draft, Work};
+use crate::error::{Error, Result};
+use crate::fs::Handle;
+use crate::procfs::{Life, Pid};
+
+/// A thread in `exec` does not show its system call until its close has been answered. A guess, far above the
+/// time that any other takes.
+const EXEC_AFTER: Duration = Duration::from_secs(2);
+
+/// The kernel tells that a close was an open file's last only after it has returned. A guess at how long after.
+const RELEASED_WITHIN: Duration = Duration::from_secs(1);
+
+/// Who made the appends that are unsaved.
+#[derive(Default)]
+pub struct Lines {
+    runs: Vec<Run>,
+    /// Whether a close has failed and nobody has heard of it.
+    pub are_owed: bool,
+}
+
+/// Consecutive appends by one thread, through one open file.
+struct Run {
+    thread: Pid,
+    handle: Handle,
+    bytes: Range<u64>,
+    fate: Fate,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Open,
+    /// An `fsync` was refused. They are saved only while their writer has the file open.
+    Refused,
+    /// A close failed at this time. It withdraws them only if it was the open file's last: shells close copies.
+    Closed(Instant),
+    Owed,
+    /// They leave the draft, as soon as no save that is in doubt has them.
+    Withdrawn,
+}
+
+/// What the caller of a close that failed knows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Closer {
+    Untold,
+    Told,
+    /// It has other descriptors, for this open file or another.
+    ToldOfOne,
+}
+
+impl Lines {
+    /// Notes an append. The bytes before `in_doubt` are part of a save.
+    pub fn add(&mut self, thread: Pid, handle: Handle, bytes: Range<u64>, in_doubt: u64) {
+        match self.runs.last_mut() {
+            Some(last)
+                if (last.thread, last.handle, last.fate) == (thread, handle, Fate::Open)
+                    && last.bytes.end == bytes.start
+                    && bytes.start != in_doubt =>
+            {
+                last.bytes.end = bytes.end;
+            }
+            _ => self.runs.push(Run { thread, handle, bytes, fate: Fate::Open }),
+        }
+    }
+
+    /// Notes any other change. The appends before it can no longer be taken out.
+    pub fn forget(&mut self) {
+        self.runs.clear();
+    }
+
+    /// Notes that the first `size` bytes have been saved, and whether those `are_all`.
+    pub fn saved(&mut self, size: u64, are_all: bool) {
+        self.runs.retain(|run| run.bytes.end > size);
+        self.are_owed &= !are_all;
+    }
+
+    /// The bytes that must not be saved once their writers are gone.
+    pub fn refused(&self) -> Vec<Range<u64>> {
+        let is_refused = |run: &&Run| matches!(run.fate, Fate::Refused | Fate::Withdrawn);
+        self.runs.iter().filter(is_refused).map(|run| run.bytes.clone()).collect()
+    }
+
+    /// Those that an earlier mount has left.
+    pub fn left_with(refused: Vec<Range<u64>>) -> Lines {
+        let run = |bytes| Run { thread: 0, handle: 0, bytes, fate: Fate::Withdrawn };
+        Lines { runs: refused.into_iter().map(run).collect(), are_owed: true }
+    }
+
+    fn sync_failed(&mut self, mut is_own: impl FnMut(Pid) -> bool) {
+        let own = self
+            .runs
+            .iter_mut()
+            .filter(|run| matches!(run.fate, Fate::Open | Fate::Closed(_)) && is_own(run.thread));
+        own.for_each(|run| run.fate = Fate::Refused);
+    }
+
+    fn close_failed(
+        &mut self,
+        handle: Handle,
+        mut is_own: impl FnMut(Pid) -> bool,
+        closer: Closer,
+    ) {
+        let mut has_heard = closer != Closer::Untold;
+        for run in self.runs.iter_mut().filter(|run| run.handle == handle && is_own(run.thread)) {
+            has_heard |= run.fate == Fate::Refused;
+            run.fate = match (run.fate, closer) {
+                (Fate::Owed, _) | (Fate::Open | Fate::Closed(_), Closer::Untold) => Fate::Owed,
+                (Fate::Open | Fate::Closed(_), Closer::ToldOfOne) => Fate::Closed(Instant::now()),
+                _ => Fate::Withdrawn,
+            };
+        }
+        self.are_owed |= !has_heard || self.runs.iter().any(|run| run.fate == Fate::Owed);
+    }
+
+    /// Withdraws what a failed close has left in files that are no longer open. Returns whether such a close is too
+    /// recent to tell.
+    fn note_releases(&mut self, is_open: impl Fn(Handle) -> bool) -> bool {
+        let mut is_early = false;
+        for run in &mut self.runs {
+            match run.fate {
+                Fate::Closed(_) if !is_open(run.handle) => run.fate = Fate::Withdrawn,
+                Fate::Closed(at) => is_early |= at.elapsed() < RELEASED_WITHIN,
+                _ => {}
+            }
+        }
+        is_early
+    }
+
+    /// Takes out the withdrawn bytes `from` an offset on, and returns where they were.
+    fn take_withdrawn(&mut self, from: u64) -> Vec<Range<u64>> {
+        let (mut taken, mut shift) = (Vec::new(), 0);
+        self.runs.retain_mut(|Run { bytes, fate, .. }| {
+            let is_taken = *fate == Fate::Withdrawn && bytes.start >= from;
+            if is_taken {
+                shift += bytes.end - bytes.start;
+                taken.push(bytes.clone());
+            } else {
+                *bytes = bytes.start - shift..bytes.end - shift;
+            }
+            !is_taken
+        });
+        taken
+    }
+}
+
+impl Draft {
+    pub(super) async fn note_failed_sync(&self, work: &mut Work, thread: Pid) {
+        work.lines.sync_failed(self.of_same_process(thread));
+        self.keep_pending(work).await;
+    }
+
+    pub(super) async fn note_failed_close(&self, work: &mut Work, thread: Pid, handle: Handle) {
+        let is_told = self.hears_of_close(thread).await;
+        let closer = match is_told {
+            false => Closer::Untold,
+            true if self.writers.lock().may_still_write(thread) => Closer::ToldOfOne,
+            true => Closer::Told,
+        };
+        work.lines.close_failed(handle, self.of_same_process(thread), closer);
+        self.take_out_withdrawn(work).await;
+        let outdated = self.outline.lock().seen.filter(|seen| !is_told || seen.size == 0);
+        if let Some((place, version)) = self.place().zip(outdated).filter(|_| self.is_dirty()) {
+            self.desk.note_outdated(place, version);
+        }
+        self.keep_pending(work).await;
+    }
+
+    /// A thread that is gone was one of a process that lives, since the end of a process is a close.
+    fn of_same_process(&self, thread: Pid) -> impl FnMut(Pid) -> bool {
+        let process = |thread| self.desk.processes.thread(thread).map(|it| it.process);
+        let (own, mut known) = (process(thread), HashMap::new());
+        move |it| *known.entry(it).or_insert_with(|| process(it).is_none_or(|it| Some(it) == own))
+    }
+
+    /// Whether the kernel passes the result of the thread's close on. If that cannot be seen it is taken to.
+    async fn hears_of_close(&self, thread: Pid) -> bool {
+        if self.desk.processes.thread(thread).is_some_and(|it| it.life != Life::Running) {
+            return false;
+        }
+        let Some(window) = self.desk.processes.window(thread) else { return true };
+        let look = self.desk.client.env().blocking(move || !window.closes_in_passing());
+        tokio::time::timeout(EXEC_AFTER, look).await.unwrap_or(false)
+    }
+
+    /// Comes before each save.
+    pub(super) async fn withdraw(&self, work: &mut Work) {
+        while work.lines.note_releases(|handle| self.readers.lock().is_writing(handle)) {
+            tokio::time::sleep(RELEASED_WITHIN / 100).await;
+        }
+        self.take_out_withdrawn(work).await;
+    }
+
+    /// Takes the withdrawn appends out of the draft, and keeps them as it would an unsaved file.
+    async fn take_out_withdrawn(&self, work: &mut Work) {
+        let ranges = work.lines.take_withdrawn(work.in_doubt());
+        if !ranges.is_empty()
+            && let Err(error) = self.cut(work, &ranges).await
+        {
+            self.fail(work, error);
+        }
+    }
+
+    async fn cut(&self, work: &mut Work, ranges: &[Range<u64>]) -> Result<()> {
+        let pieces = |Range { start, end }: Range<u64>| {
+            (start..end)
+                .step_by(PIECE_BYTES as usize)
+                .map(move |at| (at, PIECE_BYTES.min(end - at)))
+        };
+        work.body.spool.drop_note().await?;
+        let (mut cut, mut cut_len) = (Spool::new(self.desk.room.clone()), 0);
+        let (mut size, mut is_kept) = (ranges[0].start, true);
+        work.upload.touch(size);
+        let ends = ranges.iter().skip(1).map(|next| next.start).chain([self.size()]);
+        for (range, end) in ranges.iter().zip(ends) {
+            for (at, len) in pieces(range.clone()) {
+                is_kept =
+                    is_kept && cut.write(cut_len, work.body.read(at, len).await?).await.is_ok();
+                cut_len += len;
+            }
+            for (at, len) in pieces(range.end..end) {
+                let piece = work.body.read(at, len).await?;
+                work.body.write(size, piece).await?;
+                size += len;
+            }
+        }
+        work.body.resize(size).await?;
+        self.outline.lock().withdraw_to(size);
+        self.readers.lock().settle(false);
+        let why = work.last_failure.unwrap_or(Error(libc::EROFS));
+        self.keep_unsaved(Some(&mut cut).filter(|_| is_kept), ranges[0].start, why).await;
+        Ok(())
+    }
+}
+
+#[test]
+fn only_the_appends_of_a_writer_that_was_told_are_withdrawn() {
+    let mut lines = Lines::default();
+    for (thread, handle, start) in
+        [(1, 1, 0), (2, 1, 5), (1, 2, 10), (3, 3, 15), (1, 1, 20), (4, 4, 25)]
+    {
+        lines.add(thread, handle, start..start + 5, 0);
+    }
+    lines.close_failed(1, |thread| thread == 1, Closer::Told);
+    assert!(!lines.are_owed);
+    lines.sync_failed(|thread| thread == 4);
+    lines.close_failed(4, |thread| thread == 4, Closer::Untold);
+    assert!(!lines.are_owed, "its fsync had told it");
+    lines.close_failed(3, |thread| thread == 3, Closer::ToldOfOne);
+    lines.close_failed(3, |thread| thread == 3, Closer::Untold);
+    lines.close_failed(3, |thread| thread == 3, Closer::Told);
+    assert!(lines.are_owed);
+    assert_eq!(lines.take_withdrawn(5), [20..25, 25..30], "a save in doubt has the first");
+    assert_eq!(lines.take_withdrawn(0).pop(), Some(0..5));
+    assert_eq!(lines.runs.pop().map(|run| (run.bytes, run.fate)), Some((10..15, Fate::Owed)));
+}

@@ -1,0 +1,154 @@
+//! A log that cannot be saved for now outlives its writers, and its mount.
+//!
+//! After each failure its spool gets a name, and a note that says where the bytes belong. The next mount with that
+//! spool makes a draft of the two. The note is dropped before any new request is sent, and has the request that is in
+//! doubt, if there is one. So the bytes are saved at most once, wherever a mount dies.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_client::{Change, DirId, Name, Opened, User, Version, Xattrs};
+use tidewater_protocol::write::Mutate;
+use tidewater_protocol::{Access, ClusterId, codec};
+
+use super::lines::Lines;
+use super::outline::Unsaved;
+use super::save::{Attempt, Unsettled};
+use super::spool::Spool;
+use super::{Base, Desk, Draft, Origin, Outline, Work};
+use crate::caller::Caller;
+use crate::error::Error;
+use crate::inodes::Place;
+
+/// Rises with each change to [`Note`], or to what it holds.
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    /// Only a mount that is alike in these takes it up.
+    left_by: (u32, ClusterId, User),
+    user: User,
+    place: (DirId, Name),
+    access: Access,
+    opened: Opened,
+    pending: (Change, Option<Xattrs>),
+    origin: Origin,
+    truncated: Option<Version>,
+    /// Where the spool's bytes lie in the draft.
+    spooled: Range<u64>,
+    saved_len: u64,
+    unsaved: Option<Unsaved>,
+    /// With what it takes of the draft: which changes, and which bytes.
+    in_doubt: Option<(Mutate, Unsaved, Range<u64>)>,
+    refused: Vec<Range<u64>>,
+}
+
+impl Draft {
+    /// Whether it is a log that can be saved once an outage is over.
+    fn is_pending(&self, work: &Work) -> bool {
+        let is_outage =
+            matches!(work.last_failure, Some(Error(libc::EROFS | libc::ETIMEDOUT | libc::ENOSPC)));
+        is_outage && work.failure.is_none() && self.is_dirty() && self.writers.lock().is_log()
+    }
+
+    /// Whether it must stay although nothing holds it.
+    pub(super) fn is_owed(&self, work: &Work) -> bool {
+        work.lines.are_owed && self.is_pending(work)
+    }
+
+    /// Has its bytes outlive the mount if it is such a log, and someone may still count on them.
+    pub(super) async fn keep_pending(&self, work: &mut Work) {
+        let is_wanted = work.lines.are_owed || !self.writers.lock().are_all_gone();
+        let kept = match self.place().filter(|_| is_wanted && self.is_pending(work)) {
+            Some(place) => {
+                let note = codec::encode(&self.note(work, place));
+                work.body.spool.keep_note(note).await
+            }
+            None => work.body.spool.drop_note().await,
+        };
+        if let Err(error) = kept {
+            tracing::debug!(path = self.path(), %error, "a log would not outlive the mount");
+        }
+    }
+
+    fn note(&self, work: &Work, place: Place) -> Note {
+        let outline = self.outline.lock();
+        let in_doubt = work.unsettled.as_ref().and_then(|Unsettled { writer, attempt }| {
+            Some((writer.in_doubt()?.clone(), outline.being_saved?, attempt.from..attempt.size))
+        });
+        Note {
+            left_by: self.desk.identity(),
+            user: outline.client.user().clone(),
+            place: (place.dir, place.name),
+            access: outline.stat.access,
+            opened: outline.opened,
+            pending: (outline.pending, outline.has_pending_xattrs.then(|| outline.xattrs.clone())),
+            origin: outline.origin,
+            truncated: outline.truncated,
+            spooled: work.body.kept..outline.stat.size,
+            saved_len: outline.saved_len,
+            unsaved: outline.unsaved,
+            in_doubt,
+            refused: work.lines.refused(),
+        }
+    }
+}
+
+impl Desk {
+    fn identity(&self) -> (u32, ClusterId, User) {
+        (FORMAT, self.client.map().cluster, self.client.user().clone())
+    }
+
+    /// Takes up the logs that earlier mounts have left in the spool. They are saved like any other.
+    pub async fn take_up_logs(self: &Arc<Desk>) {
+        let identity = self.identity();
+        let read = move |note: &[u8], len: u64| {
+            let note: Note = codec::decode(note).ok()?;
+            let is_whole = note.spooled.end.checked_sub(note.spooled.start)? <= len;
+            (note.left_by == identity && is_whole).then_some(note)
+        };
+        for (note, spool) in self.room.take_left(read).await {
+            self.take_up(note, spool).await;
+        }
+    }
+
+    async fn take_up(self: &Arc<Desk>, note: Note, spool: Spool) {
+        let (client, (dir, name)) = (self.client.as_user(note.user), note.place);
+        let place = Place { dir, name };
+        let caller = Caller::new(0, self.processes.clone(), client.clone(), None);
+        let mut outline = Outline::of_new_file(&caller, place.clone(), note.access);
+        outline.follow(note.origin);
+        let base = outline.version().map(|version| Base {
+            version: Version { size: note.spooled.start, ..version },
+            place: place.clone(),
+            time: client.seen(),
+        });
+        let outline = Outline {
+            unsaved: note.unsaved,
+            being_saved: note.in_doubt.as_ref().map(|&(_, changes, _)| changes),
+            saved_len: note.saved_len,
+            truncated: note.truncated,
+            appends: true,
+            opened: note.opened,
+            pending: note.pending.0,
+            has_pending_xattrs: note.pending.1.is_some(),
+            xattrs: note.pending.1.unwrap_or_default(),
+            ..outline
+        };
+        let unsettled = note.in_doubt.and_then(|(request, _, Range { start: from, end: size })| {
+            let writer = client.resume(request)?;
+            let attempt = Attempt { place, onto: writer.onto(), from, size, is_dated: false };
+            Some(Unsettled { writer, attempt })
+        });
+        let draft = Draft::begin_with(self, 0, outline, base, None, |outline, work| {
+            outline.stat.size = note.spooled.end;
+            (work.body.spool, work.unsettled) = (spool, unsettled);
+            (work.lines, work.last_failure) =
+                (Lines::left_with(note.refused), Some(Error(libc::EROFS)));
+        });
+        let _ = draft.writers.lock().opened_by(0, libc::O_WRONLY | libc::O_APPEND);
+        tracing::info!(path = draft.path(), "took up a log that an earlier mount could not save");
+        draft.release().await;
+    }
+}

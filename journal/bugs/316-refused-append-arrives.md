@@ -1,0 +1,14 @@
+# 316: an append whose close was refused arrived all the same
+
+**Showed.** While another process had a log open, each refused attempt of a retrying writer was saved after the cut.
+
+**Cause.** Appenders share a draft, and it did not know whose bytes were whose.
+
+**Fix.** It does now (`draft/lines.rs`). A close whose caller hears of its failure takes that process's appends through that open file out of the draft. They
+are kept in the spool like an unsaved file. We kept the sharing, since it keeps lines in order.
+
+A first attempt took them out at any `close`. That lost a running job's lines, since dash closes a copy of its output for each redirection.
+
+**Test.** `refused-append-arrives-twice.py`, `what_becomes_of_a_line_in_a_cut_depends_on_whether_its_writer_was_told`, and a unit test.
+
+**Cost.** None.

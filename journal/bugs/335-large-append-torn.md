@@ -1,0 +1,12 @@
+# 335: another machine's append landed inside a large one
+
+**Showed.** Records of 16 MiB, each one `write`, were cut by another mount's lines.
+
+**Cause.** The kernel sends a write in pieces, and a periodic save came between two.
+
+**Fix.** At the first piece the mount reads the length from the writer's system call, and no save begins until the last. If it cannot see the call it goes by
+the pieces' length.
+
+**Test.** `large-append-is-torn.py`.
+
+**Cost.** A look into `/proc` for each append of 16 KiB or more. A `writev` of over 256 buffers that average under 64 bytes can still be cut.
