@@ -1,0 +1,130 @@
+"""Rounds of SQLite, of the Python package, and of two users."""
+import os, time
+from datetime import datetime, timezone
+
+from clients import Python
+from rounds import HAS_PACKAGE, need, story
+
+DATABASE, READY = "pad/db", "pad/db-is-ready"
+ROWS = "select (select n from counter), (select group_concat(id) from (select id from rows order by n))"
+OWNER, INTRUDER = 1001, 1002
+
+
+def rows(client, *before):
+    ((count, ids),) = client.sys("sql", client.local(DATABASE), *before, ROWS)
+    return [count, [int(id) for id in ids.split(",")] if ids else []]
+
+
+def look(client, **fields):
+    with client.call("rows", DATABASE, **fields) as call:
+        call["saw"] = rows(client)
+        call["integrity"] = client.sys("sql", client.local(DATABASE), "pragma integrity_check")[0][0]
+    return call
+
+
+@story
+def sqlite(r):
+    """Processes on three mounts, two on one of them, commit to one database. Some roll back or are killed, and some keep their connection."""
+    maker = r.set_up(["pad"])
+    tables = ["create table counter as select 0 as n", "create table rows (n integer primary key, id unique, filling)"]
+    maker.sys("sql", maker.local(DATABASE), "begin", *tables, "commit")
+    maker.sys("hang_up", maker.local(DATABASE))
+    need(maker.mkdir(READY))
+    clients = r.processes(3) + r.processes(1)
+    clients = [client for client in clients if any(client.stat(READY)["end"] == "ok" or time.sleep(0.1) for _ in range(10))]
+
+    def step(client):
+        path, id = client.local(DATABASE), next(r.record.numbers)
+        how = r.random.choices(["commit", "look", "rollback", "kill"], [12, 4, 1, 1])[0]
+        if how == "look":
+            call = look(client)
+        else:
+            with client.call("commit", DATABASE, id=id, how=how, end="ok" if how == "commit" else "killed") as call:
+                call["saw"] = rows(client, r.random.choice(["begin", "begin immediate"]))
+                count, filling = call["saw"][0] + 1, r.random.choice([10, 10, 20_000])
+                client.sys("sql", path, f"insert into rows values ({count}, {id}, randomblob({filling}))", f"update counter set n = {count}")
+                call["asked_to_commit"] = how == "commit"
+                client.leave() if how == "kill" else client.sys("sql", path, how)
+        if call["end"] != "ok" or r.random.random() < 0.3:
+            client.attempt("hang_up", path)
+        return None if call["end"] in ("killed", "SQLITE_BUSY") else call
+
+    r.together(clients, step, 6, 1.5)
+    look(maker)
+
+
+@story
+def python(r):
+    """Python processes of all regions, and a mount, save, abandon, move and read a handful of files."""
+    if not HAS_PACKAGE:
+        return
+    r.set_up(["a", "b"], ["a/x"])
+    names = ["a/x", "a/y", "b/x"]
+
+    def step(client):
+        path, other = r.random.sample(names, 2)
+        moves = [lambda: client.rename(path, other), lambda: client.read(path)] * 2 + [lambda: client.remove(path), lambda: client.list(path[0])]
+        if isinstance(client, Python):
+            moves += [lambda: client.replace(path, r.piece(), r.random.choice(["with", "close", "pipe", "exit", "transaction"]))] * 3
+            moves += [lambda: client.abandon(path, r.piece(), r.random.choice(["raises", "never closed", "transaction"]))]
+            moves += [lambda: client.create(path, r.piece()), lambda: client.exists(path), client.tree]
+        call = r.random.choice(moves)()
+        return None if call["end"] == "killed" else call
+
+    r.together(r.pythons("east", None, None) + r.processes(1), step, 10)
+    r.commands("east")[0].tree()
+
+
+@story
+def private(r):
+    """In a sticky directory one user writes files of mode 600, by every client. Another tries to read them, change them, or take their names first."""
+    maker = r.set_up()
+    maker.sys("chmod", maker.local(""), 0o1777)
+    for command in r.commands("west", "north"):
+        need(command.sync())
+    owner = r.process(r.mounts[0]).become(OWNER, 0o600)
+    others = [client.become(OWNER) for client in r.commands(None) + r.pythons(None)]
+    intruders = [process.become(INTRUDER, 0o666) for process in r.processes(2)] + [r.commands(None)[0].become(INTRUDER)]
+    for client in others:
+        client.marks["secret"] = True
+    for client in intruders:
+        client.marks.update(intruder=True, may_be_denied=True)
+
+    def write(path, flags, meanwhile=lambda fd: None, **fields):
+        with owner.call("replace", path, pieces=[r.piece(60_000)], **fields) as call:
+            fd = owner.open(path, os.O_WRONLY | os.O_CREAT | flags)
+            call.setdefault("secret", owner.sys("is_private", fd))
+            meanwhile(fd)
+            owner.put(fd, call["pieces"])
+            owner.sys("close", fd)
+        return call
+
+    def pry(path):
+        for client in intruders:
+            client.read(path)
+
+    need(write("f", os.O_TRUNC))
+    for _ in range(3):
+        need(write("f", r.random.choice([os.O_TRUNC, os.O_APPEND]), lambda _: pry("f")) if r.random.random() < 0.5 else r.random.choice(others).replace("f", r.piece(60_000)))
+        pry("f")
+        client = r.random.choice(intruders)
+        r.random.choice([lambda: client.remove("f"), lambda: client.rename("f", "stolen"), lambda: client.replace("f", r.piece(1000))])()
+
+    squatter = r.process(r.random.choice(r.mounts[:2])).become(INTRUDER, 0o666)
+    squatter.marks["may_be_denied"] = True
+    write("new", r.random.choice([os.O_TRUNC, os.O_APPEND]), lambda _: squatter.replace("new", r.piece(1000)), may_be_denied=True)
+    pry("new")
+
+    dates = []
+
+    def publish(fd):
+        """As `cp -p` does. The old bytes were never in a file that others could read."""
+        owner.sys("fchmod", fd, 0o644)
+        pry("f")
+        dates.append(datetime.now(timezone.utc).isoformat())
+        time.sleep(0.2)
+
+    write("f", os.O_TRUNC, publish, secret=False)
+    pry("f")
+    for date in dates:
+        intruders[-1].read("f", "--at", date)
