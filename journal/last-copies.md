@@ -36,7 +36,7 @@ a first start would need it too, and `status` could not tell a forgotten mount f
 | an erase chore | the logged purge |
 | the sweep, leftovers, and the scrub's comparison with records | a logged fence, or a record that names another span |
 | strays | the above, or the span seen whole. **Was: the place being lost** |
-| mending a damaged block | the span decoded and matching its CRC; in the scrub's audit, its digest too |
+| mending a damaged block | the span decoded and matching its digest |
 | `admin drain` and `remove` | they now also wait for strays that could not be handed back |
 | emptying a sparse segment | the blocks are synced in their new segment first |
 | a boot's tidying of segments | it frees only bytes that no sound slot names. A block whose slot has rotted was lost to that disk already |
@@ -62,4 +62,4 @@ what they did not find as lost.
 
 - Files that are *written* onto three or more accepted disks are lost if those are all thrown away. Adding them back beside the real ones recovers them.
 - A stray of a young file without a record is kept for `abandon_after`, and handed back if its place lacks it, since a purged file cannot be told from an open one.
-- Any writer can turn `status` to FAILING, by saving a file whose blocks are bad, until that file is purged. The file is indeed unreadable.
+- Any writer can turn `status` to FAILING, by saving a file without its blocks, until that file is purged. The file is indeed unreadable.

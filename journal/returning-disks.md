@@ -16,7 +16,7 @@ is one rename and one sync of a directory, twice a second at most, and no writer
 A disk that is below that has been rolled back, and stays below until it is filled, so a crash in between forgets nothing.
 
 A rolled-back disk is no witness of what a volume holds. A volume with fewer witnesses than data blocks is suspect, as it already was after lost disks,
-and the audit of [last-copies](last-copies.md) fetches or counts what it lacks. So a power cut sets off no audit, and nor do two old disks.
+and the audit of [last-copies](last-copies.md) fetches or counts what it lacks. So a power cut sets off no audit of all records, and nor do two old disks.
 
 | Other option (reasoned about, not built) | Why not |
 |---|---|
@@ -48,8 +48,7 @@ files. It said OK 5 s after the newer disks had returned. Eight disks in their n
 
 ## Limits
 
-- A generation reaches the registry up to two heartbeat periods after a write, so a copy that lacks only the last second of a node's life passes.
-  So does one that was made file by file while the node ran, if it has a later generation than blocks and nothing was written after it.
-- If every replica dies with the disks, a snapshot of a running node is noticed only if it is older than the last logged generation.
+- A generation reaches the registry up to two heartbeat periods after a write, and its log later still. A copy that is younger than that passes for a disk
+  that was merely restarted, and [is found out another way](bugs/122-disks-rolled-back-a-moment.md).
 - The simulator cannot resume a process from a snapshot of its memory, so that path is untested. The node compares every 5 s, and before each advance.
 - A disk that is carried to another region is still enrolled only once it has been forgotten.

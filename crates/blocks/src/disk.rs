@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_protocol::block::{BlockId, Listing, PAGE_BYTES, Refusal};
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::volume::Epoch;
-use tidewater_protocol::{ClusterId, DiskId, VolumeId};
+use tidewater_protocol::{ClusterId, DiskId, Time, VolumeId};
 
 use crate::epochs::Epochs;
 use crate::file_system::forgive;
@@ -28,8 +28,9 @@ const LOCKS: usize = 4096;
 /// Writers wait for an erasure, so a long one is done this many blocks at a time.
 const ERASED_AT_ONCE: usize = 64;
 
-/// The file that tries whether a disk can be written again.
+/// The file that tries whether a device works, and what is in it. Zeros need not reach the device.
 const PROBE: &str = "probe";
+const PROBE_BYTE: u8 = 0x5a;
 
 /// One directory of blocks. Its methods may block, unless they say otherwise.
 pub struct Disk {
@@ -45,6 +46,7 @@ pub struct Disk {
     acknowledged: Mutex<BTreeMap<VolumeId, u64>>,
     /// Whether the device has failed since it was last probed.
     suspect: AtomicBool,
+    probing: Mutex<()>,
 }
 
 impl Disk {
@@ -72,6 +74,7 @@ impl Disk {
             locks,
             acknowledged: Mutex::default(),
             suspect: false.into(),
+            probing: Mutex::default(),
         })
     }
 
@@ -85,7 +88,7 @@ impl Disk {
         self.attempt(|| {
             self.files.open(&identity::file_name(self.cluster, self.id), Wait::AsNeeded)?;
             if self.suspect.swap(false, Relaxed) {
-                forgive(ErrorKind::StorageFull, self.probe())?;
+                self.try_device()?;
             }
             self.measure()
         })
@@ -96,11 +99,29 @@ impl Disk {
         Ok(self.space.usage())
     }
 
-    fn probe(&self) -> io::Result<()> {
-        let mut file = self.files.create(PROBE)?;
-        file.write_at(0, &[&[0; PAGE_BYTES]])?;
-        file.sync()?;
-        forgive(ErrorKind::NotFound, self.files.remove(PROBE))
+    /// Tries whether the device itself works. If not, [`Disk::usage`] fails until it does.
+    pub fn probe(&self) -> Result<(), Refusal> {
+        self.usage().and_then(|_| self.attempt(|| self.try_device()))
+    }
+
+    /// Writes a page, syncs it and reads it back. A device that is full passes.
+    fn try_device(&self) -> io::Result<()> {
+        let _alone = self.probing.lock();
+        let round_trip = || {
+            let mut file = self.files.create(PROBE)?;
+            file.write_at(0, &[&[PROBE_BYTE; PAGE_BYTES]])?;
+            file.sync()?;
+            file.uncache();
+            let read = self.files.open(PROBE, Wait::AsNeeded)?.read(0..PAGE_BYTES)?;
+            // The name stays, so that whoever copies the directory does not see it come and go.
+            file.truncate(0)?;
+            file.sync()?;
+            match read.iter().all(|&byte| byte == PROBE_BYTE) {
+                true => Ok(()),
+                false => Err(io::Error::other("it gave back other bytes than were written")),
+            }
+        };
+        forgive(ErrorKind::QuotaExceeded, forgive(ErrorKind::StorageFull, round_trip()))
     }
 
     /// Durably stores a new block. One that is there already must be the same.
@@ -252,6 +273,11 @@ impl Disk {
     /// Its generation. This does not block.
     pub fn generation(&self) -> Generation {
         self.generation.get()
+    }
+
+    /// When the youngest file was born that it had a block of when it was opened. This does not block.
+    pub fn latest_birth_at_start(&self) -> Time {
+        self.store.latest_birth_at_start
     }
 
     /// Whether it has acknowledged a block since its generation last advanced. This does not block.

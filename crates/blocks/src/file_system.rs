@@ -74,6 +74,9 @@ pub trait WrittenFile {
 
     /// Makes its bytes durable.
     fn sync(&mut self) -> io::Result<()>;
+
+    /// Has the next read of what is synced go to the device, where that can be asked for.
+    fn uncache(&mut self) {}
 }
 
 /// A file that is being read.
@@ -180,6 +183,10 @@ impl FileSystem for LocalDirectory {
 }
 
 impl WrittenFile for File {
+    fn uncache(&mut self) {
+        _ = rustix::fs::fadvise(&*self, 0, None, rustix::fs::Advice::DontNeed);
+    }
+
     fn write_at(&mut self, mut offset: usize, stretches: &[&[u8]]) -> io::Result<()> {
         let mut slices: Vec<_> = stretches.iter().map(|stretch| IoSlice::new(stretch)).collect();
         let mut rest = &mut slices[..];

@@ -63,6 +63,17 @@ impl CodedSpan {
         CodedSpan::again(id, &stretches)
     }
 
+    /// Like [`CodedSpan::from_data_blocks`], but it goes by the digest, which disks have checked. The CRC
+    /// and the padding are only the writer's word, and a storage node can forge bytes that match them.
+    pub fn as_written(id: SpanId, data: &[Bytes]) -> Result<CodedSpan, Refusal> {
+        let is_block = |block: &Bytes| block.len() == id.block_bytes();
+        if !id.is_valid() || data.len() != id.geometry.data() || !data.iter().all(is_block) {
+            return Err(Refusal::Invalid);
+        }
+        let span = CodedSpan::seal(id, [data, &code::parity(id.geometry, data)].concat(), None);
+        if span.matches_digest() { Ok(span) } else { Err(Refusal::Damaged) }
+    }
+
     /// Whether `stretches`, end to end, have the length and the checksum of span `id`.
     pub fn matches(id: SpanId, stretches: &[Bytes]) -> bool {
         measure(stretches) == Some((id.len, id.crc))

@@ -10,8 +10,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tidewater_protocol::VolumeId;
 use tidewater_protocol::block::BlockId;
+use tidewater_protocol::{Time, VolumeId};
 
 use crate::block_files::BlockFiles;
 use crate::file_system::forgive;
@@ -48,6 +48,7 @@ pub(crate) struct Store {
     max_packed_blocks: usize,
     /// Whether any short block may have a file.
     has_overflowed: AtomicBool,
+    pub latest_birth_at_start: Time,
 }
 
 impl Store {
@@ -55,17 +56,25 @@ impl Store {
     pub fn open(files: Arc<dyn FileSystem>, max_packed_blocks: usize) -> io::Result<(Store, u64)> {
         let (packs, files) = (Packs::open(files.clone())?, BlockFiles::open(files)?);
         let (mut used_bytes, mut has_overflowed) = (0, false);
+        let mut latest_birth_at_start = Time::ZERO;
+        let mut count = |block: BlockId| {
+            used_bytes += cost_bytes(block);
+            latest_birth_at_start = latest_birth_at_start.max(block.span.file.born());
+        };
         for volume in packs.volumes() {
-            used_bytes += packs.list(volume).into_iter().map(cost_bytes).sum::<u64>();
+            packs.list(volume).into_iter().for_each(&mut count);
         }
         for volume in files.volumes()? {
             for block in files.list(volume)? {
-                used_bytes += cost_bytes(block);
+                count(block);
                 has_overflowed |= is_packable(block);
             }
         }
         let has_overflowed = has_overflowed.into();
-        Ok((Store { packs, files, max_packed_blocks, has_overflowed }, used_bytes))
+        Ok((
+            Store { packs, files, max_packed_blocks, has_overflowed, latest_birth_at_start },
+            used_bytes,
+        ))
     }
 
     fn may_have_file(&self, block: BlockId) -> bool {

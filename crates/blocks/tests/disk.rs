@@ -267,3 +267,16 @@ fn a_boot_gives_back_the_room_of_bytes_that_no_slot_names() {
     assert!(allocated() <= before - 2 * KINDS[0].1);
     assert!([1, 3].map(block).into_iter().all(|block| disk.read_block(block.id()) == Ok(block)));
 }
+
+#[test]
+fn a_disk_that_fails_its_probe_counts_as_broken_until_it_passes() {
+    let dir = tempdir().unwrap();
+    let (disk, probe) = (open(dir.path()), dir.path().join("probe"));
+    disk.probe().unwrap();
+    fs::remove_file(&probe).unwrap();
+    std::os::unix::fs::symlink("missing/probe", &probe).unwrap();
+    assert!(disk.usage().is_ok());
+    assert_eq!((disk.probe(), disk.usage().err()), (Err(Refusal::Broken), Some(Refusal::Broken)));
+    fs::remove_file(&probe).unwrap();
+    assert!(disk.usage().is_ok());
+}

@@ -41,9 +41,12 @@ impl Visitor<'_> {
 
     /// Visits the blocks of the records among `rows`. Returns how many there are, and what is wrong.
     pub async fn visit(&self, rows: Vec<&Row>) -> Result<(u64, Vec<Problem>)> {
-        let mut spans = Vec::new();
+        let (mut spans, map) = (Vec::new(), self.client.map());
         for row in rows.into_iter().filter(|_| self.depth != Depth::Tree) {
-            if let Row::Record { file, layout, is_here: true } = row {
+            // A file that is not copied yet is left to the check of a region that has it, if one is left.
+            if let Row::Record { file, layout, is_here, elsewhere } = row
+                && (*is_here || !map.region_ids().any(|region| elsewhere.contains(&region)))
+            {
                 spans.extend(layout.spans.iter().enumerate().map(|(n, &span)| (*file, n, span)));
             }
         }

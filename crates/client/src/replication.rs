@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::path::Path;
 use crate::read::LastLink;
+use crate::status::ALL_DISKS_HEARD;
 use crate::{AsPath, Client, Error, Result};
 
 /// A guess: about a round trip between regions.
@@ -28,7 +29,7 @@ impl Client {
     /// It gives up once no file has been copied for the whole timeout. The user must be allowed to
     /// read the files, and the cluster must have a second region.
     pub async fn sync_replicated(&self, path: impl AsPath) -> Result<Time> {
-        let time = self.sync().await?;
+        let (began, time) = (Instant::now(), self.sync().await?);
         let mut waiting = self.staying_at(time).stored_below(path).await?;
         if self.map().region_ids().count() < 2 {
             return Err(Error::No(No::OneRegion, time));
@@ -36,7 +37,7 @@ impl Client {
         let mut progressed = Instant::now();
         loop {
             let before = waiting.len();
-            waiting = self.unreplicated(waiting, time).await?;
+            waiting = self.unreplicated(waiting, time, began).await?;
             // Names, and the bytes of tiny files, travel in the shards' logs.
             if waiting.is_empty() && self.is_shown_abroad(time).await? {
                 return Ok(time);
@@ -44,7 +45,7 @@ impl Client {
             if waiting.len() < before {
                 progressed = Instant::now();
             }
-            if progressed.elapsed() > self.timeout {
+            if progressed.elapsed() > self.timeout.max(ALL_DISKS_HEARD) {
                 return Err(Error::RetryLater(Failure::NotReplicated));
             }
             sleep(POLL_INTERVAL).await;
@@ -80,13 +81,18 @@ impl Client {
         Ok(records)
     }
 
-    async fn unreplicated(&self, files: Vec<FileId>, saved_by: Time) -> Result<Vec<FileId>> {
+    async fn unreplicated(
+        &self,
+        files: Vec<FileId>,
+        saved_by: Time,
+        began: Instant,
+    ) -> Result<Vec<FileId>> {
         let ask = |mut call: AreReplicated| async move {
             let mut replies = self.call_replica(call.shard.into(), &call).await?.into_iter();
             call.files.retain(|_| replies.next() != Some(true));
             Ok(call.files)
         };
-        let calls = stream::iter(AreReplicated::calls(files, saved_by));
+        let calls = stream::iter(AreReplicated::calls(files, saved_by, began.elapsed()));
         calls.map(ask).buffer_unordered(PARALLEL_POLLS).try_concat().await
     }
 

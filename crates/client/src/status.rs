@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
+use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::node::{NodeStatus, ReplicaStatus, Status};
+use tidewater_protocol::registry::Heartbeat;
 use tidewater_protocol::volume::{Health, RegionHealth};
 use tidewater_protocol::{
     Call, ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardId, Time,
@@ -21,7 +23,13 @@ use crate::{Client, Error, Result};
 /// Enough to connect to a node on another continent and ask it.
 const PATIENCE: Duration = Duration::from_millis(1500);
 
+/// A file is usually copied within a second or two. This is a guess at what no passing load explains.
+const OVERDUE_COPY: Duration = Duration::from_secs(60);
+
 const COPY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A wait for contents lasts at least until every disk that works has sent a heartbeat.
+pub(crate) const ALL_DISKS_HEARD: Duration = Heartbeat::PERIOD.saturating_mul(3);
 
 /// What the nodes that answered in time said.
 #[derive(Debug, Clone)]
@@ -99,7 +107,7 @@ impl Client {
     ///
     /// It does not wait for a file that no region has any more: see [`ClusterStatus::lost_files`].
     pub async fn sync_contents(&self) -> Result<Time> {
-        let time = self.sync().await?;
+        let (began, time) = (Instant::now(), self.sync().await?);
         // For each shard that is not done, the chore that copying must reach, once that is known.
         let mut goals: BTreeMap<_, _> = self.map().shards.all().map(|id| (id, None)).collect();
         let (mut least_left, mut progressed) = (u64::MAX, Instant::now());
@@ -112,13 +120,31 @@ impl Client {
                 uncopied.start < goal
             });
             if goals.is_empty() {
-                return Ok(time);
+                return self.until_disks_are_sound(began).await.map(|()| time);
             }
             if left < least_left {
                 (least_left, progressed) = (left, Instant::now());
             }
             if progressed.elapsed() > self.timeout {
                 return Err(Error::RetryLater(Failure::Behind));
+            }
+            sleep(COPY_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the disks, heard `since` then, are known still to have what this region was given.
+    async fn until_disks_are_sound(&self, since: Instant) -> Result<()> {
+        let (mut least_left, mut progressed) = (u32::MAX, Instant::now());
+        loop {
+            let call = ListDoubts { heard_within: since.elapsed() };
+            let doubts = self.call_replica(GroupId::Registry, &call).await?;
+            match doubts.get(&self.region()).map_or(u32::MAX, |doubts| doubts.volume_count) {
+                0 => return Ok(()),
+                left if left < least_left => (least_left, progressed) = (left, Instant::now()),
+                _ if progressed.elapsed() > self.timeout.max(ALL_DISKS_HEARD) => {
+                    return Err(Error::RetryLater(Failure::Unreadable));
+                }
+                _ => {}
             }
             sleep(COPY_POLL_INTERVAL).await;
         }
@@ -155,6 +181,14 @@ impl ClusterStatus {
             newest.backlog_bytes.get(index(region))
         };
         self.map.shards.all().filter_map(backlog).copied().fold(0, u64::saturating_add)
+    }
+
+    /// For how long the oldest file has waited to be copied to the region, if that is worryingly long.
+    pub fn overdue_copy(&self, region: RegionId) -> Option<Duration> {
+        let oldest = |shard| self.replicas_in(shard, region).max_by_key(|it| it.time)?.oldest_copy;
+        let oldest = self.map.shards.all().filter_map(oldest).min()?;
+        let now = self.nodes.values().map(|node| node.clock).max()?;
+        Some(now.since(oldest)).filter(|&age| age >= OVERDUE_COPY)
     }
 
     /// How many files the region cannot copy, because no region has their blocks.

@@ -373,9 +373,18 @@ impl Writer {
         since: Instant,
     ) -> Result<Timed<Option<Made>>> {
         let (client, mut retry) = (self.client.clone(), None);
+        if let Some(request) = &self.in_doubt {
+            let outcome = client.resend(request, deadline_after(client.timeout)).await;
+            self.in_doubt.take_if(|_| matches!(outcome, Err(Error::No(..))));
+            // These did nothing, and a new request knows what to do about them.
+            let is_void =
+                [No::StalePath, No::Claimed, No::TooLate, No::NeedsCoordinator, No::SiteChanged];
+            if !is_void.into_iter().any(|no| outcome.is_no(no)) {
+                return outcome;
+            }
+        }
         loop {
-            // A request that is in doubt is only ever sent again as it was.
-            if let (NewContents::Stored(layout), None) = (&mut *contents, &self.in_doubt) {
+            if let NewContents::Stored(layout) = &mut *contents {
                 Box::pin(self.upload.whereabouts.confirm(since)).await?;
                 layout.spans = self.upload.whereabouts.spans();
             }
@@ -392,15 +401,6 @@ impl Writer {
 
     async fn send(&mut self, contents: &NewContents) -> Result<Timed<Option<Made>>> {
         let mut walk = self.client.walk_to_write(&self.path)?;
-        if let Some(request) = &self.in_doubt {
-            let outcome = self.client.resend(request, walk.deadline).await;
-            // These did nothing, and the loop below knows what to do about them.
-            let is_void = [No::StalePath, No::Claimed, No::TooLate, No::NeedsCoordinator];
-            if !is_void.into_iter().any(|no| outcome.is_no(no)) {
-                self.in_doubt.take_if(|_| matches!(outcome, Err(Error::No(..))));
-                return outcome;
-            }
-        }
         let Writer { id, key, mode, change, onto, opened, continues_overwrite, .. } = *self;
         loop {
             let (xattrs, contents) = (self.xattrs.clone(), contents.clone());

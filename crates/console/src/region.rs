@@ -22,6 +22,8 @@ pub struct Region {
     pub lag_ms: Option<u64>,
     pub is_lagging: bool,
     pub backlog_bytes: u64,
+    #[serde(skip)]
+    pub is_copying_overdue: bool,
     /// Its metadata nodes, in their replica sets.
     pub sets: Vec<Vec<Member>>,
     /// It is unknown while the registry does not answer, or none of the storage nodes does. From
@@ -83,6 +85,7 @@ impl Region {
             lag_ms: status.lag(id).map(|lag| lag.as_millis() as u64),
             is_lagging: status.lag(id).is_some_and(|lag| lag > MAX_LAG),
             backlog_bytes: status.backlog_bytes(id),
+            is_copying_overdue: status.overdue_copy(id).is_some(),
             sets: status.map.sets(id).iter().map(members).collect(),
             storage: status.storage.get(index).filter(|_| is_heard).cloned(),
             disks: disks

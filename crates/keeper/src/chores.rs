@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::block::SpanId;
@@ -163,6 +163,13 @@ impl Keeper {
     async fn copy(&self, chore: &Chore) -> Ending {
         let Ok(spans) = self.spans_of(chore) else { return Ending::Failed };
         let origin = chore.layout.origin;
+        if chore.kind == ChoreKind::CopyLost {
+            let looks = stream::iter(spans.clone()).map(|span| self.is_lost(span, origin));
+            if !looks.buffer_unordered(SPANS_AT_ONCE).any(ready).await {
+                // If this fails and the copy does too, the next attempt finds the same.
+                _ = self.report_found(vec![chore.file]).await;
+            }
+        }
         let copy = |span| async move { self.send_for(span, origin).await.err().map(|_| span) };
         let failures = stream::iter(spans).map(copy).buffer_unordered(SPANS_AT_ONCE);
         match failures.fold(None, async |first, failed| first.or(failed)).await {
@@ -265,9 +272,13 @@ impl Follower {
     /// A page of each shard's chores, with the number that it was read from.
     async fn read(&self, from: Vec<(ShardId, u64)>) -> Option<Vec<(ShardId, u64, Vec<Chore>)>> {
         let group = from.first()?.0.into();
-        let call = Chores { from, limit: PAGE };
-        let pages = self.keeper.client.call_replica(group, &call).await.ok()?;
-        Some(call.from.into_iter().zip(pages).map(|((id, from), page)| (id, from, page)).collect())
+        let (mut call, mut pages) = (Chores { from, limit: PAGE }, Vec::new());
+        while !call.from.is_empty() {
+            let lists = self.keeper.client.call_replica(group, &call).await.ok()?;
+            let answered = call.from.drain(..lists.len().clamp(1, call.from.len()));
+            pages.extend(answered.zip(lists).map(|((id, from), page)| (id, from, page)));
+        }
+        Some(pages)
     }
 
     /// Starts those of `chores` that are neither under way nor done, as `allowance` permits.

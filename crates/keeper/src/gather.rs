@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tidewater_blocks::{CodedSpan, rebuild};
 use tidewater_protocol::RegionId;
@@ -51,7 +52,20 @@ impl Keeper {
         if has_heard_all && known.iter().flatten().count() < geometry.data() {
             return Err(Setback::BeyondRepair);
         }
-        let span = self.background.compute(id.len as usize, move || decode(id, known)).await?;
+        let first = known.clone();
+        let span = match self.background.compute(id.len as usize, move || decode(id, first)).await {
+            // Some block is wrong although its pages match their checksums. The others may outvote it.
+            Err(Setback::BeyondRepair) => {
+                let unread = site.holders().filter(|&(index, _)| known[index].is_none());
+                for (index, _, block) in join_all(unread.map(read)).await {
+                    known[index] = block.ok().map(|it| it.data().clone()).or(known[index].take());
+                }
+                let decoding = move || decode_despite_errors(id, &known);
+                let span = self.background.compute(id.len as usize, decoding).await;
+                span.ok_or(Setback::BeyondRepair)?
+            }
+            decoded => decoded?,
+        };
         for (index, at) in faulty {
             let report = ReportDamage { disk: at.disk, block: id.block(index) };
             _ = self.peer(at.node).map(|peer| peer.notify(&report));
@@ -87,13 +101,24 @@ impl Keeper {
     }
 }
 
-/// Every block of a span from those that are `known`, if they are enough and match its checksum.
-pub fn decode(id: SpanId, mut known: Vec<Option<Bytes>>) -> Result<CodedSpan, Setback> {
+/// Every block of a span from those that are `known`, if they are enough and match its digest.
+fn decode(id: SpanId, mut known: Vec<Option<Bytes>>) -> Result<CodedSpan, Setback> {
     let lost: Vec<_> = (0..id.geometry.data()).filter(|&index| known[index].is_none()).collect();
     if !lost.is_empty() {
         let rebuilt = rebuild(id.geometry, &known, &lost).ok_or(Setback::TooFewBlocks)?;
         lost.into_iter().zip(rebuilt).for_each(|(index, data)| known[index] = Some(data));
     }
     let padded: Vec<_> = known.into_iter().take(id.geometry.data()).flatten().collect();
-    CodedSpan::from_data_blocks(id, &padded).map_err(|_| Setback::BeyondRepair)
+    CodedSpan::as_written(id, &padded).map_err(|_| Setback::BeyondRepair)
+}
+
+/// Decodes a span although up to two of the `known` blocks may be wrong, by leaving out each pair.
+pub fn decode_despite_errors(id: SpanId, known: &[Option<Bytes>]) -> Option<CodedSpan> {
+    // The last blocks are left out first. They are parity, which a healthy span does not need.
+    let pairs = (0..known.len()).rev().flat_map(|a| (0..=a).rev().map(move |b| (a, b)));
+    pairs.into_iter().find_map(|(a, b)| {
+        let mut trusted = known.to_vec();
+        (trusted[a], trusted[b]) = (None, None);
+        decode(id, trusted).ok()
+    })
 }

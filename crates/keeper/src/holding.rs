@@ -36,6 +36,11 @@ impl Holding {
         self.present >= id.geometry.data()
     }
 
+    /// Whether that may be so once all disks answer.
+    pub fn may_be_readable(&self, id: SpanId) -> bool {
+        self.present + self.unable >= id.geometry.data()
+    }
+
     /// Whether a disk that should hold this block of the span says that it does not.
     pub fn lacks(&self, block: BlockId) -> bool {
         self.lacking.iter().any(|&(index, _)| index == usize::from(block.index))

@@ -52,7 +52,7 @@ pub enum Setback {
     TooFewDisks,
     #[error("too few of the span's blocks can be read")]
     TooFewBlocks,
-    #[error("too few of the span's blocks are whole, or they do not match its checksum")]
+    #[error("too few of the span's blocks are whole, or they do not match its digest")]
     BeyondRepair,
 }
 

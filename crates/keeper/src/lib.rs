@@ -7,6 +7,7 @@
 //! | serve a crowded block from memory (`lending`) | the nodes with the best claims to the block | nothing need be |
 //! | `fill` a successor, or a disk that has booted | that disk's node | the disks are listed first |
 //! | notice a disk's `rollback` | that disk's node | the disk's generation stays behind until it is filled |
+//! | find the volumes that `restarts` left without a witness | each disk's node | the disk counts as unchecked until that is logged |
 //! | `mend` a block that a reader has reported | that disk's node | the next reader or the scrub finds it again |
 //! | `scrub` and sweep (`reap`) a disk | that disk's node | the disk notes when each volume was scrubbed |
 //! | hand back or erase the `strays` of a disk | that disk's node | the disks are asked first |
@@ -36,6 +37,7 @@ mod pace;
 mod reap;
 mod records;
 mod repair;
+mod restarts;
 mod rollback;
 mod scrub;
 mod strays;

@@ -13,7 +13,7 @@ use tidewater_protocol::block::{Refusal, SpanId};
 use tidewater_protocol::fetch::claim;
 use tidewater_protocol::losses::{ListLosses, ListRecords, Losses, ReportLosses, Suspicion};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{GroupId, NodeKind, RegionId, ShardId, Time, Timed, VolumeId};
+use tidewater_protocol::{FileId, GroupId, NodeKind, RegionId, ShardId, Time, Timed, VolumeId};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Lane;
@@ -26,6 +26,14 @@ const MIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// How many spans are asked about at once. Those that are read whole also wait for memory.
 const SPANS_AT_ONCE: usize = 64;
+
+/// What an audit finds of one span.
+enum Found {
+    NoLoss,
+    /// It cannot be read without disks that do not answer.
+    TooFewAnswers,
+    Lost,
+}
 
 impl Keeper {
     /// Logs a report, unless it is of nothing.
@@ -63,6 +71,8 @@ impl Keeper {
         let retry = |span| async move { self.recover(span).await.is_ok().then_some(span) };
         let recovered = stream::iter(spans).map(retry).buffer_unordered(SPANS_AT_ONCE);
         report.cleared.spans = recovered.filter_map(ready).collect().await;
+        // Other regions find this out too, but only when they next try to copy the files.
+        _ = self.report_found(report.cleared.spans.iter().map(|span| span.file).collect()).await;
         self.report_losses(&report).await?;
 
         // A volume that is still being repaired is expected to lack blocks.
@@ -116,39 +126,48 @@ impl Keeper {
         suspect: &BTreeMap<VolumeId, Suspicion>,
         report: &mut ReportLosses,
     ) -> Result<(), Setback> {
-        let mut call = ListRecords { shard, seen, from: None };
+        let born_from = suspect.values().map(|it| it.born_from).min().flatten();
+        let from = born_from.map(|born| FileId::new(ShardId(0), born, 0));
+        let mut call = ListRecords { shard, seen, from };
         loop {
             let page = self.client.call_replica(shard.into(), &call).await?;
             let mut spans = Vec::new();
             for (file, layout) in page.files {
                 let all = layout.spans.into_iter().enumerate();
-                for (number, span) in all.filter(|(_, span)| suspect.contains_key(&span.volume)) {
+                let covers = |it: &Suspicion| it.born_from <= Some(file.born());
+                for (number, span) in all.filter(|it| suspect.get(&it.1.volume).is_some_and(covers))
+                {
                     let (geometry, _) = self.mirror.site(span.volume, self.region)?;
                     spans.push((SpanId::new(file, number, span, geometry), layout.origin));
                 }
             }
-            let look = |(span, origin)| self.span_if_lost(span, origin);
+            let look = |(span, origin)| async move { (span, self.look_for(span, origin).await) };
             let mut looks = stream::iter(spans).map(look).buffer_unordered(SPANS_AT_ONCE);
-            while let Some(lost) = looks.next().await {
-                lost?.into_iter().for_each(|span| report.add_lost(span));
+            while let Some((span, found)) = looks.next().await {
+                match (found?, suspect[&span.volume].born_from) {
+                    (Found::NoLoss, _) => {}
+                    // After a power cut, disks come back one by one.
+                    (Found::TooFewAnswers, Some(born_from)) => {
+                        report.restarted.insert(span.volume, born_from);
+                    }
+                    (Found::TooFewAnswers | Found::Lost, _) => report.add_lost(span),
+                }
             }
             let Some(next) = page.next else { return Ok(()) };
             call.from = Some(next);
         }
     }
 
-    /// Has the span made whole if it can be, and returns it if it then cannot be read.
-    async fn span_if_lost(
-        &self,
-        span: SpanId,
-        origin: RegionId,
-    ) -> Result<Option<SpanId>, Setback> {
-        if self.send_for(span, origin).await.is_ok()
-            || self.holding(span, self.region).await.is_readable(span)
-        {
-            return Ok(None);
+    /// Has the span made whole if it can be, and says whether it can then be read.
+    async fn look_for(&self, span: SpanId, origin: RegionId) -> Result<Found, Setback> {
+        if self.send_for(span, origin).await.is_ok() {
+            return Ok(Found::NoLoss);
         }
+        let holding = self.holding(span, self.region).await;
         // Its file may have been purged since the page was read.
-        Ok(self.origin_if_saved(span).await?.map(|_| span))
+        if holding.is_readable(span) || self.origin_if_saved(span).await?.is_none() {
+            return Ok(Found::NoLoss);
+        }
+        Ok(if holding.may_be_readable(span) { Found::TooFewAnswers } else { Found::Lost })
     }
 }

@@ -4,9 +4,10 @@
 //! file that will not come, and has `status` report the file.
 
 use futures::future::join_all;
-use tidewater_protocol::RegionId;
 use tidewater_protocol::block::{ConfirmBlock, Refusal, SpanId};
+use tidewater_protocol::upkeep::{Task, Upkeep};
 use tidewater_protocol::volume::{DiskAt, Epoch};
+use tidewater_protocol::{FileId, RegionId};
 
 use crate::keeper::{Keeper, Setback};
 
@@ -25,7 +26,8 @@ impl Keeper {
                 let call =
                     ConfirmBlock { disk: at.disk, epoch: Epoch::ANY, block: span.block(index) };
                 let answer = self.ask(at.node, call).await;
-                !matches!(answer, Err(Setback::Disk(Refusal::Missing | Refusal::NoSuchDisk)))
+                // A node that has no such disk may only have started before that was mounted.
+                answer != Err(Setback::Disk(Refusal::Missing))
             };
             let answers = join_all(site.holders().map(may_hold)).await;
             if answers.into_iter().filter(|&may_hold| may_hold).count() >= span.geometry.data() {
@@ -33,5 +35,14 @@ impl Keeper {
             }
         }
         true
+    }
+
+    /// Has the copies of `files` waited for again, if they were called lost.
+    pub async fn report_found(&self, files: Vec<FileId>) -> Result<(), Setback> {
+        for (shard, files) in self.by_home(files) {
+            let call = Upkeep { shard, task: Task::Found(files) };
+            self.client.call_leader(shard.into(), &call).await?;
+        }
+        Ok(())
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_client::{Client, Settings};
 use tidewater_net::{Env, Server, Task, Traffic, serve};
+use tidewater_protocol::generation::IsChecked;
 use tidewater_protocol::node::ListRevoked;
 use tidewater_protocol::registry::Summons;
 use tidewater_protocol::vitals::{Duties, NodeVitals, Vitals};
@@ -63,6 +64,9 @@ impl StorageNode {
         });
         router.on(&started, |started, _, call| async move {
             Ok(started.get().ok_or(Failure::Unreachable)?.is_rolled_back(call).await)
+        });
+        router.on(&started, |started, _, IsChecked(disk)| async move {
+            Ok(Ok(started.get().is_some_and(|keeper| keeper.progress_of(disk).is_checked())))
         });
         let watched = (env.clone(), router.traffic(), storage.clone(), started.clone());
         router.on(&watched, |(env, traffic, storage, started), _, Vitals| async move {

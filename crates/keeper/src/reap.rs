@@ -5,6 +5,7 @@
 //! | belongs to a file that was purged | the purge, which left an erase chore; if that was dropped, a fence |
 //! | belongs to a file that was never saved | a fence, after which the file never can be |
 //! | belongs to a span that its writer wrote again elsewhere | the save, whose layout never changes |
+//! | has an id that names no shard | the founding of the cluster, which fixed its shards |
 //!
 //! That a record was not found only ever leads to asking.
 
@@ -196,9 +197,10 @@ impl Keeper {
             let call = Upkeep { shard, task: Task::Fence(files) };
             fenced.extend(self.client.call_leader(shard.into(), &call).await?);
         }
+        let shards = self.client.map().shards;
         let is_dead = |&span: &SpanId| match records.get(&span.file) {
             Some(layout) => !names(layout, span),
-            None => fenced.contains(&span.file),
+            None => fenced.contains(&span.file) || !shards.contains(span.file.home()),
         };
         Ok(spans.into_iter().filter(is_dead).collect())
     }

@@ -30,13 +30,15 @@ const JOBS: usize = 8;
 const MIN_PAUSE: Duration = Duration::from_millis(500);
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 
-/// Work on one place.
+/// Work on one place, or one disk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
     /// Fill the successor that was appointed in that epoch, and have it listed.
     Succeed(Place, Epoch),
     /// Compare a listed disk with its peers. It may be an old copy of itself.
     Check(Place, Occasion),
+    /// Report the volumes in which a disk that was restarted has been compared with no peer that kept running.
+    ReportRestart(DiskId, Occasion),
 }
 
 /// How soon a job is due. Those that sort first go first.
@@ -64,9 +66,9 @@ impl Keeper {
         loop {
             let occasion = |disk| Some((disk, self.progress_of(disk).occasion?));
             let disks = self.disks().into_iter().filter_map(occasion).collect();
-            let wanted = self.wanted_jobs(&disks);
+            let mut wanted = self.wanted_jobs(&disks);
+            self.finish_checks(disks, &mut wanted, &ledger);
             ledger.keep_only(&wanted);
-            self.note_checked(disks, &wanted, &ledger);
             let mut due: Vec<_> =
                 wanted.into_iter().filter(|(job, _)| ledger.is_due(job)).collect();
             due.sort_by_key(|&(_, need)| need);
@@ -112,11 +114,12 @@ impl Keeper {
         geometry.parity() as isize - site.disks.iter().enumerate().filter(is_lost).count() as isize
     }
 
-    /// A disk counts as checked from the first time that none of its places is left to check.
-    fn note_checked(
+    /// A disk counts as checked from the first time that none of its places is left to check, and its
+    /// restart has been reported. Adds the job for that to those that are `wanted`.
+    fn finish_checks(
         &self,
         disks: BTreeMap<DiskId, Occasion>,
-        wanted: &BTreeMap<Job, Need>,
+        wanted: &mut BTreeMap<Job, Need>,
         ledger: &Ledger,
     ) {
         let undone = wanted.keys().filter(|job| !ledger.done.contains(job));
@@ -124,7 +127,12 @@ impl Keeper {
             .filter_map(|job| if let Job::Check(place, _) = job { Some(place.disk) } else { None })
             .collect();
         for (disk, occasion) in disks.into_iter().filter(|(disk, _)| !unchecked.contains(disk)) {
-            self.progress.lock().entry(disk).or_default().checked = Some(occasion);
+            let report = Job::ReportRestart(disk, occasion);
+            if occasion.starts <= 1 || ledger.done.contains(&report) {
+                self.progress.lock().entry(disk).or_default().checked = Some(occasion);
+            } else if self.progress_of(disk).checked != Some(occasion) {
+                wanted.insert(report, Need::Check);
+            }
         }
     }
 
@@ -132,6 +140,7 @@ impl Keeper {
         let result = match job {
             Job::Succeed(place, _) => self.succeed(place).await,
             Job::Check(place, _) => self.check(place, false).await,
+            Job::ReportRestart(disk, _) => self.report_restart(disk).await,
         };
         (job, result)
     }

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
-use tidewater_blocks::{CodedSpan, ScrubTimes};
+use tidewater_blocks::ScrubTimes;
 use tidewater_protocol::block::{BlockId, Refusal, SpanId};
 use tidewater_protocol::fetch::claim;
 use tidewater_protocol::volume::DiskAt;
@@ -14,7 +13,7 @@ use tidewater_protocol::{DiskId, Time, VolumeId};
 use tokio::time::sleep;
 
 use crate::calls::Lane;
-use crate::gather::decode;
+use crate::gather::decode_despite_errors;
 use crate::keeper::{Keeper, Place, Setback};
 
 /// How often the scrub looks for places whose time has come.
@@ -140,7 +139,7 @@ impl Keeper {
         }
     }
 
-    /// Checks that a span's data has the span's CRC and digest and that its parity matches, and replaces
+    /// Checks that a span's data has the span's digest and that its parity matches, and replaces
     /// any block that is wrong. Page checksums cannot tell: a faulty writer's agree with its mistake.
     async fn audit(&self, id: SpanId) -> Result<(), Setback> {
         let (_, site) = self.mirror.site(id.volume, self.region)?;
@@ -173,15 +172,4 @@ impl Keeper {
         }
         Ok(())
     }
-}
-
-/// Decodes a span although up to two of the `known` blocks may be wrong, by leaving out each pair.
-fn decode_despite_errors(id: SpanId, known: &[Option<Bytes>]) -> Option<CodedSpan> {
-    // The last blocks are left out first. They are parity, which a healthy span does not need.
-    let pairs = (0..known.len()).rev().flat_map(|a| (0..=a).rev().map(move |b| (a, b)));
-    pairs.into_iter().find_map(|(a, b)| {
-        let mut trusted = known.to_vec();
-        (trusted[a], trusted[b]) = (None, None);
-        decode(id, trusted).ok().filter(CodedSpan::matches_digest)
-    })
 }

@@ -252,30 +252,36 @@ impl Keeper {
             if is_saved {
                 _ = self.recover(block.span).await;
             }
-            given
+            (block, given)
         };
-        let given = stream::iter(wanted).map(give).buffer_unordered(STRAYS_AT_ONCE);
-        left.owed += given.fold(0, async |owed, given| owed + u32::from(given.is_err())).await;
+        let mut given = stream::iter(wanted).map(give).buffer_unordered(STRAYS_AT_ONCE);
+        let mut saved = Vec::new();
+        while let Some((block, given)) = given.next().await {
+            left.owed += u32::from(given.is_err());
+            saved.extend((given == Ok(true) && is_saved(block.span)).then_some(block.span.file));
+        }
+        // Other regions find this out too, but only when they next try to copy the files.
+        _ = self.report_found(saved).await;
         self.on_disk(disk, move |disk| disk.erase(&dead)).await?;
         fenced.map(drop)
     }
 
     /// Gives a stray to the disks of its place that lack it. Succeeds if any of them then has it, or
-    /// if there is nothing sound to give.
-    async fn hand_back(&self, disk: DiskId, block: BlockId, site: &Site) -> Result<(), Setback> {
+    /// if there is nothing sound to give. Returns whether it was given just now.
+    async fn hand_back(&self, disk: DiskId, block: BlockId, site: &Site) -> Result<bool, Setback> {
         let is_of_volume =
             self.mirror.site(block.span.volume, self.region)?.0 == block.span.geometry;
         let give = async |at: DiskAt| match self.read_block(at, block, Lane::Background).await {
             Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => {
                 match self.on_disk(disk, move |disk| disk.read_block(block)).await {
-                    Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => Ok(()),
-                    stray => self.replace_block(at, &stray?).await,
+                    Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => Ok(false),
+                    stray => self.replace_block(at, &stray?).await.map(|()| true),
                 }
             }
-            read => read.map(drop),
+            read => read.map(|_| false),
         };
         if !is_of_volume {
-            return Ok(());
+            return Ok(false);
         }
         let mut outcome = Err(Setback::NoSite);
         for (_, at) in site.holders().filter(|&(index, _)| index == usize::from(block.index)) {

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::generation::ListGenerations;
-use tidewater_protocol::losses::{ListLosses, ReportLosses};
+use tidewater_protocol::losses::{Doubts, ListDoubts, ListLosses, ReportLosses};
 use tidewater_protocol::node::{BadMap, ConfirmMap, SetMap};
 use tidewater_protocol::registry::{
     AcceptDisks, ConfirmDisks, ConfirmSite, Drain, Heartbeat, ListDisks, Succeed, Summons,
@@ -16,9 +17,11 @@ use tidewater_protocol::volume::{
     ChangedSites, Epoch, GetVolumes, Health, OpenVolumes, Probe, ProbedHealth, Site,
 };
 use tidewater_protocol::write::Op;
-use tidewater_protocol::{Call, Failure, GroupId, MAX_SPANS, Timed, VolumeId};
+use tidewater_protocol::{
+    Call, Failure, GroupId, MAX_SPANS, NodeId, RegionId, Role, Timed, VolumeId,
+};
 use tidewater_tree::registry::{Amended, Amendment, Census, Command, Output, Survey};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::machine::TheRegistry;
 use crate::node::{Node, permit};
@@ -28,6 +31,9 @@ const PLAN_PERIOD: Duration = Duration::from_millis(250);
 
 /// How often a silent storage node is told where the metadata nodes are.
 const SUMMONS_PERIOD: Duration = Duration::from_secs(2);
+
+/// When each storage node's last heartbeat came. The census counts only in ticks.
+type HeardAt = Mutex<BTreeMap<NodeId, Instant>>;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::set_map).on(node, Node::drain);
@@ -57,11 +63,15 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     answer(node, router, |node, survey, ProbedHealth { region, probe }| {
         survey.health(region, node.region, &probe)
     });
-    let node = node.clone();
+    let (node, heard_at) = (node.clone(), Arc::<HeardAt>::default());
+    router.on(&(node.clone(), heard_at.clone()), async |(node, heard_at), context, call| {
+        node.list_doubts(&heard_at, &context, call).await
+    });
     router.on_notice(move |context, heartbeat: Heartbeat| {
         if context.role.node() == Some(heartbeat.node) {
             let map = node.map();
             node.census.write().hear(&map, &heartbeat);
+            heard_at.lock().insert(heartbeat.node, Instant::now());
         }
     });
 }
@@ -79,6 +89,21 @@ impl Node {
     async fn confirmed_survey<R>(&self, read: impl FnOnce(Survey) -> R) -> Result<R, Failure> {
         self.host.confirm(GroupId::Registry).await?;
         self.survey(read)
+    }
+
+    async fn list_doubts(
+        &self,
+        heard_at: &HeardAt,
+        context: &Context,
+        ListDoubts { heard_within }: ListDoubts,
+    ) -> Result<BTreeMap<RegionId, Doubts>, Failure> {
+        let (asked, heard_at) = (Instant::now(), heard_at.lock().clone());
+        let is_fresh = |node| heard_at.get(&node).is_some_and(|&at| asked - at <= heard_within);
+        let mut doubts = self.confirmed_survey(|survey| survey.doubts(is_fresh)).await?;
+        if !matches!(*context.role, Role::Meta(_)) {
+            doubts.values_mut().for_each(|doubts| doubts.files.clear());
+        }
+        Ok(doubts)
     }
 
     async fn changed_sites(

@@ -1,14 +1,18 @@
 //! Whether files have reached a second region, and releasing the replaced versions that wait for that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use tidewater_net::{Context, Router};
+use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::read::GetExtents;
 use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{Call, Failure, FileId, RegionId, RegionState, ShardId, Tail, Time};
+use tidewater_protocol::{
+    Call, Failure, FileId, GroupId, Layout, RegionId, RegionState, ShardId, Tail, Time,
+};
 use tidewater_tree::shard::{Command, HeldVersion};
 
 use crate::node::Node;
@@ -23,7 +27,7 @@ impl Node {
     async fn are_replicated(
         self: Arc<Self>,
         _: Context,
-        AreReplicated { shard, files, saved_by }: AreReplicated,
+        AreReplicated { shard, files, saved_by, heard_within }: AreReplicated,
     ) -> Result<Vec<bool>, Failure> {
         if files.len() > AreReplicated::MAX_FILES || files.iter().any(|it| it.home() != shard) {
             return Err(Failure::Malformed("too many files, or not of that shard".into()));
@@ -43,14 +47,28 @@ impl Node {
             map.region_state(region) != RegionState::Retired
                 && marks[usize::from(region.0)] >= saved_by
         };
-        let mut replies = Vec::new();
+        let mut copied = Vec::new();
         for file in files {
-            let holders = self.read_or_fetch(shard, |it, state, _| it.files().holders(state, file));
-            replies.push(
-                holders.await?.is_none_or(|it| it.iter().filter(shows_them).count() >= wanted),
-            );
+            let record = self.read_or_fetch(shard, |it, state, _| {
+                Ok(it.files().holders(state, file)?.zip(it.files().layout(state, file)?))
+            });
+            copied.push((file, record.await?));
         }
-        Ok(replies)
+        // A chore that is done says only that the region had the file once.
+        let doubts = match copied.iter().flat_map(|it| &it.1).any(|it| it.0.len() >= wanted) {
+            true => {
+                let registry = map.replicas(GroupId::Registry, self.region);
+                self.call_any(registry, &ListDoubts { heard_within }).await?
+            }
+            false => BTreeMap::new(),
+        };
+        let is_replicated = |(file, record): (FileId, Option<(Vec<RegionId>, Layout)>)| {
+            let Some((holders, layout)) = record else { return true };
+            let can_read =
+                |it: &&RegionId| doubts.get(it).is_some_and(|it| !it.cover(file, &layout));
+            holders.iter().filter(shows_them).filter(can_read).count() >= wanted
+        };
+        Ok(copied.into_iter().map(is_replicated).collect())
     }
 
     /// Goes through the shard's held versions, beginning at `from`, for as long as that releases
@@ -120,7 +138,7 @@ impl Node {
             let replies = self.ask_home(call.shard, &call).await.unwrap_or_default();
             call.files.into_iter().zip(replies).filter_map(|(file, yes)| yes.then_some(file))
         };
-        let calls = AreReplicated::calls(files, saved_by);
+        let calls = AreReplicated::calls(files, saved_by, Duration::MAX);
         join_all(calls.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 

@@ -47,12 +47,16 @@ impl Node {
         let (statuses, mut disk) = (self.host.status().await, self.data_disk());
         disk.is_stalled |= statuses.iter().any(|status| status.is_disk_hung);
         let replicas = statuses.into_iter().filter_map(|status| {
-            let (mut oldest_intent, mut lost_files) = (None, 0);
+            let (mut oldest_intent, mut oldest_copy, mut lost_files) = (None, None, 0);
             let work = self.host.read(status.group, |machine, state, _| match machine {
                 Machine::Shard(shard) => {
                     oldest_intent = shard.oldest_intent();
                     lost_files = shard.files().lost_files(self.region);
                     let uncopied = shard.files().uncopied(state, self.region).ok()?;
+                    if !uncopied.is_empty() {
+                        oldest_copy =
+                            shard.files().copy_since(state, self.region, uncopied.start).ok()?;
+                    }
                     Some((shard.intents(), shard.files().backlog_bytes().to_vec(), uncopied))
                 }
                 Machine::Coordinator(coordinator) => {
@@ -76,6 +80,7 @@ impl Node {
                 oldest_intent,
                 backlog_bytes,
                 uncopied,
+                oldest_copy,
                 lost_files,
             })
         });

@@ -142,6 +142,7 @@ methods! {
     50 CopySpan: Meta | Storage,
     55 ChangedSites: Writer,
     56 ConfirmDisks: Admin,
+    57 ListDoubts: Reader,
 
     // The registry: 60 to 79.
     60 SetMap: Admin,
@@ -177,6 +178,7 @@ methods! {
     91 TryReadBlock: Reader | Storage,
     92 BorrowBlock: Reader | Storage,
     93 IsRolledBack: Meta | Storage,
+    94 IsChecked: Meta | Storage,
 }
 
 impl Method {
@@ -185,7 +187,7 @@ impl Method {
         use Method::*;
         let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
         is_listing
-            || matches!(self, Hello | Status | GetCalendar | AreReplicated)
+            || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
     }
 

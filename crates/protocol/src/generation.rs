@@ -4,6 +4,10 @@
 //! Heartbeats tell it to the registry, which remembers the highest. A disk that is found below that has
 //! been *rolled back*. It stays below until it has been repaired, and meanwhile its having no block of
 //! a span is no evidence that there is no such span.
+//!
+//! The registry hears of a generation only after the writes that it stands for, so a disk that has started
+//! may lack the last moment of its earlier life without being found out. Until it has been compared with
+//! its peers, it is no witness of files that were young when it stopped.
 
 use std::collections::BTreeMap;
 
@@ -52,3 +56,8 @@ pub struct Generations {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IsRolledBack(pub DiskId);
 call!(IsRolledBack => Result<bool, Refusal>);
+
+/// Asks a storage node whether one of its disks has been compared with its peers since it last started.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IsChecked(pub DiskId);
+call!(IsChecked => Result<bool, Refusal>);

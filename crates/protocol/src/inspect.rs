@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::read::Found;
-use crate::{Access, DirId, Extent, FileId, GroupId, Layout, Name, Time, call};
+use crate::{Access, DirId, Extent, FileId, GroupId, Layout, Name, RegionId, Time, call};
 
 /// Reads one page of the rows of a shard or of the coordinator.
 ///
@@ -38,8 +38,9 @@ pub struct Rows {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants describe their fields")]
 pub enum Row {
-    /// A file's record, and whether its blocks should be in the replica's region by now.
-    Record { file: FileId, layout: Layout, is_here: bool },
+    /// A file's record, and whether its blocks should be in the replica's region by now. If not,
+    /// `elsewhere` has the regions that they should be in.
+    Record { file: FileId, layout: Layout, is_here: bool, elsewhere: Vec<RegionId> },
     /// The extent of a tail that ends at that offset.
     Extent { tail: FileId, end: u64, extent: Extent },
     /// A version of a directory.

@@ -3,9 +3,12 @@
 //! Repair does not wait for a span that it cannot rebuild. It reports the span as *lost*, and goes on. A
 //! volume is reported as *suspect* if more of its disks than it has parity were lost or rolled back: a
 //! span that was only on those disks has left no trace on the others, and only the records of files can
-//! tell. A lost span is not given up. It is tried again until it is back, or its file is purged.
+//! tell. If all of its disks were merely restarted, only the records of young files are looked at.
+//!
+//! A lost span is not given up. It is tried again until it is back, or its file is purged.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +32,8 @@ pub struct Suspicion {
     pub epoch: Epoch,
     /// How many reports came before it. Disks can be rolled back twice in one epoch.
     pub repeats: u32,
+    /// If the volume's disks were only restarted, the earliest birth of a file that they may have lost.
+    pub born_from: Option<Time>,
 }
 
 impl Losses {
@@ -41,6 +46,40 @@ impl Losses {
 pub struct ListLosses(pub RegionId);
 call!(ListLosses => Timed<Losses>);
 
+/// Asks, for each region, what it was once given and may no longer be able to read. The replica first
+/// confirms that it is up to date.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListDoubts {
+    /// A disk counts only if it has been heard within this time. A caller passes the time since it was
+    /// itself called, so that no disk counts that was gone by then.
+    pub heard_within: Duration,
+}
+call!(ListDoubts => BTreeMap<RegionId, Doubts>);
+
+/// What one region may be unable to read.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubts {
+    /// How many volumes are suspect, or have too few disks that answer and have checked their blocks, or
+    /// have a lost span that another region may yet give back.
+    pub volume_count: u32,
+    /// The first [`Doubts::MAX_VOLUMES`] of those.
+    pub volumes: BTreeSet<VolumeId>,
+    /// The files that have a lost span. Only a metadata node is told, since an id opens its file.
+    pub files: BTreeSet<FileId>,
+}
+
+impl Doubts {
+    /// The most volumes that are named. If there are more, every file is in doubt.
+    pub const MAX_VOLUMES: usize = 16_384;
+
+    /// Whether the region may be unable to read that file.
+    pub fn cover(&self, file: FileId, layout: &Layout) -> bool {
+        self.volume_count as usize > self.volumes.len()
+            || self.files.contains(&file)
+            || layout.spans.iter().any(|span| self.volumes.contains(&span.volume))
+    }
+}
+
 /// Logs what a storage node has found out. It is routed like a [`Mutate`](crate::write::Mutate).
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportLosses {
@@ -52,14 +91,16 @@ pub struct ReportLosses {
     pub suspect: BTreeSet<VolumeId>,
     /// What is over: spans that are back or purged, and volumes that have been compared with the records.
     pub cleared: Losses,
+    /// Volumes whose disks were all restarted, each with its [`Suspicion::born_from`].
+    pub restarted: BTreeMap<VolumeId, Time>,
 }
 call!(ReportLosses => ());
 
 impl ReportLosses {
     /// A report of nothing.
     pub fn new(region: RegionId) -> ReportLosses {
-        let (lost, suspect, cleared) = Default::default();
-        ReportLosses { region, lost, suspect, cleared }
+        let (lost, suspect, cleared, restarted) = Default::default();
+        ReportLosses { region, lost, suspect, cleared, restarted }
     }
 
     /// Names a lost span, or if there are too many, its volume.

@@ -153,6 +153,8 @@ pub struct ReplicaStatus {
     /// The numbers of this shard's chores from the first that the node's region may still have to
     /// copy, up to the one that comes next.
     pub uncopied: Range<u64>,
+    /// When the oldest of this shard's files was saved that the node's region has yet to copy.
+    pub oldest_copy: Option<Time>,
     /// How many of this shard's files the node's region cannot copy, because no region has them.
     pub lost_files: u64,
 }

@@ -4,6 +4,8 @@
 //! stays until that region says that it is done, so the queue is also the list of what to retry.
 //! Only an erasure that has waited very long is dropped undone: see [`ErasuresDropped`].
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{FileId, Layout, RegionId, ShardId, Time, call};
@@ -36,7 +38,8 @@ pub enum ChoreKind {
 }
 
 /// Reads the chores of the answering node's region. The reply has one list for each shard asked
-/// about. If all would be empty, the node waits up to a second for one to come.
+/// about, or if the layouts are long, only for the first of the shards. If all lists would be empty,
+/// the node waits up to a second for a chore to come.
 ///
 /// A list ends before the first erasure that the region's tide mark has not reached, since the
 /// region may still list that file.
@@ -78,6 +81,8 @@ pub enum Task {
     Purge(Vec<FileId>),
     /// A region has found that the files of these copy chores are lost.
     Lost(RegionId, Vec<u64>),
+    /// These files may not be lost after all, so every region's copy of them is waited for again.
+    Found(Vec<FileId>),
 }
 
 impl Task {
@@ -88,7 +93,7 @@ impl Task {
     pub fn items(&self) -> usize {
         match self {
             Task::Done(_, chores) | Task::Lost(_, chores) => chores.len(),
-            Task::Fence(files) | Task::Purge(files) => files.len(),
+            Task::Fence(files) | Task::Purge(files) | Task::Found(files) => files.len(),
         }
     }
 }
@@ -116,6 +121,8 @@ pub struct AreReplicated {
     pub files: Vec<FileId>,
     /// A time by which all of them had been saved.
     pub saved_by: Time,
+    /// As in [`ListDoubts`](crate::losses::ListDoubts). A region does not count for a file that is in doubt there.
+    pub heard_within: Duration,
 }
 call!(AreReplicated => Vec<bool>);
 
@@ -124,7 +131,11 @@ impl AreReplicated {
     pub const MAX_FILES: usize = 256;
 
     /// The calls that ask about all of `files`.
-    pub fn calls(mut files: Vec<FileId>, saved_by: Time) -> Vec<AreReplicated> {
+    pub fn calls(
+        mut files: Vec<FileId>,
+        saved_by: Time,
+        heard_within: Duration,
+    ) -> Vec<AreReplicated> {
         files.sort_unstable_by_key(|&file| (file.home(), file));
         let homes = files.chunk_by(|a, b| a.home() == b.home());
         let batches = homes.flat_map(|files| files.chunks(AreReplicated::MAX_FILES));
@@ -132,6 +143,7 @@ impl AreReplicated {
             shard: files[0].home(),
             files: files.to_vec(),
             saved_by,
+            heard_within,
         };
         batches.map(call).collect()
     }

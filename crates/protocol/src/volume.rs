@@ -250,7 +250,8 @@ pub struct RegionHealth {
     /// How many volumes have a site here.
     pub volumes: u32,
     /// How many of those list a disk that is silent, or has not checked its blocks since it booted or
-    /// was rolled back, or was carried to the machine of another of the volume's disks.
+    /// was rolled back, or was carried to the machine of another of the volume's disks. A volume whose
+    /// disks were all restarted counts until its young files have been looked for.
     pub degraded_volumes: u32,
     /// How many of the degraded ones have lost as many disks as they can bear, or more.
     pub endangered_volumes: u32,

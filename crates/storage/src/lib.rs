@@ -8,6 +8,7 @@ mod calls;
 mod crowds;
 mod leftovers;
 mod node;
+mod probes;
 mod suspects;
 
 pub use node::{DiskConfig, StartError, Storage, Urgency};

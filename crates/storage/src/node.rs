@@ -14,13 +14,14 @@ use tidewater_blocks::{Disk, FileSystem, LocalDirectory, OpenError, Usage};
 use tidewater_net::Env;
 use tidewater_protocol::block::{BlockId, Refusal};
 use tidewater_protocol::generation::Generation;
-use tidewater_protocol::{ClusterId, DiskId, RegionId, VolumeId};
+use tidewater_protocol::{ClusterId, DiskId, RegionId, Time, VolumeId};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::batches::Batches;
 use crate::crowds::Crowds;
 use crate::leftovers::Leftovers;
+use crate::probes::Probes;
 use crate::suspects::Suspects;
 
 /// How long work may wait for its turn and run. A disk that takes longer is as good as broken.
@@ -97,6 +98,7 @@ pub struct Storage {
 pub(crate) struct Drive {
     pub disk: Arc<Disk>,
     pub batches: Batches,
+    probes: Probes,
     turns: [Arc<Semaphore>; 4],
 }
 
@@ -119,7 +121,10 @@ impl Storage {
                     let turns = Urgency::TURNS.map(|turns| Arc::new(Semaphore::new(turns)));
                     let disk = Arc::new(disk);
                     let batches = Batches::start(env, disk.clone());
-                    if drives.insert(disk.id(), Drive { disk, batches, turns }).is_some() {
+                    if drives
+                        .insert(disk.id(), Drive { disk, batches, probes: Probes::new(), turns })
+                        .is_some()
+                    {
                         return Err(StartError::Duplicate(name));
                     }
                 }
@@ -165,7 +170,13 @@ impl Storage {
         if matches!(urgency, Urgency::Read | Urgency::Write) {
             self.user_calls.fetch_add(1, Relaxed);
         }
-        self.drives.get(&disk).ok_or(Refusal::NoSuchDisk)
+        let drive = self.drives.get(&disk).ok_or(Refusal::NoSuchDisk)?;
+        // A reader may yet be served from memory, and asks other disks if this one is slow.
+        if urgency != Urgency::Read && drive.probes.hangs() {
+            Err(Refusal::Broken)
+        } else {
+            Ok(drive)
+        }
     }
 
     /// Every disk that was opened, working or not.
@@ -176,6 +187,11 @@ impl Storage {
     /// The generation of one of [`Storage::disks`].
     pub fn generation(&self, disk: DiskId) -> Generation {
         self.drives[&disk].disk.generation()
+    }
+
+    /// The [latest birth](Disk::latest_birth_at_start) on one of [`Storage::disks`].
+    pub fn latest_birth_at_start(&self, disk: DiskId) -> Time {
+        self.drives[&disk].disk.latest_birth_at_start()
     }
 
     /// Whether one of [`Storage::disks`] has acknowledged a block since its generation last advanced.
@@ -195,6 +211,7 @@ impl Storage {
 
     /// How full each disk is. Those that have failed or hang are left out.
     pub async fn usage(&self) -> Vec<(DiskId, Usage)> {
+        self.drives.values().for_each(|drive| drive.probes.start_if_due(&self.env, &drive.disk));
         let asking = self.drives.keys().map(|&id| async move {
             let usage = timeout(USAGE_PATIENCE, self.on_disk(id, Urgency::Health, Disk::usage));
             Some((id, usage.await.ok()?.ok()?))

@@ -71,6 +71,7 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
         doctor.storage_nodes(region, storage);
         doctor.room(region, storage);
         doctor.lost_files(region);
+        doctor.copying(region);
     }
     doctor.troubles.sort_by_key(|trouble| std::cmp::Reverse(trouble.verdict));
     doctor.troubles
@@ -161,6 +162,21 @@ impl Doctor<'_> {
             let remedy = "Bring back the disks of the region that wrote them. If those are gone, `tidewater check` names the files: restore what they replaced, or remove them.";
             self.note(Degraded, "a-lost-replacement", what, remedy);
         }
+    }
+
+    fn copying(&mut self, region: RegionId) {
+        // Without the primary no copy can be logged as done, and that has been said.
+        let overdue = self.status.overdue_copy(region);
+        let Some(age) = overdue.filter(|_| self.leaderless().next().is_none()) else { return };
+        let (name, backlog) = (self.name(region), ByteSize(self.status.backlog_bytes(region)));
+        let what = format!(
+            "{name} has {backlog} to copy, and the oldest file has waited for {}. Until they are copied, files may exist in one region only.",
+            in_words(age)
+        );
+        let remedy = format!(
+            "See first to any trouble with disks. If the backlog does not shrink, check that the storage nodes of {name} can reach those of the other regions."
+        );
+        self.note(Degraded, "another-region-is-lost", what, remedy);
     }
 
     /// The groups that no node which answers claims to lead with a majority behind it.

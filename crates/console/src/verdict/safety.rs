@@ -109,8 +109,9 @@ fn disks(Region { disks, silent_nodes, .. }: &Region) -> impl Iterator<Item = Fi
     faults.map(|(what, nodes)| Warn.says(format!("{what} {}.", nodes.join(", "))))
 }
 
-fn copying(Region { name, is_lagging, backlog_bytes, .. }: &Region) -> Option<Finding> {
-    (*is_lagging && *backlog_bytes > 0).then(|| Warn.says(format!("New files are late in {name}.")))
+fn copying(region: &Region) -> Option<Finding> {
+    let is_late = region.is_copying_overdue || region.is_lagging && region.backlog_bytes > 0;
+    is_late.then(|| Warn.says(format!("New files are late in {}.", region.name)))
 }
 
 /// Damage is mended at once, so it is only worth a mention when it is over.

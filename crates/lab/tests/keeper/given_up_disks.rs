@@ -12,7 +12,7 @@ use tidewater_lab::sim::Death;
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::read::GetLayout;
 use tidewater_protocol::registry::{ConfirmDisks, DiskStatus, Drain, ListDisks};
-use tidewater_protocol::volume::GetVolumes;
+use tidewater_protocol::volume::{DiskAt, GetVolumes};
 use tidewater_protocol::{Entry, Failure, GroupId, RegionId, Role};
 
 use crate::last_copies::until_health;
@@ -45,20 +45,25 @@ async fn admin_of(shelf: &Shelf<'_>, region: RegionId) -> Result<Client, Violati
     Ok(shelf.cluster.caller_as(region, Role::Admin).await?.client)
 }
 
-/// Checks that the disks which are listed now have every block of a file.
-async fn require_on_site(admin: &Client, path: &str) -> Outcome {
+/// The first span of a file, and the disks that are listed for it in the client's region.
+pub async fn first_span(admin: &Client, path: &str) -> Result<(SpanId, Vec<DiskAt>), Violation> {
     let Entry::File(file) = admin.lookup(path).await.map_err(violation)?.value.entry else {
         return Err(violation(path));
     };
     let call = GetLayout { file: file.id, seen: admin.seen() };
     let layout = admin.call_replica(file.id.home().into(), &call).await.map_err(violation)?;
-    let (span, region, map) = (layout.map_err(violation)?.spans[0], admin.region(), admin.map());
+    let (span, region) = (layout.map_err(violation)?.spans[0], admin.region());
     let call = GetVolumes { region, around: span.volume };
     let volumes = admin.call_replica(GroupId::Registry, &call).await.map_err(violation)?;
     let volume = volumes.iter().find(|it| it.id == span.volume).unwrap();
-    let span = SpanId::new(file.id, 0, span, volume.geometry);
+    Ok((SpanId::new(file.id, 0, span, volume.geometry), volume.sites[&region].disks.clone()))
+}
+
+/// Checks that the disks which are listed now have every block of a file.
+async fn require_on_site(admin: &Client, path: &str) -> Outcome {
+    let ((span, disks), map) = (first_span(admin, path).await?, admin.map());
     let io = BlockIo::new(admin.env().clone(), admin.peers().clone());
-    for (index, &at) in volume.sites[&region].disks.iter().enumerate() {
+    for (index, at) in disks.into_iter().enumerate() {
         io.read_block(&map, at, span.block(index)).await.map_err(|it| violation((path, it)))?;
     }
     Ok(())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_blocks::{Block, CodedSpan};
+use tidewater_blocks::{Block, CodedSpan, crc32c};
 use tidewater_check::{Depth, Problem};
 use tidewater_client::contents::BlockIo;
 use tidewater_lab::check::Violation;
@@ -17,6 +17,7 @@ use tidewater_protocol::{
     VolumeId,
 };
 
+use crate::given_up_disks::first_span;
 use crate::shelf::{Shelf, contents, violation};
 use crate::{EAST, Outcome, WEST, check, pass_s, shape};
 
@@ -33,7 +34,7 @@ pub fn swap_disks(shelf: &Shelf, nodes: &[Node], disks: &[Files]) -> Vec<Files> 
 }
 
 /// Reboots each node with an empty mount point, and returns the real disks.
-fn unmount(shelf: &Shelf, nodes: &[Node]) -> Vec<Files> {
+pub fn unmount(shelf: &Shelf, nodes: &[Node]) -> Vec<Files> {
     swap_disks(shelf, nodes, &Vec::from_iter(nodes.iter().map(|_| Files::new(0))))
 }
 
@@ -49,7 +50,8 @@ pub async fn until_health(
     shelf.world.until(PATIENCE, look).await
 }
 
-/// Saves `/bad`, with a span in every volume whose pages match their checksums but not the span's CRC.
+/// Saves `/bad`, with a span in every volume whose pages match their checksums but not the span's CRC
+/// or its digest.
 async fn save_a_bad_span_in_every_volume(shelf: &Shelf<'_>) -> Outcome {
     let client = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
     let (key, map) = (client.new_key(), client.map());
@@ -59,7 +61,7 @@ async fn save_a_bad_span_in_every_volume(shelf: &Shelf<'_>) -> Outcome {
     for volume in client.call_replica(GroupId::Registry, &call).await.map_err(violation)? {
         let (number, text) = (spans.len() as u32, [contents(0).slice(..1)]);
         let span = CodedSpan::new(volume.id, volume.geometry, id, number, &text).unwrap();
-        let bad = SpanId { crc: !span.id().crc, ..span.id() };
+        let bad = SpanId { crc: !span.id().crc, digest: Default::default(), ..span.id() };
         for (index, at) in volume.sites[&EAST].holders() {
             let block = Block::seal(bad.block(index), span.blocks()[index].data().clone());
             io.write_block(&map, at, Epoch::ANY, &block).await.map_err(violation)?;
@@ -246,5 +248,35 @@ fn the_scrub_finds_a_bad_span_and_its_age_outlasts_a_restart() {
         until_health(shelf, EAST, |it| it.scrub_age < PERIOD * 9 / 8).await?;
         shelf.client(EAST).remove("/bad").await.map_err(violation)?;
         until_health(shelf, EAST, is_without_losses).await
+    });
+}
+
+#[test]
+fn a_forged_block_with_the_right_crc_is_not_copied() {
+    /// The polynomial of CRC32C, so adding it to any bytes leaves their checksum as it was.
+    const UNSEEN: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+    check(0..2, shape(2, 6), async |shelf| {
+        shelf.nodes(WEST).iter().for_each(|node| node.machine.stop(Death::Kill));
+        shelf.add(EAST, 3).await?;
+        let forger = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
+        let (io, map) = (BlockIo::new(forger.env().clone(), forger.peers().clone()), forger.map());
+        let (paths, mut originals) = (shelf.files.borrow().clone(), Vec::new());
+        for path in paths.values() {
+            let (span, disks) = first_span(&forger, path).await?;
+            let block = io.read_block(&map, disks[0], span.block(0)).await.map_err(violation)?;
+            let mut bytes = block.data().to_vec();
+            bytes.iter_mut().zip(UNSEEN).for_each(|(byte, bits)| *byte ^= bits);
+            assert_eq!(crc32c(&bytes), crc32c(block.data()));
+            let forged = Block::seal(block.id(), bytes.into());
+            io.replace_block(&map, disks[0], Epoch::ANY, &forged).await.map_err(violation)?;
+            originals.push((disks[0], block));
+        }
+        shelf.nodes(WEST).iter().for_each(Node::start);
+        shelf.until_copied(WEST).await?;
+        shelf.read_all(WEST).await?;
+        for (at, block) in originals {
+            io.replace_block(&map, at, Epoch::ANY, &block).await.map_err(violation)?;
+        }
+        Ok(())
     });
 }

@@ -65,6 +65,23 @@ fn a_region_whose_disks_all_went_back_counts_what_it_lost() {
 }
 
 #[test]
+fn so_does_one_whose_disks_lack_only_their_last_moment() {
+    for is_registry_rebooted in [false, true] {
+        check(0..3, shape(1, 6), async |shelf| {
+            let nodes = shelf.nodes(EAST);
+            shelf.add(EAST, 10).await?;
+            pass_s(2).await;
+            let older = snapshot(shelf, &nodes);
+            shelf.add(EAST, 3).await?;
+            if is_registry_rebooted {
+                reboot(&shelf.cluster.nodes(EAST, NodeKind::Meta));
+            }
+            lose_and_regain(shelf, 3, &swap_disks(shelf, &nodes, &older)).await
+        });
+    }
+}
+
+#[test]
 fn so_does_one_whose_registry_was_rebooted_too() {
     check(0..3, shape(1, 6), async |shelf| {
         let nodes = shelf.nodes(EAST);

@@ -40,7 +40,7 @@ impl LossTable {
     pub fn apply(
         &mut self,
         state: &mut dyn State,
-        ReportLosses { region, lost, mut suspect, cleared }: ReportLosses,
+        ReportLosses { region, lost, mut suspect, cleared, restarted }: ReportLosses,
         epoch_of: impl Fn(VolumeId) -> Option<Epoch>,
     ) {
         let losses = self.0.entry(region).or_default();
@@ -62,9 +62,15 @@ impl LossTable {
                 SUSPECT.delete(state, &(region, volume));
             }
         }
-        for (volume, epoch) in suspect.into_iter().filter_map(|id| Some((id, epoch_of(id)?))) {
-            let repeats = losses.suspect.get(&volume).map_or(0, |it| it.repeats.wrapping_add(1));
-            let suspicion = Suspicion { epoch, repeats };
+        let restarted = restarted.into_iter().map(|(volume, born_from)| (volume, Some(born_from)));
+        for (volume, born_from) in suspect.into_iter().map(|id| (id, None)).chain(restarted) {
+            let Some(epoch) = epoch_of(volume) else { continue };
+            let earlier = losses.suspect.get(&volume);
+            let suspicion = Suspicion {
+                epoch,
+                repeats: earlier.map_or(0, |it| it.repeats.wrapping_add(1)),
+                born_from: earlier.map_or(born_from, |it| it.born_from.min(born_from)),
+            };
             losses.suspect.insert(volume, suspicion);
             SUSPECT.put(state, &(region, volume), &suspicion);
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::generation::{Generation, Generations, ListGenerations};
-use tidewater_protocol::losses::Losses;
+use tidewater_protocol::losses::{Doubts, Losses};
 use tidewater_protocol::registry::{
     Changes, DiskReport, DiskStatus, Drain, Heartbeat, VolumeChanges,
 };
@@ -11,7 +11,7 @@ use tidewater_protocol::volume::{
     ChangedSites, DiskAt, Epoch, Geometry, GetVolumes, OpenVolumes, Opening, Probe, RegionHealth,
     Site, Volume,
 };
-use tidewater_protocol::{ClusterMap, NodeKind, RegionId, VolumeId};
+use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId, VolumeId};
 
 use super::Census;
 use super::catalog::{Catalog, Disk};
@@ -173,6 +173,53 @@ impl Survey<'_> {
         self.catalog.losses(region).clone()
     }
 
+    /// Answers [`ListDoubts`](tidewater_protocol::losses::ListDoubts). `is_fresh` says whether a node
+    /// has been heard lately enough.
+    pub fn doubts(&self, is_fresh: impl Fn(NodeId) -> bool) -> BTreeMap<RegionId, Doubts> {
+        let unsound = |region| self.unsound_volumes(region, &is_fresh);
+        let unsound: BTreeMap<_, _> = self.map.region_ids().map(|it| (it, unsound(it))).collect();
+        let doubts = |(&region, own): (&RegionId, &BTreeSet<VolumeId>)| {
+            let (lost, mut volumes) = (&self.catalog.losses(region).spans, own.clone());
+            let is_out_of_reach = |id: &VolumeId| unsound.values().any(|it| it.contains(id));
+            volumes.extend(lost.iter().map(|span| span.volume).filter(is_out_of_reach));
+            let doubts = Doubts {
+                volume_count: volumes.len() as u32,
+                volumes: volumes.into_iter().take(Doubts::MAX_VOLUMES).collect(),
+                files: lost.iter().map(|span| span.file).collect(),
+            };
+            (region, doubts)
+        };
+        unsound.iter().map(doubts).collect()
+    }
+
+    /// The volumes that are suspect, or have too few disks that are known to hold what they should.
+    fn unsound_volumes(
+        &self,
+        region: RegionId,
+        is_fresh: impl Fn(NodeId) -> bool,
+    ) -> BTreeSet<VolumeId> {
+        let is_sound = |disk: &Disk| {
+            is_fresh(disk.at.node)
+                && self.census.is_in_last_heartbeat(disk.at)
+                && !self.census.heard(disk.at).is_silent()
+                && self.is_checked(disk)
+        };
+        let unsound = self.catalog.disks_in(region).filter(|disk| !is_sound(disk));
+        let unsound: BTreeSet<_> = unsound.map(|disk| disk.at.disk).collect();
+        let mut volumes: BTreeSet<_> =
+            unsound.iter().flat_map(|&disk| &self.catalog.load_of(disk).volumes).copied().collect();
+        let margin = |id| self.margin(id, region, |at| !unsound.contains(&at.disk));
+        volumes.retain(|&id| margin(id).is_some_and(|margin| margin < 0));
+        volumes.extend(self.catalog.losses(region).suspect.keys());
+        volumes
+    }
+
+    /// Whether the disk has been compared with its peers since it last started or was rolled back.
+    fn is_checked(&self, disk: &Disk) -> bool {
+        let report = self.report(disk);
+        report.checked && report.generation >= self.generation(disk)
+    }
+
     /// How `region` is, as far as a replica in the region `from` can tell with the help of `probe`.
     pub fn health(&self, region: RegionId, from: RegionId, probe: &Probe) -> RegionHealth {
         // Hearing nothing at all from far away says more about the link than about the disks.
@@ -191,8 +238,7 @@ impl Survey<'_> {
                 room_bytes = report.room_bytes.saturating_add(room_bytes);
                 health.scrub_age = health.scrub_age.max(report.scrub_age);
             }
-            let is_whole = |it: DiskReport| it.checked && it.generation >= self.generation(disk);
-            if !answers || !heard.report.map_or(cut_off, is_whole) {
+            if !answers || !heard.report.map_or(cut_off, |_| self.is_checked(disk)) {
                 degraded.extend(&self.catalog.load_of(disk.at.disk).volumes);
             }
         }
@@ -201,6 +247,9 @@ impl Survey<'_> {
             site.is_some_and(|site| site.successors.iter().any(|next| next.rebuilds))
         };
         degraded.extend(self.catalog.moving(region).filter(rebuilding));
+        let (restarted, suspect): (Vec<_>, Vec<_>) =
+            self.catalog.losses(region).suspect.iter().partition(|(_, it)| it.born_from.is_some());
+        degraded.extend(restarted.into_iter().map(|(&id, _)| id));
         let margins = degraded.iter().filter_map(|&id| self.margin(id, region, answers));
         let (margins, code): (Vec<_>, _) = (margins.collect(), self.code());
         RegionHealth {
@@ -212,7 +261,7 @@ impl Survey<'_> {
             degraded_volumes: degraded.len() as u32,
             moving_volumes: self.catalog.moving(region).count() as u32,
             lost_spans: self.catalog.losses(region).spans.len() as u32,
-            suspect_volumes: self.catalog.losses(region).suspect.len() as u32,
+            suspect_volumes: suspect.len() as u32,
             ..health
         }
     }

@@ -218,7 +218,7 @@ impl Shard {
         dirs::inspect(state, page)?;
         history::inspect(state, page)?;
         tails::inspect(state, page)?;
-        files::inspect(state, region, page)
+        files::inspect(&self.files, state, region, page)
     }
 
     fn prune(&mut self, state: &mut dyn State, now: Time, until: Time) -> Result<(), Fault> {

@@ -105,6 +105,17 @@ impl Files {
         Ok(first_copy.load(Relaxed)..end)
     }
 
+    /// When the file was saved, if chore `number` is a copy that `region` is waited for to make.
+    pub fn copy_since(
+        &self,
+        state: &dyn State,
+        region: RegionId,
+        number: u64,
+    ) -> Result<Option<Time>, Fault> {
+        let chore = self.counted_chore(state, region, number)?;
+        Ok(chore.filter(|chore| chore.kind == ChoreKind::Copy).map(|chore| chore.since))
+    }
+
     /// Whether expiry has any chore to look at that was queued by `time`.
     pub fn any_chore_due(&self, state: &dyn State, time: Time) -> Result<bool, Fault> {
         for region in self.all_regions() {
@@ -220,6 +231,21 @@ impl Files {
             self.leave_backlog(state, region, &chore);
             self.change_queue(state, region, |queue| queue.lost_files += 1);
             CHORES.put(state, &(region, number), &Chore { kind: ChoreKind::CopyLost, ..chore });
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_found(&mut self, state: &mut dyn State, number: u64) -> Result<(), Fault> {
+        for region in self.all_regions() {
+            let chore = self.counted_chore(state, region, number)?;
+            if let Some(chore) = chore.filter(|chore| chore.kind == ChoreKind::CopyLost) {
+                let chore = Chore { kind: ChoreKind::Copy, ..chore };
+                self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(&chore);
+                COUNTS.put(state, &(), &self.counts);
+                self.change_queue(state, region, |queue| queue.lost_files -= 1);
+                self.queue(region).first_copy.fetch_min(number, Relaxed);
+                CHORES.put(state, &(region, number), &chore);
+            }
         }
         Ok(())
     }

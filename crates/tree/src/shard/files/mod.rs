@@ -251,6 +251,13 @@ impl Files {
             Task::Lost(region, numbers) => {
                 numbers.into_iter().try_for_each(|number| self.note_lost(state, region, number))?;
             }
+            Task::Found(files) => {
+                for file in files {
+                    if let Some(record) = RECORDS.get(state, &file)? {
+                        self.note_found(state, record.chore)?;
+                    }
+                }
+            }
             Task::Fence(files) => return self.fence(state, files, locks),
         }
         Ok(Vec::new())
@@ -322,13 +329,20 @@ fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<Fil
     due_keys(FENCES.all(state), move |file| file.born() + FENCE_KEPT_FOR < now)
 }
 
-pub fn inspect(state: &dyn State, region: RegionId, page: &mut Inspection) -> Result<(), Fault> {
-    for files in [UNRELAYED, DEFERRED] {
-        files.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
+pub fn inspect(
+    files: &Files,
+    state: &dyn State,
+    region: RegionId,
+    page: &mut Inspection,
+) -> Result<(), Fault> {
+    for table in [UNRELAYED, DEFERRED] {
+        table.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
     }
     RECORDS.inspect(state, page, |file, Record { layout, chore }| {
         let is_here = !chores::is_queued(state, region, chore)?;
-        Ok(Some(Row::Record { file, layout, is_here }))
+        let elsewhere =
+            if is_here { None } else { files.holders(state, file)? }.unwrap_or_default();
+        Ok(Some(Row::Record { file, layout, is_here, elsewhere }))
     })
 }
 

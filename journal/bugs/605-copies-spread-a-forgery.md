@@ -1,0 +1,11 @@
+# 605: copy and repair spread a storage node's forgery
+
+**Showed.** In the simulator, one block was replaced by other bytes with the same CRC. The other region copied them.
+
+**Cause.** A keeper checked a span that it had gathered only against its CRC.
+
+**Fix.** It checks the digest. If that is wrong it reads the other blocks too, and leaves out each pair in turn, as the scrub's audit does.
+
+**Test.** `a_forged_block_with_the_right_crc_is_not_copied`.
+
+**Cost.** Every span that is copied or rebuilt is hashed once more. That was not measured. Readers still check only CRCs, so in its own region a forgery is read until the scrub replaces it.
