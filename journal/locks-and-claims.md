@@ -26,6 +26,15 @@ long cut, for no one's benefit. The row goes after an hour.
 
 Waiters poll, at most every 250 ms, and are not served in order. A queue in the shard would need leases for the waiters too.
 
+## Shared locks
+
+At first they asked nobody, and an upgrade checked whether the file had changed. That let SQLite lose commits. Now each mount that has shared locks on a file has a row of its own beside the exclusive one.
+
+A lease lists its bytes, and shared and exclusive leases conflict only where those overlap. Whole-file leases would be fewer requests, but by reasoning SQLite would livelock on them: each writer holds a shared lock while it
+asks for its reserved byte, and keeps new readers out with another. Exclusive leases still exclude each other whatever their bytes, since a save is of the whole file.
+
+A shared lease simply ends with its term, so a writer need not remove any number of them. A request for an exclusive lock names its mount's shared lease, and so learns if that has ended.
+
 ## Claims
 
 `O_EXCL` has to exclude at `open`, but a killed writer must leave no file. So a claim is a lease on a free name, and holds the empty

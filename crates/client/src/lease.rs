@@ -1,13 +1,14 @@
-//! Holding exclusive locks on files, and claims on free names. Each is a lease, which a task renews
+//! Holding locks on files, and claims on free names. Each is a lease, which a task renews
 //! for as long as its handle lives.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_net::Task;
 use tidewater_protocol::block::WriteKey;
-use tidewater_protocol::lease::{LIST_CLAIM_AFTER, Lease, Leased, TERM};
+use tidewater_protocol::lease::{LIST_CLAIM_AFTER, Lease, Leased, LockRequest, Ranges, TERM};
 use tidewater_protocol::write::{NewContents, NewFile, Op};
 use tidewater_protocol::{DirId, FileId, Inode, LeaseId, Name, No, Time, Version};
 use tokio::time::{Instant, sleep};
@@ -25,10 +26,24 @@ const RENEWALS_IN_A_TERM: u32 = 6;
 /// For how long a release is repeated. A guess at a long outage; after a longer one the lease runs out.
 const RELEASE_FOR: Duration = Duration::from_secs(60 * 60);
 
-/// The exclusive lock of a file, in all its versions. It is advisory: it keeps out only those who
+/// A lock on a file, in all its versions. It is advisory: it keeps out only those who
 /// ask for it. Dropping it unlocks in the background.
 #[must_use = "dropping the lock unlocks it"]
-pub struct FileLock(Held);
+pub struct FileLock {
+    held: Held,
+    /// The last request for it, and whether that is known to have been granted.
+    last: Mutex<(LockRequest, bool)>,
+}
+
+/// Which lock is wanted. [`LockRequest`] says what conflicts.
+pub struct Wanted<'a> {
+    /// Whether others may hold it too.
+    pub is_shared: bool,
+    /// The bytes that it covers.
+    pub ranges: Ranges,
+    /// The caller's lock of the other kind on the same file, if it has one.
+    pub beside: Option<&'a FileLock>,
+}
 
 /// The sole right to give a free name its entry. Dropping it releases it in the background.
 #[must_use = "dropping the claim releases it"]
@@ -49,10 +64,38 @@ impl Client {
     /// Locks a file, or says [`No::Locked`]. Once it returns, this region shows all that earlier
     /// holders saved.
     pub async fn try_lock(&self, inode: Inode) -> Result<FileLock> {
-        let id = LeaseId(self.env().random());
-        let mut held = Held::new(self, Lease { on: Leased::File(inode), id });
-        held.take(self.mutate_lease(Op::Lock { inode, id })).await?;
-        Ok(FileLock(held))
+        self.take_lock(LockRequest::whole(inode, LeaseId(self.env().random()))).await
+    }
+
+    /// Like [`Client::try_lock`], for a lock that is shared or covers only some bytes.
+    pub async fn try_lock_ranges(&self, inode: Inode, wanted: Wanted<'_>) -> Result<FileLock> {
+        self.take_lock(self.lock_request(inode, wanted)).await
+    }
+
+    /// Says [`No::Locked`] if that lock would be refused, and takes nothing. `own` is the caller's lock of the same kind.
+    pub async fn test_lock(
+        &self,
+        inode: Inode,
+        wanted: Wanted<'_>,
+        own: Option<&FileLock>,
+    ) -> Result<()> {
+        let mut request = LockRequest { is_test: true, ..self.lock_request(inode, wanted) };
+        if let Some(own) = own {
+            (request.id, request.turn) = (own.held.lease.id, u64::MAX);
+        }
+        self.mutate_lease(Op::Lock(request)).await.map(drop)
+    }
+
+    fn lock_request(&self, inode: Inode, wanted: Wanted<'_>) -> LockRequest {
+        let Wanted { is_shared, ranges, beside } = wanted;
+        let (id, beside) = (LeaseId(self.env().random()), beside.map(|it| it.held.lease.id));
+        LockRequest { is_shared, ranges, beside, ..LockRequest::whole(inode, id) }
+    }
+
+    async fn take_lock(&self, request: LockRequest) -> Result<FileLock> {
+        let mut held = Held::new(self, request.lease());
+        held.take(self.mutate_lease(Op::Lock(request.clone()))).await?;
+        Ok(FileLock { held, last: Mutex::new((request, true)) })
     }
 
     /// Locks a file, however long others hold it.
@@ -126,16 +169,38 @@ impl Walk<'_> {
 impl FileLock {
     /// Whether the lock is known to have gone to another, because it could not be renewed in time.
     pub fn is_lost(&self) -> bool {
-        self.0.is_over.load(Relaxed)
+        self.held.is_over.load(Relaxed)
+    }
+
+    /// The bytes that it covers, unless the outcome of a change is unknown.
+    pub fn ranges(&self) -> Option<Ranges> {
+        let (request, is_granted) = &*self.last.lock();
+        is_granted.then(|| request.ranges.clone())
+    }
+
+    /// Has it cover other bytes, or says [`No::Locked`]. Changes must be made one after another.
+    pub async fn cover(&self, ranges: Ranges, beside: Option<&FileLock>) -> Result<()> {
+        let (old, was_granted) = self.last.lock().clone();
+        let (turn, beside) = (old.turn + 1, beside.map(|it| it.held.lease.id));
+        let request = LockRequest { ranges, turn, beside, ..old };
+        *self.last.lock() = (request.clone(), false);
+        let outcome = self.held.client.mutate_lease(Op::Lock(request)).await;
+        self.held.is_over.fetch_or(outcome.is_no(No::LeaseLost), Relaxed);
+        match &outcome {
+            Ok(_) => self.last.lock().1 = true,
+            Err(error) if error.may_have_applied() => {}
+            Err(_) => *self.last.lock() = (LockRequest { turn, ..old }, was_granted),
+        }
+        outcome.map(drop)
     }
 
     /// Unlocks the file. It says [`No::LeaseLost`] if the lock had been lost.
     pub async fn unlock(self) -> Result<Time> {
-        self.0.release().await
+        self.held.release().await
     }
 
     pub(crate) fn lease(&self) -> Lease {
-        self.0.lease.clone()
+        self.held.lease.clone()
     }
 }
 
@@ -171,7 +236,7 @@ impl Held {
         let (client, lease, is_over) =
             (self.client.clone(), self.lease.clone(), self.is_over.clone());
         let period = match lease.on {
-            Leased::File(_) => TERM / RENEWALS_IN_A_TERM,
+            Leased::File(_) | Leased::Share(..) => TERM / RENEWALS_IN_A_TERM,
             Leased::Name(..) => LIST_CLAIM_AFTER,
         };
         self.renewing = Some(self.client.env().spawn_owned(async move {

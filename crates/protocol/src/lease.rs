@@ -1,4 +1,4 @@
-//! Leases: exclusive locks on files, and claims on free names.
+//! Leases: locks on files, and claims on free names.
 //!
 //! Each is a row in one shard, and lasts while its holder renews it. No clock is needed for safety: a
 //! save that relies on a lease is checked against the row in the same step, so a holder that has been
@@ -26,20 +26,25 @@ pub const MAX_LEASES_OF_A_USER: usize = 1 << 16;
 /// its share of them. Each takes up to 1.3 kB, so that is at most about 330 MB.
 pub const MAX_LEASES_ON_A_NODE: usize = 1 << 17;
 
+/// The most ranges that one lease lists. A guess: SQLite needs three.
+pub const MAX_RANGES: usize = 16;
+
 /// What a lease is on.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Leased {
-    /// A file, in all its versions: an advisory lock.
+    /// A file, in all its versions: its advisory exclusive lock.
     File(Inode),
     /// A name that is free: a claim, as `O_EXCL` needs. It ends when the name gets an entry.
     Name(DirId, Name),
+    /// One holder's advisory shared lock on a file. It ends with its term, since nobody takes its place.
+    Share(Inode, LeaseId),
 }
 
 impl Leased {
     /// The shard that keeps the lease.
     pub fn shard(&self, shards: ShardCount) -> ShardId {
         match self {
-            Leased::File(inode) => inode.home(),
+            Leased::File(inode) | Leased::Share(inode, _) => inode.home(),
             Leased::Name(dir, _) => shards.of(*dir),
         }
     }
@@ -67,11 +72,114 @@ pub struct Grant {
     pub renewed: Time,
     /// For a claim, the empty file that its holder's first save follows.
     pub unlisted: Option<Box<File>>,
+    /// For a lock, the bytes that it covers.
+    pub ranges: Ranges,
+    /// For a lock, the [`LockRequest::turn`] that set those.
+    pub turn: u64,
 }
 
 impl Grant {
     /// Whether it keeps others out at `now`.
     pub fn excludes_at(&self, now: Time) -> bool {
         now.since(self.renewed) < TERM
+    }
+}
+
+/// Takes a lock on a file, or changes the bytes that it covers.
+///
+/// A file has at most one exclusive lock, whatever its bytes, since a save is of the whole file. A shared
+/// lock and the exclusive one conflict only where their bytes overlap.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockRequest {
+    /// The file.
+    pub inode: Inode,
+    /// The holder's secret.
+    pub id: LeaseId,
+    /// Whether others may hold it too.
+    pub is_shared: bool,
+    /// All the bytes that it is to cover.
+    pub ranges: Ranges,
+    /// Zero to take the lock, and then higher for each change, so that one that arrives late does nothing.
+    pub turn: u64,
+    /// The holder's lock of the other kind, which is not in the way. If that is a shared lock that has been
+    /// lost, the answer is [`No::Outdated`](crate::No::Outdated).
+    pub beside: Option<LeaseId>,
+    /// Whether it only asks if the lock would be granted.
+    pub is_test: bool,
+}
+
+impl LockRequest {
+    /// Takes the exclusive lock on all of a file.
+    pub fn whole(inode: Inode, id: LeaseId) -> LockRequest {
+        let ranges = Ranges::new([(0, u64::MAX)]);
+        LockRequest { inode, id, is_shared: false, ranges, turn: 0, beside: None, is_test: false }
+    }
+
+    /// The lease that it takes or changes.
+    pub fn lease(&self) -> Lease {
+        let LockRequest { inode, id, .. } = *self;
+        Lease {
+            on: if self.is_shared { Leased::Share(inode, id) } else { Leased::File(inode) },
+            id,
+        }
+    }
+}
+
+/// Stretches of a file, each as its first and last byte.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ranges(Vec<(u64, u64)>);
+
+impl Ranges {
+    /// Covers all of `ranges`. If that takes more than [`MAX_RANGES`], it covers the first gaps too.
+    pub fn new(ranges: impl IntoIterator<Item = (u64, u64)>) -> Ranges {
+        let mut ranges: Vec<_> = ranges.into_iter().collect();
+        ranges.sort_unstable();
+        ranges.dedup_by(|next, kept| {
+            let joins = next.0 <= kept.1.saturating_add(1);
+            if joins {
+                kept.1 = kept.1.max(next.1);
+            }
+            joins
+        });
+        let surplus = ranges.len().saturating_sub(MAX_RANGES);
+        if surplus > 0 {
+            ranges[surplus].0 = ranges[0].0;
+            ranges.drain(..surplus);
+        }
+        Ranges(ranges)
+    }
+
+    /// The stretches.
+    pub fn as_slice(&self) -> &[(u64, u64)] {
+        &self.0
+    }
+
+    /// Whether it covers nothing.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether some byte is in both.
+    pub fn overlaps(&self, other: &Ranges) -> bool {
+        self.0.iter().any(|own| other.0.iter().any(|it| own.0 <= it.1 && it.0 <= own.1))
+    }
+
+    /// Whether it has every byte of `other`.
+    pub fn covers(&self, other: &Ranges) -> bool {
+        other.0.iter().all(|it| self.0.iter().any(|own| own.0 <= it.0 && it.1 <= own.1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_are_joined_and_bounded_but_lose_no_byte() {
+        assert_eq!(Ranges::new([(7, 7), (3, 5), (0, 2), (4, 4)]).as_slice(), [(0, 5), (7, 7)]);
+        let scattered = (0..100).map(|n| (2 * n, 2 * n));
+        let ranges = Ranges::new(scattered.clone());
+        assert_eq!(ranges.as_slice().len(), MAX_RANGES);
+        assert!(scattered.into_iter().all(|it| ranges.covers(&Ranges::new([it]))));
     }
 }

@@ -10,11 +10,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::lease::{Grant, Leased};
+use crate::lease::{Grant, Leased, Ranges};
 use crate::write::{Change, Removed};
 use crate::{
-    Access, DateOffset, DirId, Entry, Extent, File, FileId, Inode, Layout, Name, No, Reign,
-    ShardId, Tail, Time, TxnId, Xattrs, call,
+    Access, DateOffset, DirId, Entry, Extent, File, FileId, Inode, Layout, LeaseId, Name, No,
+    Reign, ShardId, Tail, Time, TxnId, Xattrs, call,
 };
 
 /// Everything that the coordinator has for one shard at the moment. It becomes one log entry.
@@ -87,6 +87,10 @@ pub enum Question {
     IsLastRemoved(Removed, Time),
     /// Whether the user with this id may take another lease on that shard.
     HasRoomForLease(ShardId, u32),
+    /// This shared lock, unless it has outlasted its term.
+    Share(Inode, LeaseId),
+    /// Any such lock on some of these bytes of a file, other than this one.
+    ShareAgainst(Inode, Ranges, Option<LeaseId>),
     /// The extended attributes of a directory.
     Xattrs(DirId),
 }

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::block::WriteKey;
-use crate::lease::{Lease, Leased};
+use crate::lease::{Lease, Leased, LockRequest};
 use crate::volume::Epoch;
 use crate::{
-    Access, ClientId, DirId, FileId, GroupId, Inode, InodeNumber, Layout, LeaseId, Name, No, Place,
+    Access, ClientId, DirId, FileId, GroupId, InodeNumber, Layout, LeaseId, Name, No, Place,
     Resolved, ShardCount, Special, Time, Timed, User, Version, VolumeId, XattrChange, Xattrs, call,
 };
 
@@ -147,8 +147,8 @@ pub enum Op {
     /// Lists the empty file of a claim, if there is one. It ends in [`No::Claimed`] unless the holder
     /// has shown that it still wants the name, by a renewal after the time `met`.
     ListClaim { at: Place, met: Time },
-    /// Takes the lock of a file.
-    Lock { inode: Inode, id: LeaseId },
+    /// Takes a lock on a file, or changes what it covers.
+    Lock(LockRequest),
     /// Begins another term of a lock or claim.
     Renew(Lease),
     /// Ends a lock or claim.
@@ -252,7 +252,7 @@ impl Op {
             Op::Move { from, to, .. } => [Some(from), Some(to)],
             Op::ChangeDir { .. }
             | Op::ChangeDirXattr { .. }
-            | Op::Lock { .. }
+            | Op::Lock(_)
             | Op::Renew(_)
             | Op::Release(_)
             | Op::CheckPath { .. } => [None, None],
@@ -276,7 +276,7 @@ impl Op {
     pub fn leased(&self) -> Option<Leased> {
         match self {
             Op::Save { lock, .. } => lock.as_ref().map(|lock| lock.on.clone()),
-            Op::Lock { inode, .. } => Some(Leased::File(*inode)),
+            Op::Lock(request) => Some(request.lease().on),
             Op::Renew(lease) | Op::Release(lease) => Some(lease.on.clone()),
             _ => None,
         }
@@ -298,7 +298,7 @@ impl Op {
             Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } | Op::CheckPath { dir } => {
                 [Some(dir), None]
             }
-            Op::Lock { .. } | Op::Renew(_) | Op::Release(_) => [None, None],
+            Op::Lock(_) | Op::Renew(_) | Op::Release(_) => [None, None],
         };
         dirs.into_iter().flatten()
     }

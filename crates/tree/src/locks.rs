@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::lease::Leased;
+use tidewater_protocol::lease::{Leased, LockRequest};
 use tidewater_protocol::txn::{Lock, Question};
 use tidewater_protocol::write::{Detour, Mutate, Op};
 use tidewater_protocol::{DirId, HashMap, Name, ShardCount, Time};
@@ -18,7 +18,9 @@ pub fn needed_by(Mutate { op, user, detours, .. }: &Mutate, shards: ShardCount) 
         Op::Restore { from, last_as_of, .. } => {
             last_as_of.map(|time| Question::IsLastRemoved(from.clone(), time))
         }
-        Op::Lock { inode, .. } => Some(Question::HasRoomForLease(inode.home(), user.uid)),
+        Op::Lock(LockRequest { inode, turn: 0, .. }) => {
+            Some(Question::HasRoomForLease(inode.home(), user.uid))
+        }
         Op::Claim { at, .. } => Some(Question::HasRoomForLease(shards.of(at.dir.id), user.uid)),
         Op::ChangeDirXattr { dir, .. } => Some(Question::Xattrs(dir.id)),
         _ => None,
@@ -31,10 +33,19 @@ pub fn needed_by(Mutate { op, user, detours, .. }: &Mutate, shards: ShardCount) 
         _ => None,
     };
     let lease = op.leased().map(|on| match on {
-        Leased::File(inode) => Lock::Lease(inode),
+        Leased::File(inode) | Leased::Share(inode, _) => Lock::Lease(inode),
         Leased::Name(dir, name) => Lock::Name(dir, name),
     });
-    passed.chain(question.map(Lock::Ask)).chain(names).chain(other).chain(lease).collect()
+    let shares = match (op, op.leased()) {
+        (_, Some(Leased::Share(inode, id))) => [Some(Question::Share(inode, id)), None],
+        (Op::Lock(LockRequest { inode, ranges, beside, .. }), _) => [
+            beside.map(|id| Question::Share(*inode, id)),
+            Some(Question::ShareAgainst(*inode, ranges.clone(), *beside)),
+        ],
+        _ => [None, None],
+    };
+    let questions = question.into_iter().chain(shares.into_iter().flatten());
+    passed.chain(questions.map(Lock::Ask)).chain(names).chain(other).chain(lease).collect()
 }
 
 /// The times of an intent, or the earliest of those of several.

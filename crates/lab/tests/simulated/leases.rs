@@ -1,11 +1,11 @@
-//! Exclusive locks on files, and claims on free names.
+//! Locks on files, and claims on free names.
 
 use std::time::Duration;
 
 use futures::future::join;
-use tidewater_client::{Client, FileLock, No, Onto, Result, Version};
+use tidewater_client::{Client, FileLock, No, Onto, Result, Version, Wanted};
 use tidewater_lab::sim::Death;
-use tidewater_protocol::lease::{LIST_CLAIM_AFTER, TERM};
+use tidewater_protocol::lease::{LIST_CLAIM_AFTER, Ranges, TERM};
 use tidewater_protocol::{Entry, Role};
 use tokio::time::{Instant, sleep};
 
@@ -171,6 +171,40 @@ fn the_claim_of_a_silent_holder_is_never_listed() {
         holder.machine.set_paused(true);
         west.with_timeout(2 * TERM).put("/a/f", "mine").await?;
         assert_eq!(west.get("/a/f").await?, "mine");
+        Ok(())
+    });
+}
+
+#[test]
+fn shared_locks_conflict_by_their_bytes_and_end_with_their_term() {
+    let bytes = |first, last| Ranges::new([(first, last)]);
+    let wanted = move |is_shared, at, beside| Wanted { is_shared, ranges: bytes(at, at), beside };
+    check(async move |cluster, east, west| {
+        let inode = save(east, "/a/f", Onto::Nothing, "0").await?.inode;
+        let holder = cluster.caller(EAST).await.unwrap();
+        let share = holder.client.try_lock_ranges(inode, wanted(true, 1, None)).await?;
+        west.try_lock_ranges(inode, wanted(true, 1, None)).await?.unlock().await?;
+        assert_no(west.try_lock(inode).await, No::Locked);
+        let writer = west.try_lock_ranges(inode, wanted(false, 2, None)).await?;
+        assert_no(east.try_lock_ranges(inode, wanted(false, 3, None)).await, No::Locked);
+        assert_no(share.cover(bytes(1, 2), None).await, No::Locked);
+        assert_no(writer.cover(bytes(1, 2), None).await, No::Locked);
+
+        holder.machine.set_paused(true);
+        sleep(2 * TERM).await;
+        writer.cover(bytes(1, 2), None).await?;
+        writer.unlock().await?;
+        holder.machine.set_paused(false);
+        let upgrade = Wanted { is_shared: false, ranges: bytes(1, 1), beside: Some(&share) };
+        assert_no(holder.client.try_lock_ranges(inode, upgrade).await, No::Outdated);
+
+        // A reader takes the place of a silent writer, whose saves are refused from then on.
+        let lock = holder.client.try_lock(inode).await?;
+        holder.machine.set_paused(true);
+        sleep(2 * TERM).await;
+        let _reading = west.try_lock_ranges(inode, wanted(true, 1, None)).await?;
+        holder.machine.set_paused(false);
+        assert_no(save_locked(&holder.client, "/a/f", &lock, "late").await, No::LeaseLost);
         Ok(())
     });
 }

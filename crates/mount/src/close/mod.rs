@@ -16,6 +16,7 @@ mod tests;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use crate::error::{Error, Result};
 use crate::procfs::{Life, Mode, Numbers, Pid, Processes, Thread, WRITING};
@@ -61,6 +62,8 @@ pub struct Writers {
     unfinished: Option<Unfinished>,
     /// False if the kernel may never have given out a descriptor, because the open failed after the mount's answer.
     was_used: bool,
+    /// When it was last opened with `O_TRUNC`.
+    emptied_at: Option<Instant>,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -88,8 +91,17 @@ impl Writers {
         let writer = Writer { has_opened: true, ..Writer::default() };
         let by_process =
             processes.thread(opener).map(|it| (it.process, writer)).into_iter().collect();
-        let (known_threads, is_log, unfinished, was_used) = Default::default();
-        Writers { processes, file, by_process, known_threads, is_log, unfinished, was_used }
+        let (known_threads, is_log, unfinished, was_used, emptied_at) = Default::default();
+        Writers {
+            processes,
+            file,
+            by_process,
+            known_threads,
+            is_log,
+            unfinished,
+            was_used,
+            emptied_at,
+        }
     }
 
     /// A thread that is about to change the draft. It is refused unless its close and its death can be told apart.
@@ -112,7 +124,7 @@ impl Writers {
         let (opener, empties) = (self.admit(thread, appends)?, flags & libc::O_TRUNC != 0);
         self.is_log |= appends;
         if empties {
-            self.unfinished = None;
+            (self.unfinished, self.emptied_at) = (None, Some(Instant::now()));
             self.known_threads.clear();
         }
         let Some(opener) = opener else { return Ok(()) };
@@ -256,6 +268,15 @@ impl Writers {
     /// Whether the thread's process may have another descriptor that can write to the draft.
     pub fn may_still_write(&self, thread: Pid) -> bool {
         self.processes.has_open(thread, self.file, &WRITING) != Some(false)
+    }
+
+    /// Whether an unlock has to save the draft for the process. An output that was emptied before the lock was
+    /// taken, and that has not been written to yet, must not show as an empty file.
+    pub fn has_changes_of(&self, process: Pid, locked_at: Instant) -> bool {
+        let is_under_lock = self.emptied_at.is_some_and(|it| it > locked_at);
+        let writer = self.by_process.get(&process);
+        writer
+            .is_some_and(|it| it.has_unsaved_writes || (it.has_unsaved_truncation && is_under_lock))
     }
 
     /// Whether every writer has ended, or has been told that its last close failed.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_client::{Client, No, Reader, Time, Version};
+use tidewater_client::{Client, Found, No, Reader, Time, Timed, Version};
 use tidewater_protocol::{Access, Entry};
 use tokio::sync::OnceCell;
 
@@ -20,8 +20,10 @@ pub const PIECE_BYTES: u64 = 4 << 20;
 /// A saved version, and where and when it was seen. It is opened only if its bytes are needed.
 pub struct Base {
     pub version: Version,
-    pub place: Place,
-    pub time: Time,
+    place: Place,
+    time: Time,
+    /// Its entry. A save does not return that.
+    found: OnceCell<Timed<Found>>,
 }
 
 pub struct Body {
@@ -86,24 +88,35 @@ impl Body {
 }
 
 impl Base {
-    /// If the name holds something else by now, the version is still there in the past.
+    pub fn saved(version: Version, place: Place, time: Time) -> Base {
+        Base { version, place, time, found: OnceCell::new() }
+    }
+
+    pub fn found(version: Version, place: Place, found: Timed<Found>) -> Base {
+        Base { version, place, time: found.time, found: found.into() }
+    }
+
+    /// Wherever the version has gone, the history leads there for as long as the retention lasts.
+    async fn entry(&self, client: &Client) -> Result<&Timed<Found>> {
+        let Base { version: Version { inode, id, .. }, place: Place { dir, name }, time, found } =
+            self;
+        let locate = async || match client.locate((*dir, name), *time, *inode, Some(*id)).await {
+            Err(tidewater_client::Error::No(..)) => Err(Error::GONE),
+            located => Ok(located?.found),
+        };
+        found.get_or_try_init(locate).await
+    }
+
     async fn open(&self, client: &Client) -> Result<Reader> {
-        for view in [client.clone(), client.at(self.time)] {
-            let found = match view.lookup(&self.place).await {
-                Err(tidewater_client::Error::No(..)) => continue,
-                found => found?,
-            };
-            if let Entry::File(file) = &found.value.entry
-                && file.version().id == self.version.id
-                && file.size() >= self.version.size
-            {
-                let user = client.user();
+        let (found, user) = (self.entry(client).await?, client.user());
+        match &found.value.entry {
+            Entry::File(file) if file.size() >= self.version.size => {
                 if !file.access.is_owned_by(user) && !file.access.allows(user, Access::READ) {
                     return Err(No::AccessDenied.into());
                 }
-                return Ok(client.open_found(found).await?);
+                Ok(client.open_found(found.clone()).await?)
             }
+            _ => Err(Error::GONE),
         }
-        Err(Error::GONE)
     }
 }

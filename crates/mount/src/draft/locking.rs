@@ -1,11 +1,14 @@
 //! What a lock needs of a draft: a file that all mounts agree on, and the newest version of it.
 
-use tidewater_client::{Inode, No};
+use std::time::Instant;
+
+use tidewater_client::{Found, Inode, InodeNumber, Located, No, Timed};
 use tidewater_protocol::{Access, Entry};
 
 use super::{Base, Draft, Origin};
 use crate::error::Result;
-use crate::inodes::{Place, stat_of_found};
+use crate::inodes::{Place, number_of, stat_of_found};
+use crate::procfs::Pid;
 
 impl Draft {
     /// The file that a lock on this draft is for. Nothing if it never had a name in the cluster, and never will.
@@ -49,29 +52,52 @@ impl Draft {
         Ok(())
     }
 
-    /// Moves it to the newest version of its file, unless that would undo a write. Returns false if there is a
-    /// newer one and it `may_move` not.
-    pub async fn catch_up(&self, may_move: bool) -> Result<bool> {
+    pub fn file_number(&self) -> InodeNumber {
+        InodeNumber(number_of(&self.outline.lock().stat))
+    }
+
+    pub fn has_changes_of(&self, process: Pid, locked_at: Instant) -> bool {
+        self.writers.lock().has_changes_of(process, locked_at)
+    }
+
+    /// The newest version of its file, wherever that is by now. Nothing if none is listed, or can be found.
+    pub async fn newest(&self) -> Result<Option<Located>> {
+        let (place, origin, time) = {
+            let outline = self.outline.lock();
+            (outline.place.clone(), outline.origin, outline.stat.as_of)
+        };
+        let Some(place) = place else { return Ok(None) };
+        if let Origin::Saved(version) = origin {
+            return self.desk.locate(&place, time, version.inode).await;
+        }
+        let is_own = |found: &Timed<Found>| matches!(&found.value.entry, Entry::File(file) if self.outline.lock().is_of(file));
+        let found = self.look_up(&place).await?.filter(is_own);
+        Ok(found.map(|found| Located { found, place: Some((place.dir, place.name)) }))
+    }
+
+    /// Moves it to the newest version of its file, unless that would undo a write. If that version cannot be found,
+    /// its reads fail from now on. Returns whether what it shows has changed.
+    pub async fn catch_up(&self) -> Result<bool> {
         let mut work = self.work.lock().await;
-        let Some(place) = self.place() else { return Ok(true) };
-        let found = self.look_up(&place).await?;
+        let Some(place) = self.place() else { return Ok(false) };
+        let newest = self.newest().await?;
         let mut outline = self.outline.lock();
-        let newest = found.as_ref().and_then(|found| match &found.value.entry {
-            Entry::File(file) if outline.is_of(file) => Some((stat_of_found(found), file)),
-            _ => None,
-        });
-        outline.is_displaced = outline.is_listed() && newest.is_none();
-        let Some((stat, file)) = newest else { return Ok(true) };
-        let is_busy = outline.has_unsaved_bytes() || work.unsettled.is_some();
-        if is_busy || outline.version() == Some(file.version()) {
-            return Ok(true);
+        let now_at = newest.as_ref().and_then(|it| it.place.clone());
+        let is_in_place = now_at.is_some_and(|(dir, name)| Place { dir, name } == place);
+        outline.is_displaced = outline.is_listed() && !is_in_place;
+        if outline.has_unsaved_bytes() || work.unsettled.is_some() {
+            return Ok(false);
         }
-        if may_move {
-            outline.move_to(stat, file);
-            work.body.reset(Some(Base { version: file.version(), place, time: stat.as_of }));
-            work.upload.restart(file.size());
-            work.claim = None;
+        work.is_outdated = outline.is_listed() && newest.is_none();
+        let Some(Located { found, .. }) = newest else { return Ok(work.is_outdated) };
+        let Entry::File(file) = &found.value.entry else { return Ok(false) };
+        if outline.version() == Some(file.version()) {
+            return Ok(false);
         }
-        Ok(may_move)
+        outline.move_to(stat_of_found(&found), file);
+        work.body.reset(Some(Base::found(file.version(), place, found.clone())));
+        work.upload.restart(file.size());
+        work.claim = None;
+        Ok(true)
     }
 }

@@ -79,7 +79,7 @@ impl Draft {
             return Ok(self.append_to(file));
         };
         if is_in_time && seen.id == version.id && seen.size <= version.size {
-            let base = Base { version, place, time: found.time };
+            let base = Base::found(version, place, found.clone());
             if let Ok(len) = self.carry(work, base, seen.size).await {
                 carried.bytes += len;
                 return Ok(true);
@@ -130,9 +130,6 @@ impl Draft {
             (outline.version(), outline.stat.as_of)
         };
         let Some(Version { inode, .. }) = version else { return Ok(None) };
-        match self.desk.client.locate((place.dir, &place.name), since, inode, None).await {
-            Err(tidewater_client::Error::No(..)) => Ok(None),
-            located => Ok(Some(located?)),
-        }
+        self.desk.locate(place, since, inode).await
     }
 }

@@ -74,6 +74,8 @@ struct Work {
     last_failure: Option<Error>,
     /// Why the draft can never be saved.
     failure: Option<Error>,
+    /// Whether a lock has been granted on it, and its file may have a later version that cannot be found.
+    is_outdated: bool,
 }
 
 impl Work {
@@ -147,9 +149,9 @@ impl Draft {
             (Body::new(outline.client.clone(), desk.room.clone()), Upload::default());
         body.reset(base);
         upload.restart(body.kept);
-        let (unsettled, lines, last_failure, failure) = Default::default();
+        let (unsettled, lines, last_failure, failure, is_outdated) = Default::default();
         let mut work =
-            Work { holds: 1, body, upload, claim, unsettled, lines, last_failure, failure };
+            Work { holds: 1, body, upload, claim, unsettled, lines, last_failure, failure, is_outdated };
         prepare(&mut outline, &mut work);
         let place = outline.place.clone();
         let writers = Writers::new(desk.processes.clone(), [ino, number], opener);
@@ -227,6 +229,7 @@ impl Draft {
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);
         if flags & libc::O_TRUNC != 0 {
             outline.emptied();
+            work.is_outdated = false;
             work.body.reset(None);
             work.lines.forget();
             work.upload.restart(0);

@@ -73,7 +73,7 @@ impl Draft {
         if self.reaches_lines(&work, end) {
             self.readers.lock().early.insert(handle);
         }
-        if self.readers.lock().misled.contains(&handle) {
+        if self.readers.lock().misled.contains(&handle) || work.is_outdated {
             return Err(Error::CONFLICT);
         }
         let len = self.size().saturating_sub(offset).min(len.into());
@@ -123,7 +123,7 @@ impl Draft {
             (outline.saved_len, outline.is_overwrite) = (version.size, false);
             (outline.stat.times, outline.stat.ctime) = (stat.times, stat.ctime);
             outline.stat.as_of = stat.as_of;
-            work.body.reset(Some(Base { version, place, time: found.time }));
+            work.body.reset(Some(Base::found(version, place, found.clone())));
             work.upload.restart(version.size);
         }
     }

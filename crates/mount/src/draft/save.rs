@@ -279,6 +279,7 @@ impl Draft {
             (attempt, saved);
         self.desk.stats.count_save(size - from);
         self.desk.note_saved(&place);
+        self.desk.locks.note_saved(Timed { time, value: version });
         if let Some(claim) = work.claim.take() {
             claim.saved();
         }
@@ -303,7 +304,7 @@ impl Draft {
             }
             (outline.pending, outline.has_pending_xattrs, outline.is_reopened) = Default::default();
             if !work.body.is_updated_in_place || from != 0 || version.size != size {
-                work.body.reset(Some(Base { version, place, time }));
+                work.body.reset(Some(Base::saved(version, place, time)));
             }
             work.upload.restart(version.size);
             self.writers.lock().start_afresh();

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_client::{Client, DirId, Name, Version};
+use tidewater_client::{Client, DirId, Inode, Located, Name, Time, Version};
 use tidewater_protocol::Entry;
 use tokio::runtime::Handle as Runtime;
 
@@ -59,6 +59,19 @@ impl Desk {
             runtime: Runtime::current(),
             turns: Turns::new(),
         }
+    }
+
+    /// The newest version of a `file` that was at `place` at some `time`, wherever it is by now. Nothing if it has
+    /// left no trail: it went longer ago than the retention, or to a directory that is closed to this mount.
+    pub async fn locate(&self, place: &Place, time: Time, file: Inode) -> Result<Option<Located>> {
+        // The time is too late if it is that of a version which was itself located.
+        for since in [time, Time::ZERO] {
+            match self.client.locate((place.dir, &place.name), since, file, None).await {
+                Err(tidewater_client::Error::No(..)) => {}
+                located => return Ok(Some(located?)),
+            }
+        }
+        Ok(None)
     }
 
     /// The drafts at `place` that the thread is kin to, and that can never be saved.
@@ -116,6 +129,14 @@ impl Desk {
             self.runtime.spawn(async move { client.refresh_date().await });
         }
         drafts.into_iter().for_each(|draft| drop(self.runtime.spawn(draft.save_if_log())));
+    }
+
+    /// Begins to set right the leases that an outage has left too wide or too narrow.
+    pub fn tend_locks(&self) {
+        for locks in self.locks.all() {
+            let stats = self.stats.clone();
+            self.runtime.spawn(async move { locks.tend(&stats).await });
+        }
     }
 
     /// Waits for the saves that are under way, saves the logs, and keeps what is unsaved of the other drafts.

@@ -1,22 +1,18 @@
-//! Taking, testing and giving up locks.
-//!
-//! A lock also carries the file from one holder to the next. Giving up an exclusive lock saves the holder's
-//! changes first, and a grant moves a descriptor that can write to the newest version.
+//! Taking, testing and giving up locks. `handover` has what that does to the data.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Inode, InodeNumber, No};
+use tidewater_client::{Inode, No};
 use tokio::sync::Notify;
 
-use super::files::{Open, OpenFile};
+use super::files::Open;
 use super::{FileSystem, Handle};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
-use crate::inodes::number_of;
-use crate::locks::{END, FileLocks, Lock, Owner, Table};
-use crate::procfs::{Life, Pid};
+use crate::locks::{Answer, END, FileLocks, Lock, Owner};
+use crate::procfs::Pid;
 
 /// The kernel tells of a last close only after it has returned, so a lock that went with it lingers. A call that
 /// must not wait gives it this long. Guesses: `flock` locks always end so, and `fcntl` locks seldom do.
@@ -27,10 +23,13 @@ const RECORD_GRACE: Duration = Duration::from_millis(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
+/// How long a close may have been on its way to the mount. A guess at a thread's longest wait for a processor.
+const CLOSE_DELAY: Duration = Duration::from_secs(1);
+
 enum Attempt {
     Granted,
     Taken,
-    /// The owner has read under a shared lock, and another mount has changed the file since.
+    /// The owner, or another on its draft, has read under a shared lock, and another mount has changed the file since.
     Outdated,
 }
 
@@ -45,6 +44,7 @@ impl FileSystem {
         let open = self.files.get(wanted.handle)?;
         let (file, locks) = self.locks_of(caller, &open).await?;
         let is_flock = matches!(wanted.owner, Owner::Flock(_));
+        open.takes_record_locks.fetch_or(!is_flock, SeqCst);
         if is_flock {
             // As on Linux, `flock` gives up a lock of the other type before it waits.
             let is_other =
@@ -76,73 +76,80 @@ impl FileSystem {
     async fn try_lock(
         &self,
         caller: &Caller,
-        open: &Open,
+        open: &Arc<Open>,
         (file, locks): (Option<Inode>, &FileLocks),
-        wanted: Lock,
+        mut wanted: Lock,
     ) -> Result<Attempt> {
-        let mut table = locks.table.lock().await;
-        if table.conflict(&wanted).is_some() {
+        let _turn = locks.turn.lock().await;
+        if locks.table.lock().conflict(&wanted).is_some() {
             return Ok(Attempt::Taken);
         }
-        let is_lost = locks.lease.lock().as_ref().map(|lease| lease.is_lost());
-        match (file.filter(|_| wanted.is_exclusive), is_lost) {
-            (Some(_), Some(true)) => return Err(Error(libc::ENOLCK)),
-            (Some(file), None) => match caller.client().try_lock(file).await {
-                Err(error) if error.is(No::Locked) => return Ok(Attempt::Taken),
-                lease => *locks.lease.lock() = Some(lease?),
-            },
-            _ => {}
+        if let Some(file) = file {
+            match locks.widen(caller.client(), file, &wanted).await {
+                Ok(Answer::Granted) => {}
+                Ok(Answer::Unasked) => wanted.is_exposed = true,
+                Ok(Answer::Taken) => return Ok(Attempt::Taken),
+                Err(error) if error.is(No::LeaseLost) || error.is(No::NoSpace) => {
+                    return Err(Error(libc::ENOLCK));
+                }
+                Err(error) => return Err(error.into()),
+            }
         }
-        let prepared = self.prepare_grant(caller.thread, open, &table, &wanted).await;
+        let prepared = self.prepare_grant(open, locks, &mut wanted).await;
         if let Ok(Attempt::Granted) = prepared {
-            table.insert(wanted);
+            locks.table.lock().insert(Lock { since: Instant::now(), ..wanted });
         }
-        self.tidy(locks, &table).await;
+        locks.narrow(&self.desk.stats).await;
         prepared
     }
 
     async fn prepare_grant(
         &self,
-        thread: Pid,
-        open: &Open,
-        table: &Table,
-        wanted: &Lock,
+        open: &Arc<Open>,
+        locks: &FileLocks,
+        wanted: &mut Lock,
     ) -> Result<Attempt> {
-        let holds = |is_exclusive| {
-            table.any(|held| held.owner == wanted.owner && held.is_exclusive == is_exclusive)
-        };
-        if !wanted.is_exclusive
-            && table.any(|held| held.is_exclusive && held.is_replaced_by(wanted))
-        {
-            self.save_before_unlock(thread, open).await?;
+        let ends_exclusive = |held: &Lock| held.is_exclusive && held.is_replaced_by(wanted);
+        let locked_at = locks.table.lock().held_since(ends_exclusive);
+        if let Some(locked_at) = locked_at.filter(|_| !wanted.is_exclusive) {
+            self.save_before_unlock(wanted.thread, open, locked_at).await?;
         }
-        let is_current = match &open.file {
-            _ if !wanted.is_exclusive && (holds(true) || holds(false)) => true,
-            OpenFile::Writing(draft) => draft.catch_up(holds(true) || !holds(false)).await?,
-            OpenFile::Saved(reading) if wanted.is_exclusive => {
-                self.catch_up(open.ino, reading).await.map(|()| true)?
+        let newest = self.newest(open).await?.map(|it| it.found);
+        newest.iter().for_each(|newest| locks.note_found(newest));
+        let own: Vec<_> = locks.table.lock().all().filter(|it| it.owner == wanted.owner).collect();
+        if !own.iter().any(|held| held.is_exclusive) {
+            for held in own.iter().filter(|held| held.is_outdated) {
+                // Otherwise the lock has protected its bytes, and others have been changed.
+                let is_in_doubt = held.is_exposed || self.desk.locks.are_local;
+                if wanted.is_exclusive && (is_in_doubt || held.is_replaced_by(wanted)) {
+                    return Ok(Attempt::Outdated);
+                }
+                if is_in_doubt {
+                    // The owner reads on in the version that it has.
+                    (wanted.is_exposed, wanted.is_outdated) = (held.is_exposed, true);
+                    return Ok(Attempt::Granted);
+                }
             }
-            _ => true,
-        };
-        Ok(if is_current { Attempt::Granted } else { Attempt::Outdated })
+        }
+        let is_fresh = self.refresh((open, locks), wanted, newest.as_ref()).await?;
+        Ok(if is_fresh { Attempt::Granted } else { Attempt::Outdated })
     }
 
-    /// The lock that `wanted` would have to wait for. One on another mount covers the whole file.
+    /// The lock that `wanted` would have to wait for. One on another mount is shown as covering the whole file.
     pub async fn test_lock(&self, caller: &Caller, wanted: Lock) -> Result<Option<Lock>> {
         let open = self.files.get(wanted.handle)?;
         let (file, locks) = self.locks_of(caller, &open).await?;
-        let table = locks.table.lock().await;
-        let (conflict, is_leased) = (table.conflict(&wanted), locks.lease.lock().is_some());
-        let Some(file) = file.filter(|_| conflict.is_none() && wanted.is_exclusive && !is_leased)
-        else {
-            return Ok(conflict);
+        let _turn = locks.turn.lock().await;
+        let conflict = locks.table.lock().conflict(&wanted);
+        let Some(file) = file.filter(|_| conflict.is_none()) else { return Ok(conflict) };
+        let is_taken = async |lock: &Lock| {
+            Ok::<_, Error>(matches!(locks.test(caller.client(), file, lock).await?, Answer::Taken))
         };
-        match caller.client().try_lock(file).await {
-            Err(error) if error.is(No::Locked) => {
-                Ok(Some(Lock { process: 0, first: 0, last: END, ..wanted }))
-            }
-            lease => Ok(lease?.unlock().await.map(|_| None)?),
+        if !is_taken(&wanted).await? {
+            return Ok(None);
         }
+        let whole = Lock { process: 0, first: 0, last: END, is_exclusive: false, ..wanted };
+        Ok(Some(Lock { is_exclusive: !wanted.is_exclusive || is_taken(&whole).await?, ..whole }))
     }
 
     /// Gives up the locks of `request`'s owner on its bytes. They are gone even if the save fails.
@@ -151,9 +158,35 @@ impl FileSystem {
         self.give_up(thread, &open, |held| held.is_replaced_by(&request), range).await
     }
 
-    /// Any close gives up the `fcntl` locks that its process has on the file. A failed save has been reported.
-    pub(super) async fn unlock_at_flush(&self, thread: Pid, open: &Open, owner: u64) {
-        let is_chosen = |held: &Lock| held.owner == Owner::Record(owner);
+    /// Any close gives up the `fcntl` locks that its process had on the file when the close `began`. A save that
+    /// fails here is reported by its own file's close.
+    pub(super) async fn unlock_at_flush(
+        &self,
+        (thread, began): (Pid, Instant),
+        (handle, open): (Handle, &Open),
+        owner: u64,
+    ) {
+        let Some(locks) = self.locks_if_any(open) else { return };
+        let is_held_here = |held: &Lock| held.is_exclusive && held.handle == handle;
+        let held_here: Vec<_> = locks.table.lock().all().filter(is_held_here).collect();
+        let closer = held_here.first().and_then(|_| self.desk.processes.thread(thread));
+        let may_end_with_handle = |held: &Lock, process| match held.owner {
+            Owner::Flock(_) => true,
+            Owner::Record(other) => other != owner && held.process == process,
+        };
+        if let Some(closer) = closer
+            && let Some(held) =
+                held_here.iter().find(|held| may_end_with_handle(held, closer.process))
+        {
+            self.save_before_close(&closer, open, held.since).await;
+        }
+        // Another thread may lock through another descriptor once this one has decided to close, as SQLite's do.
+        // To keep such a lock for longer does no harm, and it still ends with its own descriptor.
+        let was_held = |held: &Lock| {
+            let is_rival = held.thread != thread && held.handle != handle;
+            held.since + if is_rival { CLOSE_DELAY } else { Duration::ZERO } <= began
+        };
+        let is_chosen = |held: &Lock| held.owner == Owner::Record(owner) && was_held(held);
         let _ = self.give_up(thread, open, is_chosen, (0, END)).await;
     }
 
@@ -168,43 +201,23 @@ impl FileSystem {
         is_chosen: impl Fn(&Lock) -> bool,
         range: (u64, u64),
     ) -> Result<()> {
-        let known = || self.desk.locks.get(self.number(open).ok()?);
-        let Some(locks) = open.locks.get().map(|it| it.1.clone()).or_else(known) else {
-            return Ok(());
+        // Most closes have no lock to give up, and must not wait for those who do.
+        let locks = self.locks_if_any(open).filter(|it| it.table.lock().any(&is_chosen));
+        let Some(locks) = locks else { return Ok(()) };
+        let _turn = locks.turn.lock().await;
+        let locked_at = locks.table.lock().held_since(|held| held.is_exclusive && is_chosen(held));
+        let saved = match locked_at {
+            Some(locked_at) => self.save_before_unlock(thread, open, locked_at).await,
+            None => Ok(()),
         };
-        let mut table = locks.table.lock().await;
-        let is_exclusive = table.any(|held| held.is_exclusive && is_chosen(held));
-        let saved = if is_exclusive { self.save_before_unlock(thread, open).await } else { Ok(()) };
-        table.remove(is_chosen, range);
-        self.tidy(&locks, &table).await;
+        locks.table.lock().remove(is_chosen, range);
+        locks.narrow(&self.desk.stats).await;
         locks.released.notify_waiters();
         saved
     }
 
-    /// Saves the draft that the lock was taken through, and the thread's others of the same file.
-    async fn save_before_unlock(&self, thread: Pid, open: &Open) -> Result<()> {
-        let life = self.desk.processes.thread(thread).map(|thread| thread.life);
-        if matches!(life, Some(Life::KilledCopy | Life::KilledProgram)) {
-            return Ok(());
-        }
-        let (number, mut drafts) = (self.number(open)?, self.desk.drafts.lock().all());
-        drafts.retain(|it| it.attributes().stat.inode() == Some(number) && it.is_kin(thread));
-        let mut saved = Ok(());
-        for draft in open.draft().into_iter().chain(&drafts) {
-            saved = saved.and(draft.sync_unless_failed(thread).await);
-        }
-        saved
-    }
-
-    /// Gives the lease back once no exclusive lock needs it. If that fails, the lease runs out.
-    async fn tidy(&self, locks: &FileLocks, table: &Table) {
-        let lease = locks.lease.lock().take_if(|_| !table.any(|held| held.is_exclusive));
-        let Some(lease) = lease else { return };
-        locks.given_back.fetch_add(1, SeqCst);
-        if lease.unlock().await.is_err_and(|error| error.is(No::LeaseLost)) {
-            tracing::warn!("a lock was lost while it was held: this mount was silent for too long");
-            self.desk.stats.count_lost_lock();
-        }
+    fn locks_if_any(&self, open: &Open) -> Option<Arc<FileLocks>> {
+        open.locks.get().map(|it| it.1.clone()).or_else(|| self.desk.locks.get(open.file_number()))
     }
 
     /// The file as other mounts know it, unless they have no part in its locks, and the locks on it here.
@@ -218,18 +231,10 @@ impl FileSystem {
                 Some(draft) => draft.identify().await?,
                 None => Some(self.saved_file(caller, open.ino).await?.inode()),
             };
-            let locks: Arc<_> = self.desk.locks.get_or_make(self.number(open)?);
+            let locks: Arc<_> = self.desk.locks.get_or_make(open.file_number());
             open.locks.get_or_init(|| (file.filter(|_| !self.desk.locks.are_local), locks));
         }
         let (file, locks) = open.locks.get().expect("it has just been set");
         Ok((*file, locks))
-    }
-
-    fn number(&self, open: &Open) -> Result<InodeNumber> {
-        let stat = match open.draft() {
-            Some(draft) => draft.attributes().stat,
-            None => self.desk.inodes.lock().get(open.ino)?.stat,
-        };
-        Ok(InodeNumber(number_of(&stat)))
     }
 }

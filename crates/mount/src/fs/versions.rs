@@ -2,16 +2,21 @@
 //!
 //! Each version that a lookup finds has a kernel inode, and so a page cache, of its own. An append only makes a
 //! version longer, so an inode that is open may grow with it. That is what `tail -f` needs. A rewrite never
-//! shows through a descriptor that was open before it.
+//! shows through a descriptor that was open before it, except by the grant of a lock.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use tidewater_client::{Error as ClientError, Found, Id, Kind, Located, No, Stat, Time, Timed};
+use tidewater_client::{
+    Error as ClientError, Found, Id, Kind, Located, No, Reader, Stat, Time, Timed,
+};
 use tidewater_protocol::{Entry, File};
+use tokio::sync::OwnedMutexGuard;
 
+use super::files::Open;
+use super::names::unpack;
 use super::{FileSystem, OpenFile};
 use crate::caller::Caller;
 use crate::changes::Stamp;
@@ -25,6 +30,11 @@ const TRUST_LENGTH_FOR: Duration = Duration::from_millis(500);
 
 /// If the cluster does not answer in this time, `fstat` shows the length that was last known.
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// `tail -F` waits for a file to change by calling `fstat`, and takes a name that keeps its inode number for the same
+/// file. Only an error makes it open the name again. So `fstat` gives one once it has found the file rewritten this
+/// many times, half a second or more apart, with no read in between. A guess at what no reader of the old version does.
+const MAX_IDLE_LOOKS: u8 = 3;
 
 impl FileSystem {
     /// The entry that a file's inode stands for. A lookup brought that, unless the inode came from a draft.
@@ -46,7 +56,8 @@ impl FileSystem {
     pub(super) async fn open_saved(&self, caller: &Caller, ino: Ino) -> Result<Box<Reading>> {
         let (file, inode) = (self.saved_file(caller, ino).await?, self.inode(ino)?);
         let reader = caller.client().open_found(as_found(&inode.stat, &file)).await;
-        let reading = async { Reading::new(reader?, inode.is_cached).await };
+        let reading =
+            async { Reading::new(caller.client().clone(), reader?, inode.is_cached).await };
         Ok(Box::new(reading.await.map_err(tidewater_client::Error::after_lookup)?))
     }
 
@@ -60,8 +71,12 @@ impl FileSystem {
         reading.require_current()?;
         {
             let mut inodes = self.desk.inodes.lock();
-            let Inode { is_cached, file, stat, .. } = inodes.get(ino)?;
-            *is_cached = true;
+            let Inode { is_cached, idle_looks, file, stat, .. } = inodes.get(ino)?;
+            if file.as_ref().is_some_and(|file| Id::File(file.id) != reading.id()) {
+                // It was opened just as a grant moved the inode.
+                return Err(Error::CONFLICT);
+            }
+            (*is_cached, *idle_looks) = (true, 0);
             if let Some(file) = file.as_ref().filter(|file| file.size() > reading.size()) {
                 reading.grow(&as_found(stat, file));
             }
@@ -71,12 +86,16 @@ impl FileSystem {
 
     /// A read takes the length for the end of the file, so it waits for the true one as it does for bytes.
     pub(super) async fn follow_for_read(&self, thread: Pid, ino: Ino) -> Result<()> {
-        self.desk.outages.ride_out(thread, || self.follow(ino)).await
+        self.desk.outages.ride_out(thread, || self.follow(ino)).await?;
+        self.desk.inodes.lock().get(ino)?.idle_looks = 0;
+        Ok(())
     }
 
     /// An open file must answer `fstat` in an outage too.
-    pub(super) async fn follow_for_stat(&self, ino: Ino) {
+    pub(super) async fn follow_for_stat(&self, ino: Ino) -> Result<()> {
         let _ = tokio::time::timeout(FOLLOW_TIMEOUT, self.follow(ino)).await;
+        let is_left_behind = self.desk.inodes.lock().get(ino)?.idle_looks >= MAX_IDLE_LOOKS;
+        if is_left_behind { Err(Error::CONFLICT) } else { Ok(()) }
     }
 
     /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.
@@ -123,29 +142,55 @@ impl FileSystem {
         Ok(None)
     }
 
-    /// Brings a descriptor that can only read up to date, for the grant of an exclusive lock.
-    ///
-    /// It shares its pages with other readers of its version, so it cannot move to a rewritten one. Its reads
-    /// fail instead: a holder that wrote back what it had read there would undo the last holder's work.
-    pub(super) async fn catch_up(&self, ino: Ino, reading: &Reading) -> Result<()> {
-        let Inode { place: Some(place), stat, .. } = self.inode(ino)? else { return Ok(()) };
-        let stamp = self.desk.changes.stamp();
-        let found = match self.client.lookup(&place).await {
-            Err(error) if error.is(No::NotFound) => return Ok(()),
-            found => found?,
-        };
-        let newest = stat_of_found(&found);
-        if newest.inode() == stat.inode() && newest.id != reading.id() {
-            reading.set_outdated();
-            return self.drop_pages(ino, 0).await;
+    /// Makes an inode stand for a later rewrite of its file. Each who has it open comes with a reader of that.
+    pub(super) async fn move_readers(
+        &self,
+        ino: Ino,
+        found: &Timed<Found>,
+        readers: Vec<(Arc<Open>, Reader)>,
+    ) -> Result<()> {
+        let _alone = self.lock_length(ino).await?;
+        {
+            let mut inodes = self.desk.inodes.lock();
+            let (inode, (stat, file)) = (inodes.get(ino)?, unpack(found.clone()));
+            (inode.stat, inode.file, inode.is_cached) = (stat, file.map(Arc::new), false);
+            (inode.trail, inode.idle_looks) = (None, 0);
+            for (open, reader) in readers {
+                open.reading().expect("only what is read has a reader").move_to(reader);
+            }
         }
-        self.grow(ino, Some(found), stamp).await
+        self.drop_pages(ino, 0).await
+    }
+
+    /// `sendfile` and mappings go by the length that the kernel has, and do not ask. A stored byte sets that.
+    pub(super) async fn show_length(&self, ino: Ino) -> Result<()> {
+        let _alone = self.lock_length(ino).await?;
+        let Some(last) = self.inode(ino)?.stat.size.checked_sub(1) else { return Ok(()) };
+        self.store(ino, last, self.byte_at(ino, last).await?).await
+    }
+
+    /// The same for a draft that has moved to another version. Its bytes may be closed to its writer, and only such
+    /// calls read its pages, so a zero is stored and dropped again.
+    pub(super) async fn show_draft(&self, ino: Ino, size: u64) -> Result<()> {
+        if let Some(last) = size.checked_sub(1) {
+            self.store(ino, last, Bytes::from_static(&[0])).await?;
+        }
+        self.drop_pages(ino, 0).await
+    }
+
+    async fn store(&self, ino: Ino, offset: u64, bytes: Bytes) -> Result<()> {
+        let Some(kernel) = self.kernel.get().cloned() else { return Ok(()) };
+        Ok(self.client.env().blocking(move || kernel.store(INodeNo(ino), offset, &bytes)).await?)
     }
 
     /// Takes in what a lookup found that began at `stamp`, if that is the inode's version or a longer one.
-    async fn grow(&self, ino: Ino, found: Option<Timed<Found>>, stamp: Stamp) -> Result<()> {
-        let growing = self.desk.inodes.lock().get(ino)?.growing.get_or_insert_default().clone();
-        let alone = growing.lock_owned().await;
+    pub(super) async fn grow(
+        &self,
+        ino: Ino,
+        found: Option<Timed<Found>>,
+        stamp: Stamp,
+    ) -> Result<()> {
+        let alone = self.lock_length(ino).await?;
         let (old_size, grown, is_cached) = {
             let mut inodes = self.desk.inodes.lock();
             let inode = inodes.get(ino)?;
@@ -180,6 +225,11 @@ impl FileSystem {
         Ok(())
     }
 
+    async fn lock_length(&self, ino: Ino) -> Result<OwnedMutexGuard<()>> {
+        let growing = self.desk.inodes.lock().get(ino)?.growing.get_or_insert_default().clone();
+        Ok(growing.lock_owned().await)
+    }
+
     /// Empty if nobody has the inode open to read. A reader keeps its right to, whatever the mode is by now.
     async fn byte_at(&self, ino: Ino, offset: u64) -> Result<Bytes> {
         for open in self.files.all().into_iter().filter(|open| open.ino == ino) {
@@ -193,7 +243,7 @@ impl FileSystem {
         Ok(Bytes::new())
     }
 
-    async fn drop_pages(&self, ino: Ino, from: u64) -> Result<()> {
+    pub(super) async fn drop_pages(&self, ino: Ino, from: u64) -> Result<()> {
         let Some(kernel) = self.kernel.get().cloned() else { return Ok(()) };
         let drop_pages = move || kernel.inval_inode(INodeNo(ino), from.cast_signed(), 0);
         Ok(self.client.env().blocking(drop_pages).await?)
@@ -205,6 +255,8 @@ impl Inode {
     fn take_longer(&mut self, found: Timed<Found>) -> Option<Stat> {
         let stat = stat_of_found(&found);
         let (Entry::File(file), Some(own)) = (found.value.entry, &self.file) else { return None };
+        let is_rewritten = file.inode() == own.inode() && file.version().id != own.version().id;
+        self.idle_looks = if is_rewritten { self.idle_looks.saturating_add(1) } else { 0 };
         let is_longer = stat.id == Id::File(own.id)
             && file.inode() == own.inode()
             && file.size() >= own.size()

@@ -1,12 +1,13 @@
 //! `flock` and `fcntl` locks.
 //!
 //! The kernel keeps locks by inode, and here one file has several: one for each version and each draft. So the
-//! mount keeps them, by file. While any process holds an exclusive lock on a file, the mount also holds that
-//! file's lock in the primary region, which is a lease that excludes other mounts. Its saves of the file name
-//! that lease, so the shard refuses them once the lease is lost. Shared locks ask nobody.
+//! mount keeps them, by file. It also holds leases for them in the primary region, which exclude other mounts.
+//! Its saves of a file name the exclusive lease, so the shard refuses them once that is lost. A shared lock is
+//! granted even if the primary cannot be asked, and then finds out afterwards whether the file has changed.
 //!
 //! `fs/locking.rs` has the system calls.
 
+mod leases;
 mod table;
 
 use std::collections::HashMap;
@@ -14,9 +15,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
+pub use leases::Answer;
+use leases::Leases;
 use parking_lot::Mutex;
 pub use table::{END, Lock, Owner, Table};
-use tidewater_client::{FileLock, InodeNumber, Writer};
+use tidewater_client::{Found, InodeNumber, Timed, Version, Writer};
+use tidewater_protocol::Entry;
 use tokio::sync::Notify;
 
 /// The locks on all files.
@@ -30,12 +34,31 @@ pub struct Locks {
 #[derive(Default)]
 pub struct FileLocks {
     /// Held through each change, with whatever it asks of the cluster.
-    pub table: tokio::sync::Mutex<Table>,
-    /// The lock in the primary. It changes only while `table` is held.
-    pub lease: Mutex<Option<FileLock>>,
-    /// How many leases have been given back.
-    pub given_back: AtomicU64,
+    pub turn: tokio::sync::Mutex<()>,
+    pub table: Mutex<Table>,
+    leases: Mutex<Leases>,
+    /// How many exclusive leases have been given back.
+    given_back: AtomicU64,
+    /// The last version that a grant here has found, or that this mount has saved.
+    known: Mutex<Option<Timed<Version>>>,
     pub released: Notify,
+}
+
+impl FileLocks {
+    /// Takes in the newest version. If another mount has made it, the shared locks were granted on an older one.
+    pub fn note_found(&self, found: &Timed<Found>) {
+        let Entry::File(file) = &found.value.entry else { return };
+        let (mut known, version) = (self.known.lock(), file.version());
+        if known.as_ref().is_some_and(|known| found.time < known.time) {
+            return;
+        }
+        if known
+            .replace(Timed { time: found.time, value: version })
+            .is_some_and(|it| it.value != version)
+        {
+            self.table.lock().shared_mut().for_each(|held| held.is_outdated = true);
+        }
+    }
 }
 
 impl Locks {
@@ -54,6 +77,16 @@ impl Locks {
         locks
     }
 
+    pub fn all(&self) -> Vec<Arc<FileLocks>> {
+        self.files.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn note_saved(&self, saved: Timed<Version>) {
+        if let Some(locks) = self.get(saved.value.inode.number()) {
+            *locks.known.lock() = Some(saved);
+        }
+    }
+
     pub fn drop_unused(&self) {
         self.files.lock().retain(|_, locks| locks.strong_count() > 0);
     }
@@ -62,7 +95,7 @@ impl Locks {
     pub fn fence(&self, file: Option<InodeNumber>, writer: &mut Writer) -> Option<Fence> {
         let locks = self.get(file?)?;
         let given_back = locks.given_back.load(SeqCst);
-        writer.set_lock(locks.lease.lock().as_ref()?);
+        writer.set_lock(locks.leases.lock().exclusive.as_ref()?);
         Some(Fence { locks, given_back })
     }
 }

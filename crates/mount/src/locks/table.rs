@@ -1,5 +1,9 @@
 //! The locks that a mount's processes hold on one file, with the meaning that Linux gives them.
 
+use std::time::Instant;
+
+use tidewater_protocol::lease::Ranges;
+
 use crate::fs::Handle;
 use crate::procfs::Pid;
 
@@ -21,15 +25,52 @@ pub struct Lock {
     /// The open file through which it was taken. No lock outlives that.
     pub handle: Handle,
     pub process: Pid,
+    pub thread: Pid,
     pub first: u64,
     pub last: u64,
     pub is_exclusive: bool,
+    /// When it was granted.
+    pub since: Instant,
+    /// Whether it is a shared lock that the primary has not held all along, so that it may have kept nobody out.
+    pub is_exposed: bool,
+    /// Whether it is a shared lock, and another mount has changed the file since it was granted.
+    pub is_outdated: bool,
 }
 
 #[derive(Default)]
 pub struct Table(Vec<Lock>);
 
 impl Lock {
+    pub fn new(
+        owner: Owner,
+        handle: Handle,
+        (first, last): (u64, u64),
+        is_exclusive: bool,
+    ) -> Lock {
+        let (process, thread, is_exposed, is_outdated) = Default::default();
+        let since = Instant::now();
+        Lock {
+            owner,
+            handle,
+            process,
+            thread,
+            first,
+            last,
+            is_exclusive,
+            since,
+            is_exposed,
+            is_outdated,
+        }
+    }
+
+    /// A `flock` is given a byte that no file has, so that the two kinds are kept apart there too.
+    pub fn range_in_primary(&self) -> (u64, u64) {
+        match self.owner {
+            Owner::Record(_) => (self.first, self.last),
+            Owner::Flock(_) => (u64::MAX, u64::MAX),
+        }
+    }
+
     /// Whether this is one of the locks that `request` replaces, wholly or in part.
     pub fn is_replaced_by(&self, request: &Lock) -> bool {
         self.owner == request.owner && self.overlaps(request)
@@ -55,6 +96,25 @@ impl Table {
         self.0.iter().any(test)
     }
 
+    /// When the oldest of the chosen locks was granted, if there is any.
+    pub fn held_since(&self, is_chosen: impl Fn(&Lock) -> bool) -> Option<Instant> {
+        self.0.iter().filter(|held| is_chosen(held)).map(|held| held.since).min()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = Lock> {
+        self.0.iter().copied()
+    }
+
+    pub fn shared_mut(&mut self) -> impl Iterator<Item = &mut Lock> {
+        self.0.iter_mut().filter(|held| !held.is_exclusive)
+    }
+
+    /// What a lease must cover for the chosen locks, and for one that is `wanted`.
+    pub fn ranges(&self, is_chosen: impl Fn(&Lock) -> bool, wanted: Option<&Lock>) -> Ranges {
+        let chosen = self.0.iter().filter(|held| is_chosen(held));
+        Ranges::new(chosen.chain(wanted).map(Lock::range_in_primary))
+    }
+
     pub fn insert(&mut self, lock: Lock) {
         assert_eq!(self.conflict(&lock), None, "two locks that conflict were granted");
         self.remove(|held| held.is_replaced_by(&lock), (lock.first, lock.last));
@@ -77,7 +137,7 @@ mod tests {
     use super::*;
 
     fn lock(owner: Owner, first: u64, last: u64, is_exclusive: bool) -> Lock {
-        Lock { owner, handle: 0, process: 0, first, last, is_exclusive }
+        Lock::new(owner, 0, (first, last), is_exclusive)
     }
 
     #[test]

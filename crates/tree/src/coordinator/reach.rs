@@ -84,7 +84,10 @@ pub fn shard_of_lock(shards: ShardCount, lock: &Lock) -> Option<ShardId> {
             Some(shards.of(removed.dir))
         }
         Lock::Record(file) => Some(file.home()),
-        Lock::Lease(inode) => Some(inode.home()),
+        Lock::Lease(inode)
+        | Lock::Ask(Question::Share(inode, _) | Question::ShareAgainst(inode, ..)) => {
+            Some(inode.home())
+        }
         Lock::PathsThrough(_) => None,
     }
 }

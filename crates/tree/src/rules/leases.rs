@@ -1,26 +1,62 @@
 //! What taking, keeping and ending a lock or a claim means.
 
-use tidewater_protocol::lease::{Grant, Lease, Leased};
+use tidewater_protocol::lease::{Grant, Lease, Leased, LockRequest};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::NewFile;
-use tidewater_protocol::{Access, Entry, File, Inode, LeaseId, No, Place, Time};
+use tidewater_protocol::{Access, Entry, File, LeaseId, No, Place, Time};
 
 use super::{Case, Ruling, put};
 
 impl Case<'_> {
-    pub(super) fn lock(&self, inode: Inode, id: LeaseId) -> Ruling {
-        let on = Leased::File(inode);
-        match self.grant(|leased| *leased == on) {
-            Some(grant) if grant.excludes_at(self.now) => Err(No::Locked),
-            _ => Ok(self.granted(on, id, None)),
+    pub(super) fn lock(&self, request: &LockRequest) -> Ruling {
+        let lease = request.lease();
+        let own = (request.turn > 0).then(|| self.held(&lease)).transpose()?;
+        if own.is_some_and(|own| own.turn >= request.turn) {
+            return Ok(Vec::new());
         }
+        let mut effects = match request.is_shared {
+            true => self.make_way_for_share(request)?,
+            false => self.require_sole_writer(request).map(|()| Vec::new())?,
+        };
+        let grant = own.cloned().unwrap_or_else(|| self.new_grant(lease.id));
+        let (ranges, turn) = (request.ranges.clone(), request.turn);
+        let grant = Grant { renewed: self.now, ranges, turn, ..grant };
+        effects.push(Effect::Lease(lease.on, Some(grant)));
+        Ok(if request.is_test { Vec::new() } else { effects })
+    }
+
+    /// An exclusive lock that is in the way and has outlasted its term ends, so that its saves are refused.
+    fn make_way_for_share(&self, request: &LockRequest) -> Ruling {
+        let on = Leased::File(request.inode);
+        let is_in_the_way =
+            |it: &&Grant| Some(it.id) != request.beside && it.ranges.overlaps(&request.ranges);
+        match self.grant(|leased| *leased == on).filter(is_in_the_way) {
+            Some(grant) if grant.excludes_at(self.now) => Err(No::Locked),
+            Some(_) => Ok(vec![Effect::Lease(on, None)]),
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// The facts have another's shared lock only if that is in the way.
+    fn require_sole_writer(&self, request: &LockRequest) -> Result<(), No> {
+        if let Some(id) = request.beside {
+            let share = Lease { on: Leased::Share(request.inode, id), id };
+            self.held(&share).map_err(|_| No::Outdated)?;
+        }
+        let writer = self.grant(|on| *on == Leased::File(request.inode));
+        let reader =
+            self.grant(|on| matches!(on, Leased::Share(_, id) if Some(*id) != request.beside));
+        let has_other_writer =
+            request.turn == 0 && writer.is_some_and(|it| it.excludes_at(self.now));
+        if has_other_writer || reader.is_some() { Err(No::Locked) } else { Ok(()) }
     }
 
     pub(super) fn claim(&self, at: &Place, new: &NewFile, id: LeaseId) -> Ruling {
         self.may_put_file(at, false)?;
         let on = Leased::Name(at.dir.id, at.name.clone());
-        Ok(self.granted(on, id, Some(self.new_file(at, new)?)))
+        let unlisted = Some(Box::new(self.new_file(at, new)?));
+        Ok(vec![Effect::Lease(on, Some(Grant { unlisted, ..self.new_grant(id) }))])
     }
 
     /// Whoever is told that a name exists must be able to find it, so the claim's file is listed.
@@ -75,7 +111,8 @@ impl Case<'_> {
         )
     }
 
-    /// A lease that has outlasted its term is still held if nobody else has had it meanwhile.
+    /// A lease that has outlasted its term is still held if nobody else has had it meanwhile. A shared lock is
+    /// then not among the facts.
     fn held(&self, lease: &Lease) -> Result<&Grant, No> {
         self.grant(|on| *on == lease.on).filter(|grant| grant.id == lease.id).ok_or(No::LeaseLost)
     }
@@ -87,14 +124,8 @@ impl Case<'_> {
         })
     }
 
-    fn granted(&self, on: Leased, id: LeaseId, unlisted: Option<File>) -> Vec<Effect> {
-        let grant = Grant {
-            id,
-            uid: self.user.uid,
-            since: self.now,
-            renewed: self.now,
-            unlisted: unlisted.map(Box::new),
-        };
-        vec![Effect::Lease(on, Some(grant))]
+    fn new_grant(&self, id: LeaseId) -> Grant {
+        let (unlisted, ranges, turn) = Default::default();
+        Grant { id, uid: self.user.uid, since: self.now, renewed: self.now, unlisted, ranges, turn }
     }
 }

@@ -104,7 +104,7 @@ impl Case<'_> {
             Op::ChangeDirXattr { dir, change } => self.change_dir_xattr(dir.id, change),
             Op::Claim { at, file, id } => self.claim(at, file, *id),
             Op::ListClaim { at, met } => self.list_claim(at, *met),
-            Op::Lock { inode, id } => self.lock(*inode, *id),
+            Op::Lock(request) => self.lock(request),
             Op::Renew(lease) => self.renew(lease),
             Op::Release(lease) => self.release(lease),
             Op::CheckPath { .. } => Ok(Vec::new()),

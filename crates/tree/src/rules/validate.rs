@@ -1,7 +1,7 @@
 //! What is wrong with an operation whatever the tree holds.
 
 use tidewater_protocol::block::MAX_SPAN_BYTES;
-use tidewater_protocol::lease::Leased;
+use tidewater_protocol::lease::{Leased, MAX_RANGES};
 use tidewater_protocol::write::{Detour, Mutate, NewContents, NewFile, Op};
 use tidewater_protocol::{
     ClusterMap, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, No, Xattrs,
@@ -39,6 +39,7 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), No> {
             require((is_bytes || onto.is_new_file()) && has_home && is_lock)?;
             validate_file(file, map)
         }
+        Op::Lock(request) => require(request.ranges.as_slice().len() <= MAX_RANGES),
         Op::Claim { file, .. } => {
             require(file.contents == NewContents::EMPTY).and(validate_file(file, map))
         }

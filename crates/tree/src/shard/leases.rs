@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_protocol::lease::{Grant, Leased, MAX_LEASES_OF_A_USER};
+use tidewater_protocol::lease::{Grant, Leased, MAX_LEASES_OF_A_USER, Ranges};
 use tidewater_protocol::txn::Fact;
-use tidewater_protocol::{DirId, Name, Time};
+use tidewater_protocol::{DirId, Inode, LeaseId, Name, Time};
 use tidewater_store::{Fault, State};
 
 use crate::table::{PRUNE_BATCH, Table};
@@ -46,6 +46,29 @@ impl Leases {
     pub fn fact(&self, on: Leased) -> Option<Fact> {
         let grant = self.grants.get(&on)?.clone();
         Some(Fact::Leased(on, grant))
+    }
+
+    /// A shared lock that has not outlasted its term.
+    pub fn share(&self, inode: Inode, id: LeaseId, now: Time) -> Option<Fact> {
+        let on = Leased::Share(inode, id);
+        self.grants.get(&on).filter(|it| it.excludes_at(now)).and_then(|_| self.fact(on))
+    }
+
+    /// Such a lock on some of those bytes, other than the caller's `own`. Among more than one user could hold,
+    /// some lock is taken to be in the way. That bounds the search.
+    pub fn share_against(
+        &self,
+        inode: Inode,
+        ranges: &Ranges,
+        own: Option<LeaseId>,
+        now: Time,
+    ) -> Option<Fact> {
+        let [first, last] = [0, u64::MAX].map(|id| Leased::Share(inode, LeaseId(id)));
+        let others = self.grants.range(first..=last).filter(|it| Some(it.1.id) != own);
+        let is_in_the_way = |it: &Grant| it.excludes_at(now) && it.ranges.overlaps(ranges);
+        let found =
+            others.enumerate().find(|(n, it)| *n == MAX_LEASES_OF_A_USER || is_in_the_way(it.1));
+        self.fact(found?.1.0.clone())
     }
 
     pub fn claim(&self, dir: DirId, name: &Name) -> Option<Fact> {

@@ -80,7 +80,7 @@ impl Shard {
                 None => return Ok(Err(dir.gone())),
             }
         }
-        let facts = &self.facts(state, &locks::needed_by(request, self.shards))?;
+        let facts = &self.facts(state, now, &locks::needed_by(request, self.shards))?;
         Ok(Case { op, user, now, date, facts, dirs: &dirs, new_dir: None, fits_in_tree: None }
             .plan())
     }
@@ -109,7 +109,7 @@ impl Shard {
         let mut votes = Vec::new();
         for prepare in steps.prepares.iter().filter(|_| is_in_order) {
             if let Some(time) = self.intents.prepare(state, prepare, *now) {
-                let facts = self.facts(state, &prepare.locks)?;
+                let facts = self.facts(state, *now, &prepare.locks)?;
                 votes.push(Vote { txn: prepare.txn, time, facts });
             }
         }
@@ -117,7 +117,7 @@ impl Shard {
     }
 
     /// What is under `locks` now.
-    fn facts(&self, state: &dyn State, locks: &[Lock]) -> Result<Vec<Fact>, Fault> {
+    fn facts(&self, state: &dyn State, now: Time, locks: &[Lock]) -> Result<Vec<Fact>, Fault> {
         let mut facts = Vec::new();
         for lock in locks {
             facts.extend(match lock {
@@ -141,6 +141,10 @@ impl Shard {
                 }
                 Lock::Ask(Question::HasRoomForLease(_, uid)) => {
                     (!self.leases.has_room_for(*uid)).then_some(Fact::No(No::NoSpace))
+                }
+                Lock::Ask(Question::Share(inode, id)) => self.leases.share(*inode, *id, now),
+                Lock::Ask(Question::ShareAgainst(inode, ranges, own)) => {
+                    self.leases.share_against(*inode, ranges, *own, now)
                 }
                 Lock::Ask(Question::Xattrs(dir)) => {
                     dirs::get(state, *dir)?.map(|it| Fact::Xattrs(it.version.value.xattrs))

@@ -1,6 +1,6 @@
 //! The bound on what leases take of a shard's memory.
 
-use tidewater_protocol::lease::{Lease, Leased, MAX_LEASES_OF_A_USER};
+use tidewater_protocol::lease::{Lease, Leased, LockRequest, MAX_LEASES_OF_A_USER};
 use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{DateOffset, Inode, LeaseId, No, User};
 use tidewater_tree::shard::{Command, Output};
@@ -21,7 +21,7 @@ fn a_user_who_holds_too_many_locks_gets_no_more_and_others_do() {
             other => panic!("{other:?}"),
         }
     };
-    let lock = |number: usize| Op::Lock { inode: Inode::of(file(number as u64)), id };
+    let lock = |number: usize| Op::Lock(LockRequest::whole(Inode::of(file(number as u64)), id));
     (0..MAX_LEASES_OF_A_USER).for_each(|number| run(1, lock(number)).unwrap());
     assert_eq!(run(1, lock(MAX_LEASES_OF_A_USER)), Err(No::NoSpace));
     assert_eq!(run(2, lock(MAX_LEASES_OF_A_USER + 1)), Ok(()));

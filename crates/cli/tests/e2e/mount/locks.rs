@@ -224,3 +224,207 @@ fn a_holder_never_reads_a_version_that_an_earlier_holder_has_replaced() {
         "#,
     );
 }
+
+/// Deferred and immediate transactions move money between accounts and count themselves, while others read. Each
+/// mount has a parent, its forked workers, their threads, and connections that only read.
+#[test]
+fn sqlite_stays_whole_under_processes_and_threads_on_three_mounts() {
+    Machine::up("--regions 2 --storage-nodes 3 --shards 8 --rtt 10", &["a", "b", "c --region west"]).python(
+        r#"
+        import sqlite3
+        JOURNALS = {"delete": "full", "truncate": "normal", "persist": "off"}
+        commits = multiprocessing.Array("i", len(JOURNALS))
+
+        def connect(mount, journal, mode="rw"):
+            return contextlib.closing(sqlite3.connect(f"file:{mount}/{journal}?mode={mode}", uri=True, isolation_level=None, timeout=2))
+
+        def look(db, at_least):
+            (count,), = db.execute("select n from counter")
+            assert count >= at_least, f"{at_least} commits had returned, and {count} are there"
+            assert db.execute("select sum(money), (select count(*) from log) from accounts").fetchall() == [(0, count)]
+            return count
+
+        def transact(db, which, journal, begin):
+            at_least = commits[which]
+            try:
+                if begin != "read":
+                    db.execute(f"pragma journal_mode = {journal}"), db.execute(f"pragma synchronous = {JOURNALS[journal]}")
+                db.execute("begin immediate" if begin == "immediate" else "begin")
+                count = look(db, at_least)
+                if begin != "read":
+                    db.execute("update counter set n = ?", (count + 1,)), db.execute("insert into log values (?)", (count,))
+                    for change in 5, -5:
+                        db.execute("update accounts set money = money + ? where id = ?", (change, random.randrange(20)))
+                db.execute("commit")
+            except sqlite3.OperationalError as error:
+                assert "locked" in str(error), error
+                return db.rollback()
+            with commits.get_lock():
+                commits[which] += begin != "read"
+
+        def work(mount, mode):
+            while time.monotonic() < end or min(commits) < 10:
+                which, journal = random.choice(list(enumerate(JOURNALS)))
+                with connect(mount, journal, mode) as db:
+                    for _ in range(random.randrange(1, 5)):
+                        transact(db, which, journal, "read" if mode == "ro" else random.choice(["read", "deferred", "immediate"]))
+                        time.sleep(random.random() / 20)
+
+        def family(mount):
+            held = [os.open(f"{mount}/{journal}", os.O_RDWR) for journal in JOURNALS]  # So that the workers share its drafts.
+            workers = [fork(lambda: together(*[lambda: work(mount, "rw")] * threads)) for threads in (1, 2)]
+            work(mount, "rw"), [join(it) for it in workers]
+
+        for journal in JOURNALS:
+            with connect("a", journal, "rwc") as db:
+                db.executescript("create table counter as select 0 as n; create table log (n primary key); create table accounts (id primary key, money, filler)")
+                db.execute("begin"), db.executemany("insert into accounts values (?, 0, zeroblob(900))", [(n,) for n in range(20)]), db.execute("commit")
+        tidewater("--region", "west", "sync")
+        end = time.monotonic() + 30
+        programs = [fork(lambda: family(mount)) for mount in "abc"] + [fork(lambda: work(mount, "ro")) for mount in "abc"]
+        [join(it) for it in programs]
+        for mount in "abc":
+            for which, journal in enumerate(JOURNALS):
+                with connect(mount, journal) as db:
+                    assert db.execute("pragma integrity_check").fetchall() == [("ok",)]
+                    assert look(db, 0) == commits[which]
+        print(list(commits), "commits")
+        "#,
+    );
+}
+
+#[test]
+fn shared_locks_exclude_between_mounts_by_their_bytes_and_kind() {
+    Machine::new().python(
+        r#"
+        import struct
+        write("a/f", b"x")
+        near, far = Process(), Process()
+        near("fd = os.open('a/f', os.O_RDWR)"), far("fd = os.open('b/f', os.O_RDWR)")
+        take = lambda who, how, first, length=1: who(f"fcntl.lockf(fd, fcntl.LOCK_{how} | fcntl.LOCK_NB, {length}, {first})")
+        free = lambda who, first, length=1: who(f"fcntl.lockf(fd, fcntl.LOCK_UN, {length}, {first})")
+        holder = lambda at: far(f"struct.unpack('hhqqi', fcntl.fcntl(fd, fcntl.F_GETLK, struct.pack('hhqqi', fcntl.F_WRLCK, 0, {at}, 1, 0)))[0]")
+
+        take(near, "SH", 0, 10), take(far, "SH", 0, 10), free(near, 5)
+        assert (holder(4), holder(5)) == (fcntl.F_RDLCK, fcntl.F_UNLCK)
+        with raises(errno.EAGAIN):
+            take(far, "EX", 4)
+        take(far, "EX", 5), take(near, "SH", 20), near("fcntl.flock(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)")
+        with raises(errno.EAGAIN):
+            take(near, "SH", 5)
+        # A downgrade saves, and the bytes that `near` had locked all along are no reason to refuse it others.
+        far("os.pwrite(fd, b'y', 0)"), take(far, "SH", 5), take(near, "EX", 30)
+        assert near("os.pread(fd, 9, 0)") == b"y"
+        "#,
+    );
+}
+
+#[test]
+fn any_close_or_death_ends_a_record_lock_though_a_child_has_the_descriptor() {
+    Machine::new().python(
+        r#"
+        write("a/f", b"x")
+        for mount in "ab":
+            fd = os.open("a/f", os.O_RDONLY)  # The parent keeps the open file alive, as a child would.
+            other = Process()
+            other(f"mine = os.open('{mount}/f', os.O_RDWR)")
+            take = "fcntl.lockf(mine, fcntl.LOCK_EX | fcntl.LOCK_NB); fcntl.lockf(mine, fcntl.LOCK_UN)"
+            holder = Process()
+            for end in lambda: holder("read('a/f')"), holder.kill:
+                holder(f"fcntl.lockf({fd}, fcntl.LOCK_SH)")
+                with raises(errno.EAGAIN):
+                    other(take)
+                end(), other(take)
+        "#,
+    );
+}
+
+#[test]
+fn a_close_spares_a_lock_that_another_thread_has_just_taken() {
+    Machine::new().python(
+        r#"
+        write("a/f", b"x")
+        other, closing, locking = Process(), os.open("a/f", os.O_RDWR), os.open("a/f", os.O_RDWR)
+        for _ in range(10):
+            began = time.monotonic()
+            together(lambda: fcntl.lockf(locking, fcntl.LOCK_SH)), os.close(os.dup(closing))
+            if time.monotonic() - began < 1:
+                with raises(errno.EAGAIN):
+                    other("fcntl.lockf(os.open('b/f', os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)")
+        os.close(locking)
+        other("fcntl.lockf(os.open('b/f', os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)")
+        "#,
+    );
+}
+
+#[test]
+fn however_a_lock_ends_its_holders_other_files_are_saved_first() {
+    Machine::new().python(
+        r#"
+        import struct
+        write("a/lock", b"")
+        takes = [f"fcntl.{it}(lock, fcntl.LOCK_EX)" for it in ("flock", "lockf")]
+        takes.append("fcntl.fcntl(lock, fcntl.F_OFD_SETLKW, struct.pack('hhqqi', fcntl.F_WRLCK, 0, 0, 0, 0))")
+        ends = [(take, take.replace(held, how)) for take, held, hows in zip(takes, ["LOCK_EX", "LOCK_EX", "F_WRLCK"], [["LOCK_UN", "LOCK_SH"]] * 2 + [["F_UNLCK"]]) for how in hows]
+        for n, (take, end) in enumerate(ends + [(take, "os.close(lock)") for take in takes]):
+            holder = Process()
+            holder(f"lock = os.open('a/lock', os.O_RDWR); {take}; data = create('a/data'); os.write(data, b'{n}'); {end}")
+            assert holds("b/data", b"%d" % n), (take, end)
+            holder.kill()
+
+        holder = Process()
+        holder("fcntl.lockf(os.open('a/lock', os.O_RDWR), fcntl.LOCK_EX); os.write(create('a/half'), b'x')"), holder.kill()
+        assert not exists("b/half")
+        "#,
+    );
+}
+
+#[test]
+fn a_grant_finds_a_file_that_was_moved_or_removed_and_refreshes_all_of_a_processs_descriptors() {
+    Machine::new().python(
+        r#"
+        os.mkdir("a/d")
+        for n, (lock, how) in enumerate((l, h) for l in (fcntl.flock, fcntl.lockf) for h in (fcntl.LOCK_SH, fcntl.LOCK_EX)):
+            for fate in "stays", "moves", "goes":
+                for new in b"s", noise(n, 20_000):
+                    name = f"{n}-{fate}-{len(new)}"
+                    write(f"b/{name}", b"old" * 2000)
+                    fds = [os.open(f"a/{name}", flags) for flags in (os.O_RDONLY, os.O_RDWR, os.O_RDONLY)]
+                    assert all(os.pread(fd, 3, 0) == b"old" for fd in fds)
+                    path = f"b/{name}" if fate == "stays" else f"b/d/{name}"
+                    os.rename(f"b/{name}", path), write(path, new), fate == "goes" and os.unlink(path)
+                    lock(fds[1], how)
+                    for fd in fds:
+                        with open(os.memfd_create("copy"), "rb") as copy:
+                            os.sendfile(copy.fileno(), fd, 0, 1 << 20)
+                            assert os.pread(copy.fileno(), 1 << 20, 0) == os.pread(fd, 1 << 20, 0) == new, (name, fd)
+                    [os.close(fd) for fd in fds]
+        "#,
+    );
+}
+
+#[test]
+fn a_shared_lock_is_granted_in_a_cut_and_excludes_again_afterwards() {
+    Machine::up("--regions 2 --storage-nodes 0 --shards 8", &["a", "b --region west"]).python(
+        r#"
+        def is_refused():
+            with contextlib.suppress(BlockingIOError):
+                fcntl.lockf(near, fcntl.LOCK_EX | fcntl.LOCK_NB), fcntl.lockf(near, fcntl.LOCK_UN)
+                return False
+            return True
+
+        write("a/f", b"1"), tidewater("--region", "west", "sync")
+        reader, near, far = os.open("b/f", os.O_RDONLY), os.open("a/f", os.O_RDWR), os.open("b/f", os.O_RDWR)
+        tidewater("dev", "cut", "tw", "west")
+        fcntl.flock(reader, fcntl.LOCK_SH), fcntl.lockf(far, fcntl.LOCK_SH, 1, 0)
+        fcntl.lockf(near, fcntl.LOCK_EX), os.pwrite(near, b"2", 0), fcntl.lockf(near, fcntl.LOCK_UN)
+        tidewater("dev", "heal", "tw")
+        eventually(is_refused)
+        # What it has read is out of date, though the lock that it wants is on other bytes.
+        with raises(errno.EDEADLK):
+            fcntl.lockf(far, fcntl.LOCK_EX, 1, 9)
+        assert os.pread(far, 9, 0) == b"1"
+        assert (fcntl.lockf(far, fcntl.LOCK_UN), fcntl.lockf(far, fcntl.LOCK_EX), os.pread(far, 9, 0))[2] == b"2"
+        "#,
+    );
+}

@@ -1,0 +1,204 @@
+//! How a lock carries data from one holder to the next.
+//!
+//! Before an exclusive lock is given up, all that its holder has written on the mount is saved: the file that is
+//! locked often only stands for others. A grant brings the new holder's descriptors of the locked file to its
+//! newest version, and has the reads fail of those that cannot follow.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidewater_client::{Found, InodeNumber, Located, Timed};
+use tidewater_protocol::{Access, Entry};
+
+use super::FileSystem;
+use super::files::{Open, OpenFile};
+use crate::draft::Draft;
+use crate::error::{Error, Result};
+use crate::inodes::Ino;
+use crate::locks::{FileLocks, Lock, Owner};
+use crate::procfs::{Life, Pid, Thread};
+
+impl FileSystem {
+    /// Saves what the thread's process has written, the draft that the lock was taken through, and the thread's
+    /// others of the same file.
+    pub(super) async fn save_before_unlock(
+        &self,
+        thread: Pid,
+        open: &Open,
+        locked_at: Instant,
+    ) -> Result<()> {
+        let holder = self.desk.processes.thread(thread);
+        let mut saved = Ok(());
+        if let Some(holder) = &holder {
+            saved = self.save_other_files(holder, open.file_number(), locked_at).await;
+        }
+        if holder.is_some_and(|holder| is_killed(&holder)) {
+            return Ok(());
+        }
+        let mut drafts = self.drafts_of_file(open.file_number());
+        drafts.retain(|draft| draft.is_kin(thread));
+        for draft in open.draft().into_iter().chain(&drafts) {
+            saved = saved.and(draft.sync_unless_failed(thread).await);
+        }
+        saved
+    }
+
+    /// The kernel tells of the last close, which ends a `flock`, only after it has returned, and does not say who
+    /// made it. So each close through which one is held saves what its process has written.
+    pub(super) async fn save_before_close(&self, closer: &Thread, open: &Open, locked_at: Instant) {
+        let _ = self.save_other_files(closer, open.file_number(), locked_at).await;
+        for draft in self.drafts_of_file(open.file_number()) {
+            if draft.has_changes_of(closer.process, locked_at) && !is_killed(closer) {
+                let _ = draft.sync_unless_failed(closer.id).await;
+            }
+        }
+    }
+
+    /// A file that the process has locked too is left to that lock: it may be a database in the middle of a commit.
+    async fn save_other_files(
+        &self,
+        holder: &Thread,
+        locked: InodeNumber,
+        locked_at: Instant,
+    ) -> Result<()> {
+        let is_own = |held: &Lock| held.is_exclusive && held.process == holder.process;
+        let is_locked = |file| {
+            file == locked
+                || self.desk.locks.get(file).is_some_and(|it| it.table.lock().any(is_own))
+        };
+        let mut drafts = self.desk.drafts.lock().all();
+        drafts.retain(|it| {
+            it.has_changes_of(holder.process, locked_at) && !is_locked(it.file_number())
+        });
+        let mut saved = Ok(());
+        for draft in drafts {
+            match is_killed(holder) {
+                true => draft.save_if_log().await,
+                false => saved = saved.and(draft.sync(holder.id).await),
+            }
+        }
+        saved
+    }
+
+    /// The newest version of an open file, wherever that is by now. Nothing if it cannot be found.
+    pub(super) async fn newest(&self, open: &Open) -> Result<Option<Located>> {
+        if let Some(draft) = open.draft() {
+            return draft.newest().await;
+        }
+        let inode = self.inode(open.ino)?;
+        let (Some(place), Some(file)) = (inode.place, inode.file) else { return Ok(None) };
+        self.desk.locate(&place, inode.stat.as_of, file.inode()).await
+    }
+
+    /// Brings the descriptors of `wanted`'s holder up to date. False if the one that it comes through has to stay
+    /// on its version for another holder's sake.
+    pub(super) async fn refresh(
+        &self,
+        (open, locks): (&Arc<Open>, &FileLocks),
+        wanted: &Lock,
+        newest: Option<&Timed<Found>>,
+    ) -> Result<bool> {
+        let held: Vec<_> = locks.table.lock().all().filter(|it| it.owner != wanted.owner).collect();
+        let through = |lock: &Lock| self.files.get(lock.handle).ok();
+        // Such a lock has kept no writer out, so only staying on one version keeps what it reads consistent.
+        let pinning: Vec<_> =
+            held.iter().filter(|it| it.is_exposed && it.is_outdated).filter_map(through).collect();
+        let is_pinned = |ino| pinning.iter().any(|it| it.draft().is_some() && it.ino == ino);
+        if is_pinned(open.ino) {
+            return Ok(false);
+        }
+        let (file, mut own) = (open.file_number(), self.files.all());
+        own.retain(|it| {
+            Arc::ptr_eq(it, open) || (it.process == wanted.process && it.file_number() == file)
+        });
+
+        let mut drafts = self.drafts_of_file(file);
+        drafts.retain(|draft| draft.is_kin(wanted.thread));
+        drafts.extend(own.iter().filter_map(|it| it.draft().cloned()));
+        drafts.sort_by_key(|draft| draft.ino);
+        drafts.dedup_by_key(|draft| draft.ino);
+        for draft in drafts.iter().filter(|draft| !is_pinned(draft.ino)) {
+            if draft.catch_up().await? {
+                self.show_draft(draft.ino, draft.size()).await?;
+            }
+        }
+
+        // A `flock` through a descriptor that only reads speaks for no other such descriptor, and neither does any
+        // lock for one that has a lock of its own. Those keep the version that they opened.
+        let is_for_one =
+            matches!((wanted.owner, &open.file), (Owner::Flock(_), OpenFile::Saved(_)));
+        let locked: Vec<_> = held.iter().filter_map(through).collect();
+        let keeps_version = |it| is_for_one || locked.iter().any(|other| Arc::ptr_eq(it, other));
+        let is_reader = |it| Arc::ptr_eq(it, open) || !keeps_version(it);
+        let mut readers: Vec<_> =
+            own.iter().filter(|it| it.draft().is_none() && is_reader(it)).collect();
+        readers.sort_by_key(|it| it.ino);
+        for readers in readers.chunk_by(|a, b| a.ino == b.ino) {
+            // Between two of its `fcntl` locks, a program such as SQLite expects the file to change.
+            let is_between_locks = |it: &Arc<Open>| {
+                it.has_taken_record_locks() && !held.iter().any(|held| held.process == it.process)
+            };
+            let may_move = |it: &Arc<Open>| {
+                readers.iter().any(|own| Arc::ptr_eq(own, it)) || is_between_locks(it)
+            };
+            let is_current = self.refresh_inode(readers[0].ino, newest, may_move).await?;
+            readers
+                .iter()
+                .filter_map(|it| it.reading())
+                .for_each(|it| it.set_outdated(!is_current));
+            if !is_current {
+                self.drop_pages(readers[0].ino, 0).await?;
+                // Another's read would bring the old pages back, and the kernel serves those unasked. A `flock` is
+                // granted all the same, since `flock FILE command` reads nothing through its descriptor.
+                let is_own = readers[0].ino == open.ino && matches!(wanted.owner, Owner::Record(_));
+                if is_own && newest.is_some() {
+                    return Err(Error::CONFLICT);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Brings a saved version's inode to the `newest`. All who have it open share its pages, so it follows a rewrite
+    /// only if all `may_move`. Returns whether it is up to date.
+    async fn refresh_inode(
+        &self,
+        ino: Ino,
+        newest: Option<&Timed<Found>>,
+        may_move: impl Fn(&Arc<Open>) -> bool,
+    ) -> Result<bool> {
+        let Some(found @ Timed { value: Found { entry: Entry::File(file), .. }, .. }) = newest
+        else {
+            return Ok(false);
+        };
+        let old = self.inode(ino)?;
+        if old.file.is_some_and(|own| own.version().id == file.version().id) {
+            self.grow(ino, Some(found.clone()), self.desk.changes.stamp()).await?;
+        } else {
+            let mut moving = Vec::new();
+            for open in self.files.all().into_iter().filter(|open| open.ino == ino) {
+                let Some(client) = open.reading().map(|reading| &reading.client) else { continue };
+                if !may_move(&open) || !file.access.allows(client.user(), Access::READ) {
+                    return Ok(false);
+                }
+                let reader = client.open_found(found.clone()).await;
+                moving.push((open, reader.map_err(tidewater_client::Error::after_lookup)?));
+            }
+            self.move_readers(ino, found, moving).await?;
+        }
+        if file.size() > old.stat.size {
+            self.show_length(ino).await?;
+        }
+        Ok(true)
+    }
+
+    fn drafts_of_file(&self, file: InodeNumber) -> Vec<Arc<Draft>> {
+        let mut drafts = self.desk.drafts.lock().all();
+        drafts.retain(|draft| draft.file_number() == file);
+        drafts
+    }
+}
+
+fn is_killed(thread: &Thread) -> bool {
+    matches!(thread.life, Life::KilledCopy | Life::KilledProgram)
+}

@@ -1,0 +1,152 @@
+//! Keeping the primary's idea of this mount's locks on a file in step with the table.
+//!
+//! The mount has at most two leases on a file: one for the bytes of all its exclusive locks, and one for those
+//! of its shared locks. They are widened before a grant and narrowed after an unlock, by whoever has the `turn`.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use tidewater_client::{Client, Error, FileLock, Inode, No, Result, Wanted};
+use tidewater_protocol::Failure;
+use tidewater_protocol::lease::Ranges;
+
+use super::{FileLocks, Lock};
+use crate::stats::Counters;
+
+#[derive(Default)]
+pub struct Leases {
+    pub exclusive: Option<Arc<FileLock>>,
+    shared: Option<Arc<FileLock>>,
+    /// Who last asked for a lock, and on which file. Nobody, if the credential may not.
+    asker: Option<(Client, Inode)>,
+}
+
+/// What the primary has made of a request.
+pub enum Answer {
+    Granted,
+    Taken,
+    /// It is a shared lock, and the primary cannot be asked. Reads must go on, so it is granted all the same.
+    Unasked,
+}
+
+impl Leases {
+    fn of(&mut self, is_exclusive: bool) -> &mut Option<Arc<FileLock>> {
+        if is_exclusive { &mut self.exclusive } else { &mut self.shared }
+    }
+}
+
+impl FileLocks {
+    /// Has the primary hold `wanted` for this mount too.
+    pub async fn widen(&self, client: &Client, file: Inode, wanted: &Lock) -> Result<Answer> {
+        self.leases.lock().asker = Some((client.clone(), file));
+        let is_alike = |held: &Lock| held.is_exclusive == wanted.is_exclusive;
+        let ranges = self.table.lock().ranges(is_alike, Some(wanted));
+        if self.is_covered(wanted.is_exclusive, &ranges) {
+            return Ok(Answer::Granted);
+        }
+        answer(self.cover(wanted.is_exclusive, ranges).await, wanted)
+    }
+
+    /// Asks whether the primary would grant `wanted`.
+    pub async fn test(&self, client: &Client, file: Inode, wanted: &Lock) -> Result<Answer> {
+        let (is_shared, ranges) = (!wanted.is_exclusive, Ranges::new([wanted.range_in_primary()]));
+        loop {
+            let (own, beside) = (self.lease(!is_shared), self.lease(is_shared));
+            let asked = Wanted { is_shared, ranges: ranges.clone(), beside: beside.as_deref() };
+            match client.test_lock(file, asked, own.as_deref().filter(|_| !is_shared)).await {
+                Err(error) if error.is(No::Outdated) => self.lose_share(),
+                // Another mount has taken it.
+                Err(error) if error.is(No::LeaseLost) => return Ok(Answer::Taken),
+                outcome => return answer(outcome, wanted),
+            }
+        }
+    }
+
+    /// Gives back what no lock needs. If that fails, [`FileLocks::tend`] or the lease itself tries again.
+    pub async fn narrow(&self, stats: &Counters) {
+        for is_exclusive in [true, false] {
+            let Some(lease) = self.lease(is_exclusive) else { continue };
+            let needed = self.table.lock().ranges(|held| held.is_exclusive == is_exclusive, None);
+            // Bytes that are locked exclusively may stay in the shared lease, which saves an upgrade a request.
+            let allowed = self.table.lock().ranges(|held| held.is_exclusive || !is_exclusive, None);
+            if lease.ranges().is_some_and(|leased| allowed.covers(&leased)) {
+                continue;
+            }
+            if !needed.is_empty() {
+                let _ = self.cover(is_exclusive, needed).await;
+                continue;
+            }
+            *self.leases.lock().of(is_exclusive) = None;
+            self.given_back.fetch_add(is_exclusive.into(), SeqCst);
+            let lease = Arc::into_inner(lease).expect("only whoever has the turn uses a lease");
+            if lease.unlock().await.is_err_and(|error| error.is(No::LeaseLost)) && is_exclusive {
+                tracing::warn!(
+                    "a lock was lost while it was held: this mount was silent for too long"
+                );
+                stats.count_lost_lock();
+            }
+        }
+    }
+
+    /// Makes up for an outage, so that shared locks exclude again and those that have ended do not.
+    pub async fn tend(&self, stats: &Counters) {
+        let Ok(_turn) = self.turn.try_lock() else { return };
+        self.narrow(stats).await;
+        let shared = self.table.lock().ranges(|held| !held.is_exclusive, None);
+        if !shared.is_empty() && !self.is_covered(false, &shared) {
+            let _ = self.cover(false, shared).await;
+        }
+    }
+
+    fn lease(&self, is_exclusive: bool) -> Option<Arc<FileLock>> {
+        self.leases.lock().of(is_exclusive).clone()
+    }
+
+    fn is_covered(&self, is_exclusive: bool, ranges: &Ranges) -> bool {
+        let lease = self.lease(is_exclusive).filter(|lease| !lease.is_lost());
+        lease.and_then(|lease| lease.ranges()).is_some_and(|leased| leased.covers(ranges))
+    }
+
+    async fn cover(&self, is_exclusive: bool, ranges: Ranges) -> Result<()> {
+        let Some((client, file)) = self.leases.lock().asker.clone() else { return Ok(()) };
+        loop {
+            let (own, beside) = (self.lease(is_exclusive), self.lease(!is_exclusive));
+            let (ranges, beside) = (ranges.clone(), beside.as_deref());
+            let outcome = match own {
+                Some(own) if own.is_lost() => Err(No::LeaseLost.into()),
+                Some(own) => own.cover(ranges, beside).await,
+                None => {
+                    let wanted = Wanted { is_shared: !is_exclusive, ranges, beside };
+                    let lease = client.try_lock_ranges(file, wanted).await;
+                    lease.map(|lease| *self.leases.lock().of(is_exclusive) = Some(lease.into()))
+                }
+            };
+            let share_is_lost = if is_exclusive { No::Outdated } else { No::LeaseLost };
+            match outcome {
+                Err(error) if error.is(share_is_lost) => self.lose_share(),
+                Err(Error::Forbidden) => {
+                    self.leases.lock().asker = None;
+                    return Err(Error::Forbidden);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn lose_share(&self) {
+        self.leases.lock().shared = None;
+        self.table.lock().shared_mut().for_each(|held| held.is_exposed = true);
+    }
+}
+
+fn answer(outcome: Result<()>, wanted: &Lock) -> Result<Answer> {
+    match outcome {
+        Ok(()) => Ok(Answer::Granted),
+        Err(error) if error.is(No::Locked) => Ok(Answer::Taken),
+        Err(error @ Error::Refused(Failure::Busy)) => Err(error),
+        Err(
+            Error::Refused(_) | Error::OutcomeUnknown(_) | Error::RetryLater(_) | Error::Forbidden,
+        ) if !wanted.is_exclusive => Ok(Answer::Unasked),
+        Err(error) => Err(error),
+    }
+}
