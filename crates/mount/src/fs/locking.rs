@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Inode, No};
+use tidewater_client::{Inode, No, Version};
+use tidewater_protocol::Entry;
 use tokio::sync::Notify;
 
 use super::files::Open;
@@ -51,11 +52,14 @@ impl FileSystem {
                 |it: &Lock| it.owner == wanted.owner && it.is_exclusive != wanted.is_exclusive;
             self.give_up(caller.thread, &open, is_other, (0, END)).await?;
         }
+        let is_one_try =
+            !is_flock && interrupted.is_none() && (wanted.first, wanted.last) == (0, END);
+        let glance = self.desk.locks.glances.take(caller.thread).filter(|_| is_one_try);
         let give_up_at = Instant::now() + if is_flock { FLOCK_GRACE } else { RECORD_GRACE };
         let mut pause = FIRST_PAUSE;
         loop {
             let released = locks.released.notified();
-            match self.try_lock(caller, &open, (file, locks), wanted).await? {
+            match self.try_lock(caller, &open, (file, locks), (wanted, glance)).await? {
                 Attempt::Granted => return Ok(()),
                 Attempt::Outdated if interrupted.is_some() => return Err(Error(libc::EDEADLK)),
                 Attempt::Taken if interrupted.is_some() || Instant::now() < give_up_at => {}
@@ -78,7 +82,7 @@ impl FileSystem {
         caller: &Caller,
         open: &Arc<Open>,
         (file, locks): (Option<Inode>, &FileLocks),
-        mut wanted: Lock,
+        (mut wanted, glance): (Lock, Option<Version>),
     ) -> Result<Attempt> {
         let _turn = locks.turn.lock().await;
         if locks.table.lock().conflict(&wanted).is_some() {
@@ -95,7 +99,7 @@ impl FileSystem {
                 Err(error) => return Err(error.into()),
             }
         }
-        let prepared = self.prepare_grant(open, locks, &mut wanted).await;
+        let prepared = self.prepare_grant(open, locks, &mut wanted, glance).await;
         if let Ok(Attempt::Granted) = prepared {
             locks.table.lock().insert(Lock { since: Instant::now(), ..wanted });
         }
@@ -108,6 +112,7 @@ impl FileSystem {
         open: &Arc<Open>,
         locks: &FileLocks,
         wanted: &mut Lock,
+        glance: Option<Version>,
     ) -> Result<Attempt> {
         let ends_exclusive = |held: &Lock| held.is_exclusive && held.is_replaced_by(wanted);
         let locked_at = locks.table.lock().held_since(ends_exclusive);
@@ -117,6 +122,14 @@ impl FileSystem {
         let newest = self.newest(open).await?.map(|it| it.found);
         newest.iter().for_each(|newest| locks.note_found(newest));
         let own: Vec<_> = locks.table.lock().all().filter(|it| it.owner == wanted.owner).collect();
+        if let (Some(read), Some(Entry::File(file))) =
+            (glance, newest.as_ref().map(|it| &it.value.entry))
+            && own.is_empty()
+            && read.inode == file.inode()
+            && read != file.version()
+        {
+            return Ok(Attempt::Outdated);
+        }
         if !own.iter().any(|held| held.is_exclusive) {
             for held in own.iter().filter(|held| held.is_outdated) {
                 // Otherwise the lock has protected its bytes, and others have been changed.
@@ -166,6 +179,8 @@ impl FileSystem {
         (handle, open): (Handle, &Open),
         owner: u64,
     ) {
+        let read = || Some(self.desk.inodes.lock().get(open.ino).ok()?.file.as_ref()?.version());
+        self.desk.locks.glances.set(thread, open.reading().and_then(|_| read()));
         let Some(locks) = self.locks_if_any(open) else { return };
         let is_held_here = |held: &Lock| held.is_exclusive && held.handle == handle;
         let held_here: Vec<_> = locks.table.lock().all().filter(is_held_here).collect();

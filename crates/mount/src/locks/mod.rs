@@ -7,6 +7,7 @@
 //!
 //! `fs/locking.rs` has the system calls.
 
+mod glances;
 mod leases;
 mod table;
 
@@ -15,6 +16,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
+use glances::Glances;
 pub use leases::Answer;
 use leases::Leases;
 use parking_lot::Mutex;
@@ -27,6 +29,7 @@ use tokio::sync::Notify;
 pub struct Locks {
     /// Whether locks and claims hold only among the processes of this mount.
     pub are_local: bool,
+    pub glances: Glances,
     files: Mutex<HashMap<InodeNumber, Weak<FileLocks>>>,
 }
 
@@ -63,7 +66,7 @@ impl FileLocks {
 
 impl Locks {
     pub fn new(are_local: bool) -> Locks {
-        Locks { are_local, files: Mutex::default() }
+        Locks { are_local, glances: Glances::default(), files: Mutex::default() }
     }
 
     pub fn get(&self, file: InodeNumber) -> Option<Arc<FileLocks>> {
@@ -89,6 +92,7 @@ impl Locks {
 
     pub fn drop_unused(&self) {
         self.files.lock().retain(|_, locks| locks.strong_count() > 0);
+        self.glances.drop_old();
     }
 
     /// Makes a save of `file` depend on this mount's lease, if it has taken one.

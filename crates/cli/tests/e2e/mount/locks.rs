@@ -428,3 +428,51 @@ fn a_shared_lock_is_granted_in_a_cut_and_excludes_again_afterwards() {
         "#,
     );
 }
+
+#[test]
+fn one_try_for_a_lock_fails_if_what_its_thread_has_just_read_is_out_of_date() {
+    Machine::new().python(
+        r#"
+        write("a/f", b"1")
+        other, fd = Process(), os.open("b/f", os.O_RDONLY)
+        take = lambda: fcntl.lockf(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        while True:
+            began = time.monotonic()
+            read("b/f"), other("write('a/f', b'2')")
+            try:
+                take()
+            except BlockingIOError:
+                break
+            assert time.monotonic() - began > 5
+            fcntl.lockf(fd, fcntl.LOCK_UN)
+        take()
+        "#,
+    );
+}
+
+#[test]
+fn duckdb_loses_no_commit_of_processes_that_take_turns() {
+    Machine::new().python(
+        r#"
+        def insert(path, turns):
+            import duckdb
+            while turns:
+                try:
+                    db = duckdb.connect(path, config={"threads": 1})
+                except duckdb.IOException as error:
+                    assert "lock" in str(error), error
+                    time.sleep(random.random() / 100)
+                    continue
+                db.execute("create table if not exists t (n int)"), db.execute("insert into t values (1)")
+                write(f"rows-{os.getpid()}", b"%d" % db.execute("select count(*) from t").fetchone()), db.close()
+                turns -= 1
+                time.sleep(random.random() / 20)
+
+        for mounts in "aa", "ab":
+            join(fork(lambda: insert(f"a/{mounts}.db", 1)))
+            [join(it) for it in [fork(lambda: insert(f"{mount}/{mounts}.db", 20)) for mount in mounts]]
+            join(last := fork(lambda: insert(f"a/{mounts}.db", 1)))
+            assert read(f"rows-{last}") == b"42", (mounts, read(f"rows-{last}"))
+        "#,
+    );
+}
