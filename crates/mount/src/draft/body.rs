@@ -24,19 +24,42 @@ pub struct Base {
     time: Time,
     /// Its entry. A save does not return that.
     found: OnceCell<Timed<Found>>,
+    reader: OnceCell<Reader>,
 }
 
 pub struct Body {
     /// Has the opener's rights. The base may be a file that another created after the open was checked.
     client: Client,
     room: Arc<Room>,
-    base: Option<(Base, OnceCell<Reader>)>,
+    base: Option<Arc<Base>>,
     /// How many of the base's bytes are in use. The spool has all the others.
     pub kept: u64,
     pub spool: Spool,
     /// Whether saved bytes have been written over. That tends to happen again, so the spool is then
     /// kept from one save to the next.
     pub is_updated_in_place: bool,
+}
+
+/// A read that has yet to get its saved bytes.
+pub struct Fetch {
+    client: Client,
+    base: Option<Arc<Base>>,
+    offset: u64,
+    saved_len: u64,
+    spooled: Bytes,
+}
+
+impl Fetch {
+    pub async fn finish(&self) -> Result<Bytes> {
+        let spooled = self.spooled.clone();
+        if self.saved_len == 0 {
+            return Ok(spooled);
+        }
+        let base = self.base.as_ref().expect("bytes are kept only of a base");
+        let reader = base.reader.get_or_try_init(|| base.open(&self.client)).await?;
+        let saved = reader.read_at(self.offset, self.saved_len as usize).await?;
+        Ok(if spooled.is_empty() { saved } else { [saved, spooled].concat().into() })
+    }
 }
 
 impl Body {
@@ -49,22 +72,34 @@ impl Body {
     pub fn reset(&mut self, base: Option<Base>) {
         (self.kept, self.is_updated_in_place) =
             (base.as_ref().map_or(0, |it| it.version.size), false);
-        (self.base, self.spool) =
-            (base.map(|it| (it, OnceCell::new())), Spool::new(self.room.clone()));
+        (self.base, self.spool) = (base.map(Arc::new), Spool::new(self.room.clone()));
     }
 
     /// Reads exactly `len` bytes.
     pub async fn read(&self, offset: u64, len: u64) -> Result<Bytes> {
+        self.begin_read(offset, len).await?.finish().await
+    }
+
+    /// Reads what is local of those bytes. The rest never changes, so it can be fetched while the body does.
+    pub async fn begin_read(&self, offset: u64, len: u64) -> Result<Fetch> {
         let saved_len = self.kept.saturating_sub(offset).min(len);
         let spooled_from = (offset + saved_len).saturating_sub(self.kept);
         let spooled = self.spool.read(spooled_from, (len - saved_len) as usize).await?;
-        if saved_len == 0 {
-            return Ok(spooled);
-        }
-        let (base, reader) = self.base.as_ref().expect("bytes are kept only of a base");
-        let reader = reader.get_or_try_init(|| base.open(&self.client)).await?;
-        let saved = reader.read_at(offset, saved_len as usize).await?;
-        Ok(if spooled.is_empty() { saved } else { [saved, spooled].concat().into() })
+        Ok(Fetch {
+            client: self.client.clone(),
+            base: self.base.clone(),
+            offset,
+            saved_len,
+            spooled,
+        })
+    }
+
+    /// Finds the base's entry, if that is yet to be done. Once the file has been moved and the retention has passed,
+    /// nothing leads there.
+    pub fn find_base(&self) -> Option<impl Future<Output = ()> + use<>> {
+        let base = self.base.clone().filter(|it| self.kept > 0 && !it.found.initialized())?;
+        let client = self.client.clone();
+        Some(async move { _ = base.entry(&client).await })
     }
 
     /// A copy of all `size` bytes that no longer needs the base.
@@ -89,17 +124,22 @@ impl Body {
 
 impl Base {
     pub fn saved(version: Version, place: Place, time: Time) -> Base {
-        Base { version, place, time, found: OnceCell::new() }
+        Base { version, place, time, found: OnceCell::new(), reader: OnceCell::new() }
     }
 
     pub fn found(version: Version, place: Place, found: Timed<Found>) -> Base {
-        Base { version, place, time: found.time, found: found.into() }
+        Base { version, place, time: found.time, found: found.into(), reader: OnceCell::new() }
     }
 
     /// Wherever the version has gone, the history leads there for as long as the retention lasts.
     async fn entry(&self, client: &Client) -> Result<&Timed<Found>> {
-        let Base { version: Version { inode, id, .. }, place: Place { dir, name }, time, found } =
-            self;
+        let Base {
+            version: Version { inode, id, .. },
+            place: Place { dir, name },
+            time,
+            found,
+            ..
+        } = self;
         let locate = async || match client.locate((*dir, name), *time, *inode, Some(*id)).await {
             Err(tidewater_client::Error::No(..)) => Err(Error::GONE),
             located => Ok(located?.found),

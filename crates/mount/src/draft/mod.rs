@@ -26,6 +26,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
 pub use body::Base;
 use body::Body;
@@ -267,7 +268,7 @@ impl Draft {
         let written = async {
             require_seen(thread).and(admitted)?;
             if offset < work.body.kept {
-                work.body = self.desk.outages.ride_out(thread, || work.body.copy(size)).await?;
+                work.body = self.copy_in_time(thread, &work.body).await?;
             }
             work.body.write(offset, bytes).await
         };
@@ -288,6 +289,17 @@ impl Draft {
         upload.follow(self, body, offset, len).await;
         self.long_writes.pause(long, len);
         Ok(())
+    }
+
+    /// Unlike a read, a write gives up after the timeout. The kernel keeps its inode locked, and a rename of the
+    /// file waits for that with both directories locked.
+    async fn copy_in_time(&self, thread: Pid, body: &Body) -> Result<Body> {
+        let began = Instant::now();
+        let attempt = async || match body.copy(self.size()).await {
+            Err(Error::OUT_OF_REACH) if began.elapsed() >= self.desk.client.timeout() => Ok(None),
+            copy => copy.map(Some),
+        };
+        self.desk.outages.ride_out(thread, attempt).await?.ok_or(Error(libc::EROFS))
     }
 
     /// Gives it the size that `new_size` makes of the present one.

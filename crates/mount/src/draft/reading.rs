@@ -4,6 +4,7 @@
 //! them saves them. If that fails it gets them all the same, and is refused later if they have not stayed there.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -77,7 +78,18 @@ impl Draft {
             return Err(Error::CONFLICT);
         }
         let len = self.size().saturating_sub(offset).min(len.into());
-        self.desk.outages.ride_out(thread, || work.body.read(offset, len)).await
+        let fetch = work.body.begin_read(offset, len).await.map_err(|_| Error::GONE)?;
+        // The wait has no limit, and a rename that waited behind it would keep the kernel's locks on directories.
+        drop(work);
+        self.desk.outages.ride_out(thread, || fetch.finish()).await
+    }
+
+    /// Makes sure that its saved bytes can be found, whatever becomes of its name.
+    pub async fn find_base(self: Arc<Draft>) {
+        let Some(finding) = self.work.try_lock().ok().and_then(|work| work.body.find_base()) else {
+            return;
+        };
+        let _ = tokio::time::timeout(FOLLOW_TIMEOUT, finding).await;
     }
 
     /// Whether a read that goes up to `end` gets bytes that are yet to be put on the end of a log.

@@ -121,14 +121,17 @@ impl Desk {
         Ok(())
     }
 
-    /// Begins to save each log that has grown, and keeps the date fresh for files that stay open.
+    /// Begins to save each log that has grown, and keeps the date and the saved bytes at hand for files that stay open.
     pub fn tend_drafts(&self) {
         self.outdated.lock().retain(|_, (_, since)| since.elapsed() < KEEP_FOR);
         let (drafts, client) = (self.drafts.lock().all(), self.client.clone());
         if !drafts.is_empty() {
             self.runtime.spawn(async move { client.refresh_date().await });
         }
-        drafts.into_iter().for_each(|draft| drop(self.runtime.spawn(draft.save_if_log())));
+        for draft in drafts {
+            self.runtime.spawn(draft.clone().find_base());
+            self.runtime.spawn(draft.save_if_log());
+        }
     }
 
     /// Begins to set right the leases that an outage has left too wide or too narrow.

@@ -98,3 +98,31 @@ fn a_read_of_a_file_that_is_gone_for_good_does_not_wait() {
         "#,
     );
 }
+
+#[test]
+fn an_update_whose_bytes_are_out_of_reach_gives_up() {
+    with_a_file(
+        r#"
+        fd = os.open("b/f", os.O_RDWR)
+        outage(), signal.alarm(120)
+        with raises(errno.EROFS):
+            os.write(fd, b"x")
+        os.rename("a/f", "a/g")
+        "#,
+    );
+}
+
+#[test]
+fn an_open_file_that_another_mount_has_moved_outlasts_the_retention() {
+    Machine::up(&format!("{ONE_REGION} --retention 8s"), &["a", "b"]).python(
+        r#"
+        write("a/opened", noise(1, 5000))
+        fds = [os.open("a/opened", os.O_RDWR), create("a/saved")]
+        os.write(fds[1], noise(1, 5000)), os.fsync(fds[1])
+        os.rename("b/opened", "b/1"), os.rename("b/saved", "b/2")
+        for _ in range(25):
+            write("b/other", b"x"), time.sleep(1)
+        assert all(os.pread(fd, 9000, 0) == noise(1, 5000) for fd in fds)
+        "#,
+    );
+}
