@@ -151,8 +151,17 @@ impl Draft {
         body.reset(base);
         upload.restart(body.kept);
         let (unsettled, lines, last_failure, failure, is_outdated) = Default::default();
-        let mut work =
-            Work { holds: 1, body, upload, claim, unsettled, lines, last_failure, failure, is_outdated };
+        let mut work = Work {
+            holds: 1,
+            body,
+            upload,
+            claim,
+            unsettled,
+            lines,
+            last_failure,
+            failure,
+            is_outdated,
+        };
         prepare(&mut outline, &mut work);
         let place = outline.place.clone();
         let writers = Writers::new(desk.processes.clone(), [ino, number], opener);

@@ -119,10 +119,12 @@ impl Desk {
         let caller = Caller::new(0, self.processes.clone(), client.clone(), None);
         let mut outline = Outline::of_new_file(&caller, place.clone(), note.access);
         outline.follow(note.origin);
-        let base = outline.version().map(|version| Base {
-            version: Version { size: note.spooled.start, ..version },
-            place: place.clone(),
-            time: client.seen(),
+        let base = outline.version().map(|version| {
+            Base::saved(
+                Version { size: note.spooled.start, ..version },
+                place.clone(),
+                client.seen(),
+            )
         });
         let outline = Outline {
             unsaved: note.unsaved,
