@@ -3,7 +3,7 @@ import os, time
 from datetime import datetime, timezone
 
 from clients import Python
-from rounds import HAS_PACKAGE, need, story
+from rounds import need, story
 
 DATABASE, READY = "pad/db", "pad/db-is-ready"
 ROWS = "select (select n from counter), (select group_concat(id) from (select id from rows order by n))"
@@ -56,8 +56,6 @@ def sqlite(r):
 @story
 def python(r):
     """Python processes of all regions, and a mount, save, abandon, move and read a handful of files."""
-    if not HAS_PACKAGE:
-        return
     r.set_up(["a", "b"], ["a/x"])
     names = ["a/x", "a/y", "b/x"]
 
