@@ -327,7 +327,7 @@ fn take_over(
         *entries,
         now,
         DateOffset::default(),
-        coordinator::Command::TakeOver,
+        coordinator::Command::TakeOver { term: 1 },
     )? {
         coordinator::Output::TookOver(driver) => Ok((coordinator, *driver)),
         output => panic!("{output:?}"),

@@ -20,6 +20,9 @@ pub struct Seat {
     pub voter: bool,
     /// Whether it knows that its disk has lost writes, and has yet to get them back.
     pub has_lost: bool,
+    /// The term of the last leap that it has applied, or zero. Once this has risen, the group may have
+    /// lost entries, so whoever follows its changes must read them all again.
+    pub leap: u64,
 }
 
 /// The groups that a node holds a state of.

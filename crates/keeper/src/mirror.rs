@@ -32,6 +32,11 @@ struct State {
     /// The volumes that involve a disk of this node.
     mine: BTreeSet<VolumeId>,
     silent: BTreeSet<NodeId>,
+    /// The last [`Changes::leap`], and the volumes that have not been read again since it rose.
+    leap: u64,
+    unread: BTreeSet<VolumeId>,
+    /// How many volumes were then found to have lost a change.
+    setbacks: u64,
 }
 
 impl Mirror {
@@ -54,6 +59,11 @@ impl Mirror {
     /// The version of the last change that has been read.
     pub fn version(&self) -> u64 {
         self.state.read().version
+    }
+
+    /// Rises whenever the registry is found to have lost a change to a volume.
+    pub fn setbacks(&self) -> u64 {
+        self.state.read().setbacks
     }
 
     pub fn volume(&self, id: VolumeId) -> Option<Arc<Volume>> {
@@ -83,16 +93,41 @@ impl Mirror {
     }
 
     /// Takes in a reply, and says whether it was the last.
-    fn learn(&self, Changes { volumes, version, silent }: Changes) -> bool {
+    fn learn(&self, Changes { volumes, version, leap, silent }: Changes) -> bool {
         let is_last = volumes.len() < VolumeChanges::LIMIT;
         let mut state = self.state.write();
+        if leap < state.leap {
+            // That replica is behind, or has diverged.
+            return true;
+        }
+        if leap > std::mem::replace(&mut state.leap, leap) && state.version > 0 {
+            (state.version, state.unread) = (0, state.volumes.keys().copied().collect());
+            return false;
+        }
         for volume in volumes {
+            if state.unread.remove(&volume.id) {
+                let has_fallen = |(region, old): (&RegionId, &Site)| {
+                    volume
+                        .sites
+                        .get(region)
+                        .is_none_or(|site| site != old && site.epoch <= old.epoch)
+                };
+                let has_fallen = state.volumes[&volume.id].sites.iter().any(has_fallen);
+                state.setbacks += u64::from(has_fallen);
+            }
             if volume.sites.values().flat_map(Site::holders).any(|(_, at)| at.node == self.node) {
                 state.mine.insert(volume.id);
             } else {
                 state.mine.remove(&volume.id);
             }
             state.volumes.insert(volume.id, Arc::new(volume));
+        }
+        if is_last {
+            for lost in std::mem::take(&mut state.unread) {
+                state.volumes.remove(&lost);
+                state.mine.remove(&lost);
+                state.setbacks += 1;
+            }
         }
         state.version = version;
         // A replica that does not even hear this node is no judge of the others.

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::future::{AbortHandle, abortable, join_all};
 use futures::stream::FuturesUnordered;
 use tidewater_protocol::block::{EnforceEpoch, Refusal};
-use tidewater_protocol::registry::Succeed;
+use tidewater_protocol::registry::{PassEpoch, Succeed};
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Volume};
 use tidewater_protocol::{DiskId, GroupId};
 use tokio::time::{Instant, sleep};
@@ -57,6 +57,8 @@ struct Ledger {
     /// When each job that failed may be tried again, and how long it last waited.
     resting: BTreeMap<Job, (Instant, Duration)>,
     done: BTreeSet<Job>,
+    /// The mirror's count of setbacks. What was done before the last one went by other sites.
+    setbacks: u64,
 }
 
 impl Keeper {
@@ -64,6 +66,7 @@ impl Keeper {
         self.mirror.caught_up().await;
         let (mut ledger, mut jobs) = (Ledger::default(), FuturesUnordered::new());
         loop {
+            ledger.handle_setbacks(self.mirror.setbacks());
             let occasion = |disk| Some((disk, self.progress_of(disk).occasion?));
             let disks = self.disks().into_iter().filter_map(occasion).collect();
             let mut wanted = self.wanted_jobs(&disks);
@@ -137,12 +140,28 @@ impl Keeper {
     }
 
     async fn work(self: Arc<Self>, job: Job) -> (Job, Result<(), Setback>) {
+        if let Job::Succeed(place, _) | Job::Check(place, _) = job
+            && let Err(setback) = self.report_lost_epoch(place).await
+        {
+            return (job, Err(setback));
+        }
         let result = match job {
             Job::Succeed(place, _) => self.succeed(place).await,
             Job::Check(place, _) => self.check(place, false).await,
             Job::ReportRestart(disk, _) => self.report_restart(disk).await,
         };
         (job, result)
+    }
+
+    /// Tells the registry if the disk enforces a later epoch than the site has. Usually the mirror is
+    /// only behind, and then nothing comes of it.
+    async fn report_lost_epoch(&self, Place { volume, disk, .. }: Place) -> Result<(), Setback> {
+        let epoch = self.on_disk(disk, move |disk| disk.enforce(volume, Epoch::default())).await?;
+        if epoch > self.mirror.site(volume, self.region)?.1.epoch {
+            let call = PassEpoch { volume, region: self.region, epoch };
+            self.client.call_leader(GroupId::Registry, &call).await?;
+        }
+        Ok(())
     }
 
     async fn succeed(&self, place: Place) -> Result<(), Setback> {
@@ -264,6 +283,12 @@ impl Ledger {
         overtaken.for_each(|(_, handle)| handle.abort());
         self.resting.retain(|job, _| wanted.contains_key(job));
         self.done.retain(|job| wanted.contains_key(job));
+    }
+
+    fn handle_setbacks(&mut self, setbacks: u64) {
+        if std::mem::replace(&mut self.setbacks, setbacks) != setbacks {
+            self.keep_only(&BTreeMap::new());
+        }
     }
 
     fn is_due(&self, job: &Job) -> bool {

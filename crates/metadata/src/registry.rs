@@ -10,8 +10,8 @@ use tidewater_protocol::generation::ListGenerations;
 use tidewater_protocol::losses::{Doubts, ListDoubts, ListLosses, ReportLosses};
 use tidewater_protocol::node::{BadMap, ConfirmMap, SetMap};
 use tidewater_protocol::registry::{
-    AcceptDisks, ConfirmDisks, ConfirmSite, Drain, Heartbeat, ListDisks, Succeed, Summons,
-    VolumeChanges,
+    AcceptDisks, Changes, ConfirmDisks, ConfirmSite, Drain, Heartbeat, ListDisks, PassEpoch,
+    Succeed, Summons, VolumeChanges,
 };
 use tidewater_protocol::volume::{
     ChangedSites, Epoch, GetVolumes, Health, OpenVolumes, Probe, ProbedHealth, Site,
@@ -38,7 +38,7 @@ type HeardAt = Mutex<BTreeMap<NodeId, Instant>>;
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::set_map).on(node, Node::drain);
     router.on(node, |node, _, ConfirmMap| async move { node.confirmed_map_version().await });
-    router.on(node, Node::succeed).on(node, Node::confirm_site);
+    router.on(node, Node::succeed).on(node, Node::confirm_site).on(node, Node::pass_epoch);
     router.on(node, Node::accept_disks).on(node, Node::report_losses);
     router.on(node, |node, _, ListLosses(region)| async move {
         node.read(TheRegistry, |registry, _, time| {
@@ -50,7 +50,11 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         node.confirmed_survey(|survey| survey.disks_ever(region)).await
     });
     answer(node, router, |_, survey, call: GetVolumes| survey.volumes(&call));
-    answer(node, router, |_, survey, call: VolumeChanges| survey.changes(&call));
+    router.on(node, async |node, _, call: VolumeChanges| {
+        // This is read first, so that the changes are at least as new.
+        let leap = node.host.seats().borrow().get(&GroupId::Registry).map_or(0, |seat| seat.leap);
+        node.survey(|survey| Changes { leap, ..survey.changes(&call) })
+    });
     answer(node, router, |_, survey, call: ListGenerations| survey.generations(&call));
     answer(node, router, |_, survey, ListDisks(region)| survey.disks(region));
     answer(node, router, |node, survey, call: OpenVolumes| {
@@ -224,6 +228,15 @@ impl Node {
     ) -> Result<bool, Failure> {
         permit(context.role.keeps(call.region))?;
         self.log_call(call, Amendment::ConfirmSite, |is_done| is_done).await
+    }
+
+    async fn pass_epoch(
+        self: Arc<Self>,
+        context: Context,
+        call: PassEpoch,
+    ) -> Result<bool, Failure> {
+        permit(context.role.keeps(call.region))?;
+        self.log_call(call, Amendment::PassEpoch, |is_done| is_done).await
     }
 
     async fn report_losses(

@@ -95,8 +95,8 @@ impl Node {
         requests: &mut mpsc::Receiver<Request>,
     ) -> Result<(), Failure> {
         let hint = seat.and_then(|seat| seat.leader);
-        if seat.is_some_and(|seat| seat.leading) {
-            let Output::TookOver(driver) = self.log(Command::TakeOver).await? else {
+        if let Some(Seat { term, leading: true, .. }) = seat {
+            let Output::TookOver(driver) = self.log(Command::TakeOver { term }).await? else {
                 unreachable!("taking over cannot fail")
             };
             return Reigning::new(self, *driver).run(requests).await;

@@ -143,6 +143,7 @@ methods! {
     55 ChangedSites: Writer,
     56 ConfirmDisks: Admin,
     57 ListDoubts: Reader,
+    59 PassEpoch: Meta | Storage,
 
     // The registry: 60 to 79.
     60 SetMap: Admin,

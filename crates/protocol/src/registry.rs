@@ -129,6 +129,8 @@ pub struct Changes {
     pub volumes: Vec<Volume>,
     /// Where to go on from.
     pub version: u64,
+    /// Rises when the registry may have lost changes. Versions from before then mean nothing.
+    pub leap: u64,
     /// The storage nodes, of any region, that the replica has not heard lately.
     pub silent: Vec<NodeId>,
 }
@@ -219,3 +221,16 @@ pub struct ConfirmSite {
     pub epoch: Epoch,
 }
 call!(ConfirmSite => bool);
+
+/// Says that a disk enforces `epoch`. If the registry never got that far, it has lost writes, and no
+/// block could be stored there again. So it gives the site a later epoch. The reply is whether it did.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PassEpoch {
+    /// The volume.
+    pub volume: VolumeId,
+    /// The site's region.
+    pub region: RegionId,
+    /// The epoch.
+    pub epoch: Epoch,
+}
+call!(PassEpoch => bool);

@@ -102,6 +102,8 @@ pub enum Fact {
     Entry(DirId, Name, Entry),
     /// The directory has entries.
     NotEmpty(DirId),
+    /// The directory is not on its shard. If the coordinator knows it, the shard has lost writes.
+    NoDirectory(DirId),
     /// The removed version still owns this file.
     Restorable(File),
     /// The id was saved before, or is fenced.

@@ -105,6 +105,9 @@ fn judge(
     let mut known = Vec::new();
     for dir in txn.request.dirs() {
         match dirs::access(state, dir.id)? {
+            Some(_) if vote.facts.contains(&Fact::NoDirectory(dir.id)) => {
+                return Ok(Err(No::NotFound));
+            }
             Some(access) if dirs::path_holds(state, dir)? => known.push((dir.id, access)),
             _ => return Ok(Err(dir.gone())),
         }
@@ -112,6 +115,13 @@ fn judge(
     let mut fits_in_tree = Ok(());
     for fact in &vote.facts {
         let Fact::Entry(parent, name, Entry::Directory(dir)) = fact else { continue };
+        // The locks on a directory were chosen by the coordinator's tree. That and the shard differ only
+        // if one of them has lost writes, and the directory is then neither moved nor removed.
+        if matches!(op, Op::Move { .. } | Op::RemoveDir { .. })
+            && dirs::child(state, *parent, name)? != Some(*dir)
+        {
+            return Ok(Err(No::NotFound));
+        }
         known.extend(dirs::access(state, *dir)?.map(|access| (*dir, access)));
         if let Op::Move { from, to, .. } = op
             && (from.dir.id, &from.name) == (*parent, name)

@@ -79,7 +79,11 @@ pub fn may_move_into(
         match target {
             _ if target == dir => return Ok(Err(No::IntoItself)),
             DirId::ROOT => return Ok(Ok(())),
-            _ => target = parent(state, target)?,
+            _ => match get(state, target)? {
+                Some(found) => target = found.parent,
+                // It was removed as empty, by the word of a shard that had lost what was in it.
+                None => return Ok(Err(No::NotFound)),
+            },
         }
     }
     Ok(Err(No::NameTooLong))

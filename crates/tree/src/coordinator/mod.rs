@@ -42,8 +42,12 @@ const REIGN: Cell<Reign> = Table::new(b'r');
 /// An entry in the coordinator's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Begins a reign.
-    TakeOver,
+    /// Begins a reign, which is later than any that a shard has seen.
+    TakeOver {
+        /// The leader's term. If the coordinator has lost the end of its log, its indexes fall, but its
+        /// terms leap beyond all earlier indexes and terms.
+        term: u64,
+    },
     /// Decides some transactions, and forgets others. It must not be logged twice, so a driver that
     /// does not know whether it was logged gives up, and a new reign begins.
     Advance {
@@ -114,8 +118,8 @@ impl Coordinator {
         command: Command,
     ) -> Result<Output, Fault> {
         Ok(match command {
-            Command::TakeOver => {
-                self.reign = Reign(index);
+            Command::TakeOver { term } => {
+                self.reign = Reign(index.max(term).max(self.reign.0.saturating_add(1)));
                 REIGN.put(state, &(), &self.reign);
                 let unsettled = UNSETTLED.all(state).collect::<Result<_, _>>()?;
                 Output::TookOver(Box::new(Driver::new(self.shards, self.reign, unsettled)))

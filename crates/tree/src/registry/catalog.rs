@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::losses::{Losses, ReportLosses};
-use tidewater_protocol::registry::{AcceptDisks, ConfirmSite, Drain, Succeed};
+use tidewater_protocol::registry::{AcceptDisks, ConfirmSite, Drain, PassEpoch, Succeed};
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Successor, Volume};
 use tidewater_protocol::{DiskId, NodeId, RegionId, VolumeId};
 use tidewater_store::{Fault, State};
@@ -19,6 +19,9 @@ const VOLUMES: Table<VolumeId, (u64, Volume)> = Table::new(b'v');
 /// Every disk that was ever enrolled or accepted, with its last node. A row outlasts its disk, so that a
 /// disk that was given up for dead is known when it returns.
 const ACCEPTED: Table<DiskId, NodeId> = Table::new(b'a');
+
+/// No site comes near this epoch, and it leaves room for as many again.
+const MAX_PASSED_EPOCH: u32 = 1 << 31;
 
 /// A logged change to the catalog. One that no longer fits when it is applied changes nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +53,8 @@ pub enum Amendment {
     Advance(DiskId, Generation),
     /// Notes that a disk, which had reached `generation`, is now in another machine of its region.
     Relocate { to: DiskAt, generation: Generation },
+    /// The call of that name.
+    PassEpoch(PassEpoch),
 }
 
 /// What applying an [`Amendment`] came to.
@@ -160,6 +165,7 @@ impl Catalog {
             Amendment::Succeed(call) => {
                 self.change_site(state, call.volume, call.region, |site| succeed(site, &call))
             }
+            Amendment::PassEpoch(call) => self.pass_epoch(state, &call),
             Amendment::Drain(call) => self.drain(state, &call),
             Amendment::ConfirmSite(ConfirmSite { volume, region, epoch }) => {
                 let site = self.site(volume, region).filter(|site| site.epoch == epoch);
@@ -294,6 +300,17 @@ impl Catalog {
         leavers
             .into_iter()
             .try_for_each(|id| self.change_disk(state, id, |it| it.left_in = version))
+    }
+
+    fn pass_epoch(&mut self, state: &mut dyn State, call: &PassEpoch) -> Result<(), String> {
+        let mut volume = self.volume(call.volume).ok_or("there is no such volume")?.clone();
+        let site = volume.sites.get_mut(&call.region).ok_or("there is no such site")?;
+        if call.epoch <= site.epoch || call.epoch.0 > MAX_PASSED_EPOCH {
+            return Err("that is no epoch which the registry has lost".into());
+        }
+        site.epoch = call.epoch.next();
+        self.store_volume(state, volume);
+        Ok(())
     }
 
     fn drain(&mut self, state: &mut dyn State, call: &Drain) -> Result<(), String> {

@@ -92,7 +92,7 @@ impl Survey<'_> {
         let changed = self.catalog.changes(call.after).take(VolumeChanges::LIMIT);
         let (versions, volumes): (Vec<_>, _) = changed.cloned().unzip();
         let version = versions.last().copied().unwrap_or(call.after);
-        Changes { volumes, version, silent: self.census.silent_nodes() }
+        Changes { volumes, version, leap: 0, silent: self.census.silent_nodes() }
     }
 
     /// Answers [`ListDisks`](tidewater_protocol::registry::ListDisks).

@@ -212,14 +212,14 @@ pub fn make(
     DIRS.insert(state, &dir, &empty(time, offset.date_of(time), parent, access));
 }
 
-/// Notes that `dir` has been moved into `parent`.
+/// Notes that `dir` has been moved into `parent`. If this shard has lost it, only its name moves.
 pub fn set_parent(
     state: &mut dyn State,
     time: Time,
     dir: DirId,
     parent: DirId,
 ) -> Result<(), Fault> {
-    let old = existing(state, dir)?;
+    let Some(old) = get(state, dir)? else { return Ok(()) };
     assert!(old.parent.time < time, "the moves of one directory settle in order");
     history::add_parent(state, dir, time, &old.parent);
     DIRS.put(state, &dir, &Live { parent: Timed { time, value: parent }, ..old });
@@ -266,8 +266,9 @@ fn next_version(
     Ok(())
 }
 
+/// Removes an empty directory. If this shard has lost it, only its name is left to remove.
 pub fn remove(state: &mut dyn State, time: Time, dir: DirId) -> Result<(), Fault> {
-    let old = existing(state, dir)?;
+    let Some(old) = get(state, dir)? else { return Ok(()) };
     assert!(old.entries == 0, "an intent keeps a directory empty until it is removed");
     history::add_removed_dir(state, dir, time, old);
     DIRS.delete(state, &dir);

@@ -109,7 +109,14 @@ impl Shard {
         let mut votes = Vec::new();
         for prepare in steps.prepares.iter().filter(|_| is_in_order) {
             if let Some(time) = self.intents.prepare(state, prepare, *now) {
-                let facts = self.facts(state, *now, &prepare.locks)?;
+                let mut facts = self.facts(state, *now, &prepare.locks)?;
+                for lock in &prepare.locks {
+                    if let Lock::Name(dir, _) | Lock::Directory(dir) = *lock
+                        && dirs::get(state, dir)?.is_none()
+                    {
+                        facts.push(Fact::NoDirectory(dir));
+                    }
+                }
                 votes.push(Vote { txn: prepare.txn, time, facts });
             }
         }

@@ -3,6 +3,7 @@
 mod bounded;
 mod history;
 mod leases;
+mod lost_writes;
 mod reaping;
 mod transactions;
 mod world;

@@ -32,7 +32,7 @@ pub struct Replica {
 }
 
 /// Counts the rows that are read from it. The start of a scan counts as one too.
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub struct CountingState {
     rows: MemoryState,
     read: Cell<usize>,
@@ -156,7 +156,16 @@ impl World {
 
     /// Gives the coordinator a new leader, and returns the old.
     pub fn take_over(&mut self) -> Leader {
-        let output = self.on_coordinator(coordinator::Command::TakeOver);
+        self.take_over_in(1)
+    }
+
+    /// Puts the coordinator back to its founding, as from a backup.
+    pub fn roll_back_coordinator(&mut self) {
+        (self.coordinator.state, self.entries) = Default::default();
+    }
+
+    pub fn take_over_in(&mut self, term: u64) -> Leader {
+        let output = self.on_coordinator(coordinator::Command::TakeOver { term });
         let coordinator::Output::TookOver(driver) = output else { panic!("{output:?}") };
         std::mem::replace(&mut self.leader, Leader { driver: Some(*driver), under_way: Vec::new() })
     }
