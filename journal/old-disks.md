@@ -117,5 +117,4 @@ the stores back was of no use: all since their last flush was gone. Now the log 
   Nothing that they can see tells them otherwise.
 - A survey does not ask a voter that has been removed. In theory one that does not know of its removal could win
   with a forgotten vote, if its candidacy outlasted the voter's reboot and survey. No run has shown it.
-- With an even number of voters and a promotion in flight at a power cut of all, the newcomer's log can be a floor
-  that no candidate reaches. The group then waits for an operator, who stops that node and vouches for the rest.
+- A mark that fits an old disk, on a machine that the node had left, is contradicted only by [a voter that has heard of the later one](bugs/112-old-machine-of-a-moved-voter.md).

@@ -15,6 +15,7 @@ use tidewater_store::{Fault, Store};
 use crate::history::Landmarks;
 use crate::members::Members;
 use crate::message::{MAX_NUMBER, Position};
+use crate::node::StoredSerials;
 use crate::{Mark, Placement};
 
 /// The host leaves this key in the store, and all that start with it, to the server that uses it.
@@ -48,6 +49,8 @@ pub struct Header {
     pub clock: Time,
     /// The latest seals of the groups in which it is a learner.
     pub seals: Vec<(GroupId, Seal)>,
+    /// How far this log has come, and those of the other voters (see `node/serials.rs`).
+    pub serials: StoredSerials,
 }
 
 /// A group's record in the log.

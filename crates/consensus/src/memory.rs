@@ -73,6 +73,13 @@ impl MemoryDisks {
         self.0.lock().image.clone()
     }
 
+    /// Another machine, with a copy of the data directory and no high-water mark.
+    pub fn copy_elsewhere(&self) -> MemoryDisks {
+        let copy = MemoryDisks::default();
+        copy.restore(self.image());
+        copy
+    }
+
     /// Replaces the data directory. The high-water mark is not in it.
     pub fn restore(&self, image: Image) {
         self.evict().image = image;

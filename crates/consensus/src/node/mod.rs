@@ -5,6 +5,7 @@
 
 mod recovery;
 mod schedule;
+mod serials;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,6 +18,8 @@ use crate::message::{Envelope, Message};
 use crate::replica::{Context, Proposal, Replica};
 use crate::{Machine, Placement, Status};
 use schedule::Schedule;
+use serials::Serials;
+pub use serials::{Serial, StoredSerials};
 
 /// What a [`Host`](crate::Host) asks of its node. Each is described at the method that sends it.
 pub enum Request<M: Machine> {
@@ -37,6 +40,7 @@ pub struct Node<M: Machine> {
     /// The groups that this turn will advance.
     active: Vec<GroupId>,
     schedule: Schedule,
+    serials: Serials,
     /// The voters of the groups held here.
     voters: BTreeSet<NodeId>,
     /// The nodes that get beats: those voters, and the learners of the groups that this node votes in.
@@ -81,11 +85,21 @@ impl<M: Machine> Node<M> {
         if from == self.cx.me {
             return;
         }
+        if envelope.echo.is_some_and(|echo| self.serials.handle_echo(echo)) {
+            self.distrust_disk();
+        }
         if self.cx.links.handle_envelope(from, &envelope, &self.cx.shared.clock) {
             self.wake_all(|replica, cx| replica.handle_restart(cx, from));
         }
         if envelope.to_boot != Some(self.cx.boot) {
             return;
+        }
+        // The sender has had its echo by now, so this cannot hide that its disk is old.
+        if let Some(number) = envelope.serial
+            && self.voters.contains(&self.cx.me)
+            && self.voters.contains(&from)
+        {
+            self.serials.handle_serial(from, Serial { boot: envelope.from_boot, number });
         }
         for (group, message) in envelope.messages {
             if !self.cx.shared.has_place_for(group) || !message.is_well_formed() {
@@ -139,7 +153,14 @@ impl<M: Machine> Node<M> {
     }
 
     pub fn poll_envelope(&mut self, wall: Date) -> Option<(NodeId, Envelope)> {
-        self.cx.links.poll_envelope(&self.cx.shared.clock, wall, self.cx.willing)
+        let Context { links, shared, willing, is_relied_on, .. } = &mut self.cx;
+        let (to, mut envelope) = links.poll_envelope(&shared.clock, wall, *willing)?;
+        // A process that may be on the wrong disk must not discredit the right one, if it has found
+        // the mark that speaks for that. It would raise the mark before anything came to rely on it.
+        let is_told = *is_relied_on || !self.schedule.has_found_mark();
+        (envelope.serial, envelope.echo) =
+            (is_told.then(|| self.serials.synced()), self.serials.heard_of(to));
+        Some((to, envelope))
     }
 
     /// How long until an envelope that is being gathered will be due.
@@ -160,6 +181,14 @@ impl<M: Machine> Node<M> {
             activate(&mut self.active, replica);
         }
         replica.handle_message(&mut self.cx, from, message);
+    }
+
+    /// Begins a new lineage, as if the machine had rebooted, unless this process has begun one.
+    fn distrust_disk(&mut self) {
+        if std::mem::replace(&mut self.cx.lineage, self.cx.boot) != self.cx.boot {
+            tracing::warn!("another voter has heard of writes that this disk lacks");
+            self.wake_all(Replica::lose_proof);
+        }
     }
 
     fn seal(&mut self, at_least: Time) {

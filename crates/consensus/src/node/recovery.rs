@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_protocol::{GroupId, HashMap, codec};
 use tidewater_store::Fault;
 
-use super::{Node, Schedule};
+use super::{Node, Schedule, Serials};
 use crate::group::Shared;
 use crate::job::Job;
 use crate::layout::{self, Applied, Checkpoint, Header, Record};
@@ -35,15 +35,19 @@ impl<M: Machine> Node<M> {
         };
         tracing::info!(log_is_whole = lineage.is_some(), has_lost, "recovering the replicas");
         let loss = if has_lost { boot } else { old.as_ref().map_or(0, |old| old.loss) };
-        let (clock, seals) = old.map(|old| (old.clock, old.seals)).unwrap_or_default();
+        let (clock, seals, serials) =
+            old.map(|old| (old.clock, old.seals, old.serials)).unwrap_or_default();
+        let mut serials = Serials::new(boot, serials, lineage.is_some());
         shared.clock.observe(clock);
         let (mark, found_mark) = (Mark { boot, writes: 0 }, disks.high_water.get());
         let lineage = lineage.unwrap_or(boot);
-        let mut header = Header { mark, found_mark, lineage, loss, clock, seals };
+        let mut header =
+            Header { mark, found_mark, lineage, loss, clock, seals, serials: serials.take_write() };
         let mut cx = Context::new(config, &header, disks.store.clone(), shared, load);
         // This also syncs what a killed process wrote last, which is about to be relied on.
         let write = LogWrite { header: codec::encode(&header).into(), groups: Vec::new() };
         Job::WriteLog(write, cx.is_relied_on.then_some(mark)).run(disks)?;
+        serials.handle_written();
 
         let mut groups = remains_in_store(config, disks)?;
         for (group, record) in recovered.records {
@@ -67,6 +71,7 @@ impl<M: Machine> Node<M> {
             replicas,
             active: Vec::new(),
             schedule,
+            serials,
             voters,
             partners,
             farewells: Vec::new(),

@@ -65,6 +65,12 @@ impl Durability {
         }
     }
 
+    /// Drops all messages that are held.
+    pub fn withdraw_all(&mut self) {
+        self.held.clear();
+        self.writing.iter_mut().for_each(|writing| writing.held.clear());
+    }
+
     /// The store has synced a whole new state.
     pub fn installed(&mut self, index: u64) {
         self.synced_commit = index;

@@ -3,7 +3,8 @@
 //! Such a replica may have forgotten votes and acknowledgements that others still rely on. So it is
 //! *unproven*: it follows, but does not vote, count toward a commit, or uphold a read. It is proven by
 //!
-//! * the high-water mark, at start, if that shows that the log is whole;
+//! * the high-water mark, at start, if that shows that the log is whole and no other voter
+//!   knows better (`node/serials.rs`);
 //! * an entry with its boot nonce. That was committed without it, so the leader was current after the
 //!   boot, and the log up to there has all that the replica can have acknowledged;
 //! * a *survey* of every other voter, but for one that is suspended. It then sits out the highest term heard, and helps to elect no
@@ -52,6 +53,20 @@ impl<M: Machine> Replica<M> {
         }
     }
 
+    /// The disk has turned out to be older than its high-water mark says.
+    pub fn lose_proof(&mut self, cx: &mut Context<M>) {
+        self.proof = None;
+        self.reports.clear();
+        self.step_down(cx);
+        self.durability.withdraw_all();
+        self.show_standing();
+    }
+
+    pub(super) fn notice_voters_met(&mut self, cx: &Context<M>) {
+        let is_met = |voter| voter == cx.me || cx.links.boot_of(voter).is_some();
+        self.has_met_most = self.has_met_most || self.members().has_majority(is_met);
+    }
+
     pub fn seek_proof(&mut self, cx: &mut Context<M>) {
         if !self.is_unsure() || self.has_diverged {
             return self.reports.clear();
@@ -72,6 +87,9 @@ impl<M: Machine> Replica<M> {
             }
         }
         self.conclude_survey(cx);
+        if is_repeat {
+            self.borrow_floor(cx);
+        }
     }
 
     pub(super) fn handle_inquiry(&mut self, cx: &mut Context<M>, from: NodeId) {
@@ -81,7 +99,7 @@ impl<M: Machine> Replica<M> {
     }
 
     pub(super) fn handle_report(&mut self, cx: &mut Context<M>, from: NodeId, report: Report) {
-        self.consider_leaving(cx, &report);
+        self.consider_leaving(cx, from, &report);
         if self.is_unsure() && !self.has_diverged {
             self.reports.insert(from, report);
             self.conclude_survey(cx);
@@ -150,7 +168,7 @@ impl<M: Machine> Replica<M> {
     /// An old disk also has old members. But a later change was logged by most of the voters before
     /// it, and a removed replica keeps the members that left it out. So the reports lead on to the
     /// members of today.
-    fn newest_members(&self) -> &Members {
+    pub(super) fn newest_members(&self) -> &Members {
         let heard = self.reports.values().map(|report| &report.members);
         heard.fold(&self.state.applied.members, |a, b| if b.index > a.index { b } else { a })
     }

@@ -98,7 +98,15 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Drops the replica if it is not wanted, and a leader that knows all it knows has removed it.
-    pub(super) fn consider_leaving(&mut self, cx: &mut Context<M>, report: &Report) {
+    pub(super) fn consider_leaving(&mut self, cx: &mut Context<M>, from: NodeId, report: &Report) {
+        // No leader talks to a replica that it has removed, so none would ever reach this one's term.
+        if self.is_unwanted(cx)
+            && report.leading
+            && report.term < self.raft.term
+            && !self.has_diverged
+        {
+            return self.acknowledge(cx, from, 0);
+        }
         if self.is_unwanted(cx)
             && !self.has_diverged
             && report.leading
