@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 pub(crate) struct Clock {
     seen: AtomicU64,
+    tide_mark: AtomicU64,
     reading: Mutex<Reading>,
 }
 
@@ -23,7 +24,11 @@ pub(crate) struct Reading {
 
 impl Clock {
     pub fn new(reading: Reading) -> Clock {
-        Clock { seen: AtomicU64::new(0), reading: Mutex::new(reading) }
+        Clock {
+            seen: AtomicU64::new(0),
+            tide_mark: AtomicU64::new(0),
+            reading: Mutex::new(reading),
+        }
     }
 
     /// The highest time in any answer.
@@ -36,6 +41,14 @@ impl Clock {
         if time > self.seen() {
             self.seen.fetch_max(time.0, Ordering::AcqRel);
         }
+    }
+
+    pub fn tide_mark(&self) -> Time {
+        Time(self.tide_mark.load(Ordering::Relaxed))
+    }
+
+    pub fn saw_tide_mark(&self, mark: Time) {
+        self.tide_mark.fetch_max(mark.0, Ordering::Relaxed);
     }
 
     pub fn set(&self, reading: Reading) {

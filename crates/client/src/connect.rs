@@ -181,12 +181,18 @@ impl Client {
         Ok(self.now())
     }
 
+    /// The highest tide mark that a node of this region has told of, when the map was refreshed.
+    pub fn tide_mark(&self) -> Time {
+        self.shared.clock.tide_mark()
+    }
+
     fn hello(&self) -> Hello {
         Hello { map_version: self.map().version }
     }
 
     fn learn(&self, welcome: Welcome, asked: Instant) {
         self.shared.clock.set(Reading { node: welcome.clock, asked, heard: Instant::now() });
+        self.shared.clock.saw_tide_mark(welcome.mark);
         self.shared.routing.learn(welcome);
     }
 

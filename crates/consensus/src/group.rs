@@ -68,14 +68,16 @@ pub struct Shared<M> {
     /// Rung whenever anything has been applied or sealed.
     pub applied: watch::Sender<()>,
     pub bulletin: Arc<Bulletin>,
+    /// Whether this node or a partner has a diverged replica, as of the last pulse.
+    pub knows_of_divergence: AtomicBool,
 }
 
 impl<M> Shared<M> {
     pub fn new() -> Shared<M> {
         let last = GroupId::Shard(ShardId(ShardCount::MAX - 1)).number();
         let groups = (0..=last).map(|_| OnceLock::new()).collect();
-        let (seats, applied, bulletin) = Default::default();
-        Shared { clock: Clock::new(), groups, seats, applied, bulletin }
+        let (seats, applied, bulletin, knows_of_divergence) = Default::default();
+        Shared { clock: Clock::new(), groups, seats, applied, bulletin, knows_of_divergence }
     }
 
     pub fn group(&self, group: GroupId) -> Result<&Group<M>, Failure> {

@@ -181,6 +181,12 @@ impl<M: Machine> Host<M> {
         self.0.shared.seats.subscribe()
     }
 
+    /// Whether a replica here, or at a node that shares a group with this one, has writes that its
+    /// group has given up. A node that has fallen silent counts as it was last heard by this process.
+    pub fn knows_of_divergence(&self) -> bool {
+        self.0.shared.knows_of_divergence.load(Relaxed)
+    }
+
     /// The group's leader, as far as this node knows.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         self.0.shared.seats.borrow().get(&group)?.leader

@@ -159,7 +159,8 @@ impl Keeper {
         loop {
             let disks = disk_reports(&self.storage, Some(&self)).await;
             *self.working.lock() = disks.iter().map(|disk| disk.id).collect();
-            let heartbeat = Heartbeat { node: self.node, disks, accepts_new_disks };
+            let tide_mark = self.client.tide_mark();
+            let heartbeat = Heartbeat { node: self.node, disks, accepts_new_disks, tide_mark };
             let map = self.client.map();
             let replicas = map.region_ids().flat_map(|id| map.replicas(GroupId::Registry, id));
             for replica in replicas.filter_map(|&node| self.peer(node).ok()) {

@@ -76,6 +76,9 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
             let map = node.map();
             node.census.write().hear(&map, &heartbeat);
             heard_at.lock().insert(heartbeat.node, Instant::now());
+            if context.role.keeps(node.region) {
+                node.hear_witness(heartbeat.tide_mark);
+            }
         }
     });
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::generation::Generation;
 use crate::volume::{DiskAt, Epoch, Volume};
-use crate::{ClusterMap, DiskId, NodeId, RegionId, VolumeId, call};
+use crate::{ClusterMap, DiskId, NodeId, RegionId, Time, VolumeId, call};
 
 /// How patient a cluster is with its disks, writers and regions. It is part of the cluster map.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +52,9 @@ pub struct Heartbeat {
     pub disks: Vec<DiskReport>,
     /// Whether its operator started it with the word that any new disks of it are to be enrolled.
     pub accepts_new_disks: bool,
+    /// The highest tide mark of its region that this process has heard of. Metadata nodes that have all
+    /// rebooted can tell by it that their disks are old.
+    pub tide_mark: Time,
 }
 call!(Heartbeat => ());
 

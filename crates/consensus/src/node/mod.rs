@@ -8,6 +8,7 @@ mod schedule;
 mod serials;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_protocol::{Date, DateOffset, Failure, GroupId, HashMap, NodeId, Time};
@@ -41,6 +42,8 @@ pub struct Node<M: Machine> {
     active: Vec<GroupId>,
     schedule: Schedule,
     serials: Serials,
+    /// Whether any replica had diverged at the last pulse.
+    has_diverged: bool,
     /// The voters of the groups held here.
     voters: BTreeSet<NodeId>,
     /// The nodes that get beats: those voters, and the learners of the groups that this node votes in.
@@ -122,6 +125,9 @@ impl<M: Machine> Node<M> {
             self.find_partners();
         }
         self.drive_clock(wall);
+        self.has_diverged = self.replicas.values().any(|replica| replica.has_diverged());
+        let is_known = self.has_diverged || self.cx.links.has_any_diverged();
+        self.cx.shared.knows_of_divergence.store(is_known, Relaxed);
         if self.cx.pulse % BEAT_PULSES == 1 {
             self.cx.links.beat(&self.partners, &self.voters);
             self.wake_all(Replica::announce);
@@ -160,6 +166,7 @@ impl<M: Machine> Node<M> {
         let is_told = *is_relied_on || !self.schedule.has_found_mark();
         (envelope.serial, envelope.echo) =
             (is_told.then(|| self.serials.synced()), self.serials.heard_of(to));
+        envelope.has_diverged = self.has_diverged;
         Some((to, envelope))
     }
 

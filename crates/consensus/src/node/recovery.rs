@@ -68,6 +68,7 @@ impl<M: Machine> Node<M> {
             (Schedule::new(header), BTreeSet::new(), BTreeSet::new());
         Ok(Node {
             cx,
+            has_diverged: replicas.values().any(|replica| replica.has_diverged()),
             replicas,
             active: Vec::new(),
             schedule,

@@ -57,6 +57,10 @@ impl<M: Machine> Replica<M> {
         self.state.applied.landmarks.iter().chain(self.tail().terms().iter().copied()).collect()
     }
 
+    pub fn has_diverged(&self) -> bool {
+        self.has_diverged
+    }
+
     pub(super) fn diverge(&mut self) {
         if !std::mem::replace(&mut self.has_diverged, true) {
             tracing::error!(group = %self.group, "diverged: it has writes that its group has lost");

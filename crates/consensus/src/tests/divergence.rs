@@ -194,3 +194,37 @@ fn a_lost_history_with_later_terms_is_not_elected() {
     cluster.expect(1, &["old", "new"]);
     expect_diverged(&mut cluster, 3, &lost);
 }
+
+/// Node 3 is suspended and node 1 dies. Nodes 2 and 3 are vouched for, and write. Then node 3 is away,
+/// node 1 is back, and node 2 reboots, with its disk as it was before the vouch if `is_rolled_back`.
+fn read_after_a_vouch_past_a_suspension(is_rolled_back: bool) -> Option<usize> {
+    let limits = Limits { suspend_after: std::time::Duration::from_secs(1), ..Limits::default() };
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 1, limits);
+    cluster.write("old");
+    cluster.kill(3);
+    cluster.run(5000);
+    cluster.kill(1);
+    let before = cluster.server(2).disks.image();
+    vouch(&mut cluster, &[2, 3]);
+    cluster.write("after the vouch");
+    cluster.kill(3);
+    cluster.cut_power(2);
+    if is_rolled_back {
+        cluster.server(2).disks.restore(before);
+    }
+    (1..=2).for_each(|id| cluster.start(id));
+    cluster.run(5000);
+    cluster.read(1).ok().map(|lines| lines.len())
+}
+
+#[test]
+fn a_reboot_after_a_vouch_past_a_suspension_loses_nothing() {
+    assert_ne!(read_after_a_vouch_past_a_suspension(false), Some(1));
+}
+
+// Bug 606 is open.
+#[test]
+#[should_panic(expected = "a write is lost")]
+fn nor_does_an_old_disk() {
+    assert_ne!(read_after_a_vouch_past_a_suspension(true), Some(1), "a write is lost");
+}

@@ -9,6 +9,7 @@ use tidewater_lab::cluster::{Cluster, Node, Shape};
 use tidewater_lab::history::Outcome;
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::node::Vouch;
+use tidewater_protocol::registry::Care;
 use tidewater_protocol::{NodeKind, Role, User};
 use tokio::time::sleep;
 
@@ -196,6 +197,52 @@ fn a_primary_that_is_rolled_back_waits_and_then_shows_who_has_diverged() {
 
         rebuild_the_west(cluster).await?;
         assert_eq!(diverged().await, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn the_only_blocks_of_a_file_that_a_diverged_region_lists_are_not_taken_for_abandoned() {
+    let care = Care { abandon_after: Duration::from_secs(20), ..Care::DEV };
+    check(0..2, Shape { storage_nodes: 3, shards: 2, care, ..two_regions() }, async |cluster| {
+        let (east, voters) =
+            (cluster.caller(EAST).await?.client, cluster.nodes(EAST, NodeKind::Meta));
+        let (west, storage) =
+            (cluster.caller(WEST).await?.client, cluster.nodes(WEST, NodeKind::Storage));
+        cluster.until_storage_is_whole().await?;
+        sleep(A_WHILE).await;
+        let images: Vec<_> = voters.iter().map(|it| cluster.meta_disks(it.id).image()).collect();
+        storage.iter().for_each(|node| node.machine.stop(Death::Kill));
+        east.put("/lost", vec![7; 5000]).await.unwrap();
+        west.sync().await.unwrap();
+        roll_back(cluster, images);
+        sleep(A_WHILE).await;
+        vouch(cluster, &voters).await;
+        sleep(4 * care.abandon_after).await;
+
+        storage.iter().for_each(Node::start);
+        assert_eq!(west.get("/lost").await.unwrap(), vec![7; 5000]);
+        rebuild_the_west(cluster).await
+    });
+}
+
+// Bug 613 is open.
+#[test]
+#[should_panic(expected = "the client cannot write")]
+fn a_client_that_has_seen_a_later_time_writes_after_the_primary_is_restored() {
+    check(0..1, Shape::default(), async |cluster| {
+        let (client, voters) =
+            (cluster.caller(EAST).await?.client, cluster.nodes(EAST, NodeKind::Meta));
+        let images: Vec<_> = voters.iter().map(|it| cluster.meta_disks(it.id).image()).collect();
+        sleep(20 * A_WHILE).await;
+        client.put("/lost", "x").await.unwrap();
+        roll_back(cluster, images);
+        sleep(A_WHILE).await;
+        vouch(cluster, &voters).await;
+        let client = client.with_timeout(A_WHILE);
+        let saved = client.put("/new", "y").await;
+        saved.map_err(|error| Violation(format!("the client cannot write: {error}")))?;
+        client.remove("/new").await.unwrap();
         Ok(())
     });
 }

@@ -3,7 +3,8 @@
 //! Unless most of a set still know the mark, it asks the primary for the time, and has no mark until the
 //! region has caught up with that. Only when the primary does not answer does it go by the disks, and
 //! then only by those of a whole set, none of them empty or damaged, so that one which is not old is
-//! enough.
+//! enough. The region's storage nodes are witnesses too: if one has heard of a later mark than the disks
+//! have reached, those are all old.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,11 +26,18 @@ pub struct Doubt {
     goal: Option<Time>,
     patient_until: Instant,
     is_vouched_for: bool,
+    /// The highest mark that a storage node has told of.
+    pub witnessed: Time,
 }
 
 impl Doubt {
     pub fn new(now: Instant) -> Doubt {
-        Doubt { goal: None, patient_until: now + PRIMARY_PATIENCE, is_vouched_for: false }
+        Doubt {
+            goal: None,
+            patient_until: now + PRIMARY_PATIENCE,
+            is_vouched_for: false,
+            witnessed: Time::ZERO,
+        }
     }
 
     /// Whether a region that has `reached` this time has made up for whatever it forgot.
@@ -37,9 +45,11 @@ impl Doubt {
         self.goal.is_some_and(|goal| reached >= goal)
     }
 
-    /// Whether the disks that have been heard from are all that there is to go by.
-    pub fn trusts_disks(&self, hears_whole_set: bool, now: Instant) -> bool {
-        self.is_vouched_for || (hears_whole_set && now >= self.patient_until)
+    /// Whether the disks that have been heard from, which put the mark `at_most` there, are all that
+    /// there is to go by.
+    pub fn trusts_disks(&self, hears_whole_set: bool, at_most: Time, now: Instant) -> bool {
+        self.is_vouched_for
+            || (hears_whole_set && at_most >= self.witnessed && now >= self.patient_until)
     }
 }
 
@@ -55,6 +65,14 @@ impl Node {
             }
             sleep(ASK_PERIOD).await;
         }
+    }
+
+    /// Takes a storage node's word that the region has had this mark.
+    pub fn hear_witness(&self, mark: Time) {
+        self.tide.send_if_modified(|tide| {
+            tide.mark.doubt.witnessed = mark.max(tide.mark.doubt.witnessed);
+            false
+        });
     }
 
     /// Takes the operator's word that the disks which can be heard are not old.

@@ -21,6 +21,8 @@ pub struct Report {
     pub floor: Time,
     /// Whether it has no mark, and knows that its disk lacks what it once held.
     pub has_lost: bool,
+    /// While it has no mark, the highest that it has heard of from storage nodes.
+    pub witnessed: Time,
 }
 
 #[derive(Debug)]
@@ -67,6 +69,7 @@ impl Mark {
         now: Instant,
     ) {
         self.reports.insert(from, report);
+        self.doubt.witnessed = self.doubt.witnessed.max(report.witnessed);
         let lasting = self.among_most(sets, |report| report.safe);
         self.mark = match self.mark {
             Time::ZERO => self.recover(sets, now).unwrap_or_default(),
@@ -85,12 +88,16 @@ impl Mark {
         let can_tell = |it: &Report| it.mark > Time::ZERO || (it.safe > Time::ZERO && !it.has_lost);
         let hears_all =
             |set: &Vec<_>| set.iter().all(|node| self.reports.get(node).is_some_and(can_tell));
+        // Safe times survive a power cut, and most of each set had reached the mark. Those that
+        // are now away or empty may have been among them, so they count as being ahead.
+        let at_most =
+            self.among_most(sets, |it| if it.safe == Time::ZERO { Time::MAX } else { it.safe });
         let found = if sets.iter().any(most_know) || self.doubt.is_dispelled_by(reached) {
             reached
-        } else if reached > Time::ZERO && self.doubt.trusts_disks(sets.iter().any(hears_all), now) {
-            // Safe times survive a power cut, and most of each set had reached the mark. Those that
-            // are now away or empty may have been among them, so they count as being ahead.
-            self.among_most(sets, |it| if it.safe == Time::ZERO { Time::MAX } else { it.safe })
+        } else if reached > Time::ZERO
+            && self.doubt.trusts_disks(sets.iter().any(hears_all), at_most, now)
+        {
+            at_most
         } else {
             return None;
         };

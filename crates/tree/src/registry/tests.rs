@@ -98,7 +98,12 @@ impl World {
         for (&node, disks) in self.nodes.iter().filter(|(id, _)| !self.unheard.contains(id)) {
             self.census.hear(
                 &self.map,
-                &Heartbeat { node, disks: disks.clone(), accepts_new_disks: false },
+                &Heartbeat {
+                    node,
+                    disks: disks.clone(),
+                    accepts_new_disks: false,
+                    tide_mark: Default::default(),
+                },
             );
         }
         self.census.tick(&self.map, &self.catalog);
