@@ -10,3 +10,6 @@
 **Test.** The script, and `copying-stops-after-a-restore-under-running-storage-nodes.py`.
 
 **Cost.** One more call. Storage nodes read the table of volumes once after most of the registry's voters have rebooted.
+
+**A test that was changed.** With the simulator's draws shifted, two tests in `lab/tests/keeper/narrow_links.rs` counted 1.5 times the bytes: the scrub came by and audited the span during their reads. Their cluster now has the production
+`scrub_period`. Their seeds and limits are as they were.

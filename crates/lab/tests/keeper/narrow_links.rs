@@ -8,6 +8,7 @@ use tidewater_client::Client;
 use tidewater_lab::cluster::Cluster;
 use tidewater_lab::sim::{Detail, Route, Side, Trouble, World};
 use tidewater_protocol::NodeKind;
+use tidewater_protocol::registry::Care;
 use tokio::time::{Instant, sleep};
 
 use crate::{EAST, WEST, shape};
@@ -19,7 +20,10 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 fn run(regions: usize, scenario: impl AsyncFn(&Cluster, Client, Bytes)) {
     for seed in 0..2 {
         let report = World::run(seed, Detail::from_environment(), async |world| {
-            let cluster = Cluster::found(world, shape(regions, 6)).await?;
+            // A scrub that came by would read the span too, and its bytes would be counted.
+            let mut shape = shape(regions, 6);
+            shape.care.scrub_period = Care::DEFAULT.scrub_period;
+            let cluster = Cluster::found(world, shape).await?;
             let caller = cluster.caller(EAST).await?;
             let bytes: Vec<_> = (0..FILE_BYTES).map(|offset| (offset % 251) as u8).collect();
             scenario(&cluster, caller.client.with_timeout(TIMEOUT), bytes.into()).await;
