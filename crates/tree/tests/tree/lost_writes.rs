@@ -19,7 +19,7 @@ fn a_directory_that_its_shard_has_lost_takes_nothing_and_can_be_moved_and_remove
         assert_eq!(world.run(op).err(), Some(No::NotFound));
     }
     world.run(mv(at(DirId::ROOT, "b"), at(A, "b"))).unwrap();
-    world.run(Op::RemoveDir { at: at(A, "b") }).unwrap();
+    world.run(Op::RemoveDir { at: at(A, "b"), emptied_after: Default::default() }).unwrap();
     assert_eq!(world.ls(A), "f");
 }
 
@@ -30,7 +30,12 @@ fn a_name_that_a_shard_has_got_back_does_not_remove_a_directory_that_has_moved_o
     world.run(mv(at(DirId::ROOT, "b"), at(DirId::ROOT, "c"))).unwrap();
     world.run(save(at(B, "f"), file(1))).unwrap();
     world.shards[0].state = backup;
-    assert_eq!(world.run(Op::RemoveDir { at: at(DirId::ROOT, "b") }).err(), Some(No::NotFound));
+    assert_eq!(
+        world
+            .run(Op::RemoveDir { at: at(DirId::ROOT, "b"), emptied_after: Default::default() })
+            .err(),
+        Some(No::NotFound)
+    );
     assert_eq!(world.ls(B), "f");
 }
 
@@ -43,5 +48,10 @@ fn a_coordinator_that_has_lost_its_log_begins_a_later_reign_than_the_shards_have
     world.take_over_in(1 << 40);
     world.make_dir(DirId::ROOT, "c", DirId(13));
     assert_eq!(world.ls(DirId::ROOT), "a b c");
-    assert_eq!(world.run(Op::RemoveDir { at: at(DirId::ROOT, "a") }).err(), Some(No::NotFound));
+    assert_eq!(
+        world
+            .run(Op::RemoveDir { at: at(DirId::ROOT, "a"), emptied_after: Default::default() })
+            .err(),
+        Some(No::NotFound)
+    );
 }
