@@ -8,6 +8,7 @@ A span in a volume that does not exist was neither copied nor called lost, so `s
 **Fix.** A reply ends with the last shard that was read, and the keeper asks again for the rest. The check of [125](125-saved-onto-disks-that-were-given-up.md)
 refuses a save that names a volume without a site in its region.
 
-**Test.** `attacks::false_layouts`, and the three tests of layouts in `lab/tests/keeper/hostile_writers.rs`.
+**Test.** `attacks::false_layouts`, and the tests of layouts in `lab/tests/keeper/hostile_writers.rs`. The refusal alone passes all but
+`a_reply_that_one_layout_fills_does_not_call_other_queues_empty`.
 
 **Cost.** None.
