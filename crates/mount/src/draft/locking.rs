@@ -76,7 +76,7 @@ impl Draft {
     }
 
     /// Moves it to the newest version of its file, unless that would undo a write. If that version cannot be found,
-    /// its reads fail from now on. Returns whether what it shows has changed.
+    /// its reads fail from now on. Returns whether the kernel's pages and length may be out of date.
     pub async fn catch_up(&self) -> Result<bool> {
         let mut work = self.work.lock().await;
         let Some(place) = self.place() else { return Ok(false) };
@@ -92,7 +92,8 @@ impl Draft {
         let Some(Located { found, .. }) = newest else { return Ok(work.is_outdated) };
         let Entry::File(file) = &found.value.entry else { return Ok(false) };
         if outline.version() == Some(file.version()) {
-            return Ok(false);
+            // A log takes in others' lines by itself, and does not tell the kernel.
+            return Ok(outline.appends);
         }
         outline.move_to(stat_of_found(&found), file);
         work.body.reset(Some(Base::found(file.version(), place, found.clone())));

@@ -173,6 +173,7 @@ impl FileSystem {
     /// calls read its pages, so a zero is stored and dropped again.
     pub(super) async fn show_draft(&self, ino: Ino, size: u64) -> Result<()> {
         if let Some(last) = size.checked_sub(1) {
+            self.drop_pages(ino, last).await?;
             self.store(ino, last, Bytes::from_static(&[0])).await?;
         }
         self.drop_pages(ino, 0).await

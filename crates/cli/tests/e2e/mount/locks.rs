@@ -476,3 +476,18 @@ fn duckdb_loses_no_commit_of_processes_that_take_turns() {
         "#,
     );
 }
+
+#[test]
+fn a_holder_copies_all_of_a_log_that_it_has_appended_to() {
+    Machine::new().python(
+        r#"
+        write("a/f", b"1")
+        fd, copy = create("a/f", os.O_APPEND), os.memfd_create("copy")
+        with open("b/f", "ab") as other:
+            other.write(b"2")
+        os.write(fd, b"3"), os.fsync(fd), fcntl.flock(fd, fcntl.LOCK_EX)
+        os.sendfile(copy, fd, 0, 9)
+        assert os.pread(copy, 9, 0) == b"123"
+        "#,
+    );
+}
