@@ -432,3 +432,32 @@ fn a_million_entries_are_listed_in_bounded_memory() {
     println!("the mount's memory peaked at {peak} KiB");
     assert!(peak.parse::<u64>().unwrap() < MAX_RESIDENT_KIB);
 }
+
+/// The kernel keeps two renames apart by their directory's inode, and one that another mount has moved has two.
+#[test]
+fn only_one_of_two_renames_of_a_draft_through_a_moved_directory_succeeds() {
+    Machine::new().python(
+        r#"
+        def rename(dir, pause):
+            barrier.wait(), time.sleep(pause)
+            try:
+                return os.rename("f", "g", src_dir_fd=dir, dst_dir_fd=dir) is None
+            except FileNotFoundError:
+                return False
+
+        barrier = threading.Barrier(2)
+        for n in range(200):
+            os.mkdir(f"a/old{n}")
+            old, fd = os.open(f"a/old{n}", os.O_RDONLY), create(f"a/old{n}/f")
+            os.rename(f"b/old{n}", f"b/new{n}")
+            new, results = os.open(f"a/new{n}", os.O_RDONLY), []
+            during(
+                lambda: results.append(together(lambda: rename(old, 0), lambda: rename(new, n % 20 / 2000))),
+                lambda: os.pwrite(fd, b"x", 0),
+            )
+            assert sorted(results[0]) == [False, True], (n, results)
+            [os.close(it) for it in (old, new, fd)]
+            assert os.listdir(f"b/new{n}") == ["g"]
+        "#,
+    );
+}
