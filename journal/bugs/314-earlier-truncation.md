@@ -10,5 +10,4 @@ those two, or an empty file. Otherwise a log or a bare truncation keeps the othe
 **Test.** `earlier-truncation-wipes-out-later-saves.py`, `a_truncation_undoes_only_what_it_saw_or_an_overwrite` in the simulator, and the mount's model, which
 has the new rule.
 
-**Cost.** A flag in each entry and in each save, and `Onto::Truncate`. Outside the primary an open sees a version that may lag, so `> f` just after another
-region's append or create can now give `ESTALE`.
+**Cost.** A flag in each entry and in each save, and `Onto::Truncate`. At first it misjudged the saves of other regions: see 760.

@@ -102,7 +102,7 @@ impl Client {
             change: Change::default(),
             xattrs: None,
             opened: None,
-            continues_overwrite: false,
+            continues_overwrite: onto == Onto::Nothing,
             lock: None,
             upload: Upload::new(self.clone(), id, key),
             contents: None,
@@ -243,7 +243,8 @@ impl Writer {
         self
     }
 
-    /// Says that the version which it follows is one by which the same writer overwrote the file.
+    /// Says that the version which it follows is one by which the same writer overwrote the file. A file that
+    /// is created whole counts as such unless this says otherwise.
     pub fn set_continues_overwrite(&mut self, continues: bool) -> &mut Writer {
         self.continues_overwrite = continues;
         self

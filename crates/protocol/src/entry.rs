@@ -71,7 +71,7 @@ pub struct File {
     pub contents: Contents,
     /// What has been appended since.
     pub tail: Option<Tail>,
-    /// Whether all of it was saved by one writer, who asked to be rid of whatever the name held. See
+    /// Whether all of it was saved by one writer, who created it exclusively or overwrote what was there. See
     /// [`Onto::Truncate`](crate::write::Onto::Truncate).
     pub is_overwrite: bool,
     /// Its extended attributes.

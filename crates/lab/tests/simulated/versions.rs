@@ -247,13 +247,17 @@ fn what_is_appended_after_a_file_was_closed_to_a_user_stays_closed() {
 #[test]
 fn a_truncation_undoes_only_what_it_saw_or_an_overwrite() {
     check(async |_, east, _| {
-        let seen = save(east, "/a/f", Onto::Nothing, "old").await?;
+        let seen = save(east, "/a/f", Onto::Append(None), "old").await?;
         assert_no(save(east, "/a/f", Onto::Truncate(None), "").await, No::Outdated);
         save(east, "/a/f", Onto::Truncate(Some(seen)), "first").await?;
         let last = save(east, "/a/f", Onto::Truncate(Some(seen)), "second").await?;
         save(east, "/a/f", Onto::Append(None), "+").await?;
         assert_no(save(east, "/a/f", Onto::Truncate(Some(last)), "").await, No::Outdated);
         assert_eq!(east.get("/a/f").await?, "second+");
+        save(east, "/a/g", Onto::Append(None), "another file").await?;
+        save(east, "/a/g", Onto::Truncate(Some(last)), "").await?;
+        east.put("/a/h", "put").await?;
+        save(east, "/a/h", Onto::Truncate(None), "").await?;
         Ok(())
     });
 }

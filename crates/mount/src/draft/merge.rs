@@ -3,7 +3,9 @@
 //! Mostly that is a conflict, and the writer is told. But a log's writer would not hear of it, since its errors
 //! go to the log. And a bare truncation has an outcome that loses nothing: it came first, as on a local disk.
 
-use tidewater_client::{Kind, Located, Onto, Version};
+use std::time::Duration;
+
+use tidewater_client::{Kind, Located, Onto, RegionId, Version};
 use tidewater_protocol::{Entry, File};
 
 use super::body::{Body, PIECE_BYTES};
@@ -21,7 +23,35 @@ pub struct Carried {
     times: usize,
 }
 
+/// How often a wait for the primary looks whether there is an outage. A guess.
+const LOOK_FOR_OUTAGE_EVERY: Duration = Duration::from_secs(1);
+
 impl Draft {
+    /// A truncation takes away all that was saved before its open, which another region's lookups may not show yet.
+    pub(super) async fn see_newest(&self) -> Result<()> {
+        let client = &self.desk.client;
+        let place = self.place().filter(|_| client.region() != RegionId::PRIMARY);
+        let Some(place) = place else { return Ok(()) };
+        let outage = async {
+            loop {
+                tokio::time::sleep(LOOK_FOR_OUTAGE_EVERY).await;
+                if let Err(error) = client.require_no_outage(place.dir).await {
+                    return error;
+                }
+            }
+        };
+        let found = tokio::select! {
+            found = async { client.sync().await?; client.lookup(&place).await } => found,
+            error = outage => Err(error),
+        };
+        self.outline.lock().seen = match found.map(|found| found.value.entry) {
+            Ok(Entry::File(file)) => Some(file.version()),
+            Ok(Entry::Directory(_)) | Err(tidewater_client::Error::No(..)) => None,
+            Err(error) => return Err(error.before_write().into()),
+        };
+        Ok(())
+    }
+
     /// The save `onto` that was refused, because the name holds something else by now. Returns whether the draft
     /// has been changed so that another save can succeed.
     pub(super) async fn merge(

@@ -234,6 +234,9 @@ impl Draft {
     pub async fn open(&self, thread: Pid, flags: i32) -> Result<()> {
         let mut work = self.work.lock().await;
         work.require_sound().map_err(|_| Error::WALK_AGAIN)?;
+        if flags & libc::O_TRUNC != 0 {
+            self.see_newest().await?;
+        }
         self.writers.lock().opened_by(thread, flags)?;
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);
