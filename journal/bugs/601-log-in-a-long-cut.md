@@ -7,6 +7,8 @@
 **Fix.** The writer looks in the file for what it sent: for its id, or for an extent of the same bytes if they were too few to have one. Another writer's append
 of the very same short bytes in that time is taken for its own.
 
+A real cut of eleven minutes showed that the first version of this locked the draft's outline twice, and hung. No quick test reaches that code.
+
 **Test.** `a_save_whose_answer_is_forgotten_is_found_in_the_file` in the simulator.
 
 **Cost.** None.

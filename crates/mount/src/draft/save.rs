@@ -249,7 +249,8 @@ impl Draft {
     async fn look_for(&self, unsettled: &Unsettled) -> Result<Option<Timed<Version>>> {
         let Unsettled { writer, attempt } = unsettled;
         self.desk.client.sync().await?;
-        let (last, is_listed) = (self.outline.lock().version(), self.is_listed());
+        let last = self.outline.lock().version();
+        let is_listed = self.is_listed();
         let appends = matches!(attempt.onto, Onto::Append(_));
         let found = match attempt.onto.appends() && is_listed {
             true => self.find_file(&attempt.place).await?.map(|located| located.found),
