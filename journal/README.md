@@ -3,6 +3,10 @@
 Why Tidewater is as it is: each problem, the options, what was measured, and the wrong guesses. A figure is of
 the code as it was then, and most come from a busy machine.
 
+[bugs/](bugs) has a page for each bug that was fixed or tried since `d27304e`: how it showed, its cause, its fix, its test and what that cost.
+
+Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. It failed its tests and was never reviewed, so the next commit shelved it, and only its bug fixes were brought back.
+
 ## Where we began
 
 - [starting-design](starting-design.md): what we took on trust, from a written design, TernFS and reported figures
