@@ -9,7 +9,7 @@ queue of [chores](chores.md) grew without limit too, and no region could leave t
 
 ## What was chosen
 
-**There is no state called "away".** History is kept from the oldest mark on, but never from before `region_grace` ago. A
+**There is no state called "away".** History is kept for the retention period behind the oldest mark, but never from before `region_grace` ago. A
 flag in the map would need someone to set and clear it, and a node that has just started, and has heard no mark, would set
 it wrongly. With a bound, a mark that is unknown simply counts as the whole grace. One case needs care: while a replica
 set of the primary is down, every mark stands still. So a node prunes past a mark only after every set has answered it.

@@ -37,7 +37,7 @@ wall clocks, so their arguments are unchanged. Starting from zero also makes a t
 
 Our first plan let each node's clock always run. That is wrong. A learner that stays up through a two-day outage of the primary is two
 days ahead, and if it is heard an hour after the voters return, time leaps and that hour's removals are purged at once. So **a
-clock runs only while its node hears most voters of some group**, and for a second more. That also keeps a pause, or a leap of one
+clock runs only while its node hears most voters of some group that has had a leader within 10 s**, and for a second more. That also keeps a pause, or a leap of one
 machine's monotonic clock, from adding more than a second.
 
 A node that has stopped cannot tell an outage from a cut. It gives clients both its time and how long it has stood still. They date
@@ -73,12 +73,26 @@ A node outside the primary refuses writes once it has heard of no leader for 1.5
 pause. It now counts only the time for which it was running. After a pause it is as after a start: it holds a write until it has news, so
 that a node that wakes in a cut still refuses the write and does not leave it unknown.
 
+## History ages by its shard's uptime
+
+With several replica sets, time goes on while one set is down. So its outage counted toward the retention of its files, which nobody could restore meanwhile.
+And if it returns cut off from the others and takes writes, its time leaps when it hears them. In the simulator a file that it had removed 20 s before was
+then purged, with a retention of 300 s.
+
+| Option | Why not |
+|---|---|
+| Stop time while any set is down. | No lock or claim would run out. |
+| Each node discounts the leaps that it has seen. Built first. | A leader that started after the leap pruned early, and the outage itself still counted. |
+| Log each leap. | The leader can die between the leap and that entry, and a gap in a log looks just like an idle shard. |
+| **Log the time that was served.** | Chosen. Whatever is not logged does not count, so a crash can only keep history for longer. |
+
+A leader adds up steps of half a second, and leaves out any that took over 1.5 s. While its shard has history, it logs the sum once a minute, or 64 times in a shorter retention.
+The shard keeps 128 readings. Between two it takes any outage to have come last. In a unit test of ten days with outages, a day's retention ends less than an hour late. Each change of leader adds up to a minute.
+A reading also has the lowest tide mark, so retention is counted from when every region showed a removal.
+
 ## Left open
 
-- With several replica sets, time goes on while one set is down. If that set returns cut off from all others and takes writes, its time
-  leaps when it hears them. In the simulator a file that it had removed 20 s before was then purged, with a retention of 300 s. Pruning now
-  discounts a leap that its node has seen (`metadata/src/leaps.rs`). That is not logged, so a leader that starts after the leap still prunes
-  early. Stopping time while any set is down was rejected, since no lock or claim would then run out.
+- Only history ages by a shard's uptime. Locks, claims, stored replies and open files age by cluster time, so the outage of one of several sets counts for them.
 - If all of the primary is put back from a backup and no other region is up, its time goes back too. A client that has seen a later time
   cannot write until it is restarted.
 - Certificates expire by wall clocks, if they were issued to expire.

@@ -140,7 +140,8 @@ impl Rmdir {
     after_help = "Examples:\n  tidewater restore /shared/result-7\n  tidewater restore --at '3h ago' /shared/result-7"
 )]
 pub struct Restore {
-    /// Instead, the version that a file had at TIME. Before the retention period, the next that is still kept
+    /// Instead, the version that a file had at TIME. Before the retention period, the next that is still kept,
+    /// less what was appended since
     #[arg(long, value_name = "TIME")]
     at: Option<When>,
     #[arg(required = true, value_name = "PATH")]

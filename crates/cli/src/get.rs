@@ -240,7 +240,7 @@ async fn save(reader: Reader, local: &Path, bar: &ProgressBar) -> Result<()> {
 }
 
 async fn stream(mut reader: Reader, mut to: File, bar: &ProgressBar) -> Result<()> {
-    while let Some(bytes) = reader.read().await.map_err(tidewater_client::Error::after_lookup)? {
+    while let Some(bytes) = reader.read().await? {
         bar.inc(bytes.len() as u64);
         to = local_io(move || to.write_all(&bytes).map(|()| to)).await?;
     }

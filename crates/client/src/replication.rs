@@ -69,7 +69,7 @@ impl Client {
         if file.id == file.id.veiled() {
             return Err(Error::No(No::AccessDenied, seen));
         }
-        let mut records = Vec::from_iter(file.records().whole);
+        let mut records = Vec::from_iter(file.whole_record());
         let mut next = Some(0);
         while let Some((tail, offset)) = file.tail.zip(next) {
             let call = GetExtents { tail, offset, seen };

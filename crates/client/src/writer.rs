@@ -80,13 +80,13 @@ impl Client {
                 break place?;
             }
         };
-        // An extent is kept with the others of its file.
-        let tail_home = match onto {
-            Onto::Extend(version) | Onto::Append(Some(version)) => version.tail_home,
-            Onto::Append(None) => Box::pin(self.tail_home_at(&path)).await?,
+        // An extent is kept at its file's home.
+        let home = match onto {
+            Onto::Extend(version) | Onto::Append(Some(version)) => Some(version.home),
+            Onto::Append(None) => Box::pin(self.home_at(&path)).await?,
             _ => None,
         };
-        let home = tail_home.unwrap_or(self.shared.routing.shards.of(place.dir.id));
+        let home = home.unwrap_or(self.shared.routing.shards.of(place.dir.id));
         let id = FileId::new(
             home,
             self.checked_now(walk.deadline).await?.max(not_before),
@@ -131,10 +131,10 @@ impl Client {
         })
     }
 
-    /// The shard that keeps the tail of the file at `path`. A move does not take the tail along.
-    async fn tail_home_at(&self, path: &Path) -> Result<Option<ShardId>> {
+    /// The home of the file at `path`, which a move does not change.
+    async fn home_at(&self, path: &Path) -> Result<Option<ShardId>> {
         match self.find(path, LastLink::Keep).await.map(|found| found.value.entry) {
-            Ok(Entry::File(file)) => Ok(file.version().tail_home),
+            Ok(Entry::File(file)) => Ok(Some(file.id.home())),
             Ok(Entry::Directory(_)) | Err(Error::No(..)) => Ok(None),
             Err(Error::RetryLater(failure)) => Err(Error::Refused(failure)),
             Err(error) => Err(error),

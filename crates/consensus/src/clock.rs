@@ -16,10 +16,14 @@ use tokio::time::Instant;
 /// pause or a leap of the monotonic clock adds to any age. A guess, above the stalls of a busy node.
 const RUNS_FOR: Duration = Duration::from_secs(1);
 
+/// How long it runs on among voters that have no leader. A start or an election must not stop it, since
+/// the deadlines of writes are in cluster time. A guess, well above both.
+const RUNS_WITHOUT_LEADER: Duration = Duration::from_secs(10);
+
 /// Never goes back, and rises to any later time that it is shown.
 ///
-/// It runs only while this node hears most voters of some group. Otherwise a node that stayed up
-/// through an outage would carry the whole outage into the cluster's time when the others return.
+/// It runs only while this node hears most voters of some group, and such a group has lately had a leader. Otherwise
+/// the nodes that are up during an outage would carry the whole outage into the cluster's time.
 pub struct Clock {
     started: Instant,
     /// How much of this process's life the clock has stood still for, not counting a present stop.
@@ -30,14 +34,17 @@ pub struct Clock {
     origin_ns: AtomicU64,
     /// Until when in this process's life cluster time is known to have moved.
     moved_until_ns: AtomicU64,
+    /// When in this process's life it last knew of a leader.
+    led_at_ns: AtomicU64,
     wall_offsets: Mutex<Option<RangeInclusive<DateOffset>>>,
 }
 
 impl Clock {
     pub(crate) fn new() -> Clock {
-        let (skipped_ns, limit_ns, origin_ns, moved_until_ns, wall_offsets) = Default::default();
+        let (skipped_ns, limit_ns, origin_ns, moved_until_ns, led_at_ns, wall_offsets) =
+            Default::default();
         let started = Instant::now();
-        Clock { started, skipped_ns, limit_ns, origin_ns, moved_until_ns, wall_offsets }
+        Clock { started, skipped_ns, limit_ns, origin_ns, moved_until_ns, led_at_ns, wall_offsets }
     }
 
     /// The time now.
@@ -72,13 +79,17 @@ impl Clock {
         self.started.elapsed()
     }
 
-    /// Takes the wall clocks that can be `heard` of a group's `voters`, and runs on if they are most.
-    pub(crate) fn handle_pulse(&self, mut heard: Vec<DateOffset>, voters: usize) {
+    /// Takes the wall clocks that can be `heard` of a group's `voters`, and runs on if they are most
+    /// and such a group `is_led`, or lately was.
+    pub(crate) fn handle_pulse(&self, mut heard: Vec<DateOffset>, voters: usize, is_led: bool) {
         heard.sort_unstable();
         let spare = heard.len().checked_sub(voters / 2 + 1);
         *self.wall_offsets.lock() = spare.map(|spare| heard[spare]..=heard[voters / 2]);
-        if spare.is_some() {
-            let uptime_ns = nanos(self.uptime());
+        let uptime_ns = nanos(self.uptime());
+        if is_led {
+            self.led_at_ns.store(uptime_ns, SeqCst);
+        }
+        if spare.is_some() && uptime_ns - self.led_at_ns.load(SeqCst) < nanos(RUNS_WITHOUT_LEADER) {
             let stopped_ns = uptime_ns.saturating_sub(self.limit_ns.load(SeqCst));
             let skipped_ns = self.skipped_ns.fetch_max(stopped_ns, SeqCst).max(stopped_ns);
             self.limit_ns.store(uptime_ns - skipped_ns + nanos(RUNS_FOR), SeqCst);

@@ -24,7 +24,6 @@ mod detached;
 mod fetcher;
 mod founding;
 mod inspect;
-mod leaps;
 mod machine;
 mod map;
 mod node;
@@ -43,6 +42,7 @@ mod stored_map;
 mod tide;
 mod transactions;
 mod upkeep;
+mod uptime;
 mod vitals;
 mod window;
 mod writes;
@@ -139,6 +139,7 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().seal()));
             tasks.push(env.spawn_owned(node.clone().ask_for_seals()));
             tasks.push(env.spawn_owned(node.clone().coordinate()));
+            tasks.push(env.spawn_owned(node.clone().count_uptime()));
             tasks.push(env.spawn_owned(node.clone().prune()));
             tasks.push(env.spawn_owned(node.clone().plan_volumes()));
         } else {

@@ -28,6 +28,7 @@ use crate::routing::Leaders;
 use crate::seals::Seals;
 use crate::tide::Tide;
 use crate::transactions::Requests;
+use crate::uptime::UnloggedUptime;
 use crate::vitals::ShardCounts;
 use crate::{Config, StartError, map};
 
@@ -50,6 +51,7 @@ pub struct Node {
     pub regions: Regions,
     pub dates: Dates,
     pub seals: Seals,
+    pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
     pub requests: Requests,
     pub reads: ShardCounts,
@@ -94,6 +96,7 @@ impl Node {
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),
             seals: Seals::default(),
+            uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
             requests: Requests::default(),
             reads: ShardCounts::new(map.shards),

@@ -8,8 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::read::{Answer, GetExtents, GetLayout, List, Lookup, StatDir, When};
-use tidewater_protocol::{Extent, Failure, Layout, No, Resolved, Role, ShardId, Time, Timed, Veil};
+use tidewater_protocol::read::{
+    Answer, GetExtents, GetLayout, GetTailAt, List, Lookup, StatDir, When,
+};
+use tidewater_protocol::{
+    Extent, Failure, Layout, No, Resolved, Role, ShardId, Tail, Time, Timed, Veil,
+};
 use tidewater_store::{Fault, State};
 use tidewater_tree::shard::{Files, Polled, Query, Reading};
 use tokio::time::Instant;
@@ -41,7 +45,8 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         .on(node, Node::list_removed)
         .on(node, Node::locate)
         .on(node, Node::get_layout)
-        .on(node, Node::get_extents);
+        .on(node, Node::get_extents)
+        .on(node, Node::get_tail_at);
 }
 
 impl Node {
@@ -144,6 +149,28 @@ impl Node {
             false => files.extents(state, tail, offset),
         };
         self.read_immutable(tail.id.home(), seen, read).await
+    }
+
+    async fn get_tail_at(
+        self: Arc<Self>,
+        _: Context,
+        GetTailAt { tail, time, seen }: GetTailAt,
+    ) -> Result<Result<Option<Tail>, No>, Failure> {
+        let home = tail.id.home();
+        if !self.shards.contains(home) {
+            return Ok(Err(No::NotFound));
+        }
+        self.bring_to(home, seen).await?;
+        let earlier =
+            self.read_until(home, self.patience(home, When::At(seen)), |it, state, now| {
+                Ok(match it.safe_time(now) >= seen {
+                    false => None,
+                    true if !it.files().has_tail_key(state, tail)? => Some(Err(No::NotFound)),
+                    true => Some(Ok(it.files().tail_at(state, tail.id, time.min(seen))?)),
+                })
+            });
+        // A key opens nothing that was appended later.
+        Ok(earlier.await?.map(|it| it.map(|it| if it.len < tail.len { it } else { tail })))
     }
 
     /// Reads a row that was written by the time `seen`. It never changes, so only its absence needs

@@ -8,19 +8,21 @@ use futures::future::join_all;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::read::GetExtents;
-use tidewater_protocol::upkeep::AreReplicated;
+use tidewater_protocol::upkeep::{AreKept, AreReplicated, FindTails};
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{
-    Call, Failure, FileId, GroupId, Layout, RegionId, RegionState, ShardId, Tail, Time,
+    Call, DirId, Failure, FileId, GroupId, Layout, RegionId, RegionState, ShardId, Tail, Time,
 };
-use tidewater_tree::shard::{Command, HeldVersion};
+use tidewater_tree::shard::{Awaited, Command, HeldVersion};
 
 use crate::node::Node;
 use crate::pruning::MAX_BATCHES;
 use crate::reads::PATIENCE;
 
+const _: () = assert!(HeldVersion::BATCH <= AreReplicated::MAX_FILES);
+
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, Node::are_replicated);
+    router.on(node, Node::are_replicated).on(node, Node::find_tails).on(node, Node::are_kept);
 }
 
 impl Node {
@@ -29,17 +31,7 @@ impl Node {
         _: Context,
         AreReplicated { shard, files, saved_by, heard_within }: AreReplicated,
     ) -> Result<Vec<bool>, Failure> {
-        if files.len() > AreReplicated::MAX_FILES || files.iter().any(|it| it.home() != shard) {
-            return Err(Failure::Malformed("too many files, or not of that shard".into()));
-        }
-        // From then on, a record that is missing has been purged. The leader of a shard also asks about
-        // extents that were appended later, which it has just read.
-        if self.is_primary() {
-            self.host.confirm(shard.into()).await?;
-        }
-        self.bring_to(shard, saved_by).await?;
-        let is_final = |now| (now >= saved_by).then_some(());
-        self.read_until(shard, PATIENCE, |it, _, now| Ok(is_final(it.safe_time(now)))).await?;
+        self.until_final(shard, files.iter().map(|it| it.home()), saved_by).await?;
 
         let (map, marks) = (self.map(), self.marks());
         let wanted = map.region_ids().count().min(2);
@@ -71,6 +63,58 @@ impl Node {
         Ok(copied.into_iter().map(is_replicated).collect())
     }
 
+    async fn find_tails(
+        self: Arc<Self>,
+        _: Context,
+        FindTails { shard, files }: FindTails,
+    ) -> Result<Vec<Option<Tail>>, Failure> {
+        let latest = files.iter().map(|&(_, time)| time).max().unwrap_or_default();
+        self.until_final(shard, files.iter().map(|(file, _)| file.home()), latest).await?;
+        let mut tails = Vec::new();
+        for (file, time) in files {
+            let tail = self.read_or_fetch(shard, |it, state, _| {
+                let id = it.files().tail_of(state, file)?;
+                id.map_or(Ok(None), |id| it.files().tail_at(state, id, time))
+            });
+            tails.push(tail.await?);
+        }
+        Ok(tails)
+    }
+
+    async fn are_kept(
+        self: Arc<Self>,
+        _: Context,
+        AreKept { shard, dirs, removed_by }: AreKept,
+    ) -> Result<Vec<bool>, Failure> {
+        self.until_final(shard, dirs.iter().map(|&dir| self.shards.of(dir)), removed_by).await?;
+        let mut kept = Vec::new();
+        for dir in dirs {
+            kept.push(
+                self.read_or_fetch(shard, |it, state, _| it.keeps_removed(state, dir)).await?,
+            );
+        }
+        Ok(kept)
+    }
+
+    /// Waits until this replica of `shard` has all that was done by `time`. From then on, what is
+    /// missing has been purged. `homes` are the shards of what it is asked about.
+    async fn until_final(
+        &self,
+        shard: ShardId,
+        mut homes: impl ExactSizeIterator<Item = ShardId>,
+        time: Time,
+    ) -> Result<(), Failure> {
+        if homes.len() > AreReplicated::MAX_FILES || homes.any(|home| home != shard) {
+            return Err(Failure::Malformed("too many files, or not of that shard".into()));
+        }
+        if self.is_primary() {
+            self.host.confirm(shard.into()).await?;
+        }
+        self.bring_to(shard, time).await?;
+        let is_final = |now| (now >= time).then_some(());
+        self.read_until(shard, PATIENCE, |it, _, now| Ok(is_final(it.safe_time(now)))).await
+    }
+
     /// Goes through the shard's held versions, beginning at `from`, for as long as that releases
     /// any. Returns where to go on later, unless it has reached the end.
     pub async fn release_held(
@@ -93,53 +137,93 @@ impl Node {
         Ok(from)
     }
 
-    /// Those of `held` whose replacement is in two regions, is purged, or is about to be.
+    /// Those of `held` whose replacement is in two regions, is purged, or is about to be, and the names
+    /// of the directories that are no longer kept.
     async fn releasable(&self, held: Vec<HeldVersion>) -> Vec<Removed> {
-        let Some(newest) = held.first() else { return Vec::new() };
-        let saved_by = newest.version.until;
-        let whole = held.iter().filter_map(|it| it.waits_for.whole).collect();
-        let mut settled = self.replicated_among(whole, saved_by).await;
-        let tails = held.iter().filter_map(|it| it.waits_for.tail).map(|it| it.id);
-        let tails = BTreeSet::from_iter(tails).into_iter().map(|tail| async move {
-            (self.is_tail_replicated(tail, saved_by).await == Ok(true)).then_some(tail)
-        });
-        settled.extend(join_all(tails).await.into_iter().flatten());
-        let mut released = Vec::new();
-        for HeldVersion { version, owns, waits_for } in held {
-            if waits_for.ids().all(|id| settled.contains(&id)) {
-                settled.extend(owns.ids());
+        let (mut files, mut dirs) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        for version in &held {
+            match version.waits_for {
+                Some(Awaited::Replacement(file)) => {
+                    files.entry(file.home()).or_default().push((file, version))
+                }
+                Some(Awaited::Directory(dir)) => {
+                    dirs.entry(self.shards.of(dir)).or_default().push((dir, version))
+                }
+                None => {}
+            }
+        }
+        // A shard that does not answer holds back only the versions that wait for it.
+        let files =
+            join_all(files.into_iter().map(|(home, waits)| self.settled_among(home, waits)));
+        let dirs = join_all(dirs.into_iter().map(|(shard, waits)| self.gone_among(shard, waits)));
+        let answers = files.await.into_iter().chain(dirs.await);
+        let settled = Vec::from_iter(answers.flat_map(Result::unwrap_or_default));
+        let (mut released, mut purged) = (Vec::new(), BTreeSet::new());
+        for HeldVersion { version, owns, waits_for, .. } in held {
+            let is_purged = |it| matches!(it, Awaited::Replacement(file) if purged.contains(&file));
+            if waits_for.is_none_or(is_purged) || settled.contains(&version) {
+                purged.extend(owns);
                 released.push(version);
             }
         }
         released
     }
 
-    /// Whether a tail is in two regions or is purged, as far as it had grown when the retention of a
-    /// version that was `replaced` at that time ended. A log that never stops would hold it for good.
-    async fn is_tail_replicated(&self, id: FileId, replaced: Time) -> Result<bool, Failure> {
-        let (tail, seen) = (Tail { id, len: u64::MAX, key: 0 }, self.now());
-        let (mut next, retention_ends) = (Some(0), replaced + self.map().retention);
-        while let Some(offset) = next {
-            let call = GetExtents { tail, offset, seen };
-            let Ok(page) = self.ask_home(id.home(), &call).await? else { break };
-            let (records, later): (Vec<_>, Vec<_>) =
-                tail.records_on(&page).partition(|record| record.born() <= retention_ends);
-            if records.len() > self.replicated_among(records, replaced).await.len() {
-                return Ok(false);
-            }
-            next = tail.goes_on_at(&page).filter(|_| later.is_empty());
-        }
-        Ok(true)
+    /// Those of the names of removed directories of one `shard` whose directory it no longer keeps.
+    async fn gone_among(
+        &self,
+        shard: ShardId,
+        waits: Vec<(DirId, &HeldVersion)>,
+    ) -> Result<Vec<Removed>, Failure> {
+        let removed_by = waits.iter().map(|(_, held)| held.version.until).max().unwrap_or_default();
+        let dirs = waits.iter().map(|&(dir, _)| dir).collect();
+        let kept = self.ask_home(shard, &AreKept { shard, dirs, removed_by }).await?;
+        let gone = waits.into_iter().zip(kept).filter(|&(_, is_kept)| !is_kept);
+        Ok(gone.map(|((_, held), _)| held.version.clone()).collect())
     }
 
-    /// A home that does not answer holds back only the versions that wait for its files.
-    async fn replicated_among(&self, files: Vec<FileId>, saved_by: Time) -> BTreeSet<FileId> {
-        let ask = |call: AreReplicated| async move {
-            let replies = self.ask_home(call.shard, &call).await.unwrap_or_default();
-            call.files.into_iter().zip(replies).filter_map(|(file, yes)| yes.then_some(file))
+    /// Those of the versions that wait for files of one `home` whose file is in two regions or is purged.
+    async fn settled_among(
+        &self,
+        home: ShardId,
+        waits: Vec<(FileId, &HeldVersion)>,
+    ) -> Result<Vec<Removed>, Failure> {
+        let replaced = waits.iter().map(|(_, held)| held.version.until).max().unwrap_or_default();
+        let files = waits.iter().map(|&(file, _)| file).collect();
+        let call =
+            AreReplicated { shard: home, files, saved_by: replaced, heard_within: Duration::MAX };
+        let wholes = self.ask_home(home, &call).await?;
+        let files = waits.iter().map(|(file, held)| (*file, held.since)).collect();
+        let tails = self.ask_home(home, &FindTails { shard: home, files }).await?;
+        let judge = async |((&(_, held), is_whole_safe), tail): ((&(_, &HeldVersion), _), _)| {
+            let is_safe = match tail {
+                Some(tail) if is_whole_safe => {
+                    self.is_tail_replicated(tail, held).await == Ok(true)
+                }
+                _ => is_whole_safe,
+            };
+            is_safe.then(|| held.version.clone())
         };
-        let calls = AreReplicated::calls(files, saved_by, Duration::MAX);
-        join_all(calls.into_iter().map(ask)).await.into_iter().flatten().collect()
+        let verdicts = join_all(waits.iter().zip(wholes).zip(tails).map(judge)).await;
+        Ok(verdicts.into_iter().flatten().collect())
+    }
+
+    /// Whether the tail that a version is `held` for is in two regions or is purged.
+    async fn is_tail_replicated(&self, tail: Tail, held: &HeldVersion) -> Result<bool, Failure> {
+        let (home, mut next) = (tail.id.home(), Some(0));
+        while let Some(offset) = next {
+            let call = GetExtents { tail, offset, seen: held.since };
+            let Ok(page) = self.ask_home(home, &call).await? else { break };
+            for call in
+                AreReplicated::calls(tail.records_on(&page).collect(), held.since, Duration::MAX)
+            {
+                if self.ask_home(home, &call).await?.contains(&false) {
+                    return Ok(false);
+                }
+            }
+            next = tail.goes_on_at(&page);
+        }
+        Ok(true)
     }
 
     async fn ask_home<C: Call>(&self, home: ShardId, call: &C) -> Result<C::Reply, Failure> {

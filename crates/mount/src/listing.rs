@@ -1,9 +1,12 @@
 //! An open directory: a snapshot that is read a page at a time, with the reader's own new files among it.
+//!
+//! If the snapshot is pruned while the directory is open, the listing goes on after its last name in a
+//! new one. POSIX allows that: each entry that is there throughout is listed once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_client::{Client, DirId, Listing, Name, Stat};
+use tidewater_client::{Client, DirId, Listing, Name, No, Stat};
 
 use crate::draft::Draft;
 use crate::error::Result;
@@ -53,11 +56,11 @@ impl Cursor {
         while let Some(Page { start, items, listing }) = &self.page {
             let end = start + items.len() as u64;
             let next = if position < *start {
-                self.page(0, None, self.client.at(listing.time).list_page(self.dir, None).await?)
+                self.page(0, None, self.list(listing, None).await?)
             } else if position >= end
-                && let Some(next) = self.client.next_page(listing).await?
+                && let Some((last, _)) = listing.entries.last().filter(|_| listing.more)
             {
-                self.page(end, listing.entries.last().map(|(name, _)| name), next)
+                self.page(end, Some(last), self.list(listing, Some(last)).await?)
             } else {
                 break;
             };
@@ -65,6 +68,16 @@ impl Cursor {
         }
         let page = self.page.as_ref();
         Ok(page.and_then(|it| it.items.get((position - it.start) as usize..)).unwrap_or_default())
+    }
+
+    /// A page of the same snapshot as `other`, or of a new one if that has been pruned.
+    async fn list(&self, other: &Listing, after: Option<&Name>) -> Result<Listing> {
+        match self.client.at(other.time).list_page(self.dir, after.cloned()).await {
+            Err(error) if error.is(No::Pruned) => {
+                Ok(self.client.list_page(self.dir, after.cloned()).await?)
+            }
+            page => Ok(page?),
+        }
     }
 
     fn page(&self, start: u64, after: Option<&Name>, listing: Listing) -> Page {

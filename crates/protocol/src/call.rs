@@ -111,6 +111,8 @@ methods! {
     19 Trace: Meta,
     26 GetExtents: Reader,
     100 Locate: Reader,
+    115 GetTailAt: Reader,
+    116 Pin: Reader,
 
     // Between metadata nodes.
     20 Steps: Meta,
@@ -144,6 +146,8 @@ methods! {
     56 ConfirmDisks: Admin,
     57 ListDoubts: Reader,
     59 PassEpoch: Meta | Storage,
+    117 FindTails: Meta,
+    118 AreKept: Meta,
 
     // The registry: 60 to 79.
     60 SetMap: Admin,
@@ -189,6 +193,7 @@ impl Method {
         let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
         is_listing
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
+            || matches!(self, GetTailAt | Pin)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
     }
 

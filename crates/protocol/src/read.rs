@@ -241,3 +241,25 @@ pub struct GetExtents {
     pub seen: Time,
 }
 call!(GetExtents => Result<Vec<(u64, Extent)>, No>);
+
+/// Asks a tail's home how far it had grown at some time, however long ago. The reply is `None` if the
+/// file's last whole save was all that it had.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetTailAt {
+    /// The tail, as a later version has it.
+    pub tail: Tail,
+    /// The time.
+    pub time: Time,
+    /// The time of the answer in which the client found that later version.
+    pub seen: Time,
+}
+call!(GetTailAt => Result<Option<Tail>, No>);
+
+/// Tells a file's home that a read of the file is waiting for blocks that are out of reach. If the file
+/// has been removed, it is kept for a retention period from now.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    /// The id of its last whole save.
+    pub file: FileId,
+}
+call!(Pin => ());

@@ -153,6 +153,8 @@ pub enum Effect {
     Rewrite(DirId, Name, Entry),
     /// Adds an extent to a tail, at its home. The tail is given with the length that it then has.
     Extend(Tail, Extent),
+    /// Gives a file its tail, at their home. If the file lived in its entry, those bytes come first.
+    BeginTail(FileId, Tail, Option<Extent>),
     /// Grants, renews or ends a lease.
     Lease(Leased, Option<Grant>),
     /// Ends an entry. The history owns it.

@@ -83,6 +83,8 @@ pub enum Task {
     Lost(RegionId, Vec<u64>),
     /// These files may not be lost after all, so every region's copy of them is waited for again.
     Found(Vec<FileId>),
+    /// A read of this file is waiting. Its purge is put off, but is not renewed for longer than this.
+    Pin(FileId, std::time::Duration),
 }
 
 impl Task {
@@ -94,6 +96,7 @@ impl Task {
         match self {
             Task::Done(_, chores) | Task::Lost(_, chores) => chores.len(),
             Task::Fence(files) | Task::Purge(files) | Task::Found(files) => files.len(),
+            Task::Pin(..) => 1,
         }
     }
 }
@@ -125,6 +128,29 @@ pub struct AreReplicated {
     pub heard_within: Duration,
 }
 call!(AreReplicated => Vec<bool>);
+
+/// Asks the home of some files for their tails. Each is given as it was at the time beside its file's id.
+/// The reply has `None` for a file that had none then, or has been purged.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindTails {
+    /// The shard.
+    pub shard: ShardId,
+    /// At most [`AreReplicated::MAX_FILES`] files.
+    pub files: Vec<(FileId, Time)>,
+}
+call!(FindTails => Vec<Option<crate::Tail>>);
+
+/// Asks the shard of some directories, which were removed by that time, whether it still keeps them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AreKept {
+    /// The shard.
+    pub shard: ShardId,
+    /// At most [`AreReplicated::MAX_FILES`] directories.
+    pub dirs: Vec<crate::DirId>,
+    /// The time.
+    pub removed_by: Time,
+}
+call!(AreKept => Vec<bool>);
 
 impl AreReplicated {
     /// The most files in one call. A guess: the node may have to read each record from its disk.

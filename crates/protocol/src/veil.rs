@@ -11,10 +11,15 @@ use crate::{Access, Contents, DirId, Directory, Entry, FileId, Kind, Stored, Tim
 const VEILED: u128 = 1 << 127;
 
 impl FileId {
-    /// Tells this file from others, and opens nothing. An id that is veiled already stays as it is.
+    /// Tells this file from others, and opens nothing. It keeps the home, which a user who may only
+    /// append must know. An id that is veiled already stays as it is.
     pub fn veiled(self) -> FileId {
         match u128::from_be_bytes(self.0) & VEILED {
-            0 => FileId((VEILED | u128::from(hash(&self.random().to_le_bytes()))).to_be_bytes()),
+            0 => {
+                let shown =
+                    FileId::new(self.home(), Time::ZERO, hash(&self.random().to_le_bytes()));
+                FileId((VEILED | u128::from_be_bytes(shown.0)).to_be_bytes())
+            }
             _ => self,
         }
     }

@@ -84,14 +84,14 @@ pub struct Version {
     pub id: FileId,
     /// Its length.
     pub size: u64,
-    /// The shard that keeps its tail, if it has one.
-    pub tail_home: Option<ShardId>,
+    /// The home of that id, which keeps what is appended.
+    pub home: ShardId,
 }
 
 impl Version {
     /// The first version of a new file.
     pub fn first(id: FileId, size: u64) -> Version {
-        Version { inode: Inode::of(id), id: id.veiled(), size, tail_home: None }
+        Version { inode: Inode::of(id), id: id.veiled(), size, home: id.home() }
     }
 }
 
@@ -99,7 +99,7 @@ impl Version {
 /// enough to live in its entry, those bytes are the first extent.
 ///
 /// The entry holds only this, so an append costs the same however many came before. The extents are
-/// rows at the id's home shard, and are purged together.
+/// rows at the file's home shard, wherever it is moved, and are purged together.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tail {
     /// Its id.
@@ -146,22 +146,6 @@ impl Extent {
     }
 }
 
-/// The rows outside a file's entry that its bytes are stored under.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Records {
-    /// The record of its last whole save, unless that is inline.
-    pub whole: Option<FileId>,
-    /// What was appended since. Each extent that is not inline has a record too.
-    pub tail: Option<Tail>,
-}
-
-impl Records {
-    /// The ids by which they are purged.
-    pub fn ids(self) -> impl Iterator<Item = FileId> {
-        self.whole.into_iter().chain(self.tail.map(|tail| tail.id))
-    }
-}
-
 impl Tail {
     /// Where the page after `page` begins, unless `page` reaches the end of this tail.
     pub fn goes_on_at(self, page: &[(u64, Extent)]) -> Option<u64> {
@@ -178,10 +162,14 @@ impl Tail {
 }
 
 impl File {
-    /// The rows that its bytes are stored under.
-    pub fn records(&self) -> Records {
-        let whole = matches!(self.contents, Contents::Stored(_)).then_some(self.id);
-        Records { whole, tail: self.tail }
+    /// The id of the record of its last whole save, unless that is inline.
+    pub fn whole_record(&self) -> Option<FileId> {
+        matches!(self.contents, Contents::Stored(_)).then_some(self.id)
+    }
+
+    /// The ids by which its bytes are purged.
+    pub fn records(&self) -> impl Iterator<Item = FileId> + use<> {
+        self.whole_record().into_iter().chain(self.tail.map(|tail| tail.id))
     }
 
     /// Its identity across versions.
@@ -196,13 +184,14 @@ impl File {
 
     /// Which version this is. Moves and changes of attributes do not make another.
     pub fn version(&self) -> Version {
-        let tail_home = self.tail.map(|tail| tail.id.home());
-        Version { inode: self.inode(), id: self.id.veiled(), size: self.size(), tail_home }
+        Version {
+            inode: self.inode(),
+            id: self.id.veiled(),
+            size: self.size(),
+            home: self.id.home(),
+        }
     }
 }
-
-#[cfg(test)]
-tidewater_formats::pin!(Wire: |samples| _ = samples.of::<Records>());
 
 #[test]
 fn a_key_an_id_and_a_veiled_id_give_the_same_inode_number() {

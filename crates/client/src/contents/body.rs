@@ -1,11 +1,14 @@
 //! Bytes that were saved in one go: the contents of a file, or one extent of its tail.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_protocol::{Failure, FileId, No, Stored, Time};
 
 use super::download::{Download, mismatch};
+use super::pin::Pin;
+use super::stored_file::StoredFile;
 use crate::error::IsNo;
 use crate::{Client, Error, Result};
 
@@ -24,12 +27,19 @@ impl Body {
         }
     }
 
-    pub async fn stored(client: &Client, file: FileId, stored: Stored, seen: Time) -> Result<Body> {
+    pub async fn stored(
+        client: &Client,
+        file: FileId,
+        stored: Stored,
+        seen: Time,
+        pin: &Arc<Pin>,
+    ) -> Result<Body> {
         let layout = match stored.layout {
             Some(layout) => layout,
             None => client.layout(file, seen).await?,
         };
-        Ok(Body::Stored(Download::new(client.clone(), file, layout, stored.size)?, seen))
+        let file = StoredFile { client: client.clone(), id: file, layout, pin: pin.clone() };
+        Ok(Body::Stored(Download::new(file, stored.size)?, seen))
     }
 
     /// Reads a range that is within it, and gives its chunks to `take` in order.

@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_blocks::crc32c_extend;
 use tidewater_net::Task;
-use tidewater_protocol::{Failure, FileId, Layout};
+use tidewater_protocol::{Failure, FileId};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::stored_file::StoredFile;
@@ -55,15 +55,15 @@ struct Ahead {
 }
 
 impl Download {
-    pub fn new(client: Client, id: FileId, layout: Layout, size: u64) -> Result<Download> {
-        if layout.size() != size {
-            return Err(mismatch(id));
+    pub(super) fn new(file: StoredFile, size: u64) -> Result<Download> {
+        if file.layout.size() != size {
+            return Err(mismatch(file.id));
         }
-        let ends = layout.spans.iter().scan(0, |end, span| {
+        let ends = file.layout.spans.iter().scan(0, |end, span| {
             *end += u64::from(span.len);
             Some(*end)
         });
-        let (ends, file) = (ends.collect(), Arc::new(StoredFile { client, id, layout }));
+        let (ends, file) = (ends.collect(), Arc::new(file));
         Ok(Download { file, ends, ahead: Mutex::default(), streamed_crc: 0 })
     }
 

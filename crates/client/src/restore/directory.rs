@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_protocol::read::Listed;
-use tidewater_protocol::write::{Change, Op, Removed};
+use tidewater_protocol::write::{Op, Removed};
 use tidewater_protocol::{Access, DirId, Name, No, Resolved, Time, Timed};
 
 use crate::error::IsNo;
@@ -70,7 +70,11 @@ impl Client {
         while taken.access.mode & 0o1777 == UNFINISHED_MODE
             && let Some(earlier) = removed.pop()
         {
-            taken.finish_from(survey(earlier).await?);
+            match survey(earlier).await {
+                // Its name is only held, as the way to a version whose replacement is lost.
+                Err(error) if error.is(No::Pruned) => break,
+                earlier => taken.finish_from(earlier?),
+            }
         }
         self.fill(at, taken).await
     }
@@ -126,11 +130,7 @@ impl Client {
             }
         }
         run_steps(files, PARALLEL_RESTORES).await?;
-        let Access { mode, uid, gid } = taken.access;
-        let is_root = self.user().is_root();
-        let (uid, gid) =
-            (is_root.then_some(uid), (is_root || self.user().is_in(gid)).then_some(gid));
-        let access = Change { mode: Some(mode), uid, gid, ..Change::default() };
+        let access = self.change_to(taken.access);
         Ok(Timed { time: self.change(new, access).await?, value: new })
     }
 

@@ -1,12 +1,12 @@
 //! Bringing back what was removed or replaced.
 
+mod as_of;
 mod directory;
 
 use tidewater_protocol::read::{FileStat, Found, ListRemoved, Listed, RemovedPage};
 use tidewater_protocol::write::{Change, NewContents, Op, Removed, SetTime};
-use tidewater_protocol::{Access, Contents, Date, DirId, Entry, Name, No, Resolved, Time, Timed};
+use tidewater_protocol::{Access, Contents, DirId, Entry, Name, No, Resolved, Time, Timed};
 
-use crate::error::IsNo;
 use crate::path::Path;
 use crate::retry::Purpose;
 use crate::walk::Walk;
@@ -41,73 +41,6 @@ impl Client {
         let restored = steps.restore_dir(path.parts(), removed).await;
         let Timed { time, value: new } = restored.map_err(|error| steps.after_steps(error))?;
         Ok(Timed { time, value: Listed::Directory(new) })
-    }
-
-    /// Gives `path` the file that it had on `date`, in place of the one that is there. If that is before
-    /// the retention period, it is the oldest version that was replaced since and is still kept.
-    pub async fn restore_as_of(&self, path: impl AsPath, date: Date) -> Result<Time> {
-        let then = self.at_date(date).await.map_err(Error::before_write)?;
-        let time = then.past.expect("it is a view of the past");
-        let old = match then.lookup(&path).await {
-            Err(error) if error.is(No::Pruned) => None,
-            old => Some(old.map_err(Error::before_write)?),
-        };
-        // A region that lags could show the file as it was, and have nothing to undo.
-        self.sync().await.map_err(Error::before_write)?;
-        let current = match self.lookup(&path).await {
-            Err(error) if error.is(No::NotFound) => None,
-            found => match found.map_err(Error::before_write)?.value.entry {
-                Entry::File(file) => Some(file),
-                Entry::Directory(_) => return Err(Error::No(No::IsDirectory, self.seen())),
-            },
-        };
-        let Some(old) = old else {
-            // The version that replaced it is no older, unless it is back already.
-            let born = current.map_or(Time::MAX, |it| it.id.born()).max(time);
-            let mut is_back = false;
-            let wanted = |it: &FileStat| {
-                is_back |= it.id.born() > born;
-                !is_back
-            };
-            let restored = self.restore_first_after(&path, time, wanted).await;
-            return if is_back { Ok(self.seen()) } else { restored };
-        };
-        let Entry::File(file) = &old.value.entry else {
-            return Err(Error::No(No::IsDirectory, old.time));
-        };
-        let is_same = |id, size| (id, size) == (file.id, file.size());
-        let onto = match current {
-            // What a link leads to may have changed, and is not restored.
-            Some(it) if it.id == file.id && matches!(it.contents, Contents::Symlink(_)) => {
-                return Err(Error::No(No::NotFound, self.seen()));
-            }
-            Some(it) if is_same(it.id, it.size()) => return Ok(self.seen()),
-            Some(it) if it.inode() == file.inode() => Onto::Follow(it.version()),
-            _ => Onto::Replace,
-        };
-        let restored = self.restore_first_after(&path, time, |it| is_same(it.id, it.size)).await;
-        if !restored.is_no(No::NotFound) {
-            return restored;
-        }
-        // It has grown, been moved or been restored, so its bytes belong to another version now.
-        self.copy_version(old, path, onto).await
-    }
-
-    /// Restores the first file that was removed at `path` after `time`, and is `wanted`.
-    async fn restore_first_after(
-        &self,
-        path: impl AsPath,
-        time: Time,
-        mut wanted: impl FnMut(&FileStat) -> bool,
-    ) -> Result<Time> {
-        let path = Path::new(path)?;
-        let mut walk = self.walk_to_write(&path)?;
-        loop {
-            let restored = walk.restore_first_after(time, &mut wanted).await;
-            if walk.stands(&restored).await? {
-                return restored;
-            }
-        }
     }
 
     /// Saves a copy of a version that was found in the past, with its attributes unless it follows another.
@@ -177,22 +110,6 @@ impl Walk<'_> {
         let time = self.mutate(restore).await?.time;
         let value = Listed::File(FileStat { ctime: self.client.date_of(time), ..file });
         Ok(Last::Restored(Timed { time, value }))
-    }
-
-    async fn restore_first_after(
-        &mut self,
-        time: Time,
-        mut wanted: impl FnMut(&FileStat) -> bool,
-    ) -> Result<Time> {
-        let to = self.place(No::Invalid).await?;
-        let Timed { time: as_of, value: all } =
-            self.versions(to.dir.clone(), Some(&to.name)).await?;
-        let first = all.entries.into_iter().find(|(until, _, listed)| {
-            *until > time && matches!(listed, Listed::File(file) if wanted(file))
-        });
-        let (until, name, _) = first.ok_or(Error::No(No::NotFound, as_of))?;
-        let from = Removed { dir: to.dir.id, name, until };
-        Ok(self.mutate(Op::Restore { from, to, replace: true, last_as_of: None }).await?.time)
     }
 
     /// All that can be restored from `dir`, under `only` that name or under any.

@@ -231,10 +231,15 @@ impl<M: Machine> Node<M> {
             true => Some(DateOffset::between(shared.clock.now(), wall)),
             false => links.wall_offset(voter),
         };
-        let mut groups = self.replicas.values().filter_map(|replica| replica.held_members());
-        let live = groups.find(|members| members.has_majority(|voter| offset(voter).is_some()));
-        let voters = live.iter().flat_map(|members| members.voters.iter().copied());
-        shared.clock.handle_pulse(voters.clone().filter_map(offset).collect(), voters.count());
+        let is_heard = |replica: &&Replica<M>| {
+            replica.held_members().is_some_and(|it| it.has_majority(|it| offset(it).is_some()))
+        };
+        let mut live = self.replicas.values().map(|replica| &**replica).filter(is_heard).peekable();
+        let members = live.peek().and_then(|replica| replica.held_members());
+        let voters = members.iter().flat_map(|members| members.voters.iter().copied());
+        let is_led = live.any(|replica| replica.leader().is_some());
+        let heard = voters.clone().filter_map(offset).collect();
+        shared.clock.handle_pulse(heard, voters.count(), is_led);
     }
 
     /// The group's replica, which this turn will then advance.

@@ -33,12 +33,8 @@ pub async fn read(client: &Client, dir: &str, way: Way) -> Ending {
     match client.get(way.path(dir)).await {
         Ok(bytes) => Ending::of_read(&bytes),
         Err(Error::RetryLater(_)) => Ending::Failed,
-        Err(error) => match client.stat(way.path(dir)).await {
-            _ if way == Way::Claim && error.is(No::NotFound) => Ending::Missing,
-            // The version that was opened has been replaced and purged during the read.
-            Ok(_) | Err(Error::RetryLater(_)) if error.is(No::NotFound) => Ending::Failed,
-            _ => Ending::Wrong(error.to_string()),
-        },
+        Err(error) if way == Way::Claim && error.is(No::NotFound) => Ending::Missing,
+        Err(error) => Ending::Wrong(error.to_string()),
     }
 }
 
@@ -127,9 +123,5 @@ async fn version_and_bytes(client: &Client, path: &str) -> Result<(Version, Byte
     let found = client.lookup(path).await?;
     let Entry::File(file) = &found.value.entry else { return Err(No::IsDirectory.into()) };
     let version = file.version();
-    match client.open_found(found).await?.read_to_end().await {
-        // That version has been replaced and purged meanwhile.
-        Err(error) if error.is(No::NotFound) => Err(No::Fenced.into()),
-        bytes => Ok((version, bytes?)),
-    }
+    Ok((version, client.open_found(found).await?.read_to_end().await?))
 }

@@ -10,7 +10,7 @@ use tidewater_protocol::{NodeKind, RegionId, RegionState};
 
 use crate::appending::append;
 use crate::copying::{cut_off, hold_copying};
-use crate::shelf::violation;
+use crate::shelf::{contents, violation};
 use crate::{EAST, NORTH, Outcome, Shelf, WEST, check, pass_s, shape};
 
 const GRACE_S: u64 = 20;
@@ -177,5 +177,45 @@ fn a_retired_region_that_goes_on_running_writes_and_erases_nothing_and_nobody_wa
         let left: Vec<_> = disks.iter().flat_map(|disk| disk.blocks()).collect();
         assert!(blocks.iter().all(|block| left.contains(block)));
         Ok(())
+    });
+}
+
+#[test]
+fn retention_is_counted_from_when_a_region_shows_the_removal() {
+    check(0..2, Shape { retention: Duration::from_secs(20), ..shape(2, 6) }, async |shelf| {
+        shelf.add(EAST, 1).await?;
+        shelf.verify().await?;
+        let (west, cut) = (shelf.client(WEST), cut_off(shelf, WEST));
+        let removed = remove_all(shelf).await?;
+        pass_s(60).await;
+        let mut open = west.open(removed[0].as_str()).await.map_err(violation)?;
+        shelf.world.mend(cut);
+        pass_s(15).await;
+        open.read_to_end().await.map_err(violation)?;
+        until_empty(shelf, WEST).await
+    });
+}
+
+#[test]
+fn a_removed_file_is_kept_while_a_read_waits_for_its_storage_nodes() {
+    check(0..2, Shape { retention: Duration::from_secs(3), ..shape(2, 6) }, async |shelf| {
+        let (east, west) = (shelf.client(EAST), shelf.client(WEST));
+        east.put("/log", contents(1)).await.map_err(violation)?;
+        append(shelf, EAST, "/log", &contents(2)).await;
+        east.sync_replicated("/log").await.map_err(violation)?;
+        west.sync().await.map_err(violation)?;
+        let patient = west.with_timeout(Duration::from_secs(120));
+        let mut open = patient.open("/log").await.map_err(violation)?;
+        let pause = |on| shelf.nodes(WEST).iter().for_each(|it| it.machine.set_paused(on));
+        pause(true);
+        let outage = async {
+            east.remove("/log").await.unwrap();
+            pass_s(60).await;
+            pause(false);
+        };
+        let (read, ()) = futures::future::join(open.read_to_end(), outage).await;
+        assert_eq!(read.map_err(violation)?, [contents(1), contents(2)].concat());
+        until_empty(shelf, EAST).await?;
+        until_empty(shelf, WEST).await
     });
 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Client, Error, No, Onto, Result};
+use tidewater_client::{Client, DirId, Error, No, Onto, Result};
 use tidewater_lab::cluster::Shape;
-use tidewater_protocol::Failure;
+use tidewater_protocol::{Failure, Role, User};
 
 use crate::appending::append;
 use crate::copying::{cut_off, hold_copying};
@@ -23,6 +23,16 @@ fn forgetful(regions: usize) -> Shape {
 
 async fn replace(client: &Client, path: &str, number: u64) -> Result<()> {
     client.replace(path, contents(number)).await.map(drop)
+}
+
+/// Makes the directory `path` on another shard than `other`.
+async fn make_dir_apart_from(client: &Client, other: &str, path: &str) -> Result<()> {
+    let shards = client.map().shards;
+    let (taken, mut made) = (shards.of(client.list(other).await?.dir), format!("{path}+"));
+    while shards.of(client.make_dir(&*made, 0o777).await?.value) == taken {
+        made.push('+');
+    }
+    client.rename(&*made, path).await.map(drop)
 }
 
 /// West loses all of its blocks, and starts again with empty disks.
@@ -145,9 +155,7 @@ fn a_version_goes_once_all_that_was_appended_to_its_replacement_is_copied() {
 
 #[test]
 fn a_lost_append_can_be_undone() {
-    // The restore comes within the retention, and the lost bytes are purged before the last check.
-    let retention = Duration::from_secs(3 * LONG_ENOUGH_S);
-    check(0..2, Shape { retention, ..shape(2, 6) }, async |shelf| {
+    check(0..2, forgetful(2), async |shelf| {
         let (east, mut date) = (shelf.client(EAST), None);
         lose_the_replacement(shelf, async |_| {
             date = Some(east.date());
@@ -159,6 +167,66 @@ fn a_lost_append_can_be_undone() {
         east.restore_as_of("/0/0", date.unwrap()).await.map_err(violation)?;
         shelf.read(EAST, "/0/0").await.map_err(violation)
     });
+}
+
+#[test]
+fn so_can_one_that_followed_good_appends_whatever_became_of_the_file() {
+    let (tiny, stored) = (&b"tiny".to_vec(), &contents(0).to_vec());
+    for (first, then) in [(tiny, "nothing"), (stored, "nothing"), (tiny, "move"), (tiny, "rewrite")]
+    {
+        for good_appends in [0, 5] {
+            check(0..1, forgetful(2), async |shelf| {
+                let (east, west, mut good) =
+                    (shelf.client(EAST), shelf.client(WEST), first.clone());
+                let (path, mut date) = (if then == "move" { "/moved/log" } else { "/log" }, None);
+                make_dir_apart_from(east, "/", "/moved").await.map_err(violation)?;
+                east.put("/log", good.clone()).await.map_err(violation)?;
+                for number in 0..good_appends {
+                    let more = if number % 2 == 0 { contents(number) } else { "line".into() };
+                    append(shelf, EAST, "/log", &more).await;
+                    good.extend(more);
+                }
+                east.sync_replicated("/log").await.map_err(violation)?;
+                lose_the_replacement(shelf, async |_| {
+                    date = Some(east.date());
+                    pass_s(1).await;
+                    append(shelf, WEST, "/log", &contents(7)).await;
+                    append(shelf, WEST, "/log", b"after the hole").await;
+                    match then {
+                        "move" => west.rename("/log", path).await.map(drop),
+                        "rewrite" => replace(west, path, 8).await,
+                        _ => Ok(()),
+                    }
+                })
+                .await?;
+                east.restore_as_of(path, date.unwrap()).await.map_err(violation)?;
+                assert_eq!(east.get(path).await.map_err(violation)?, good);
+                east.remove(path).await.map(drop).map_err(violation)
+            });
+        }
+    }
+}
+
+#[test]
+fn a_version_waits_for_what_is_appended_to_its_replacement_after_a_move() {
+    for first in ["first".into(), contents(2)] {
+        check(0..2, Shape { sets: 2, ..forgetful(2) }, async |shelf| {
+            let east = shelf.client(EAST);
+            make_dir_apart_from(east, "/0", "/moved").await.map_err(violation)?;
+            east.put("/new", first.clone()).await.map_err(violation)?;
+            east.sync_replicated("/new").await.map_err(violation)?;
+            lose_the_replacement(shelf, async |west| {
+                west.rename("/new", "/0/0").await?;
+                west.rename("/0/0", "/moved/log").await?;
+                append(shelf, WEST, "/moved/log", &contents(1)).await;
+                Ok(())
+            })
+            .await?;
+            east.restore("/0/0").await.map_err(violation)?;
+            east.remove("/moved/log").await.map_err(violation)?;
+            shelf.read(EAST, "/0/0").await.map_err(violation)
+        });
+    }
 }
 
 #[test]
@@ -176,6 +244,71 @@ fn the_last_good_version_can_be_restored_from_behind_a_chain_of_lost_ones() {
         .await?;
         east.restore_as_of("/0/0", date.unwrap()).await.map(drop).map_err(violation)
     });
+}
+
+#[test]
+fn a_held_version_can_be_restored_after_its_directories_were_removed() {
+    for is_changed in [false, true] {
+        check(0..2, Shape { sets: 2, ..forgetful(2) }, async |shelf| {
+            let (east, path, mut date) = (shelf.client(EAST), "/job/stage/out", None);
+            east.make_dir("/job", 0o750).await.map_err(violation)?;
+            make_dir_apart_from(east, "/job", "/job/stage").await.map_err(violation)?;
+            east.put(path, contents(5)).await.map_err(violation)?;
+            east.sync_replicated(path).await.map_err(violation)?;
+            lose_the_replacement(shelf, async |west| {
+                date = Some(east.date());
+                pass_s(1).await;
+                replace(west, path, 6).await?;
+                west.rename(path, "/out").await?;
+                if is_changed {
+                    west.chmod("/job/stage", 0o700).await?;
+                }
+                west.remove_all("/job").await.map(drop)
+            })
+            .await?;
+            east.restore_as_of(path, date.unwrap()).await.map_err(violation)?;
+            assert_eq!(east.get(path).await.map_err(violation)?, contents(5));
+            assert_eq!(east.stat("/job").await.map_err(violation)?.access.mode, 0o750);
+
+            east.remove("/out").await.map_err(violation)?;
+            east.remove_all("/job").await.map_err(violation)?;
+            pass_s(2 * LONG_ENOUGH_S).await;
+            let kept = east.list_removed(DirId::ROOT, None).await.map_err(violation)?;
+            assert_eq!(kept.entries, []);
+            Ok(())
+        });
+    }
+}
+
+/// Such a user is not told the ids of removed files.
+#[test]
+fn a_user_with_a_credential_of_their_own_can_restore_a_held_version() {
+    for is_changed in [false, true] {
+        check(0..1, forgetful(2), async |shelf| {
+            let user = User { uid: 7, gid: 7, ..User::ROOT };
+            let owner = shelf.cluster.caller_as(EAST, Role::User(user.clone())).await?;
+            let owner = owner.client.as_user(user);
+            shelf.client(EAST).make_dir("/home", 0o777).await.map_err(violation)?;
+            owner.put("/home/own", contents(5)).await.map_err(violation)?;
+            owner.sync_replicated("/home/own").await.map_err(violation)?;
+            let mut date = None;
+            lose_the_replacement(shelf, async |west| {
+                date = Some(owner.date());
+                pass_s(1).await;
+                if is_changed {
+                    west.chmod("/home/own", 0o600).await?;
+                }
+                replace(west, "/home/own", 6).await?;
+                replace(west, "/home/own", 7).await
+            })
+            .await?;
+            for _ in 0..2 {
+                owner.restore_as_of("/home/own", date.unwrap()).await.map_err(violation)?;
+                assert_eq!(owner.get("/home/own").await.map_err(violation)?, contents(5));
+            }
+            owner.remove("/home/own").await.map(drop).map_err(violation)
+        });
+    }
 }
 
 #[test]

@@ -213,3 +213,84 @@ fn a_file_that_the_set_removed_before_that_leap_is_kept_for_its_whole_retention(
         client.remove("/kept").await.map(drop).map_err(violation)
     });
 }
+
+#[test]
+fn and_also_if_the_set_then_gets_a_leader_that_did_not_see_the_leap() {
+    let shape = Shape { sets: 2, shards: 2, retention: 100 * SECOND, ..Shape::default() };
+    check(0..2, shape, async |cluster| {
+        let [behind, ahead] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
+        behind.iter().for_each(|node| node.machine.stop(Death::Kill));
+        sleep(200 * SECOND).await;
+        ahead.iter().for_each(|node| node.machine.stop(Death::Kill));
+        behind.iter().for_each(Node::start);
+        sleep(2 * SECOND).await;
+        let client = cluster.caller(EAST).await?.client;
+        for path in ["/kept", "/gone"] {
+            client.put(path, "1").await.map_err(violation)?;
+            client.remove(path).await.map_err(violation)?;
+        }
+        ahead.iter().for_each(Node::start);
+        sleep(30 * SECOND).await;
+        behind.iter().for_each(|node| node.machine.stop(Death::Kill));
+        behind.iter().for_each(Node::start);
+        sleep(60 * SECOND).await;
+        client.restore("/kept").await.map_err(violation)?;
+        sleep(20 * SECOND).await;
+        assert!(client.restore("/gone").await.is_err_and(|error| error.is(No::NotFound)));
+        client.remove("/kept").await.map(drop).map_err(violation)
+    });
+}
+
+#[test]
+fn the_outage_of_one_set_does_not_count_toward_the_retention_of_its_files() {
+    for is_pause in [false, true] {
+        let shape = Shape { sets: 2, shards: 2, retention: 60 * SECOND, ..Shape::default() };
+        check(0..1, shape, async |cluster| {
+            let caller = cluster.caller(EAST).await?;
+            caller.mkdir_on("/d", ShardId(1)).await?;
+            let (client, set) = (&caller.client, cluster.voters(ShardId(1).into()));
+            for path in ["/d/kept", "/d/gone"] {
+                client.put(path, "1").await.map_err(violation)?;
+                client.remove(path).await.map_err(violation)?;
+            }
+            sleep(30 * SECOND).await;
+            for node in &set {
+                if is_pause {
+                    node.machine.set_paused(true)
+                } else {
+                    node.machine.stop(Death::Kill)
+                }
+            }
+            sleep(120 * SECOND).await;
+            for node in &set {
+                if is_pause { node.machine.set_paused(false) } else { node.start() }
+            }
+            sleep(25 * SECOND).await;
+            client.restore("/d/kept").await.map_err(violation)?;
+            sleep(20 * SECOND).await;
+            assert!(client.restore("/d/gone").await.is_err_and(|error| error.is(No::NotFound)));
+            client.remove("/d/kept").await.map(drop).map_err(violation)
+        });
+    }
+}
+
+/// Two voters of three have lost power, and wait for the third. They hear each other, and serve nothing.
+#[test]
+fn an_outage_without_a_leader_does_not_count_either() {
+    let shape = Shape { regions: 2, retention: 60 * SECOND, shards: 2, ..Shape::default() };
+    check(0..2, shape, async |cluster| {
+        let (caller, voters) = (cluster.caller(EAST).await?, cluster.voters(GroupId::Registry));
+        caller.script(&["put /kept 1", "rm /kept"]).await?;
+        let before = caller.client.seen();
+        voters.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        voters[1..].iter().for_each(Node::start);
+        assert!(caller.client.list("/").await.is_err(), "there is no outage");
+        sleep(90 * SECOND).await;
+        voters[0].start();
+        cluster.until_caught_up().await?;
+        sleep(10 * SECOND).await;
+        caller.must("restore /kept").await?;
+        assert!(caller.client.seen().since(before) < 30 * SECOND, "open files have aged");
+        Ok(())
+    });
+}

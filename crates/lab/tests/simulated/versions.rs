@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewater_client::{Client, Error, No, Onto, Result, User, Version, XattrChange};
 use tidewater_lab::cluster::{Cluster, Shape};
 use tidewater_lab::sim::{Detail, Route, Side, Trouble, World};
-use tidewater_protocol::read::GetExtents;
+use tidewater_protocol::read::{GetExtents, GetTailAt};
 use tidewater_protocol::write::HORIZON;
 use tidewater_protocol::{Entry, Failure, Role, ShardId, Tail};
 
@@ -240,6 +240,12 @@ fn what_is_appended_after_a_file_was_closed_to_a_user_stays_closed() {
             assert_eq!(ends(Tail { len, ..earlier }).await, Err(No::NotFound));
             assert_eq!(ends(Tail { len, id: earlier.id, ..veiled }).await, Err(No::NotFound));
         }
+        let newest = async |tail: Tail| {
+            let call = GetTailAt { tail, time: east.seen(), seen: east.seen() };
+            alice.call_replica(tail.id.home().into(), &call).await.unwrap()
+        };
+        assert_eq!(newest(earlier).await, Ok(Some(earlier)));
+        assert_eq!(newest(Tail { id: earlier.id, ..veiled }).await, Err(No::NotFound));
         Ok(())
     });
 }

@@ -165,7 +165,7 @@ impl Draft {
                 Err(error) => error,
             };
             self.note_not_saved();
-            if error.is(No::Outdated) && self.find_tail(onto, sending.writer.id()).await? {
+            if error.is(No::Outdated) && self.find_home(onto, sending.writer.id()).await? {
                 continue;
             }
             drop(sending);
@@ -195,19 +195,19 @@ impl Draft {
         Ok(())
     }
 
-    /// An append is refused if the file has got a tail on another shard than that of its `extent`. This
+    /// An append is refused if the file's home has become another shard than that of its `extent`. This
     /// returns whether that was so, and then the next attempt goes to the right shard.
-    async fn find_tail(&self, onto: Onto, extent: FileId) -> Result<bool> {
+    async fn find_home(&self, onto: Onto, extent: FileId) -> Result<bool> {
         let (Onto::Append(_), Some(place)) = (onto, self.place()) else { return Ok(false) };
         let found = self.look_up(&place).await?.map(|found| found.value.entry);
         let mut outline = self.outline.lock();
-        let tail_home = match found {
-            Some(Entry::File(file)) if outline.is_of(&file) => file.version().tail_home,
-            _ => None,
+        let home = match found {
+            Some(Entry::File(file)) if outline.is_of(&file) => file.id.home(),
+            _ => return Ok(false),
         };
-        let is_elsewhere = tail_home.is_some_and(|home| home != extent.home());
+        let is_elsewhere = home != extent.home();
         if is_elsewhere && let Origin::Saved(last) | Origin::Claimed(last) = &mut outline.origin {
-            last.tail_home = tail_home;
+            last.home = home;
         }
         Ok(is_elsewhere)
     }

@@ -173,6 +173,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::Amend(..)
             | Effect::SetParent(..)
             | Effect::Rewrite(..)
+            | Effect::BeginTail(..)
             | Effect::Extend(..)
             | Effect::Lease(..)
             | Effect::DirXattrs(..)

@@ -107,7 +107,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::ChangeDir(dir, ..)
         | Effect::RemoveDir(dir, _) => Some(shards.of(*dir)),
         Effect::Reclaim(removed) => Some(shards.of(removed.dir)),
-        Effect::Record(file, _) => Some(file.home()),
+        Effect::Record(file, _) | Effect::BeginTail(file, ..) => Some(file.home()),
         Effect::Extend(tail, _) => Some(tail.id.home()),
         Effect::Lease(on, _) => Some(on.shard(shards)),
         Effect::BreakPaths(_) => None,

@@ -163,30 +163,30 @@ impl Case<'_> {
         let home = new.id.home();
         let secrets = (new.id, old.id, old.tail.map(|tail| tail.key));
         let drawn = FileId::derived(home, self.now, &(secrets, at.dir.id, &at.name));
-        let key = drawn.random();
-        let mut tail =
-            old.tail.map_or(Tail { id: drawn, len: 0, key }, |tail| Tail { key, ..tail });
-        // Only the extent's home takes part. If the tail's is another, the file has been rewritten
-        // and has grown again since the writer looked.
-        if tail.id.home() != home {
+        // Only the extent's home takes part. If the file's is another, the file has been rewritten
+        // or replaced since the writer looked.
+        if old.id.home() != home {
             return Err(No::Outdated);
         }
         old.size()
             .checked_add(extent.size())
             .and_then(|size| i64::try_from(size).ok())
             .ok_or(No::TooLarge)?;
-        // The history keeps the entry of every version, so bytes that lived there move to the tail.
-        let mut file = self.written(old);
-        let moved = match &mut file.contents {
-            Contents::Inline { bytes, crc } if !bytes.is_empty() => {
-                Some(Extent::Inline { bytes: take(bytes), crc: take(crc) })
-            }
-            _ => None,
-        };
-        for extent in moved.into_iter().chain([extent]) {
-            tail.len += extent.size();
-            effects.push(Effect::Extend(tail, extent));
-        }
+        let (key, mut file) = (drawn.random(), self.written(old));
+        let before = old.tail.unwrap_or_else(|| {
+            // The history keeps the entry of every version, so bytes that lived there move to the tail.
+            let moved = match &mut file.contents {
+                Contents::Inline { bytes, crc } if !bytes.is_empty() => {
+                    Some(Extent::Inline { bytes: take(bytes), crc: take(crc) })
+                }
+                _ => None,
+            };
+            let tail = Tail { id: drawn, len: moved.as_ref().map_or(0, Extent::size), key };
+            effects.push(Effect::BeginTail(old.id, tail, moved));
+            tail
+        });
+        let tail = Tail { len: before.len + extent.size(), key, ..before };
+        effects.push(Effect::Extend(tail, extent));
         Ok(File { tail: Some(tail), ..file })
     }
 

@@ -6,7 +6,7 @@ use tidewater_protocol::permissions::changed_times;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Change;
 use tidewater_protocol::{
-    Access, Date, DateOffset, DirId, Directory, Entry, Name, Records, Time, Timed, Xattrs,
+    Access, Date, DateOffset, DirId, Directory, Entry, Name, Time, Timed, Xattrs,
 };
 use tidewater_store::{Fault, State};
 
@@ -174,15 +174,9 @@ fn swap(
     let key = (dir, name);
     let old = ENTRIES.get_alone(state, &key)?;
     let replaced_by = match (&old, &entry, &ending) {
-        (Some(_), Some(Entry::File(new)), Ending::Removed) => new.records(),
-        _ => Records::default(),
+        (Some(_), Some(Entry::File(new)), Ending::Removed) => Some(new.id),
+        _ => None,
     };
-    if let (Some(Found { since, entry: Entry::File(old), .. }), Some(Entry::File(new))) =
-        (&old, &entry)
-        && let (Ending::LivesOn, None, Some(tail)) = (&ending, old.tail, new.tail)
-    {
-        history::note_tail_of_replacement(state, dir, &key.1, *since, tail)?;
-    }
     let ctime = offset.date_of(time);
     match entry.map(|entry| Found { since: time, ctime, entry }) {
         Some(new) if old.is_none() => ENTRIES.insert(state, &key, &new),

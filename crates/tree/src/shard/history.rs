@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::{Found, Listed};
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{DirId, Directory, Entry, File, Name, Records, Tail, Time, Timed};
+use tidewater_protocol::{DirId, Directory, Entry, File, FileId, Name, Time, Timed};
 use tidewater_store::{Fault, State};
 
 use super::dirs::Live;
-use super::held;
+use super::held::{self, Awaited};
 use crate::Inspection;
 use crate::key::InnerName;
 use crate::table::{Cell, Table, due_keys};
@@ -52,8 +52,19 @@ const PRUNED: Cell<Time> = Table::new(b'X');
 pub struct Past {
     pub found: Found,
     pub ending: Ending,
-    /// The records of the file that replaced it, if one did.
-    pub replaced_by: Records,
+    /// The file that replaced it, if one did.
+    pub replaced_by: Option<FileId>,
+}
+
+impl Past {
+    /// What it is held for when its retention ends.
+    pub fn awaits(&self) -> Option<Awaited> {
+        match self.found.entry {
+            _ if self.ending != Ending::Removed => None,
+            Entry::File(_) => self.replaced_by.map(Awaited::Replacement),
+            Entry::Directory(dir) => Some(Awaited::Directory(dir)),
+        }
+    }
 }
 
 /// Every file has one owner at a time: its live entry, or one version that ended as `Removed`.
@@ -83,30 +94,6 @@ pub fn add_entry(state: &mut dyn State, dir: DirId, until: Time, name: Name, pas
     BY_TIME.put(state, &((dir, class_of(found, until)), until, name.clone()), &listed);
     PAST_ENTRIES.put(state, &(dir, InnerName(name.clone()), until), &past);
     ENDED.put(state, &(until, dir, Some(name)), &());
-}
-
-/// The file that `name` has led to `since` some time gets its first `tail`. If that file replaced
-/// another, the other must wait for the tail too: a job's output begins as a short save and then grows.
-pub fn note_tail_of_replacement(
-    state: &mut dyn State,
-    dir: DirId,
-    name: &Name,
-    since: Time,
-    tail: Tail,
-) -> Result<(), Fault> {
-    /// A guess, well above how often programs change attributes between a save and the first append.
-    const MAX_AMENDMENTS: usize = 16;
-    let mut version = Removed { dir, name: name.clone(), until: since };
-    for _ in 0..=MAX_AMENDMENTS {
-        let Some(mut past) = get(state, &version)? else { break };
-        if !matches!(past.ending, Ending::LivesOn | Ending::MovedTo(..)) {
-            past.replaced_by.tail = Some(tail);
-            PAST_ENTRIES.put(state, &key(&version), &past);
-            break;
-        }
-        version.until = past.found.since;
-    }
-    Ok(())
 }
 
 fn class_of(found: &Found, until: Time) -> u8 {
@@ -306,8 +293,13 @@ pub fn any_ended_by(state: &dyn State, time: Time) -> Result<bool, Fault> {
 }
 
 /// Drops a batch of the versions that ended by `time`, and returns what they owned. If
-/// `holds_replaced`, those that have a replacement to wait for are `held` instead.
-pub fn prune(state: &mut dyn State, time: Time, holds_replaced: bool) -> Result<Vec<Entry>, Fault> {
+/// `holds_replaced`, those that have something to wait for are `held` instead.
+pub fn prune(
+    state: &mut dyn State,
+    now: Time,
+    time: Time,
+    holds_replaced: bool,
+) -> Result<Vec<Entry>, Fault> {
     let mut owned = Vec::new();
     let batch: Vec<_> = ended_by(state, time)?.collect::<Result<_, _>>()?;
     for ended in batch {
@@ -319,8 +311,8 @@ pub fn prune(state: &mut dyn State, time: Time, holds_replaced: bool) -> Result<
                 let version = Removed { dir, name, until };
                 let Some(past) = get(state, &version)? else { continue };
                 let is_owner = past.ending == Ending::Removed;
-                if is_owner && holds_replaced && past.replaced_by != Records::default() {
-                    held::add(state, &version);
+                if holds_replaced && past.awaits().is_some() {
+                    held::add(state, now, &version)?;
                 } else {
                     drop_entry(state, version, &past);
                     owned.extend(is_owner.then_some(past.found.entry));
@@ -347,7 +339,13 @@ pub fn drop_entry(state: &mut dyn State, version: Removed, past: &Past) {
 fn drop_dir(state: &mut dyn State, dir: DirId, until: Time) -> Result<(), Fault> {
     PAST_DIRS.delete(state, &(dir, until));
     PAST_PARENTS.delete(state, &(dir, until));
-    if removed_dir(state, dir)?.is_some_and(|removed| removed.time == until) {
+    drop_removed_dir(state, dir)
+}
+
+/// Forgets `dir` if its removal has been pruned, unless it is the way to a held version.
+pub fn drop_removed_dir(state: &mut dyn State, dir: DirId) -> Result<(), Fault> {
+    let pruned = begins(state)?;
+    if removed_dir(state, dir)?.is_some_and(|it| it.time <= pruned) && !held::any_in(state, dir)? {
         REMOVED_DIRS.delete(state, &dir);
         EMPTIED.delete(state, &dir);
     }

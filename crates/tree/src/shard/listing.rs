@@ -49,6 +49,7 @@ impl Query for List {
     type Value = Page;
     type Progress = ListProgress;
     const NEEDS: u16 = Access::READ | Access::SEARCH;
+    const READS_PRUNED: bool = true;
 
     fn scope(&self) -> &Scope {
         &self.scope
@@ -66,7 +67,11 @@ impl Query for List {
     ) -> Result<Option<Result<Page, No>>, Fault> {
         let limit = self.limit.clamp(1, List::MAX_LIMIT) as usize;
         let mut step = Step { view, after: &self.after, wanted: limit + 1, progress };
-        if !step.run()? {
+        let is_complete = step.run()?;
+        if view.is_pruned() && progress.is_past {
+            return Ok(Some(Err(No::Pruned)));
+        }
+        if !is_complete {
             return Ok(None);
         }
         let mut entries = std::mem::take(&mut progress.found);

@@ -5,7 +5,7 @@
 //! finds. What it holds is in `dirs` (the present), `history` (the past), `held` (what outlives its
 //! retention), `files` (records and chores), `tails` (what was appended), `leases` (locks and
 //! claims), `intents` (transactions under way) and `breaks` (which cached paths are stale).
-//! `position` says where a directory was.
+//! `position` says where a directory was, and `uptime` how old the history is.
 
 mod breaks;
 mod dirs;
@@ -20,8 +20,11 @@ mod position;
 mod queries;
 mod read;
 mod tails;
+mod uptime;
 mod write;
 mod youngest;
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::txn::{Steps, Vote};
@@ -37,12 +40,13 @@ use crate::outcomes::Outcomes;
 use crate::{Inspection, locks};
 use breaks::Breaks;
 pub use files::Files;
-pub use held::HeldVersion;
+pub use held::{Awaited, HeldVersion};
 use intents::Intents;
 use leases::Leases;
 pub use position::Position;
 pub use queries::Query;
 pub use read::{Detached, Polled, Reading};
+pub use uptime::{Moment, Uptime};
 
 /// An entry in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +72,13 @@ pub enum Command {
     MutateAfterDecisions(Box<Mutate>),
     /// Gives a request this outcome unless it has one, for a reason that only the leader can see.
     Decline(RequestId, No),
+    /// Adds to the shard's [`Uptime`].
+    AddUptime {
+        /// For how long the leader has served since the last such entry.
+        counted: Duration,
+        /// The lowest tide mark that it has heard of.
+        shown: Time,
+    },
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -94,6 +105,7 @@ pub struct Shard {
     files: Files,
     leases: Leases,
     outcomes: Outcomes,
+    uptime: Uptime,
     /// The earliest time that can still be read.
     history_begins: Time,
 }
@@ -108,6 +120,7 @@ impl Shard {
             files: Files::load(id, map.regions.len(), state)?,
             leases: Leases::load(state)?,
             outcomes: Outcomes::load(state)?,
+            uptime: Uptime::load(state)?,
             history_begins: history::begins(state)?,
         })
     }
@@ -134,6 +147,10 @@ impl Shard {
             }
             Command::Prune(until) => {
                 self.prune(state, *now, until)?;
+                Output::Done
+            }
+            Command::AddUptime { counted, shown } => {
+                self.uptime.add(state, Moment { time: *now, shown }, counted, self.history_begins);
                 Output::Done
             }
             Command::Relayed(files) => {
@@ -198,10 +215,24 @@ impl Shard {
         &self.files
     }
 
+    /// For how long it has been up.
+    pub fn uptime(&self) -> &Uptime {
+        &self.uptime
+    }
+
+    /// Whether it keeps anything until the retention period has passed.
+    pub fn has_history(&self, state: &dyn State) -> Result<bool, Fault> {
+        self.any_ended_by(state, Time::MAX)
+    }
+
+    fn any_ended_by(&self, state: &dyn State, time: Time) -> Result<bool, Fault> {
+        Ok(history::any_ended_by(state, time)? || self.files.any_pin_ended_by(state, time)?)
+    }
+
     /// Whether `Command::Prune(until)` would find anything to drop at log time `now`.
     pub fn needs_pruning(&self, state: &dyn State, now: Time, until: Time) -> Result<bool, Fault> {
         Ok(self.outcomes.any_expired(state, now)?
-            || history::any_ended_by(state, self.prunable(now, until))?
+            || self.any_ended_by(state, self.prunable(now, until))?
             || self.leases.any_abandoned(now)
             || tails::any_purging(state)?
             || self.files.any_deferred(state)?
@@ -227,7 +258,9 @@ impl Shard {
         self.files.prune_fences(state, now)?;
         self.files.purge_deferred(state, now)?;
         let has_other_regions = self.files.all_regions().count() > 1;
-        for entry in history::prune(state, self.prunable(now, until), has_other_regions)? {
+        let until = self.prunable(now, until);
+        self.files.prune_pins(state, now, until)?;
+        for entry in history::prune(state, now, until, has_other_regions)? {
             if let Entry::File(file) = entry {
                 self.files.let_go(state, now, &file)?;
             }

@@ -2,6 +2,9 @@
 //!
 //! The state at a past time is the live entries that are old enough, and those in the history that
 //! had begun by then and not yet ended.
+//!
+//! Before the history begins, some of those are missing. A version that is found is right all the
+//! same, so such a read fails only if its answer may have been pruned.
 
 use tidewater_protocol::read::{Answer, Found, Lookup, Scope, StatDir};
 use tidewater_protocol::{Access, Call, DirId, Directory, Name, No, Time, Timed, Veil};
@@ -20,6 +23,8 @@ pub trait Query: Call<Reply = Answer<Self::Value>> + Clone {
     const NEEDS: u16;
     /// Whether it can read a directory that has been removed, by its handle.
     const READS_REMOVED: bool = false;
+    /// Whether it can read a time before the history begins, since it can tell when something is missing.
+    const READS_PRUNED: bool = false;
 
     /// Who reads which directory, and as of when.
     fn scope(&self) -> &Scope;
@@ -69,6 +74,7 @@ pub(super) fn answer<Q: Query>(
     history_begins: Time,
 ) -> Result<Polled<Answer<Q::Value>>, Fault> {
     let Scope { user, dir, .. } = query.scope();
+    let is_pruned = read_at < history_begins;
     // The path to a removed directory may lead to another one by now.
     let even_removed = Q::READS_REMOVED && dir.via.is_empty();
     let view = View::of(state, dir.id, read_at, history_begins, even_removed).inspect_err(|_| {
@@ -77,6 +83,7 @@ pub(super) fn answer<Q: Query>(
         query.name().map(|name| dirs::entry_in(state, dir.id, name, false));
     });
     let value = match view? {
+        view if is_pruned && (view.is_none() || !Q::READS_PRUNED) => Some(Err(No::Pruned)),
         Some(view) if view.directory.access.allows(user, Q::NEEDS) => {
             if query.may_be_slow(&view, progress)
                 && let Some(state) = state.detach(dir.id.0.to_be_bytes())
@@ -117,6 +124,16 @@ impl<'a> View<'a> {
         }))
     }
 
+    pub(super) fn is_pruned(&self) -> bool {
+        self.time < self.history_begins
+    }
+
+    /// Whether `name` may have led elsewhere since.
+    fn may_have_changed(&self, name: &Name) -> Result<bool, Fault> {
+        Ok(self.is_past
+            || dirs::entry_in(self.state, self.id, name, self.has_many_tombstones)?.is_some())
+    }
+
     pub(super) fn entry(&self, name: &Name) -> Result<Option<Found>, Fault> {
         match dirs::entry_in(self.state, self.id, name, self.has_many_tombstones)? {
             Some(live) if live.since <= self.time => Ok(Some(live)),
@@ -130,6 +147,7 @@ impl Query for Lookup {
     type Value = Found;
     type Progress = ();
     const NEEDS: u16 = Access::SEARCH;
+    const READS_PRUNED: bool = true;
 
     fn scope(&self) -> &Scope {
         &self.scope
@@ -140,7 +158,10 @@ impl Query for Lookup {
     }
 
     fn read(&self, view: &View, (): &mut ()) -> Result<Option<Result<Found, No>>, Fault> {
-        Ok(Some(view.entry(&self.name)?.ok_or(No::NotFound)))
+        Ok(Some(match view.entry(&self.name)? {
+            None if view.is_pruned() && view.may_have_changed(&self.name)? => Err(No::Pruned),
+            found => found.ok_or(No::NotFound),
+        }))
     }
 }
 
@@ -148,6 +169,7 @@ impl Query for StatDir {
     type Value = Directory;
     type Progress = ();
     const NEEDS: u16 = 0;
+    const READS_PRUNED: bool = true;
 
     fn scope(&self) -> &Scope {
         &self.scope

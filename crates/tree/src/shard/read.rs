@@ -107,9 +107,8 @@ impl<Q: Query> Reading<Q> {
             false => it.since,
         };
         let stale = |time| Ok(Polled::Ready(Timed { time, value: Err(No::StalePath) }));
-        let mut answer = |read_at, time| match read_at < shard.history_begins {
-            true => Ok(Polled::Ready(Timed { time, value: Err(No::Pruned) })),
-            false => answer(query, &mut self.progress, state, read_at, time, shard.history_begins),
+        let mut answer = |read_at, time| {
+            answer(query, &mut self.progress, state, read_at, time, shard.history_begins)
         };
         loop {
             self.stage = match self.stage {

@@ -2,17 +2,33 @@
 //!
 //! An extent never changes, and a tail only grows, until the file that owns it is purged. A tail can
 //! have millions of extents, so purging it is a mark here, and pruning then drops them in batches.
+//!
+//! A tail is thus its own history. Every length that a file has had can be found by its time for as long
+//! as the file is kept, so an append whose blocks are lost can be undone long after retention.
 
+use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::{Extent, FileId, Tail, codec};
+use tidewater_protocol::{Extent, FileId, Tail, Time, codec};
 use tidewater_store::{Fault, State};
 
 use crate::Inspection;
 use crate::table::{PRUNE_BATCH, Table};
 
 /// Each is stored under the offset at which it ends, so a scan from any offset finds its extent first.
-/// With it is the key of the version that ends there.
-const EXTENTS: Table<(FileId, u64), (Extent, u64)> = Table::new(b'a');
+const EXTENTS: Table<(FileId, u64), Appended> = Table::new(b'a');
+
+#[derive(Serialize, Deserialize)]
+struct Appended {
+    extent: Extent,
+    /// The key of the version that ends with it.
+    key: u64,
+    time: Time,
+}
+
+/// The tail of each file that has one, and the reverse. A version that a file has replaced knows only
+/// that file's id, and must find what has been appended since, wherever the file has been moved.
+const TAIL_OF: Table<FileId, FileId> = Table::new(b't');
+const FILE_OF: Table<FileId, FileId> = Table::new(b'T');
 
 /// The tails that are being purged, each with the offset up to which it is gone. They are one run, so
 /// that looking for them seldom goes to the store.
@@ -23,15 +39,46 @@ const ONE_RUN: u64 = 0;
 const MAX_PAGE_EXTENTS: usize = 1024;
 const MAX_PAGE_BYTES: usize = 256 << 10;
 
+/// Begins the tail of `file`. Bytes that are `moved` here from its entry were in every version.
+pub fn begin(state: &mut dyn State, file: FileId, tail: Tail, moved: Option<Extent>) {
+    assert_eq!(file.home(), tail.id.home(), "a tail is kept at its file's home");
+    TAIL_OF.put(state, &file, &tail.id);
+    FILE_OF.insert(state, &tail.id, &file);
+    if let Some(extent) = moved {
+        extend(state, Time::ZERO, tail, extent);
+    }
+}
+
 /// Adds `extent`, with which `tail` ends.
-pub fn extend(state: &mut dyn State, tail: Tail, extent: Extent) {
+pub fn extend(state: &mut dyn State, time: Time, tail: Tail, extent: Extent) {
     assert!((1..=tail.len).contains(&extent.size()), "an extent is a part of its tail");
-    EXTENTS.insert(state, &(tail.id, tail.len), &(extent, tail.key));
+    EXTENTS.insert(state, &(tail.id, tail.len), &Appended { extent, key: tail.key, time });
+}
+
+/// The id of the tail of `file`, unless it has none or is purged.
+pub fn of(state: &dyn State, file: FileId) -> Result<Option<FileId>, Fault> {
+    TAIL_OF.get(state, &file)
+}
+
+/// The tail `id` as it was at `time`, unless it was empty. The shard's safe time must have passed
+/// `time`. This is a binary search, so it seeks at most 64 times.
+pub fn at(state: &dyn State, id: FileId, time: Time) -> Result<Option<Tail>, Fault> {
+    let (mut found, mut lengths) = (None, 0..u64::MAX);
+    while !lengths.is_empty() {
+        let offset = lengths.start.midpoint(lengths.end);
+        match EXTENTS.scan(state, &id, &(offset + 1)).next().transpose()? {
+            Some(((_, len), row)) if row.time <= time => {
+                (found, lengths.start) = (Some(Tail { id, len, key: row.key }), len);
+            }
+            _ => lengths.end = offset,
+        }
+    }
+    Ok(found)
 }
 
 /// Whether `tail` has the right key for its length, as far as that version is here.
 pub fn has_key(state: &dyn State, tail: Tail) -> Result<bool, Fault> {
-    Ok(EXTENTS.get(state, &(tail.id, tail.len))?.is_some_and(|(_, key)| key == tail.key))
+    Ok(EXTENTS.get(state, &(tail.id, tail.len))?.is_some_and(|row| row.key == tail.key))
 }
 
 /// A page of the extents of `tail` from the one that holds `offset`, unless that is not here.
@@ -60,12 +107,20 @@ fn after(
     offset: u64,
 ) -> impl Iterator<Item = Result<(u64, Extent), Fault>> {
     let rows = EXTENTS.scan(state, &tail, &offset.saturating_add(1));
-    rows.map(|row| row.map(|((_, end), (extent, _))| (end, extent)))
+    rows.map(|row| row.map(|((_, end), row)| (end, row.extent)))
 }
 
 /// Begins to purge `tail`. A repeat is harmless, and so is an id that has no extents.
-pub fn purge(state: &mut dyn State, tail: FileId) {
+pub fn purge(state: &mut dyn State, tail: FileId) -> Result<(), Fault> {
+    if let Some(file) = FILE_OF.get(state, &tail)? {
+        FILE_OF.delete(state, &tail);
+        // Nothing stops a writer from saving two inline files under one id.
+        if of(state, file)? == Some(tail) {
+            TAIL_OF.delete(state, &file);
+        }
+    }
     PURGING.put(state, &(ONE_RUN, tail), &0);
+    Ok(())
 }
 
 pub fn any_purging(state: &dyn State) -> Result<bool, Fault> {
@@ -95,10 +150,10 @@ pub fn prune(state: &mut dyn State) -> Result<Vec<FileId>, Fault> {
 }
 
 pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
-    EXTENTS.inspect(state, page, |(tail, end), (extent, _)| {
+    EXTENTS.inspect(state, page, |(tail, end), Appended { extent, .. }| {
         Ok(Some(Row::Extent { tail, end, extent }))
     })?;
     PURGING.inspect(state, page, |(_, tail), _| Ok(Some(Row::Unrelayed(tail))))
 }
 
-pin_tables!(EXTENTS, PURGING);
+pin_tables!(EXTENTS, PURGING, TAIL_OF, FILE_OF);

@@ -189,8 +189,12 @@ impl Shard {
             Effect::Rewrite(dir, name, entry) => {
                 dirs::amend(state, time, offset, dir, name, entry, Removed)
             }
+            Effect::BeginTail(file, tail, moved) => {
+                tails::begin(state, file, tail, moved);
+                Ok(())
+            }
             Effect::Extend(tail, extent) => {
-                tails::extend(state, tail, extent);
+                tails::extend(state, time, tail, extent);
                 Ok(())
             }
             Effect::Lease(on, grant) => {

@@ -43,6 +43,18 @@ fn every_past_state_can_be_listed_by_the_page_until_it_is_pruned() {
 }
 
 #[test]
+fn what_has_not_changed_can_be_read_before_the_history_begins() {
+    let mut world = World::new();
+    world.run(save(at(A, "same"), file(1))).unwrap();
+    let then = When::At(world.run(save(at(A, "gone"), file(2))).unwrap());
+    let removed = world.run(Op::Remove { at: at(A, "gone") }).unwrap();
+    world.on_shard(0, Command::Prune(removed));
+    assert!(matches!(world.read(&lookup(at(A, "same"), then)), Some(Ok(_))));
+    assert_eq!(world.read(&lookup(at(A, "gone"), then)), Some(Err(No::Pruned)));
+    assert_eq!(world.names(A, then), Some(Err(No::Pruned)));
+}
+
+#[test]
 fn a_directory_has_its_old_permissions_and_entries_at_an_old_time() {
     let mut world = World::new();
     let filled = world.run(save(at(A, "f"), file(1))).unwrap();

@@ -46,11 +46,6 @@ impl Hand {
                 })
             }
         };
-        let outcome = match outcome {
-            // It says that the call outlasted the retention, and nothing about the tree.
-            Outcome::Answered(_, Err(No::Pruned)) => Outcome::RetryLater,
-            outcome => outcome,
-        };
         let (client, region, ended) = (self.number, self.region(), self.origin.elapsed());
         let user = User::ROOT;
         let record = Record { client, region, user, op, began, ended, outcome: outcome.clone() };

@@ -4,6 +4,7 @@
 //! without one is *fenced*, so that its writer can never save it.
 
 mod chores;
+mod pins;
 
 use std::time::Duration;
 
@@ -136,6 +137,21 @@ impl Files {
         tails::has_key(state, tail)
     }
 
+    /// The id of the tail of `file`, unless it has none or is purged.
+    pub fn tail_of(&self, state: &dyn State, file: FileId) -> Result<Option<FileId>, Fault> {
+        tails::of(state, file)
+    }
+
+    /// The tail `id` as it was at `time`, which the safe time has passed, unless it was empty.
+    pub fn tail_at(
+        &self,
+        state: &dyn State,
+        id: FileId,
+        time: Time,
+    ) -> Result<Option<Tail>, Fault> {
+        tails::at(state, id, time)
+    }
+
     /// The regions that have all of a file's blocks, as far as their chores tell, unless the file
     /// has no record.
     pub fn holders(&self, state: &dyn State, file: FileId) -> Result<Option<Vec<RegionId>>, Fault> {
@@ -196,7 +212,7 @@ impl Files {
         now: Time,
         file: &File,
     ) -> Result<(), Fault> {
-        for id in file.records().ids() {
+        for id in file.records() {
             match id.home() == self.shard {
                 true => self.purge(state, now, id)?,
                 false => UNRELAYED.put(state, &(ONE_RUN, id), &()),
@@ -258,6 +274,7 @@ impl Files {
                     }
                 }
             }
+            Task::Pin(file, at_most) => pins::renew(state, now, file, at_most)?,
             Task::Fence(files) => return self.fence(state, files, locks),
         }
         Ok(Vec::new())
@@ -302,11 +319,13 @@ impl Files {
             DEFERRED.put(state, &(ONE_RUN, file), &());
             return Ok(());
         }
+        if pins::put_off_purge(state, now, file)? {
+            return Ok(());
+        }
         self.counts.last_purge = now;
         let Some(record) = RECORDS.get(state, &file)? else {
             COUNTS.put(state, &(), &self.counts);
-            tails::purge(state, file);
-            return Ok(());
+            return tails::purge(state, file);
         };
         RECORDS.delete(state, &file);
         self.spans_purged += record.layout.spans.len();
@@ -338,6 +357,7 @@ pub fn inspect(
     for table in [UNRELAYED, DEFERRED] {
         table.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
     }
+    pins::inspect(state, page)?;
     RECORDS.inspect(state, page, |file, Record { layout, chore }| {
         let is_here = !chores::is_queued(state, region, chore)?;
         let elsewhere =

@@ -1,0 +1,213 @@
+//! Bringing back the file that a name had at some time.
+//!
+//! Before the retention period the history has gaps. But the versions that are held for a lost
+//! replacement are there, and so is every length that a file which is kept has had.
+
+use tidewater_protocol::read::{FileStat, Found, GetTailAt, Listed};
+use tidewater_protocol::write::{Change, Op, Removed};
+use tidewater_protocol::{Access, Contents, Date, Entry, File, FileId, No, Resolved, Time, Timed};
+
+use crate::error::IsNo;
+use crate::path::Path;
+use crate::retry::Purpose;
+use crate::walk::Walk;
+use crate::{AsPath, Client, Error, Id, Onto, Result};
+
+impl Client {
+    /// Gives `path` the file that it had on `date`, in place of the one that is there, and makes the
+    /// directories above it again if they have gone. If that version is no longer kept, it is the oldest
+    /// one that was replaced since and is, or else the present one, without what was appended since.
+    pub async fn restore_as_of(&self, path: impl AsPath, date: Date) -> Result<Time> {
+        let then = self.at_date(date).await.map_err(Error::before_write)?;
+        let (steps, time) = (self.in_steps(), then.past.expect("it is a view of the past"));
+        let restored = Box::pin(steps.restore_version(path.parts(), time)).await;
+        restored.map_err(|error| steps.after_steps(error.before_write()))
+    }
+
+    async fn restore_version(&self, path: impl AsPath, time: Time) -> Result<Time> {
+        // A region that lags could show the file as it was, and have nothing to undo.
+        self.sync().await?;
+        let old = match self.at(time).lookup(&path).await {
+            Err(error) if error.is(No::Pruned) => self.oldest_kept(&path, time, error).await?,
+            // A file that was moved here can no longer be found by the name that it had then.
+            Err(error)
+                if error.is(No::NotFound) && self.now().since(time) > self.map().retention =>
+            {
+                self.shortened(self.present_file(&path).await?, time).await?.ok_or(error)?
+            }
+            old => old?,
+        };
+        let file = file_of(&old)?;
+        let is_same = |id: FileId, size| (id.veiled(), size) == (file.id.veiled(), file.size());
+        let current = self.present_file(&path).await?;
+        let onto = match current.as_ref().map(file_of).transpose()? {
+            // What a link leads to may have changed, and is not restored.
+            Some(it) if it.id == file.id && matches!(it.contents, Contents::Symlink(_)) => {
+                return Err(Error::No(No::NotFound, self.seen()));
+            }
+            Some(it) if is_same(it.id, it.size()) => return Ok(self.seen()),
+            Some(it) if it.inode() == file.inode() => Onto::Follow(it.version()),
+            Some(_) => Onto::Replace,
+            None => self.remake_parents(&path, time).await.map(|()| Onto::Replace)?,
+        };
+        let removed = self.removed_after(self, &path, time).await?;
+        if let Some((from, _)) = removed.into_iter().find(|(_, it)| is_same(it.id, it.size)) {
+            let restored = self.reclaim(from, &path).await;
+            if !restored.is_no(No::NotFound) {
+                return restored;
+            }
+        }
+        // It has grown, been moved or been restored, so its bytes belong to another version now.
+        self.copy_version(old, path, onto).await
+    }
+
+    /// What comes nearest to the file that `path` had at `time`, which has been `pruned`.
+    async fn oldest_kept(
+        &self,
+        path: impl AsPath,
+        time: Time,
+        pruned: Error,
+    ) -> Result<Timed<Found>> {
+        let current = self.present_file(&path).await?;
+        let removed = match self.removed_after(&self.at(time), &path, time).await {
+            Err(Error::No(..)) => self.removed_after(self, &path, time).await?,
+            removed => removed?,
+        };
+        let Some((version, listed)) = removed.into_iter().next() else {
+            return self.shortened(current, time).await?.ok_or(pruned);
+        };
+        let found = self.at(version.until.previous()).lookup((version.dir, &version.name)).await;
+        let id = found.as_ref().ok().and_then(|it| file_of(it).ok()).map_or(listed.id, |it| it.id);
+        // A version is no older than the one that it replaced, unless an earlier run has put it back.
+        let is_back = |current: &Timed<Found>| {
+            let births = file_of(current).ok().and_then(|it| birth(it.id)).zip(birth(id));
+            births.is_some_and(|(current, removed)| removed > current.max(time))
+        };
+        let kept = match (current.filter(is_back), found) {
+            (Some(current), _) => current,
+            // Its directory has changed since, so it can be read only once it is back.
+            (None, Err(Error::No(..))) => {
+                self.remake_parents(&path, time).await?;
+                self.reclaim(version, &path).await?;
+                self.lookup(&path).await?
+            }
+            (None, found) => found?,
+        };
+        self.without_appends(kept, time).await
+    }
+
+    /// The `current` file as it was at `time`, if it has grown since.
+    async fn shortened(
+        &self,
+        current: Option<Timed<Found>>,
+        time: Time,
+    ) -> Result<Option<Timed<Found>>> {
+        let Some(current) = current else { return Ok(None) };
+        Ok(Some(self.without_appends(current.clone(), time).await?).filter(|it| *it != current))
+    }
+
+    /// A file as long as it was at `time`, if it is that old.
+    async fn without_appends(&self, mut found: Timed<Found>, time: Time) -> Result<Timed<Found>> {
+        let seen = found.time;
+        if let Entry::File(file) = &mut found.value.entry
+            && let Some(tail) = file.tail
+            && birth(file.id).is_some_and(|born| born <= time)
+        {
+            let call = GetTailAt { tail, time, seen };
+            let earlier = self.call_replica(tail.id.home().into(), &call).await?;
+            file.tail = earlier.map_err(|no| Error::No(no, seen))?;
+        }
+        Ok(found)
+    }
+
+    async fn present_file(&self, path: impl AsPath) -> Result<Option<Timed<Found>>> {
+        match self.lookup(path).await {
+            Err(error) if error.is(No::NotFound) => Ok(None),
+            found => found.and_then(|found| file_of(&found).map(drop).map(|()| Some(found))),
+        }
+    }
+
+    /// The files that can be restored, oldest first, that were removed after `time` under the last
+    /// name of `path`. Its directory is the one that the path leads to in `view`.
+    async fn removed_after(
+        &self,
+        view: &Client,
+        path: impl AsPath,
+        time: Time,
+    ) -> Result<Vec<(Removed, FileStat)>> {
+        let path = Path::new(path)?;
+        let mut walk = Walk::new(view, &path, Purpose::Read);
+        let (dir, name, all) = loop {
+            let listed = async {
+                let place = walk.place(No::Invalid).await?;
+                let id = place.dir.id;
+                let dir = if view.past.is_some() { Resolved::handle(id) } else { place.dir };
+                let now = Walk::new(self, &path, Purpose::Read);
+                let all = now.versions(dir, Some(&place.name)).await?;
+                Ok((id, place.name, all.value.entries))
+            };
+            let listed = listed.await;
+            if walk.stands(&listed).await? {
+                break listed?;
+            }
+        };
+        let files = all.into_iter().filter_map(|(until, _, listed)| match listed {
+            Listed::File(file) if until > time => {
+                Some((Removed { dir, name: name.clone(), until }, file))
+            }
+            _ => None,
+        });
+        Ok(files.collect())
+    }
+
+    /// Hands the file of a removed version to `path`.
+    async fn reclaim(&self, from: Removed, path: impl AsPath) -> Result<Time> {
+        let restore = |to| Op::Restore { from: from.clone(), to, replace: true, last_as_of: None };
+        self.write_file_at(&Path::new(path)?, No::Invalid, restore).await
+    }
+
+    /// Makes those of the directories above `path` that were there at `time`, and are not now.
+    async fn remake_parents(&self, path: impl AsPath, time: Time) -> Result<()> {
+        let path = Path::new(path)?;
+        for component in path.components(0..path.before(path.end())) {
+            let at = (path.base, path.prefix(component.end - 1));
+            if !self.lstat(at).await.is_no(No::NotFound) {
+                continue;
+            }
+            let access = match self.at(time).lstat(at).await {
+                Ok(old) if matches!(old.id, Id::Directory(_)) => Some(old.access),
+                Ok(_) => return Err(Error::No(No::NotFound, self.seen())),
+                Err(error) if error.is(No::Pruned) => None,
+                Err(error) => return Err(error),
+            };
+            let made = match self.make_dir(at, 0o700).await {
+                Err(error) if error.is(No::Exists) => continue,
+                made => made?.value,
+            };
+            if let Some(old) = access {
+                self.change(made, self.change_to(Access { mode: old.mode | 0o700, ..old })).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a directory as much of `access` as this user may.
+    pub(super) fn change_to(&self, Access { mode, uid, gid }: Access) -> Change {
+        let is_root = self.user().is_root();
+        let (uid, gid) =
+            (is_root.then_some(uid), (is_root || self.user().is_in(gid)).then_some(gid));
+        Change { mode: Some(mode), uid, gid, ..Change::default() }
+    }
+}
+
+fn file_of(found: &Timed<Found>) -> Result<&File> {
+    match &found.value.entry {
+        Entry::File(file) => Ok(file),
+        Entry::Directory(_) => Err(Error::No(No::IsDirectory, found.time)),
+    }
+}
+
+/// A veiled id does not tell.
+fn birth(id: FileId) -> Option<Time> {
+    (id != id.veiled()).then(|| id.born())
+}

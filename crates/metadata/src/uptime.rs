@@ -1,0 +1,78 @@
+//! Counting for how long each shard has been up, which is what its history ages by.
+//!
+//! A leader adds up small steps of cluster time, and logs the sum now and then. It leaves out a long
+//! step, which is a leap to the time of another replica set. What it has not logged when it stops
+//! leading is forgotten, so every error keeps history for longer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{Failure, GroupId, ShardId, Time};
+use tidewater_tree::shard::Command;
+use tokio::time::sleep;
+
+use crate::node::Node;
+
+const STEP: Duration = Duration::from_millis(500);
+
+/// A guess, above the stalls of a busy node. It is the most that one outage can add to an age.
+const LONGEST_STEP: Duration = Duration::from_millis(1500);
+
+/// History outlives its retention by up to one period, and by one more for each change of leader.
+/// The period is this share of the retention, or this long if that is less. Both are guesses.
+const PERIODS_IN_RETENTION: u32 = 64;
+const LONGEST_PERIOD: Duration = Duration::from_mins(1);
+
+/// For each shard that this node leads, the uptime that it has yet to log, and up to when that is counted.
+#[derive(Default)]
+pub struct UnloggedUptime(Mutex<BTreeMap<ShardId, Count>>);
+
+#[derive(Clone, Copy)]
+struct Count {
+    sum: Duration,
+    until: Time,
+}
+
+impl Count {
+    fn up_to(self, now: Time) -> Count {
+        let step = Some(now.since(self.until)).filter(|&step| step <= LONGEST_STEP);
+        Count { sum: self.sum + step.unwrap_or_default(), until: now }
+    }
+}
+
+impl Node {
+    pub async fn count_uptime(self: Arc<Self>) {
+        loop {
+            sleep(STEP).await;
+            let seats = self.host.seats().borrow().clone();
+            let mut unlogged = self.uptime.0.lock();
+            let begun = Count { sum: Duration::ZERO, until: self.now() };
+            let counts = seats.into_iter().filter_map(|(group, seat)| match group {
+                GroupId::Shard(id) if seat.leading => {
+                    Some((id, unlogged.get(&id).map_or(begun, |it| it.up_to(begun.until))))
+                }
+                _ => None,
+            });
+            *unlogged = counts.collect();
+        }
+    }
+
+    /// Logs what has been counted, if that is due. A shard in which nothing ages logs nothing.
+    pub async fn log_uptime(&self, id: ShardId) -> Result<(), Failure> {
+        let period = LONGEST_PERIOD.min(self.map().retention / PERIODS_IN_RETENTION);
+        let now = self.now();
+        let is_due = self.read(id, |shard, state, _| {
+            Ok(now.since(shard.uptime().logged_at()) >= period && shard.has_history(state)?)
+        })?;
+        if is_due {
+            let counted = self.uptime.0.lock().get_mut(&id).map_or(Duration::ZERO, |count| {
+                *count = count.up_to(self.now());
+                std::mem::take(&mut count.sum)
+            });
+            self.propose(id, &Command::AddUptime { counted, shown: self.lowest_mark() }).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! Files that a read is waiting for.
+//!
+//! An open file holds nothing in the cluster. But a read can wait out an outage of the storage nodes,
+//! and the file's retention must not run out meanwhile. So such a read *pins* its file now and then.
+//! A pin ages as a removal does, and the file's purge is put off until the pin is pruned.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::inspect::Row;
+use tidewater_protocol::{FileId, Time};
+use tidewater_store::{Fault, State};
+
+use super::{Files, ONE_RUN, RECORDS, tails};
+use crate::Inspection;
+use crate::table::{Table, due_keys};
+
+/// By the id of a record or a tail, and by when each ends.
+const PINS: Table<(u64, FileId), Pinned> = Table::in_runs(b'n');
+const BY_END: Table<(u64, Time, FileId), ()> = Table::in_runs(b'N');
+
+/// A pin begins to age this long after it was renewed, so that a reader has time to renew it
+/// however short the retention is. A guess.
+const LASTS: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+struct Pinned {
+    ends: Time,
+    /// When the file would have been purged.
+    purge_due: Option<Time>,
+}
+
+/// Pins the record and the tail of `file`, unless their purge has been put off for `at_most` already.
+pub fn renew(
+    state: &mut dyn State,
+    now: Time,
+    file: FileId,
+    at_most: Duration,
+) -> Result<(), Fault> {
+    let whole = RECORDS.get(state, &file)?.map(|_| file);
+    for id in whole.into_iter().chain(tails::of(state, file)?) {
+        let old = PINS.get(state, &(ONE_RUN, id))?;
+        let purge_due = old.as_ref().and_then(|old| old.purge_due);
+        if purge_due.is_none_or(|due| now.since(due) < at_most) {
+            if let Some(old) = old {
+                BY_END.delete(state, &(ONE_RUN, old.ends, id));
+            }
+            PINS.put(state, &(ONE_RUN, id), &Pinned { ends: now + LASTS, purge_due });
+            BY_END.put(state, &(ONE_RUN, now + LASTS, id), &());
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether `id` is pinned, and will be purged when that ends.
+pub fn put_off_purge(state: &mut dyn State, now: Time, id: FileId) -> Result<bool, Fault> {
+    let Some(pin) = PINS.get(state, &(ONE_RUN, id))? else { return Ok(false) };
+    PINS.put(state, &(ONE_RUN, id), &Pinned { purge_due: pin.purge_due.or(Some(now)), ..pin });
+    Ok(true)
+}
+
+fn ended_by(
+    state: &dyn State,
+    time: Time,
+) -> impl Iterator<Item = Result<(u64, Time, FileId), Fault>> {
+    due_keys(BY_END.scan(state, &ONE_RUN, &()), move |key| key.1 <= time)
+}
+
+impl Files {
+    pub(crate) fn any_pin_ended_by(&self, state: &dyn State, time: Time) -> Result<bool, Fault> {
+        Ok(ended_by(state, time).next().transpose()?.is_some())
+    }
+
+    /// Drops a batch of the pins that ended by `until`.
+    pub(crate) fn prune_pins(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        until: Time,
+    ) -> Result<(), Fault> {
+        for key @ (_, _, id) in ended_by(state, until).collect::<Result<Vec<_>, _>>()? {
+            let pin = PINS.get(state, &(ONE_RUN, id))?;
+            BY_END.delete(state, &key);
+            PINS.delete(state, &(ONE_RUN, id));
+            if pin.is_some_and(|pin| pin.purge_due.is_some()) {
+                self.purge(state, now, id)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
+    PINS.inspect(state, page, |(_, id), pin| Ok(pin.purge_due.map(|_| Row::Unrelayed(id))))
+}
+
+pin_tables!(PINS, BY_END);

@@ -1,0 +1,13 @@
+# 117: a held version could not be restored once its directory was removed
+
+**Showed.** Its blocks were kept, but no path led to it.
+
+**Cause.** The directory's rows were pruned, and every read of a pruned time was refused.
+
+**Fix.** A removed directory is kept while it has held versions, and its name in its parent is held until then. A lookup at a pruned time gives a version that is still there. `restore --at` makes the missing directories again, also within the retention period.
+
+**Test.** `held-version-cannot-be-restored-without-its-directory.py`, `replacements::a_held_version_can_be_restored_after_its_directories_were_removed`.
+
+**Cost.** With several regions, the name of every removed directory outlives its retention by a round of pruning for each level below it. Store: a count for each directory with held versions. Protocol: `AreKept`.
+
+**Limit.** It takes `--at`, with a time at which the directories had that path. If one was moved and then removed, only a time between the two leads to it. A credential of one user does not reach a held version whose directories have changed since.

@@ -1,0 +1,13 @@
+# 519: a region that was cut off again while it caught up stopped reading
+
+**Showed.** Files that had never changed could not be read.
+
+**Cause.** One set had applied pruning past the region's tide mark, and refused every read of that time.
+
+**Fix.** Pruning only takes versions away, so one that is found is right. A read of a pruned time now fails only if its answer may have been pruned: a lookup of a name that has changed since, or a listing of a directory that has.
+
+**Test.** `second-cut-after-the-grace-stops-reads.py`, `history::what_has_not_changed_can_be_read_before_the_history_begins`.
+
+**Cost.** None. `--at` a time before the retention period now works for what has not changed.
+
+**Limit.** What did change during the absence still says "retry" until the region has caught up. Having a learner put off pruning would not mend that: after so long an absence it gets a snapshot, which has been pruned already.

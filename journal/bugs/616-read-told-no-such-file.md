@@ -1,0 +1,11 @@
+# 616: the benchmark was told "no such file" by a read of an open file
+
+**Showed.** It was seen three times with a retention of 6 s, and was not reproduced here.
+
+**Cause.** By reading: a reader whose version had been purged said `NotFound`, and the benchmark took that for an answer about the name. See also [120](120-reader-after-a-cut.md).
+
+**Fix.** `Reader::read`, `read_to_end` and `open_found` say "retry later". `read_at` still says `NotFound`, since a mount must know that no retry helps, and the benchmark now takes that for "retry".
+
+**Test.** The simulator no longer excuses `NotFound` from reading a file that was opened (`lab/src/drive.rs`, `sharing/library.rs`), nor the fault runner `Pruned` (`trial/src/load/hand.rs`).
+
+**Cost.** None.
