@@ -17,7 +17,7 @@ use tidewater_protocol::{GroupId, NodeId, Time};
 use super::{Context, Replica};
 use crate::Machine;
 use crate::layout::Seal;
-use crate::message::Message;
+use crate::message::{Message, Position};
 
 /// A leader repeats its motion after this long.
 const REPEAT_PULSES: u64 = 4;
@@ -106,11 +106,11 @@ impl<M: Machine> Replica<M> {
 
     /// A replica that lacks entries has no use for a seal. Those entries will move its time.
     ///
-    /// The entry at the seal's index is of `term`. A learner that has committed an older one there or
-    /// beyond has writes that the voters have lost. Its time must stand still, like its tree.
+    /// The entry at the seal's index is of `term`. A replica whose committed entries contradict that
+    /// one has writes that the voters have lost. Its time must stand still, like its tree.
     pub(super) fn handle_sealed(&mut self, cx: &mut Context<M>, term: u64, seal: Seal) {
-        let committed = self.committed_index();
-        let has_entries = seal.index <= committed && self.tail().term_at(committed) >= Some(term);
+        let has_entries = seal.index <= self.committed_index()
+            && !self.is_contradicted_by(Position { term, index: seal.index });
         if has_entries && seal.time > self.seals.heard.time {
             self.seals.heard = seal;
             match self.is_voter() {

@@ -5,6 +5,7 @@ use super::ledger::Witness;
 use super::script::{FIRST, LONG_MS};
 use crate::Limits;
 use crate::memory::Image;
+use crate::message::Message;
 use crate::node::Request;
 
 const LOST_LINES: usize = 8;
@@ -80,7 +81,7 @@ fn a_voter_that_returns_after_the_others_were_vouched_for_stands_still() {
 #[test]
 fn it_confirms_no_read_before_it_has_noticed() {
     let (mut cluster, lost) = go_on_without_the_first(Limits::default(), 1);
-    cluster.filter = Some(|message| !matches!(message, crate::message::Message::Append { .. }));
+    cluster.filter = Some(|message| !matches!(message, Message::Append { .. }));
     start_with(&mut cluster, 1, &lost);
     cluster.run(1000);
     assert!(!cluster.status(1).diverged && cluster.read(1).is_err());
@@ -156,6 +157,29 @@ fn a_learner_notices_that_the_voters_were_rolled_back_and_rebooted() {
             start_with(&mut cluster, 4, &lost);
             expect_diverged(&mut cluster, 4, &lost);
         }
+    }
+}
+
+/// A seal that it took would show its lost tree at a time of the new history. Here the leader is kept
+/// from hearing of the learner's later term, as it is for the first round trip.
+#[test]
+fn its_time_stands_still_even_if_the_lost_history_has_the_later_terms() {
+    for limits in [Limits::default(), TINY] {
+        let (mut cluster, backups) = with_backups(limits);
+        let lost = give_up(&mut cluster);
+        (1..=3).for_each(|id| cluster.server(id).wall_error_s = -3600);
+        reboot_with(&mut cluster, &backups);
+        let written = cluster.write("new");
+        cluster.filter = Some(|it| !matches!(it, Message::Accepted { at, .. } if at.index == 0));
+        start_with(&mut cluster, 4, &lost);
+        let time = |cluster: &mut Cluster| {
+            cluster.process(4).shared.group(FIRST).unwrap().read(|_, _, now| now).unwrap()
+        };
+        let before = time(&mut cluster);
+        cluster.run(1000);
+        (1..=3).for_each(|id| cluster.ask(id, Request::Seal(written.max(before).next())));
+        cluster.run(1000);
+        assert_eq!(time(&mut cluster), before);
     }
 }
 
