@@ -23,3 +23,9 @@ Points 1 to 3 hold before the replica has noticed. Until it has, which takes one
 The random faults now also assert that nobody diverges. Their seeds 60 to 1,600 pass, in both variants.
 
 **Cost.** Wire and stored formats changed. A diverged voter needs an operator, and until then its leader sends it an append five times a second.
+
+**A hole, found later.** A replica took a seal unless its last committed entry was of an *earlier* term. If the lost history had the later terms, as after the clocks were set back, a diverged learner
+showed its lost tree at a time of the new history. Seals are now checked with `is_contradicted_by`, like appends.
+The test is `its_time_stands_still_even_if_the_lost_history_has_the_later_terms`, which keeps the leader from hearing of the learner's term.
+
+`nor_when_machines_keep_rebooting` looks for false alarms: power cuts that interrupt each other, with wrong wall clocks and no harm to any disk.

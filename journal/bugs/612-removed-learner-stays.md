@@ -9,3 +9,6 @@
 **Test.** `a_removed_learner_drops_its_replica_though_its_term_is_later_than_the_leaders`.
 
 **Cost.** One election, in that case.
+
+**A second case.** Before this fix, seed 735041 left a removed *voter* with its replica, in a term that it had leapt to alone. The seed's draws have changed since, so
+`so_does_a_removed_voter_that_has_leapt_alone` sets that state up. It fails without the fix, and passes with it.

@@ -36,6 +36,22 @@ fn nor_when_voters_are_suspended_at_once() {
     }
 }
 
+/// No disk is harmed, so however the reboots interrupt each other's surveys and leaps, nobody diverges
+/// and no operator is needed.
+#[test]
+fn nor_when_machines_keep_rebooting() {
+    for seed in seeds("CONSENSUS_SEEDS", 0..30) {
+        println!("seed {seed}");
+        let mut run = Run::new(seed);
+        run.inject = Run::inject_reboots;
+        if run.cluster.rng.random() {
+            run.cluster.limits.suspend_after = Duration::from_millis(50);
+            (1..=NODES).for_each(|id| run.start(id));
+        }
+        run.finish();
+    }
+}
+
 #[test]
 fn a_seed_repeats_itself() {
     assert_eq!(Run::new(1).finish(), Run::new(1).finish());
@@ -43,6 +59,7 @@ fn a_seed_repeats_itself() {
 
 struct Run {
     cluster: Cluster,
+    inject: fn(&mut Run),
     wanted: Placement,
     /// Earlier contents of each node's disk, and the one node that has yet to recover from such.
     images: BTreeMap<u32, Vec<Image>>,
@@ -68,14 +85,15 @@ impl Run {
         let shown = cluster.groups.iter().map(|&group| (group, 0)).collect();
         let images = (1..=NODES).map(|id| (id, vec![Image::default()])).collect();
         let (writes, reads, refused) = Default::default();
-        Run { cluster, wanted, images, harmed: None, writes, reads, shown, refused }
+        let inject = Run::inject_fault;
+        Run { cluster, inject, wanted, images, harmed: None, writes, reads, shown, refused }
     }
 
     /// Returns a summary of what happened.
     fn finish(mut self) -> (u64, BTreeMap<GroupId, usize>) {
         while self.cluster.now_ms < FAULTY_MS {
             if self.cluster.rng.random_ratio(1, 150) {
-                self.inject_fault();
+                (self.inject)(&mut self);
             }
             if self.cluster.rng.random_ratio(1, 3) {
                 self.call();
@@ -158,6 +176,31 @@ impl Run {
             14 => self.change_members(),
             15..18 => self.start(id),
             _ => self.heal(),
+        }
+    }
+
+    fn inject_reboots(&mut self) {
+        let cluster = &mut self.cluster;
+        let [id, other] = [(); 2].map(|()| cluster.rng.random_range(1..=NODES));
+        match cluster.rng.random_range(0..24) {
+            0..3 => {
+                let share = *[0.3, 0.6, 1.0].choose(&mut cluster.rng).unwrap();
+                let struck: Vec<_> =
+                    (1..=NODES).filter(|_| cluster.rng.random_bool(share)).collect();
+                struck.iter().for_each(|&id| cluster.cut_power(id));
+                for id in struck.into_iter().filter(|&id| id != other) {
+                    let error_s = *[-3600, 0, 0, 3600].choose(&mut self.cluster.rng).unwrap();
+                    self.cluster.server(id).wall_error_s = error_s;
+                    self.start(id);
+                }
+            }
+            3 => cluster.isolate(&[id, other]),
+            4 | 5 => cluster.server(id).disk_delay_ms = cluster.rng.random_range(0..200),
+            6 => cluster.server(id).distance_ms = cluster.rng.random_range(0..75),
+            7 => self.change_members(),
+            8 | 9 => self.start(id),
+            10..16 => self.heal(),
+            _ => {}
         }
     }
 
