@@ -123,10 +123,7 @@ impl Job {
         }
         let len = RANGE_BYTES.min(mark.size);
         let offset = dice.random_range(..=mark.size - len);
-        let bytes = reader
-            .read_at(offset, len as usize)
-            .await
-            .map_err(|e| Fault::of(e.after_lookup(), path))?;
+        let bytes = reader.read_at(offset, len as usize).await.map_err(|e| Fault::of(e, path))?;
         if bytes.len() as u64 != len || !pattern.matches(mark, offset, &bytes) {
             return Err(wrong_bytes(path, offset));
         }
