@@ -10,3 +10,6 @@ heartbeats, and so is rebuilt after `repair_grace`. One that hangs refuses all w
 **Test.** The script, and `a_disk_that_fails_its_probe_counts_as_broken_until_it_passes` in `blocks/tests/disk.rs`.
 
 **Cost.** Two small syncs and a read for each disk every five seconds, so an idle disk never spins down. An empty file, `probe`, stays on the disk.
+
+**A hole, since mended.** A disk stopped counting as failed when its next trial began, and not when that passed. So while a device took seconds over each failure, other heartbeats reported it as sound.
+See `a_device_that_is_slow_to_fail_does_not_pass_for_sound_meanwhile`.

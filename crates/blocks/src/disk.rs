@@ -29,7 +29,7 @@ const LOCKS: usize = 4096;
 const ERASED_AT_ONCE: usize = 64;
 
 /// The file that tries whether a device works, and what is in it. Zeros need not reach the device.
-const PROBE: &str = "probe";
+pub(crate) const PROBE: &str = "probe";
 const PROBE_BYTE: u8 = 0x5a;
 
 /// One directory of blocks. Its methods may block, unless they say otherwise.
@@ -44,7 +44,7 @@ pub struct Disk {
     locks: Vec<Mutex<()>>,
     /// How many blocks of each volume it has acknowledged since it was opened.
     acknowledged: Mutex<BTreeMap<VolumeId, u64>>,
-    /// Whether the device has failed since it was last probed.
+    /// Whether the device has failed since it last passed a probe.
     suspect: AtomicBool,
     probing: Mutex<()>,
 }
@@ -87,8 +87,10 @@ impl Disk {
     pub fn usage(&self) -> Result<Usage, Refusal> {
         self.attempt(|| {
             self.files.open(&identity::file_name(self.cluster, self.id), Wait::AsNeeded)?;
-            if self.suspect.swap(false, Relaxed) {
+            // A device may take longer to fail than the next caller does to come.
+            if self.suspect.load(Relaxed) {
                 self.try_device()?;
+                self.suspect.store(false, Relaxed);
             }
             self.measure()
         })

@@ -124,6 +124,8 @@ impl Packs {
         // The last process may have died between changing a slot and syncing it.
         let mut file = self.files.edit(&path_of(segment))?;
         file.sync()?;
+        // If an earlier sync failed, its pages are still cached, and this one has passed over them.
+        file.uncache();
         let blocks: Vec<_> = segment::contents(&self.table(segment)?).collect();
         if blocks.is_empty() {
             segments.dead.entry(segment).or_default();

@@ -65,6 +65,19 @@ fn a_disk_keeps_its_identity_until_it_is_emptied() {
 }
 
 #[test]
+fn a_disk_that_was_probed_and_lost_its_identity_keeps_its_blocks() {
+    let dir = tempdir().unwrap();
+    let disk = open(dir.path());
+    disk.write(&block(0), FIRST).unwrap();
+    disk.probe().unwrap();
+    drop(disk);
+    let mut names = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().file_name());
+    let mark = names.find(|name| name.to_string_lossy().starts_with("tidewater-")).unwrap();
+    fs::remove_file(dir.path().join(mark)).unwrap();
+    assert_eq!(open(dir.path()).read_block(block(0).id()), Ok(block(0)));
+}
+
+#[test]
 fn a_disk_that_is_put_at_the_path_of_an_open_one_is_left_alone() {
     let dir = tempdir().unwrap();
     let [path, unmounted, hidden] = ["disk", "unmounted", "hidden"].map(|it| dir.path().join(it));
