@@ -8,17 +8,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::block::{BlockId, Refusal, ReportLeftover, SpanId, WriteKey};
 use tidewater_protocol::volume::{ChangedSites, DiskAt, Epoch, GetVolumes, Site};
 use tidewater_protocol::{Failure, GroupId, Span, VolumeId};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::BlockError;
 use super::placing::Placed;
-use super::span_write::STRAGGLER_PATIENCE;
+use super::span_write::straggler_patience;
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
 
@@ -172,32 +172,53 @@ impl Whereabouts {
         looks
     }
 
-    /// A disk that does not answer is added to the `silent` ones, which are not asked.
+    /// Whether each disk of `site` that answers has its block. One that does not answer is added to the
+    /// `silent` ones, which are not asked. As in a write, a disk is slow only beside the others.
+    async fn ask_holders(
+        &self,
+        span: SpanId,
+        site: &Site,
+        silent: &Mutex<BTreeSet<DiskAt>>,
+    ) -> Vec<(usize, DiskAt, bool)> {
+        let (io, map) = (&self.client.shared.contents.io, &self.client.map());
+        let ask = |(index, at): (usize, DiskAt)| async move {
+            (index, at, io.confirm_block(map, at, span.block(index)).await)
+        };
+        let asked = site.holders().filter(|(_, at)| !silent.lock().contains(at));
+        let mut calls: FuturesUnordered<_> = asked.map(ask).collect();
+        let (began, mut deadline, mut answers) = (Instant::now(), None, Vec::new());
+        while let Some((index, at, answer)) = match deadline {
+            Some(deadline) => timeout_at(deadline, calls.next()).await.unwrap_or(None),
+            None => calls.next().await,
+        } {
+            match answer {
+                Ok(()) => answers.push((index, at, true)),
+                Err(BlockError::Refused(Refusal::Missing | Refusal::Full)) => {
+                    answers.push((index, at, false));
+                }
+                Err(_) => _ = silent.lock().insert(at),
+            }
+            if answers.iter().filter(|(.., holds)| *holds).count() >= span.geometry.data() {
+                deadline.get_or_insert(Instant::now() + straggler_patience(began));
+            }
+        }
+        // A drained disk and its successor share a place, so their order must not depend on which was faster.
+        let answer_of =
+            |(index, at)| answers.iter().find(|it| (it.0, it.1) == (index, at)).copied();
+        let unheard = site.holders().filter(|&holder| answer_of(holder).is_none());
+        silent.lock().extend(unheard.map(|(_, at)| at));
+        site.holders().filter_map(answer_of).collect()
+    }
+
     async fn look_for(&self, number: usize, silent: &Mutex<BTreeSet<DiskAt>>) -> Look {
         let Sighting { span, written_to, .. } = &self.spans[number];
-        let (site, map) = (&self.sites[&span.volume], &self.client.map());
+        let site = &self.sites[&span.volume];
         if site.disks.len() != written_to.len() {
             return Look::Lacking(written_to.clone());
         }
-        let holds = |(index, at): (usize, DiskAt)| async move {
-            if silent.lock().contains(&at) {
-                return None;
-            }
-            let asked = self.client.shared.contents.io.confirm_block(map, at, span.block(index));
-            match timeout(STRAGGLER_PATIENCE, asked).await {
-                Ok(Ok(())) => Some((index, at, true)),
-                Ok(Err(BlockError::Refused(Refusal::Missing | Refusal::Full))) => {
-                    Some((index, at, false))
-                }
-                _ => {
-                    silent.lock().insert(at);
-                    None
-                }
-            }
-        };
         let (mut sources, mut found) = (written_to.clone(), BTreeSet::new());
         let (mut is_any_missing, mut has_gap) = (false, false);
-        for (index, at, holds) in join_all(site.holders().map(holds)).await.into_iter().flatten() {
+        for (index, at, holds) in self.ask_holders(*span, site, silent).await {
             let successor = site.successor(index);
             if holds {
                 sources[index] = at;

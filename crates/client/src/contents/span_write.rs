@@ -14,12 +14,17 @@ use super::{BlockError, BlockIo};
 
 /// Once most disks have answered, the last few get this long, or if that is more, this many times as
 /// long as the others took. So a disk that hangs is left, and a cluster that is slow is not.
-pub(super) const STRAGGLER_PATIENCE: Duration = Duration::from_secs(3);
+const STRAGGLER_PATIENCE: Duration = Duration::from_secs(3);
 const STRAGGLER_FACTOR: u32 = 4;
 
 /// A node that is overloaded is offered its block again after this long, until it is a straggler.
 /// Writing the whole span again elsewhere would add to the load.
 const BUSY_PAUSE: Duration = Duration::from_millis(200);
+
+/// How long the last few disks get, of those that were all asked when the work `began`.
+pub(super) fn straggler_patience(began: Instant) -> Duration {
+    STRAGGLER_PATIENCE.max(began.elapsed() * STRAGGLER_FACTOR)
+}
 
 /// A span that is not stored, and the first disk that stood in the way.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -61,7 +66,7 @@ impl BlockIo {
         let (mut waiting, began) = (site.disks.clone(), Instant::now());
         while let Some(&straggler) = waiting.first() {
             let patience = match waiting.len() <= span.id().geometry.parity() {
-                true => STRAGGLER_PATIENCE.max(began.elapsed() * STRAGGLER_FACTOR),
+                true => straggler_patience(began),
                 false => self.patience.call * 2,
             };
             let (at, answer) =

@@ -11,7 +11,7 @@ use tidewater_lab::cluster::{Node, PATIENCE};
 use tidewater_lab::sim::Death;
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::read::GetLayout;
-use tidewater_protocol::registry::{ConfirmDisks, DiskStatus, Drain, ListDisks};
+use tidewater_protocol::registry::{Care, ConfirmDisks, DiskStatus, Drain, ListDisks};
 use tidewater_protocol::volume::{DiskAt, GetVolumes};
 use tidewater_protocol::{Entry, Failure, GroupId, RegionId, Role};
 
@@ -200,4 +200,30 @@ fn one_that_lost_two_is_saved_before_during_and_after_their_repair() {
             require_open_file(shelf).await
         });
     }
+}
+
+#[test]
+fn a_close_waits_for_disks_that_are_all_slow() {
+    let mut shape = shape(1, 6);
+    shape.care.repair_grace = Care::DEFAULT.repair_grace;
+    check(0..2, shape, async |shelf| {
+        let (writer, holders) = open_a_file(shelf).await?;
+        holders.iter().for_each(|node| node.machine.set_disk_latency(4_000..=6_000));
+        writer.close().await.map_err(violation)?;
+        holders.iter().for_each(|node| node.machine.set_disk_latency(1..=3));
+        require_open_file(shelf).await
+    });
+}
+
+#[test]
+fn but_not_long_for_one_that_hangs() {
+    check(0..2, shape(1, 7), async |shelf| {
+        let (writer, holders) = open_a_file(shelf).await?;
+        holders[0].machine.set_disk_latency(60_000..=60_000);
+        let began = tokio::time::Instant::now();
+        writer.close().await.map_err(violation)?;
+        assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
+        holders[0].machine.set_disk_latency(1..=3);
+        require_open_file(shelf).await
+    });
 }
