@@ -160,3 +160,22 @@ fn disks_serve_from_their_neighbours_machines() {
         shelf.add(EAST, 6).await.map(drop)
     });
 }
+
+// Bug 515 is open.
+#[test]
+#[should_panic(expected = "the disk is still left out")]
+fn a_disk_that_fails_while_its_node_starts_serves_again_once_it_works() {
+    check(0..1, shape(1, 6), async |shelf| {
+        shelf.add(EAST, 6).await?;
+        let node = &shelf.nodes(EAST)[0];
+        node.machine.stop(Death::Kill);
+        shelf.disk(node).set_failing(true);
+        node.start();
+        pass_s(20).await;
+        shelf.disk(node).set_failing(false);
+        pass_s(120).await;
+        let status = shelf.client(EAST).status().await.map_err(violation)?;
+        assert_eq!(status.degraded_volumes(EAST), Some(0), "the disk is still left out");
+        Ok(())
+    });
+}
