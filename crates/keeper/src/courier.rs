@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{FetchBlock, Refusal, SpanId};
-use tidewater_protocol::fetch::{CopySpan, couriers, is_short};
+use tidewater_protocol::fetch::{CopySpan, MAX_STRANDED_COURIERS, couriers, is_short};
 use tidewater_protocol::{Failure, HashMap, RegionId};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -65,7 +65,7 @@ struct Progress {
     /// Whether a reader is waiting.
     urgent: bool,
     /// The span or why there is none, once the trip has tried to read it.
-    span: Option<Result<Arc<CodedSpan>, Setback>>,
+    span: Option<Result<Arc<CodedSpan>, Refusal>>,
     /// Once the trip is over, whether every local disk holds its block.
     whole: Option<bool>,
 }
@@ -123,11 +123,18 @@ impl Keeper {
     pub async fn send_for(&self, span: SpanId, origin: RegionId) -> Result<(), Setback> {
         // A courier is tried even if the registry thinks it silent. Keepers hear that at different
         // times, and would choose different couriers.
+        let mut stranded = 0;
         for node in couriers(&self.client.map(), self.region, span) {
             loop {
                 match self.ask_anyway(node, CopySpan { span, origin }).await {
                     Err(Setback::Disk(Refusal::Pending)) => {}
                     Err(Setback::Node(Failure::Unreachable | Failure::Lost)) => break,
+                    Err(Setback::Disk(Refusal::OutOfReach))
+                        if stranded + 1 < MAX_STRANDED_COURIERS =>
+                    {
+                        stranded += 1;
+                        break;
+                    }
                     answer => return answer,
                 }
             }
@@ -145,6 +152,9 @@ impl Keeper {
             timeout(BACKLOG_PATIENCE, trip.wait_for(|progress| progress.whole.is_some())).await;
         Ok(match over {
             Ok(Ok(progress)) if progress.whole == Some(true) => Ok(()),
+            Ok(Ok(progress)) if matches!(progress.span, Some(Err(Refusal::OutOfReach))) => {
+                Err(Refusal::OutOfReach)
+            }
             Ok(_) => Err(Refusal::Missing),
             Err(_) => Err(Refusal::Pending),
         })
@@ -220,8 +230,8 @@ impl Keeper {
         self.courier.keep_step(id, trip).await;
         match span {
             Ok(span) => self.store(&span, holding).await,
-            Err(setback) => {
-                tracing::debug!(?id, %setback, "a span cannot be brought now");
+            Err(refusal) => {
+                tracing::debug!(?id, %refusal, "a span cannot be brought now");
                 false
             }
         }
@@ -234,7 +244,7 @@ impl Keeper {
         trip: &Trip,
         id: SpanId,
         sources: Vec<RegionId>,
-    ) -> Result<CodedSpan, Setback> {
+    ) -> Result<CodedSpan, Refusal> {
         let silent_holders = || -> BTreeSet<_> {
             let sites = sources.iter().filter_map(|&it| self.mirror.site(id.volume, it).ok());
             let nodes = sites
@@ -251,11 +261,34 @@ impl Keeper {
             };
             tokio::select! {
                 biased;
-                span = self.gather_any(id, sources.clone(), Lane::Background) => return span,
+                span = self.read_sources(id, &sources, Lane::Background) => return span,
                 () = reader_is_held_up => {}
             }
         }
-        self.gather_any(id, sources, Lane::Urgent).await
+        self.read_sources(id, &sources, Lane::Urgent).await
+    }
+
+    /// Reads a span from the first of `sources` that has it. The fault may be this node's own if disks
+    /// did not answer.
+    async fn read_sources(
+        &self,
+        id: SpanId,
+        sources: &[RegionId],
+        lane: Lane,
+    ) -> Result<CodedSpan, Refusal> {
+        let mut refusal = Refusal::Missing;
+        for &region in sources {
+            match self.gather(id, region, lane).await {
+                Ok(span) => return Ok(span),
+                Err(Setback::TooFewBlocks)
+                    if self.heard_holders(id, region) >= id.geometry.data() =>
+                {
+                    refusal = Refusal::OutOfReach;
+                }
+                Err(_) => {}
+            }
+        }
+        Err(refusal)
     }
 }
 
@@ -264,5 +297,5 @@ async fn read_from(mut trip: watch::Receiver<Progress>) -> Result<Arc<CodedSpan>
     let has_news = |progress: &Progress| progress.span.is_some() || progress.whole.is_some();
     _ = timeout(READER_PATIENCE, trip.wait_for(has_news)).await;
     // A trip may end without reading the span, if it saw no need just before the reader joined.
-    trip.borrow().span.clone().ok_or(Refusal::Pending)?.map_err(|_| Refusal::Missing)
+    trip.borrow().span.clone().ok_or(Refusal::Pending)?
 }

@@ -79,6 +79,12 @@ impl Keeper {
         holding
     }
 
+    /// How many of a span's disks in `region` are on nodes that the registry hears.
+    pub fn heard_holders(&self, id: SpanId, region: RegionId) -> usize {
+        let Ok((_, site)) = self.mirror.site(id.volume, region) else { return 0 };
+        site.holders().filter(|(_, at)| !self.mirror.is_silent(at.node)).count()
+    }
+
     /// The regions to read a span from, the best first. There are none if none seems to have it.
     pub async fn sources(&self, id: SpanId, origin: RegionId, here: &Holding) -> Vec<RegionId> {
         let (needed, mut regions) = (id.geometry.data(), self.other_regions(origin));
@@ -87,12 +93,12 @@ impl Keeper {
             return regions;
         }
         while let Some(&region) = regions.first() {
-            let likely = match self.mirror.site(id.volume, region) {
-                Ok((_, site)) if region == origin => {
-                    site.holders().filter(|(_, at)| !self.mirror.is_silent(at.node)).count()
-                }
-                _ => self.holding(id, region).await.present,
-            };
+            let mut likely = self.heard_holders(id, region);
+            if region != origin {
+                // A disk that others hear may be out of the reach of this node alone.
+                let holding = self.holding(id, region).await;
+                likely = likely.saturating_sub(holding.lacking.len()).max(holding.present);
+            }
             if likely >= needed {
                 break;
             }

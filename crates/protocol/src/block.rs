@@ -115,6 +115,8 @@ pub enum Refusal {
     Pending,
     #[error("so many want the block that {0} nodes should share its readers")]
     Crowded(u8),
+    #[error("the node cannot reach the disks that may have the span")]
+    OutOfReach,
 }
 
 /// The secret of a file's writer. The random part of the file's id is its hash.
@@ -228,6 +230,7 @@ call!(BorrowBlock => Result<Bytes, Refusal>);
 /// Reads pages of a block whose span cannot be read in this region. The node brings the span from
 /// another one, once however many ask, and replies as to a [`ReadBlock`]. It answers within a second
 /// or so, with [`Refusal::Pending`] if need be, and with [`Refusal::Missing`] if no region has it now.
+/// After [`Refusal::OutOfReach`] the next courier may do better.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FetchBlock {
     /// The region that the file was written in.

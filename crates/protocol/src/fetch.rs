@@ -13,7 +13,8 @@ use crate::{ClusterMap, NodeId, NodeKind, RegionId, call};
 
 /// Has a span stored on every disk of its volume in the answering node's region, from wherever it
 /// can be read. Like a [`FetchBlock`](crate::block::FetchBlock), it goes to the first of the span's
-/// [`couriers`] that answers. [`Refusal::Pending`] means that it should be asked again.
+/// [`couriers`] that answers. [`Refusal::Pending`] means that it should be asked again, and
+/// [`Refusal::OutOfReach`] that the next one should.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopySpan {
     /// The span.
@@ -22,6 +23,9 @@ pub struct CopySpan {
     pub origin: RegionId,
 }
 call!(CopySpan => Result<(), Refusal>);
+
+/// Once this many couriers have said [`Refusal::OutOfReach`], the fault is taken not to be theirs. A guess.
+pub const MAX_STRANDED_COURIERS: usize = 3;
 
 /// Whether asking for a span costs more than moving its bytes.
 pub fn is_short(span: SpanId) -> bool {

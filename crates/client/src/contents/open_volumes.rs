@@ -148,9 +148,11 @@ impl State {
 
     fn take_in(&mut self, sample: Opening) {
         let is_poor = sample.copies.is_empty() || sample.coded.is_empty();
-        // The registry hears that a disk is full a moment after the writer does.
+        // The registry hears that a disk is full a moment after the writer does. A lack of coded volumes
+        // says nothing of room, since a small region has none.
         let met_full = self.failed_disks.values().any(|&(_, why)| why == Refusal::Full);
-        self.sample = Opening { full: sample.full || is_poor && met_full, ..sample };
+        self.sample =
+            Opening { full: sample.full || sample.copies.is_empty() && met_full, ..sample };
         self.samples += 1;
         self.expires = Some(Instant::now() + if is_poor { POOR_SAMPLE_LIFE } else { SAMPLE_LIFE });
         self.strike_out(None);

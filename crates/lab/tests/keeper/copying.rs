@@ -221,3 +221,28 @@ fn a_reader_does_not_wait_for_a_node_abroad_that_paused_during_the_copy() {
         Ok(())
     });
 }
+
+#[test]
+fn a_courier_without_a_route_abroad_leaves_its_spans_to_the_next() {
+    for is_origin_gone in [false, true] {
+        check(0..1, shape(3, 6), async |shelf| {
+            let hold = hold_copying(shelf).await;
+            shelf.add(EAST, 30).await?;
+            if is_origin_gone {
+                shelf.read_all(NORTH).await?;
+                pass_s(2).await;
+                shelf.nodes(EAST).iter().for_each(|node| node.machine.stop(Death::Kill));
+                pass_s(5).await;
+            }
+            let (west, abroad) = (shelf.nodes(WEST), [EAST, NORTH].map(|it| shelf.nodes(it)));
+            let abroad = Side::of(abroad.iter().flatten().map(|node| &node.machine));
+            let stranded = Side::of(west[..2].iter().map(|node| &node.machine));
+            let cut = shelf.world.afflict(Route::between(stranded, abroad), Trouble::Cut);
+            shelf.world.mend(hold);
+            shelf.until_copied(WEST).await?;
+            shelf.read_all(WEST).await?;
+            shelf.world.mend(cut);
+            Ok(())
+        });
+    }
+}
