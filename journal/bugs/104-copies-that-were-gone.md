@@ -14,3 +14,6 @@ the registry takes two seconds to miss one. `sync --contents` without a path wai
 There is a new call, and a new field in `AreReplicated`.
 
 **Left.** Blocks that rot or vanish on disks that go on answering are found only by the scrub, a reader or `check`.
+
+**A test that was changed.** Python's `test_a_job_waits_until_its_files_are_in_a_second_region` wanted a file to count as safe while every storage node of the only other region was paused. No node can tell that
+from a region that was destroyed, so that is the answer of this bug. The test now wants a refusal then. That a copied file does not wait for an uncopied one it checks with two of the seven nodes paused.

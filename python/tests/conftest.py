@@ -36,8 +36,8 @@ class Cluster:
         return [node for node in nodes if (node["region"], node["role"]) == ("east", role)]
 
     @contextmanager
-    def paused(self, role):
-        pids = [node["pid"] for node in self.nodes(role)]
+    def paused(self, role, which=slice(None)):
+        pids = [node["pid"] for node in self.nodes(role)[which]]
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
             _wait_until_stopped(pid)

@@ -107,10 +107,16 @@ def test_a_region_that_is_cut_off_reads_and_refuses_writes(cluster, home, path):
 
 def test_a_job_waits_until_its_files_are_in_a_second_region(cluster, fs, home, path):
     west = fsspec.filesystem("tidewater", region="west", timeout=3)
-    data = os.urandom(100_000)
+    # It is coded on six of the seven nodes, so without two it can be read but not copied.
+    data = os.urandom(300_000)
     until_served(lambda: (west.sync(), west.pipe(f"{home}/early", data), west.sync_replicated(home)))
-    with cluster.paused("storage"):
-        until_served(lambda: west.pipe(path, data))
+    with cluster.paused("storage", slice(2)):
+        with cluster.paused("storage", slice(2, None)):
+            until_served(lambda: west.pipe(path, data))
+            assert errno_of(lambda: west.sync_replicated(home)) == errno.EAGAIN
+            # For all that anyone can tell, the region's disks are gone.
+            assert errno_of(lambda: west.sync_replicated(f"{home}/early")) == errno.EAGAIN
+        until_served(lambda: west.sync_replicated(f"{home}/early"))
         assert errno_of(lambda: west.sync_replicated(home)) == errno.EAGAIN
         until_served(lambda: west.sync_replicated(f"{home}/early"))
     until_served(lambda: west.sync_replicated(home))
