@@ -3,30 +3,41 @@
 //! Python, Perl and numpy take `EAGAIN` from a read for the end of the file, and report success. So a read
 //! waits, as on a hard NFS mount, until the bytes come, its thread gets a fatal signal, or the mount ends.
 //! The only error that it has is `EIO`.
+//!
+//! The kernel's read-ahead is the exception. All files share a few slots for it, and every cached read needs one, so
+//! read-ahead that stalls may keep only some of them. Nobody sees the rest fail: the kernel asks again for a page that is needed.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Result};
+use crate::fuse::MAX_BACKGROUND_REQUESTS;
 use crate::procfs::{Pid, Processes};
 use crate::stats::Counters;
 
 /// The pause between attempts, and between looks at whether anyone still waits for them. A guess.
 const PAUSE: Duration = Duration::from_millis(500);
 
+/// Read-ahead that takes this long has stalled. A guess, far above the time of a read from another region.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
+
 pub struct Outages {
     processes: Arc<dyn Processes>,
     stats: Arc<Counters>,
     /// Whether the mount is ending, or the kernel has ended the connection.
     is_cut_off: AtomicBool,
+    /// The slots that stalled read-ahead may keep.
+    stalled: Semaphore,
 }
 
 impl Outages {
     pub fn new(processes: Arc<dyn Processes>, stats: Arc<Counters>) -> Outages {
-        Outages { processes, stats, is_cut_off: AtomicBool::new(false) }
+        let stalled = Semaphore::new(usize::from(MAX_BACKGROUND_REQUESTS / 4));
+        Outages { processes, stats, is_cut_off: AtomicBool::new(false), stalled }
     }
 
     pub fn cut_off(&self) {
@@ -54,8 +65,15 @@ impl Outages {
             }
         };
         let watch = async {
+            let (began, mut is_read_ahead, mut slot) = (Instant::now(), false, None);
             sleep(PAUSE).await;
             while !self.is_cut_off() && !self.processes.is_doomed(thread) {
+                // Nothing in a request marks it as read-ahead, but the thread of any other waits for the answer.
+                is_read_ahead = is_read_ahead || self.processes.sleeps_elsewhere(thread);
+                if is_read_ahead && slot.is_none() && began.elapsed() >= STALLED_AFTER {
+                    let Ok(kept) = self.stalled.try_acquire() else { break };
+                    slot = Some(kept);
+                }
                 sleep(PAUSE).await;
             }
         };
@@ -69,8 +87,6 @@ impl Outages {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::Instant;
-
     use super::*;
     use crate::procfs::Procfs;
 

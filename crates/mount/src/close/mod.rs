@@ -62,6 +62,8 @@ pub struct Writers {
     unfinished: Option<Unfinished>,
     /// False if the kernel may never have given out a descriptor, because the open failed after the mount's answer.
     was_used: bool,
+    /// Whether it has been opened to write yet. Until then nobody has a descriptor for it.
+    was_opened: bool,
     /// When it was last opened with `O_TRUNC`.
     emptied_at: Option<Instant>,
 }
@@ -69,9 +71,12 @@ pub struct Writers {
 #[derive(Default, Clone, Copy)]
 struct Writer {
     has_opened: bool,
+    /// Whether it has written since it last opened the file with `O_TRUNC`.
     has_written: bool,
     has_unsaved_writes: bool,
     has_unsaved_truncation: bool,
+    /// Whether a change of attributes that it has made waits for the next save.
+    has_unsaved_attributes: bool,
     /// The mode of its latest open, until it next closes. `/proc` may not show that open's descriptor yet.
     opening: Option<Mode>,
     /// Whether it has had two opens with one mode. `/proc` does not show which of them a descriptor is from.
@@ -100,6 +105,7 @@ impl Writers {
             is_log,
             unfinished,
             was_used,
+            was_opened: false,
             emptied_at,
         }
     }
@@ -122,6 +128,7 @@ impl Writers {
     pub fn opened_by(&mut self, thread: Pid, flags: i32) -> Result<()> {
         let (mode, appends) = (flags & libc::O_ACCMODE, flags & libc::O_APPEND != 0);
         let (opener, empties) = (self.admit(thread, appends)?, flags & libc::O_TRUNC != 0);
+        let is_first = !std::mem::replace(&mut self.was_opened, true);
         self.is_log |= appends;
         if empties {
             (self.unfinished, self.emptied_at) = (None, Some(Instant::now()));
@@ -134,9 +141,10 @@ impl Writers {
         writer.has_opened = true;
         writer.has_twin_opens = writer.opening.replace(mode) == Some(mode)
             || writer.has_twin_opens
-            || self.processes.has_open(thread, self.file, &[mode]) != Some(false);
+            || (!is_first && self.processes.has_open(thread, self.file, &[mode]) != Some(false));
         if empties {
-            (writer.has_unsaved_writes, writer.has_unsaved_truncation) = (false, true);
+            (writer.has_written, writer.has_unsaved_writes) = (false, false);
+            writer.has_unsaved_truncation = true;
         }
         Ok(())
     }
@@ -164,12 +172,20 @@ impl Writers {
         }
     }
 
+    /// Notes a change of attributes that waits for the next save.
+    pub fn deferred_by(&mut self, thread: Pid) {
+        if let Some(Thread { process, .. }) = self.processes.thread(thread) {
+            self.by_process.entry(process).and_modify(|it| it.has_unsaved_attributes = true);
+        }
+    }
+
     /// Notes that the draft has been saved.
     pub fn start_afresh(&mut self) {
         self.unfinished = None;
         self.known_threads.clear();
         for writer in self.by_process.values_mut() {
             (writer.has_unsaved_writes, writer.has_unsaved_truncation) = (false, false);
+            writer.has_unsaved_attributes = false;
         }
     }
 
@@ -300,11 +316,12 @@ impl Writers {
     /// What a killed writer left is saved only along with a living writer's own bytes. A writer whose
     /// changes are all saved has lost nothing when another opener is killed, and is told of nothing.
     fn allow(&mut self, writer: Writer) -> Decision {
+        let has_other_changes = writer.has_unsaved_truncation || writer.has_unsaved_attributes;
         match &self.unfinished {
             None => Decision::Save,
             _ if self.is_log || writer.has_unsaved_writes => Decision::Save,
             Some(Unfinished::ByWorkers { .. }) if writer.has_written => Decision::Save,
-            _ if writer.has_written && !writer.has_unsaved_truncation => Decision::Wait,
+            _ if writer.has_written && !has_other_changes => Decision::Wait,
             _ => {
                 self.unfinished = Some(Unfinished::ForGood);
                 Decision::Cancel

@@ -73,6 +73,10 @@ impl Processes for Table {
         self.0.lock()[&process].has_it_as_stderr
     }
 
+    fn sleeps_elsewhere(&self, _: Pid) -> bool {
+        false
+    }
+
     fn window(&self, _: Pid) -> Option<Window> {
         None
     }
@@ -109,6 +113,7 @@ fn check(script: &str) {
             "fails" => process.life = Life::Exited,
             "is killed" => process.life = Life::KilledProgram,
             "is killed as a copy" => process.life = Life::KilledCopy,
+            "chmods" => writers.deferred_by(id),
             "writes" | "syncs" | "waits" | "is last" => {}
             _ => panic!("no such step: {step}"),
         }
@@ -168,6 +173,7 @@ fn a_death_disturbs_no_other_writer() {
     check("s opens, s writes, a writes, a is killed, s closes = Save");
     check("s opens, a writes, a is killed, b writes, b exits = Save, s closes");
     check("s opens, s writes, s syncs = Save, a opens, a writes, a is killed, s closes");
+    check("s opens, s writes, s syncs = Save, a opens, a is killed, s chmods, s closes = Cancel");
     check("s opens, a inherits, a writes, b opens, b is killed, a closes = Save");
     check("s opens, a writes, a exits = Save, b inherits, b is killed, s closes");
     // A worker of a pool is ended.
@@ -186,7 +192,11 @@ fn a_log_is_saved_as_it_grows_and_when_a_writer_is_killed() {
 fn a_truncation_is_a_change_like_any_other() {
     check("a updates, a opens, a closes = Save");
     check("s updates, a inherits, a opens, a closes = Save");
-    check("s updates, s writes, s syncs = Save, s opens, a inherits, a is killed, s syncs = Save");
+    check(
+        "s updates, s writes, s syncs = Save, s opens, a inherits, a is killed, s syncs = Cancel",
+    );
+    // What the shell wrote before its truncation does not make it answer for half of the next output.
+    check("s opens, s writes, s closes = Save, s opens, a writes, a is killed, s closes = Cancel");
     check("s updates, s writes, s syncs = Save, s opens, a updates, a is killed, s syncs = Cancel");
 }
 

@@ -42,9 +42,14 @@ impl Draft {
         if now != Change::default() && !self.change_if_listed(change_listed).await? {
             later = *change;
         }
-        let mut outline = self.outline.lock();
-        outline.show(caller, change)?;
-        outline.defer(&later);
+        {
+            let mut outline = self.outline.lock();
+            outline.show(caller, change)?;
+            outline.defer(&later);
+        }
+        if later != Change::default() {
+            self.writers.lock().deferred_by(caller.thread);
+        }
         Ok(())
     }
 

@@ -71,6 +71,9 @@ pub trait Processes: Send + Sync {
     /// Whether the file is the process's standard error. This may wait for a process that is in `exec`.
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool;
 
+    /// Whether the thread is seen to be asleep, and not for the answer to a request.
+    fn sleeps_elsewhere(&self, thread: Pid) -> bool;
+
     /// Shows which system call the thread is in, if the mount may trace it.
     fn window(&self, thread: Pid) -> Option<Window>;
 

@@ -93,6 +93,17 @@ impl Processes for Procfs {
         number.is_some_and(|it| stderr.node_id().map_or(file.contains(&it), |id| id == file[0]))
     }
 
+    fn sleeps_elsewhere(&self, thread: Pid) -> bool {
+        // This names the kernel's function in which it sleeps, or is 0. The one that waits for a mount is
+        // `request_wait_answer`, unless the compiler has put that inside one of FUSE's others.
+        // In `fuse_get_req` it waits for room for a request that it has not sent yet.
+        read_text(&format!("/proc/{thread}/wchan")).is_ok_and(|name| {
+            name.starts_with(|it: char| it.is_ascii_alphabetic() || it == '_')
+                && (name == "fuse_get_req"
+                    || !["request", "fuse"].iter().any(|it| name.contains(it)))
+        })
+    }
+
     fn window(&self, thread: Pid) -> Option<Window> {
         Window::on(thread)
     }
