@@ -9,3 +9,6 @@
 **Test.** `private-file-saved-into-a-strangers-file.py`; `bytes_are_saved_into_no_file_that_more_users_may_read`; a unit test of the rule.
 
 **Cost.** `NewFile` has a new field, on the wire and in the log. Of two users who create one name at once with private modes, the second to save is refused.
+
+**A wrong test.** `bytes_are_saved_into_no_file_that_more_users_may_read` failed under load. The periodic save of a log could create the file before its rival did, whose `chmod` then rightly took effect.
+The rival now creates the file by `mknod`, which says so, and the race is then set up again. The assertions are the same.

@@ -132,8 +132,13 @@ fn bytes_are_saved_into_no_file_that_more_users_may_read() {
         alice("os.setuid(1001)"), eve("os.setuid(1003)")
 
         def race(name, other, modes, before_writing="None"):
-            alice(f"fd = os.open('a/{name}', os.O_RDWR | os.O_CREAT | os.O_APPEND, {modes[0]})")
-            other(f"write('b/{name}', b''); os.chmod('b/{name}', {modes[1]})")
+            while True:
+                alice(f"fd = os.open('a/{name}', os.O_RDWR | os.O_CREAT | os.O_APPEND, {modes[0]})")
+                with contextlib.suppress(FileExistsError):
+                    other(f"os.mknod('b/{name}', {modes[1]})")
+                    break
+                # A log is saved every two seconds, so hers came first, and there is no race.
+                alice(f"os.unlink('a/{name}'); os.close(fd)")
             alice(f"{before_writing}; os.write(fd, b'secret'); os.close(fd)")
 
         for name, step in ("plain", "None"), ("locked", "fcntl.flock(fd, fcntl.LOCK_EX)"):
