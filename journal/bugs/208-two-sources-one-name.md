@@ -9,3 +9,6 @@
 **Test.** `mv-of-two-files-with-one-name-loses-one.py`.
 
 **Cost.** None.
+
+**A hole.** Python's `copy`, `put` and `get` of a list kept one file of two, and `mv` with a list of targets destroyed one. `mv` now refuses before it begins, and the others when they come to the second file:
+`test_two_sources_never_get_one_target`.

@@ -9,3 +9,6 @@
 **Test.** `python-close-succeeds-and-saves-nothing.py`, and `python/tests/test_writing.py`.
 
 **Cost.** An `__exit__` that closes a file after an error is cut short there, as by any close that fails. A close by a finalizer has nobody to tell, and still only warns.
+
+**A hole.** Half a file was saved on a signal whose handler had replaced itself or was a `partial`, and on `sys.exit(0)` after Ctrl-C. A handler is now also known by the frame that it is given:
+`test_an_exit_on_any_kind_of_signal_saves_nothing`.

@@ -9,3 +9,5 @@
 **Test.** `replacing-a-private-file-makes-it-public.py`, `copies-of-private-files-are-public.py`, `transfers::a_copy_is_no_more_open_than_its_source_or_than_what_it_replaces`.
 
 **Cost.** `get -r` reads the attributes of each directory. As with `cp`, a file that is replaced no longer gains the bits of its source.
+
+**A hole.** Python's `get` left a local file that was there as open as before. It now closes it as the command does: `test_get_closes_the_file_that_gets_private_bytes`.

@@ -54,6 +54,45 @@ def test_links_are_shown_as_their_targets_but_not_entered(fs, tree):
     assert below(tree, fs.find(tree)) == ["dir/a", "dir/deep/b", "file"]
 
 
+@pytest.mark.parametrize("how", ["copy", "put", "get", "mv"])
+def test_two_sources_never_get_one_target(fs, tree, tmp_path, how):
+    fs.pipe(f"{tree}/a", b"a")
+    sources, local = [f"{tree}/a", f"{tree}/dir/a"], [tmp_path / "a", tmp_path / "dir/a"]
+    fs.get(sources, list(map(str, local)))
+    fs.mkdir(f"{tree}/into")
+    calls = {
+        "copy": lambda: fs.copy(sources, f"{tree}/into/"),
+        "put": lambda: fs.put(list(map(str, local)), f"{tree}/into/"),
+        "get": lambda: fs.get(sources, f"{tmp_path}/into/"),
+        "mv": lambda: fs.mv(sources, [f"{tree}/into/a"] * 2),
+    }
+    with pytest.raises(ValueError, match="two of"):
+        calls[how]()
+    assert list(fs.cat(sources).values()) == [b"a", b"dir/a"]
+
+
+@pytest.mark.parametrize("how", ["copy", "put"])
+def test_a_copy_follows_no_link_below_its_target(fs, tree, tmp_path, how):
+    fs.pipe(f"{tree}/new/latest/a", b"new")
+    fs.get(f"{tree}/new", f"{tmp_path}/new", recursive=True)
+    fs.mkdir(f"{tree}/prices")
+    fs.symlink("../dir", f"{tree}/prices/latest")
+    top, call = (tree, fs.copy) if how == "copy" else (tmp_path, fs.put)
+    with pytest.raises(NotADirectoryError):
+        call(f"{top}/new/", f"{tree}/prices", recursive=True)
+    assert fs.cat(f"{tree}/dir/a") == b"dir/a"
+    call(f"{top}/new/latest/", f"{tree}/prices/latest/", recursive=True)
+    assert fs.cat(f"{tree}/dir/a") == b"new"
+
+
+def test_get_closes_the_file_that_gets_private_bytes(fs, tree, tmp_path):
+    fs.chmod(f"{tree}/file", 0o600)
+    (local := tmp_path / "public").touch()
+    local.chmod(0o755)
+    fs.get(f"{tree}/file", str(local))
+    assert (local.read_bytes(), local.stat().st_mode & 0o777) == (b"file", 0o700)
+
+
 def test_find_goes_through_links_and_rm_does_not(fs, tree):
     fs.mkdir(f"{tree}/set")
     fs.symlink("../dir", f"{tree}/set/linked")

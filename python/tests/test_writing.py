@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import functools
 import gc
 import io
 import os
@@ -151,6 +152,32 @@ def test_a_block_that_is_cut_short_with_no_error_raises_one(fs, path, opener):
             assert raised.value.errno == errno.ECANCELED and fs.cat(path) == b"old"
     finally:
         signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize("how", ["replaced", "wrapped", "interrupt"])
+def test_an_exit_on_any_kind_of_signal_saves_nothing(fs, path, how):
+    def once(number, frame):
+        signal.signal(number, signal.SIG_IGN)
+        sys.exit(0)
+
+    handler = {
+        "replaced": once,
+        "wrapped": functools.partial(lambda code, *_: sys.exit(code), 0),
+        "interrupt": signal.default_int_handler,
+    }
+    before = signal.signal(signal.SIGUSR1, handler[how])
+    try:
+        with pytest.raises(OSError) as raised, fs.open(path, "wb") as file:
+            file.write(b"half")
+            try:
+                signal.raise_signal(signal.SIGUSR1)
+            except KeyboardInterrupt:
+                sys.exit(0)
+    except SystemExit:
+        pytest.fail("half of the file was saved")
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert raised.value.errno == errno.ECANCELED and fs.cat(path) == b"old"
 
 
 def test_an_exit_that_would_swallow_the_error_cannot_close_in_silence(fs, path):

@@ -15,6 +15,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.spec import AbstractFileSystem
 
 from . import _native
+from ._copying import copying, is_below_target, take_target
 from ._errors import ABSENT, before_write, in_steps, note_change, os_error, unwrap
 from ._reading import FileReader
 from ._transaction import OwnTransaction
@@ -304,6 +305,7 @@ class TidewaterFileSystem(AbstractFileSystem):
     ) -> None:
         if os.path.isdir(lpath):
             return self._copy_dir(rpath, os.stat(lpath).st_mode)
+        take_target(os.path.abspath(lpath), self._strip_protocol(rpath))
         with open(lpath, "rb") as source:
             stat = os.fstat(source.fileno())
             callback.set_size(stat.st_size)
@@ -316,13 +318,20 @@ class TidewaterFileSystem(AbstractFileSystem):
             source = self.open(path1)
         except IsADirectoryError:
             return self._copy_dir(path2, self.info(path1)["mode"])
-        with source, self.open(path2, "wb", source_mode=source.details["mode"]) as target:
-            shutil.copyfileobj(source, target, self.blocksize)
+        with source:
+            take_target(self._strip_protocol(path1), self._strip_protocol(path2))
+            with self.open(path2, "wb", source_mode=source.details["mode"]) as target:
+                shutil.copyfileobj(source, target, self.blocksize)
 
     def _copy_dir(self, path: Path, source_mode: int) -> None:
-        self._make_parents(path)
+        name: str = self._strip_protocol(path)
+        self._make_parents(name)
         # Its owner has yet to fill it.
-        self._client.make_dir_all(self._strip_protocol(path), _masked(source_mode) | 0o700)
+        self._client.make_dir_all(name, _masked(source_mode) | 0o700)
+        # A link may lead out of the target. This region shows it by now, since the write has met it.
+        with before_write():
+            if is_below_target(name) and self._type(name, follow=False) == "link":
+                raise os_error(errno.ENOTDIR, name, "a link is in the place of a directory")
 
     def get_file(
         self,
@@ -333,12 +342,17 @@ class TidewaterFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> None:
         """The local copy is no more open than the original."""
-        if outfile is None and isinstance(lpath, str | os.PathLike) and not os.path.lexists(lpath):
+        is_by_path = outfile is None and isinstance(lpath, str | os.PathLike)
+        if is_by_path and os.path.isfile(lpath):
+            take_target(self._strip_protocol(rpath), os.path.abspath(lpath))
+            _close_like(lpath, self.info(rpath)["mode"])
+        elif is_by_path and not os.path.lexists(lpath):
             info = self.info(rpath)
             os.makedirs(os.path.dirname(os.path.abspath(lpath)), exist_ok=True)
             if info["type"] == "directory":
                 os.makedirs(lpath, info["mode"] & 0o777 | 0o700, exist_ok=True)
             else:
+                take_target(self._strip_protocol(rpath), os.path.abspath(lpath))
                 os.close(os.open(lpath, os.O_CREAT | os.O_WRONLY, info["mode"] & 0o777 | 0o200))
                 try:
                     super().get_file(rpath, lpath, callback, **options)
@@ -349,8 +363,23 @@ class TidewaterFileSystem(AbstractFileSystem):
         super().get_file(rpath, lpath, callback, outfile, **options)
 
     pipe = in_steps(AbstractFileSystem.pipe)
-    put = in_steps(AbstractFileSystem.put)
-    copy = in_steps(AbstractFileSystem.copy)
+
+    @in_steps
+    def put(self, lpath: Any, rpath: Any, *arguments: Any, **options: Any) -> None:
+        """Copies local files in. No link below `rpath` is followed."""
+        with copying(self._strip_protocol(rpath)):
+            super().put(lpath, rpath, *arguments, **options)
+
+    @in_steps
+    def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
+        """Copies files within the cluster. No link below `path2` is followed."""
+        with copying(self._strip_protocol(path2)):
+            super().copy(path1, path2, *arguments, **options)
+
+    def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
+        """Copies files out."""
+        with copying([]):
+            super().get(rpath, lpath, *arguments, **options)
 
     def _create(self, path: Path, mode: str, **options: Any) -> Any:
         if mode not in ("create", "overwrite"):
@@ -438,6 +467,13 @@ class TidewaterFileSystem(AbstractFileSystem):
             raise ValueError("a directory moves whole, so there is no maxdepth")
         with before_write():
             moves = self._moves(path1, path2)
+        # A target may be used again once its file has moved on.
+        taken = set()
+        for source, target in moves:
+            taken.discard(self._strip_protocol(source))
+            if (name := self._strip_protocol(target)) in taken:
+                raise ValueError(f"two of these would get the same name, {name}")
+            taken.add(name)
         for source, target in moves:
             self.rename(source, target)
 
@@ -464,6 +500,15 @@ class TidewaterFileSystem(AbstractFileSystem):
 
 def _masked(mode: int) -> int:
     return mode & 0o777 & ~_native.umask()
+
+
+def _close_like(local: Path, source_mode: int) -> None:
+    """Closes a file of the caller's to the group, or to others, if those cannot read the source."""
+    closed = sum(bits for bits in (0o070, 0o007) if not source_mode & bits & 0o044)
+    there = os.stat(local)
+    if there.st_mode & closed:
+        with suppress(PermissionError):
+            os.chmod(local, there.st_mode & 0o7777 & ~closed)
 
 
 def _raise_unless_absent(error: OSError) -> None:

@@ -60,10 +60,18 @@ def _is_no_error(cause: BaseException) -> bool:
 
 def is_own_exit(cause: BaseException) -> bool:
     """Whether the program chose this moment to exit with success. A signal's handler did not."""
+    if not isinstance(cause, SystemExit) or isinstance(cause.__context__, KeyboardInterrupt):
+        return False
     handlers = {getattr(signal.getsignal(it), "__code__", None) for it in signal.valid_signals()}
-    frames = walk_tb(cause.__traceback__)
-    is_by_signal = any(frame.f_code in handlers for frame, _ in frames)
-    return isinstance(cause, SystemExit) and _is_no_error(cause) and not is_by_signal
+    frames = [frame for frame, _ in walk_tb(cause.__traceback__)]
+    is_by_signal = any(frame.f_code in handlers for frame in frames)
+    return _is_no_error(cause) and not is_by_signal and not any(map(_is_given, frames, frames[1:]))
+
+
+def _is_given(caller: FrameType, called: FrameType) -> bool:
+    """A handler is given the frame that it interrupts, however it is wrapped or has been replaced."""
+    values = [it if type(it) is tuple else (it,) for it in called.f_locals.values()]
+    return any(it is caller for each in values for it in each)
 
 
 def object_to_silence(cause: BaseException | None, path: str) -> BaseException:
