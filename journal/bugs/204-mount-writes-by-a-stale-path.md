@@ -12,5 +12,10 @@ An open to write has no write of its own, so outside the primary it sends `Check
 
 **Cost.** Outside the primary, an open to write below the caller's working directory or the mount's root takes one more round trip to the primary (none with `O_EXCL`), and is refused in a cut. Most writes through a link take the coordinator.
 
-**Limit.** Opening a directory, or changing to it, is a read, and may be behind. What is then done by that descriptor goes by id, as GNU `rm -r` does it. The mount cannot tell a move just before that open from
-one just after it, unless the open waits for the primary, and reads must not (P5).
+**A hole.** Opening a directory is a read, and may be behind. GNU `rm -r` then went by the descriptor, and still emptied `/published`.
+The mount now keeps the lookups of such an open (`mount/src/openings.rs`). If the process lists the directory, its first write from there asks the primary for its time,
+works back to the latest time that each lookup can have had, and repeats it at that time. If one differs, all such writes get `ESTALE`.
+Test: `rm-r-on-a-lagging-mount-empties-a-published-directory.py`. It costs one more round trip for each directory that is listed and then written by descriptor. And a move by another
+mount that comes within one trip to the primary after the open counts as before it, so the lister gets `ESTALE` where a local disk would let it go on.
+
+**Limit.** A working directory, and a descriptor that was never listed, still go by id: see 785. For the cut, see 786.

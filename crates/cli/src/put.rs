@@ -43,6 +43,7 @@ pub struct Put {
 struct Item {
     local: PathBuf,
     metadata: Metadata,
+    /// How far it is below the path that the user gave.
     depth: usize,
     path: PathBuf,
 }
@@ -60,7 +61,8 @@ impl Put {
         let mut items = Vec::new();
         if sources != [Path::new("-")] {
             for (local, path) in sources.iter().zip(destinations(sources, target)?) {
-                items.extend(self.survey(local.clone(), path)?);
+                let depth = usize::from(path != target);
+                items.extend(self.survey(local.clone(), path, depth)?);
             }
         }
         options.write(async |client| self.upload(client.clone(), items, target).await).await
@@ -76,18 +78,22 @@ impl Put {
         let (mut dirs, files): (Vec<_>, Vec<_>) =
             items.into_iter().partition(|item| item.metadata.is_dir());
         dirs.sort_by_key(|dir| dir.depth);
+        if self.replace && dirs.first().is_some_and(|dir| dir.depth > 0) {
+            let made = upload.client.make_dir_all(target, dirs[0].mode() & !umask() | 0o700).await;
+            made.with_context(|| target.display().to_string())?;
+        }
         for level in dirs.chunk_by(|a, b| a.depth == b.depth) {
-            let making = level.iter().map(|dir| upload.make_dir(dir));
+            let making = level.iter().map(|dir| upload.of(dir).make_dir(dir));
             run_steps(making.collect(), PARALLEL_FILES).await?;
         }
-        let transfers = files.into_iter().map(|file| (file.size(), upload.clone().file(file)));
+        let transfers = files.into_iter().map(|file| (file.size(), upload.of(&file).file(file)));
         in_parallel(&upload.client, transfers).await
     }
 
-    fn survey(&self, local: PathBuf, path: PathBuf) -> Result<Vec<Item>> {
+    fn survey(&self, local: PathBuf, path: PathBuf, depth: usize) -> Result<Vec<Item>> {
         let metadata = local.metadata().with_context(|| local.display().to_string())?;
         if !metadata.is_dir() {
-            return Ok(vec![Item { local, metadata, depth: 0, path }]);
+            return Ok(vec![Item { local, metadata, depth, path }]);
         }
         if !self.recursive {
             bail!(Exit::usage(format!("{} is a directory, which needs -r", local.display())));
@@ -95,14 +101,14 @@ impl Put {
         let mut items = Vec::new();
         for entry in WalkDir::new(&local).min_depth(1) {
             let entry = entry?;
-            let (metadata, depth) = (entry.metadata()?, entry.depth());
+            let (metadata, depth) = (entry.metadata()?, depth + entry.depth());
             if !(metadata.is_file() || metadata.is_dir() || metadata.is_symlink()) {
                 bail!("{} is no file, directory or symbolic link", entry.path().display());
             }
             let path = path.join(entry.path().strip_prefix(&local)?);
             items.push(Item { local: entry.into_path(), metadata, depth, path });
         }
-        items.push(Item { local, metadata, depth: 0, path });
+        items.push(Item { local, metadata, depth, path });
         Ok(items)
     }
 }
@@ -118,7 +124,12 @@ impl Item {
 }
 
 impl Upload {
-    async fn make_dir(&self, dir: &Item) -> Result<()> {
+    /// Below the target no link is followed, not even one that takes a directory's place meanwhile.
+    fn of(&self, item: &Item) -> Upload {
+        Upload { client: self.client.without_links_in_last(item.depth), ..self.clone() }
+    }
+
+    async fn make_dir(self, dir: &Item) -> Result<()> {
         // Its owner has yet to fill it.
         let mode = dir.mode() & !umask() | 0o700;
         let made = match (self.replace, dir.depth) {

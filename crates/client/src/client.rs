@@ -34,6 +34,8 @@ pub struct Client {
     pub(crate) tally: Option<Arc<Tally>>,
     /// How its caller has come to the directories that its writes name by id.
     pub(crate) hops: Option<Arc<[Hop]>>,
+    /// How many names at the end of a path are not followed if they are links.
+    pub(crate) plain_names: usize,
 }
 
 pub(crate) struct Shared {
@@ -60,6 +62,12 @@ impl Client {
     /// A view of the tree as it was at `time`. It cannot write.
     pub fn at(&self, time: Time) -> Client {
         Client { past: Some(time), is_past_named: true, ..self.clone() }
+    }
+
+    /// A view that follows no link among the last `names` names of a path, and says `NotDirectory` instead.
+    /// So work that far below a directory cannot be led out of it.
+    pub fn without_links_in_last(&self, names: usize) -> Client {
+        Client { plain_names: names, ..self.clone() }
     }
 
     /// A view whose calls give up after `timeout`.

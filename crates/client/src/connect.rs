@@ -100,6 +100,7 @@ impl Client {
             shared: Arc::new(shared),
             user: Arc::new(user),
             hops: None,
+            plain_names: 0,
             past: None,
             tally: None,
             is_past_named: false,

@@ -200,6 +200,9 @@ impl<'a> Walk<'a> {
         else {
             return Err(no(No::NotDirectory));
         };
+        if self.path.components(component.end..self.path.end()).count() < self.client.plain_names {
+            return Err(no(No::NotDirectory));
+        }
         self.note(Detour::Entry(at, found.value.since));
         self.links += 1;
         if self.links > MAX_LINKS {

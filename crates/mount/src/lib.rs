@@ -22,6 +22,7 @@ mod linger;
 mod listing;
 mod locks;
 mod mount;
+mod openings;
 mod outages;
 mod procfs;
 mod reading;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::draft::{Draft, Hold};
 use crate::error::Error;
+use crate::openings::Steps;
 use crate::procfs::{Pid, Processes};
 
 pub struct Detours {
@@ -25,6 +26,8 @@ pub struct Detour {
     /// Those of the open.
     pub flags: i32,
     pub to: Option<Hold>,
+    /// The lookups of the first walk, if the primary could not be asked about them.
+    pub unchecked: Steps,
     began: Instant,
 }
 
@@ -35,7 +38,12 @@ impl Detours {
 
     /// Returns the error that sends the thread on its way.
     pub fn begin(&self, thread: Pid, flags: i32) -> Error {
-        self.by_thread.lock().insert(thread, Detour { flags, to: None, began: Instant::now() });
+        self.begin_unchecked(thread, flags, Steps::new())
+    }
+
+    pub fn begin_unchecked(&self, thread: Pid, flags: i32, unchecked: Steps) -> Error {
+        let detour = Detour { flags, to: None, unchecked, began: Instant::now() };
+        self.by_thread.lock().insert(thread, detour);
         Error::WALK_AGAIN
     }
 
