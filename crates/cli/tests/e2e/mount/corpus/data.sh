@@ -45,7 +45,8 @@ END
 }
 
 case_joblib() {
-  py <<'END'
+  # Its workers warn of a slow machine, with the time that they took.
+  PYTHONWARNINGS='ignore:Persisting input arguments took' py <<'END'
 import joblib, statistics
 data = numpy.arange(300_000) * ROUND
 joblib.dump(data, "plain.joblib"), joblib.dump(data, "packed.joblib", compress=3)
@@ -111,23 +112,27 @@ figure.subplots().plot([0, ROUND]), figure.savefig("plot.png")
 END
 }
 
+# It draws a progress bar for a query that takes over two seconds.
 case_duckdb() {
   py <<'END'
 import duckdb
 with duckdb.connect("prices.duckdb") as database:
+    database.sql("set enable_progress_bar = false")
     database.sql("create table if not exists prices (price bigint)")
     database.sql(f"insert into prices select range * {ROUND} from range(200000)")
     database.sql("checkpoint"), database.sql("update prices set price = 7 where price < 100")
     database.sql("copy (select * from prices order by 1) to 'prices.parquet'")
     database.sql("copy (select * from prices order by 1 limit 9) to 'prices.csv'")
 database = duckdb.connect("prices.duckdb")
+database.sql("set enable_progress_bar = false")
 database.sql("insert into prices values (1)")
 os._exit(0)
 END
 }
 look_duckdb() {
   describe '*.duckdb*'
-  python3 -c 'import duckdb; print(duckdb.connect("prices.duckdb", read_only=True).sql("select sum(price) from prices").fetchall())'
+  python3 -c 'import duckdb; database = duckdb.connect("prices.duckdb", read_only=True)
+database.sql("set enable_progress_bar = false"); print(database.sql("select sum(price) from prices").fetchall())'
 }
 
 case_r() {
