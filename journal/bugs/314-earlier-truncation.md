@@ -7,7 +7,11 @@
 **Fix.** The save names the version that its open saw, and a version records whether it is all one overwriting writer's. The shard lets the save replace only
 those two, or an empty file. Otherwise a log or a bare truncation keeps the others' bytes, as if it had come first, and any other writer gets `ESTALE`.
 
+The fix of 760 opened a hole: the save replaced any *other* file that had taken the name, with the lines that had been appended to that. So a rotation
+between the open and the close lost them. Another file is now replaced only if it is all one overwriting writer's, like the same file.
+`truncation-wipes-out-appends-to-a-new-file.py` shows it.
+
 **Test.** `earlier-truncation-wipes-out-later-saves.py`, `a_truncation_undoes_only_what_it_saw_or_an_overwrite` in the simulator, and the mount's model, which
 has the new rule.
 
-**Cost.** A flag in each entry and in each save, and `Onto::Truncate`. At first it misjudged the saves of other regions: see 760.
+**Cost.** A flag in each entry and in each save, and `Onto::Truncate`. At first it misjudged the saves of other regions: see 760. See also 761, 810 and 811.

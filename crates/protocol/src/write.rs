@@ -170,8 +170,8 @@ pub enum Onto {
     /// The bytes are the next version of whichever file has the name, or else a new file.
     Overwrite,
     /// Like `Overwrite`, for a writer that truncated the file when it held this version, or none. Of two
-    /// who overwrite the last wins, and another file is replaced. But an append or update since then, of that
-    /// file or of one that has taken the free name, makes it [`No::Outdated`].
+    /// who overwrite the last wins, and a file that was created whole is replaced. But an append or update
+    /// since then, of that file or of another that has taken the name, makes it [`No::Outdated`].
     Truncate(Option<Version>),
     /// The bytes are the next version after exactly this one.
     Follow(Version),

@@ -261,7 +261,9 @@ fn a_truncation_undoes_only_what_it_saw_or_an_overwrite() {
         assert_no(save(east, "/a/f", Onto::Truncate(Some(last)), "").await, No::Outdated);
         assert_eq!(east.get("/a/f").await?, "second+");
         save(east, "/a/g", Onto::Append(None), "another file").await?;
-        save(east, "/a/g", Onto::Truncate(Some(last)), "").await?;
+        assert_no(save(east, "/a/g", Onto::Truncate(Some(last)), "").await, No::Outdated);
+        east.put("/a/i", "another file, created whole").await?;
+        save(east, "/a/i", Onto::Truncate(Some(last)), "").await?;
         east.put("/a/h", "put").await?;
         save(east, "/a/h", Onto::Truncate(None), "").await?;
         Ok(())

@@ -3,7 +3,7 @@
 //! Mostly that is a conflict, and the writer is told. But a log's writer would not hear of it, since its errors
 //! go to the log. And a bare truncation has an outcome that loses nothing: it came first, as on a local disk.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_client::{Kind, Located, Onto, RegionId, Version};
 use tidewater_protocol::{Entry, File};
@@ -13,7 +13,7 @@ use super::{Base, Draft, Origin, Work};
 use crate::error::Result;
 use crate::inodes::Place;
 
-/// How often a truncation is tried while others append. A guess.
+/// How often a truncation is tried while others append, within the mount's timeout. A guess.
 const MAX_CARRIES: usize = 64;
 
 /// What one save has taken over of others' appends.
@@ -21,6 +21,8 @@ const MAX_CARRIES: usize = 64;
 pub struct Carried {
     bytes: u64,
     times: usize,
+    /// When it began to, and what the truncation was to take away until then.
+    began: Option<(Instant, Option<Version>)>,
 }
 
 /// How often a wait for the primary looks whether there is an outage. A guess.
@@ -90,8 +92,10 @@ impl Draft {
         carried: &mut Carried,
     ) -> Result<bool> {
         carried.times += 1;
+        let (began, _) = *carried.began.get_or_insert((Instant::now(), seen));
         let is_in_time = carried.times < MAX_CARRIES;
         let Some(found) = self.look_up(&place).await? else {
+            self.give_back(work, carried).await?;
             self.outline.lock().truncates_exactly = false;
             return Ok(is_in_time);
         };
@@ -102,20 +106,35 @@ impl Draft {
         let version = file.version();
         if file.is_overwrite && Some(version) != seen {
             // Of two who overwrite, the last to close wins.
+            self.give_back(work, carried).await?;
             self.outline.lock().truncates_exactly = false;
             return Ok(is_in_time && !self.outline.lock().is_left);
         }
         let Some(seen) = seen.filter(|seen| seen.inode == version.inode) else {
+            self.give_back(work, carried).await?;
             return Ok(self.append_to(file));
         };
-        if is_in_time && seen.id == version.id && seen.size <= version.size {
+        let may_carry = is_in_time && began.elapsed() < self.desk.client.timeout();
+        if may_carry && seen.id == version.id && seen.size <= version.size {
             let base = Base::found(version, place, found.clone());
             if let Ok(len) = self.carry(work, base, seen.size).await {
                 carried.bytes += len;
                 return Ok(true);
             }
         }
+        self.give_back(work, carried).await?;
         Ok(is_log && self.append_to(file))
+    }
+
+    /// Takes others' appends out of the draft again. Unless it replaces their file they would be there twice.
+    pub(super) async fn give_back(&self, work: &mut Work, carried: &mut Carried) -> Result<()> {
+        let Some((_, seen)) = carried.began.filter(|_| carried.bytes > 0) else { return Ok(()) };
+        let size = self.size() - carried.bytes;
+        work.body.resize(size).await?;
+        work.upload.touch(size);
+        let mut outline = self.outline.lock();
+        (outline.stat.size, outline.truncated, carried.bytes) = (size, seen, 0);
+        Ok(())
     }
 
     /// Gives up the truncation, since nothing that it was to take away is in `file`, or lines would be lost.

@@ -115,12 +115,16 @@ impl Draft {
     }
 
     pub(super) async fn save(&self, work: &mut Work) -> Result<()> {
-        let outcome = self.try_to_save(work).await.map_err(|error| match error {
+        let mut carried = Carried::default();
+        let outcome = self.try_to_save(work, &mut carried).await.map_err(|error| match error {
             // The bytes that it keeps of the last version could not be read.
             Error::OUT_OF_REACH => Error(libc::EROFS),
             error => error,
         });
         if let Err(error) = outcome {
+            if work.unsettled.is_none() {
+                let _ = self.give_back(work, &mut carried).await;
+            }
             self.desk.stats.count_failed_save(error);
             // A log is tried again every few seconds.
             if work.last_failure != Some(error) {
@@ -133,11 +137,10 @@ impl Draft {
         outcome
     }
 
-    async fn try_to_save(&self, work: &mut Work) -> Result<()> {
+    async fn try_to_save(&self, work: &mut Work, carried: &mut Carried) -> Result<()> {
         self.settle(work).await?;
         self.withdraw(work).await;
         work.require_sound()?;
-        let mut carried = Carried::default();
         loop {
             let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };
             let Some(place) = self.place() else { return Ok(()) };
@@ -170,7 +173,7 @@ impl Draft {
             }
             drop(sending);
             let is_overtaken = error.is(No::Outdated) || error.is(No::Exists);
-            if is_overtaken && self.merge(work, onto, &mut carried).await? {
+            if is_overtaken && self.merge(work, onto, carried).await? {
                 continue;
             }
             let may_overwrite_claim = self.outline.lock().may_overwrite_claim();

@@ -7,7 +7,7 @@ use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Change, NewContents, NewFile, Onto, Opened};
 use tidewater_protocol::{
     Access, Contents, Entry, Extent, File, FileId, Kind, MAX_REPEATED_SPANS, No, Place, Special,
-    Stored, Tail, Times, Version, Xattrs,
+    Stored, Tail, Times, Xattrs,
 };
 
 use super::{Case, Ruling, put, times_at};
@@ -111,8 +111,7 @@ impl Case<'_> {
             _ if file.contents.kind() != Kind::File => false,
             Onto::Append(Some(version)) => file.inode() == version.inode,
             Onto::Truncate(seen) => {
-                let is_seen = |it: Version| it == file.version() || it.inode != file.inode();
-                seen.is_some_and(is_seen) || file.is_overwrite || file.size() == 0
+                seen == Some(file.version()) || file.is_overwrite || file.size() == 0
             }
             _ => named.is_none_or(|version| file.version() == version),
         };
