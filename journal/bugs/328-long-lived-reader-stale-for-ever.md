@@ -10,4 +10,4 @@ seen in between, and then `tail -F` opens the name again.
 
 **Test.** The script, and the read-only connections in the stress test of 309.
 
-**Cost.** A program that polls an old version with `fstat`, and reads it only from the page cache, gets that error too. Plain `tail -f` ends with it, and does not follow the rewrite.
+**Cost.** A program that read only from the page cache got that error too, which is [799](799-estale-for-a-reader.md). Plain `tail -f` ends with it, and does not follow the rewrite.

@@ -295,6 +295,14 @@ impl Writers {
             .is_some_and(|it| it.has_unsaved_writes || (it.has_unsaved_truncation && is_under_lock))
     }
 
+    /// Whether all that is unsaved was left by the killed, and nobody may declare it whole.
+    pub fn have_abandoned_it(&mut self) -> bool {
+        let has_changes = |it: &Writer| it.has_unsaved_writes || it.has_unsaved_truncation;
+        matches!(self.unfinished, Some(Unfinished::ForGood))
+            && !self.is_log()
+            && !self.by_process.values().any(has_changes)
+    }
+
     /// Whether every writer has ended, or has been told that its last close failed.
     pub fn are_all_gone(&self) -> bool {
         self.by_process.is_empty()

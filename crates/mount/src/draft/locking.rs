@@ -2,10 +2,10 @@
 
 use std::time::Instant;
 
-use tidewater_client::{Found, Inode, InodeNumber, Located, No, Timed};
+use tidewater_client::{Found, Inode, InodeNumber, Located, No, Timed, Version};
 use tidewater_protocol::{Access, Entry};
 
-use super::{Base, Draft, Origin};
+use super::{Base, Draft, Origin, Work};
 use crate::error::Result;
 use crate::inodes::{Place, number_of, stat_of_found};
 use crate::procfs::Pid;
@@ -78,20 +78,53 @@ impl Draft {
     /// Moves it to the newest version of its file, unless that would undo a write. If that version cannot be found,
     /// its reads fail from now on. Returns whether the kernel's pages and length may be out of date.
     pub async fn catch_up(&self) -> Result<bool> {
+        self.move_to_newest(&mut *self.work.lock().await, false).await
+    }
+
+    /// The same for a lock's grant, which also drops what a killed writer has left. That may be half a transaction,
+    /// whose journal was never saved or has been rolled back on another mount.
+    pub async fn catch_up_for_lock(&self) -> Result<bool> {
         let mut work = self.work.lock().await;
+        let is_abandoned = work.failure.is_none() && self.writers.lock().have_abandoned_it();
+        self.move_to_newest(&mut work, is_abandoned).await
+    }
+
+    async fn move_to_newest(&self, work: &mut Work, is_abandoned: bool) -> Result<bool> {
         let Some(place) = self.place() else { return Ok(false) };
-        let newest = self.newest().await?;
+        let mut newest = self.newest().await?;
+        let own = self.outline.lock().version();
+        if work.unsettled.is_some() && is_other_than(own, newest.as_ref()) {
+            // That version may be its own, or may have come after it.
+            let _ = self.settle_first(work).await;
+            newest = self.newest().await?;
+        }
         let mut outline = self.outline.lock();
         let now_at = newest.as_ref().and_then(|it| it.place.clone());
         let is_in_place = now_at.is_some_and(|(dir, name)| Place { dir, name } == place);
         outline.is_displaced = outline.is_listed() && !is_in_place;
-        if outline.has_unsaved_bytes() || work.unsettled.is_some() {
+        if work.unsettled.is_some() {
             return Ok(false);
         }
+        let has_unsaved_bytes = outline.has_unsaved_bytes();
+        if has_unsaved_bytes && !is_abandoned {
+            // A save has failed and can never succeed now. The next holder must not take these bytes for the file's.
+            work.is_outdated |= work.last_failure.is_some()
+                && work.failure.is_none()
+                && !outline.only_grows()
+                && !outline.overwrites()
+                && is_other_than(outline.version(), newest.as_ref());
+            return Ok(work.is_outdated);
+        }
         work.is_outdated = outline.is_listed() && newest.is_none();
+        if has_unsaved_bytes && !outline.is_listed() && newest.is_none() {
+            outline.start_over();
+            work.body.reset(None);
+            work.upload.restart(0);
+            return Ok(true);
+        }
         let Some(Located { found, .. }) = newest else { return Ok(work.is_outdated) };
         let Entry::File(file) = &found.value.entry else { return Ok(false) };
-        if outline.version() == Some(file.version()) {
+        if outline.version() == Some(file.version()) && !has_unsaved_bytes {
             // A log takes in others' lines by itself, and does not tell the kernel.
             return Ok(outline.appends);
         }
@@ -99,6 +132,14 @@ impl Draft {
         work.body.reset(Some(Base::found(file.version(), place, found.clone())));
         work.upload.restart(file.size());
         work.claim = None;
+        drop(outline);
+        if is_abandoned {
+            self.writers.lock().start_afresh();
+        }
         Ok(true)
     }
+}
+
+fn is_other_than(own: Option<Version>, newest: Option<&Located>) -> bool {
+    matches!(newest.map(|it| &it.found.value.entry), Some(Entry::File(file)) if own != Some(file.version()))
 }

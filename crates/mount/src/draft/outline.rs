@@ -202,6 +202,12 @@ impl Outline {
         self.stat.size != self.saved_len || self.unsaved.is_some_and(has_any)
     }
 
+    /// Makes the draft of a new file as empty as it was created.
+    pub fn start_over(&mut self) {
+        self.stat.size = 0;
+        self.append_instead();
+    }
+
     /// Notes an open with `O_TRUNC`.
     pub fn emptied(&mut self) {
         self.modified(0, 0, false);

@@ -118,7 +118,7 @@ impl FileSystem {
         drafts.sort_by_key(|draft| draft.ino);
         drafts.dedup_by_key(|draft| draft.ino);
         for draft in drafts.iter().filter(|draft| !is_pinned(draft.ino)) {
-            if draft.catch_up().await? {
+            if draft.catch_up_for_lock().await? {
                 self.show_draft(draft.ino, draft.size()).await?;
             }
         }

@@ -12,7 +12,7 @@ use super::files::Open;
 use super::{FileSystem, Handle};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
-use crate::locks::{Answer, END, FileLocks, Lock, Owner};
+use crate::locks::{Answer, END, FileLocks, Lock, Owner, cannot_ask};
 use crate::procfs::Pid;
 
 /// The kernel tells of a last close only after it has returned, so a lock that went with it lingers. A call that
@@ -155,8 +155,12 @@ impl FileSystem {
         let _turn = locks.turn.lock().await;
         let conflict = locks.table.lock().conflict(&wanted);
         let Some(file) = file.filter(|_| conflict.is_none()) else { return Ok(conflict) };
-        let is_taken = async |lock: &Lock| {
-            Ok::<_, Error>(matches!(locks.test(caller.client(), file, lock).await?, Answer::Taken))
+        // A reader whose own lock the primary has not heard of must go on. SQLite asks this whenever there is a journal.
+        let is_reader =
+            locks.table.lock().any(|held| held.owner == wanted.owner && held.is_exposed);
+        let is_taken = async |lock: &Lock| match locks.test(caller.client(), file, lock).await {
+            Err(error) if is_reader && cannot_ask(&error) => Ok(false),
+            answer => Ok::<_, Error>(matches!(answer?, Answer::Taken)),
         };
         if !is_taken(&wanted).await? {
             return Ok(None);

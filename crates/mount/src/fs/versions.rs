@@ -93,9 +93,16 @@ impl FileSystem {
 
     /// An open file must answer `fstat` in an outage too.
     pub(super) async fn follow_for_stat(&self, ino: Ino) -> Result<()> {
-        let _ = tokio::time::timeout(FOLLOW_TIMEOUT, self.follow(ino)).await;
-        let is_left_behind = self.desk.inodes.lock().get(ino)?.idle_looks >= MAX_IDLE_LOOKS;
-        if is_left_behind { Err(Error::CONFLICT) } else { Ok(()) }
+        let idle_looks = || Ok::<_, Error>(self.desk.inodes.lock().get(ino)?.idle_looks);
+        let look = async {
+            let before = idle_looks()?;
+            self.follow(ino).await?;
+            // The mount hears nothing of a read that the kernel's pages can answer, so they go before the last look.
+            let is_next_last = before == MAX_IDLE_LOOKS - 2 && idle_looks()? > before;
+            if is_next_last { self.drop_pages(ino, 0).await } else { Ok(()) }
+        };
+        let _ = tokio::time::timeout(FOLLOW_TIMEOUT, look).await;
+        if idle_looks()? >= MAX_IDLE_LOOKS { Err(Error::CONFLICT) } else { Ok(()) }
     }
 
     /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.

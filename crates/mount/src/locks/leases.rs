@@ -143,10 +143,15 @@ fn answer(outcome: Result<()>, wanted: &Lock) -> Result<Answer> {
     match outcome {
         Ok(()) => Ok(Answer::Granted),
         Err(error) if error.is(No::Locked) => Ok(Answer::Taken),
-        Err(error @ Error::Refused(Failure::Busy)) => Err(error),
-        Err(
-            Error::Refused(_) | Error::OutcomeUnknown(_) | Error::RetryLater(_) | Error::Forbidden,
-        ) if !wanted.is_exclusive => Ok(Answer::Unasked),
+        Err(error) if cannot_ask(&error) && !wanted.is_exclusive => Ok(Answer::Unasked),
         Err(error) => Err(error),
+    }
+}
+
+/// Whether the primary is out of reach, or closed to this credential's writes.
+pub fn cannot_ask(error: &Error) -> bool {
+    match error {
+        Error::Refused(why) => *why != Failure::Busy,
+        _ => matches!(error, Error::OutcomeUnknown(_) | Error::RetryLater(_) | Error::Forbidden),
     }
 }

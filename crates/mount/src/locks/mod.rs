@@ -17,8 +17,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use glances::Glances;
-pub use leases::Answer;
 use leases::Leases;
+pub use leases::{Answer, cannot_ask};
 use parking_lot::Mutex;
 pub use table::{END, Lock, Owner, Table};
 use tidewater_client::{Found, InodeNumber, Timed, Version, Writer};
