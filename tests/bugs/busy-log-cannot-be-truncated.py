@@ -8,7 +8,7 @@ import subprocess, threading
 from rig import Cluster, promise
 
 with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8, "--rtt", 150) as c:
-    east, west, stop = c.mount("east"), c.mount("west", "--timeout", 10), threading.Event()
+    east, west, stop = c.mount("east"), c.mount("west", "--timeout", "10s"), threading.Event()
     c.run("put", "-", "/log", data=b"old\n"), c.run("sync", region="west")
 
     def append():
