@@ -6,7 +6,7 @@
 
 **Fix.** `Reader::read`, `read_to_end` and `open_found` say "retry later". `read_at` still says `NotFound`, since a mount must know that no retry helps.
 
-**Test.** The simulator no longer excuses `NotFound` from reading a file that was opened (`lab/src/drive.rs`, `sharing/library.rs`), nor the fault runner `Pruned` (`trial/src/load/hand.rs`).
+**Test.** The simulator accepts that answer only once the retention has passed (`lab/src/drive.rs`), and never `NotFound`. Nor does the fault runner excuse `Pruned` (`trial/src/load/hand.rs`).
 
 **Cost.** None.
 

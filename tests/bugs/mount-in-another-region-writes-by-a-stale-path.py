@@ -48,14 +48,17 @@ with Cluster("--regions", 2, "--meta-nodes", 3, "--storage-nodes", 3, "--shards"
         return east / name, state(east / name / "old"), state(east / name / "next")
 
     for how, call in CALLS.items():
-        top, before, fresh = make(f"moved-{how}")
-        (top / "old").rename(top / "published"), (top / "next").rename(top / "old")
-        try:
-            call(west / top.name / "old")
-        except FileNotFoundError:
-            # The west may show the moment between the two moves. A switch of the link has no such moment, and so no such excuse.
-            promise((state(top / "published"), state(top / "old")) == (before, fresh), f"{how} failed, and changed something")
-            c.run("sync", region="west"), call(west / top.name / "old")
+        for attempt in range(10):
+            top, before, fresh = make(f"moved-{how}-{attempt}")
+            (top / "old").rename(top / "published"), (top / "next").rename(top / "old")
+            try:
+                call(west / top.name / "old")
+                break
+            except FileNotFoundError:
+                # The west may show the moment between the two moves. A switch of the link has no such moment, and so no such excuse.
+                promise((state(top / "published"), state(top / "old")) == (before, fresh), f"{how} failed, and changed something")
+        else:
+            promise(False, f"{how} never found the directory")
         if state(top / "published") != before or state(top / "old") == fresh:
             wrong.append(f"{how} after a move")
 

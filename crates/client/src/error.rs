@@ -53,7 +53,7 @@ impl Error {
     /// What this error, from fetching a file's contents, means to a caller that asked for a name. The version
     /// that was found may have been purged since, which does not show that the name is gone.
     pub fn after_lookup(self) -> Error {
-        if self.is(No::NotFound) { Error::RetryLater(Failure::Unreadable) } else { self }
+        if self.is(No::NotFound) { Error::RetryLater(Failure::Purged) } else { self }
     }
 
     /// The exit code of a command that ends with this error.

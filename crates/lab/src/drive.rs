@@ -42,7 +42,14 @@ async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
         }
         Op::Get { path } => {
             let mut file = client.open(path).await?;
-            let data = Data::recognise(&file.read_to_end().await?);
+            let data = match file.read_to_end().await {
+                Err(Error::RetryLater(protocol::Failure::Purged))
+                    if !has_expired(client, path, file.stat()).await? =>
+                {
+                    return Err(No::NotFound.into());
+                }
+                bytes => Data::recognise(&bytes?),
+            };
             return Ok((file.stat().as_of, Answer::Data(data)));
         }
         Op::List { path, recursive: false } => {
@@ -93,6 +100,18 @@ async fn has_passed(client: &Client, time: Time) -> bool {
         client.peers().node(id, &node.address).call_within(CLOCK_PATIENCE, &ReadClock).await
     });
     join_all(clocks).await.into_iter().flatten().any(|clock| clock.time > time)
+}
+
+/// Whether the file that was `opened` has left `path`, and may have been purged since. A read that an
+/// outage holds up for longer than the retention period is then told that its file is gone. That says
+/// nothing of the path. Sooner than that, or of a file that is still there, the model accepts no such answer.
+async fn has_expired(client: &Client, path: &str, opened: tidewater_client::Stat) -> Result<bool> {
+    let is_due = has_passed(client, opened.as_of + client.map().retention).await;
+    match client.lstat(path).await {
+        Ok(now) => Ok(is_due && now.id != opened.id),
+        Err(Error::No(..)) => Ok(is_due),
+        Err(error) => Err(error),
+    }
 }
 
 fn entry(path: &[u8], listed: &Listed) -> (String, Option<Stat>) {

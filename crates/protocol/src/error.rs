@@ -99,6 +99,8 @@ pub enum Failure {
     Unreadable,
     #[error("not everything is whole in a second region yet")]
     NotReplicated,
+    #[error("the version that was opened has been purged")]
+    Purged,
 }
 
 impl Failure {

@@ -446,7 +446,7 @@ fn only_one_of_two_renames_of_a_draft_through_a_moved_directory_succeeds() {
                 return False
 
         barrier = threading.Barrier(2)
-        for n in range(40):
+        for n in range(200):
             os.mkdir(f"a/old{n}")
             old, fd = os.open(f"a/old{n}", os.O_RDONLY), create(f"a/old{n}/f")
             os.rename(f"b/old{n}", f"b/new{n}")
