@@ -52,20 +52,19 @@ impl Stat {
             return Details::with_target(path, client.stat(path).await?, None);
         }
         loop {
+            // One lookup gives a link's attributes and its target. Only a directory takes another.
+            let Timed { time, value: found } = client.lookup(path).await?;
+            if let (Listed::File(stat), Entry::File(file)) = (Listed::from(&found), &found.entry) {
+                let target = match &file.contents {
+                    Contents::Symlink(target) => Some(&target[..]),
+                    _ => None,
+                };
+                let stat = tidewater_client::Stat::of_file(stat, time);
+                return Details::with_target(path, stat, target);
+            }
             let stat = client.lstat(path).await?;
             if stat.kind != Kind::Symlink {
                 return Details::with_target(path, stat, None);
-            }
-            // One lookup gives a link's attributes and its target, unless it is a link no longer.
-            let Timed { time, value: found } = client.lookup(path).await?;
-            if let (Listed::File(link), Entry::File(file)) = (Listed::from(&found), &found.entry)
-                && let Contents::Symlink(target) = &file.contents
-            {
-                return Details::with_target(
-                    path,
-                    tidewater_client::Stat::of_file(link, time),
-                    Some(target),
-                );
             }
         }
     }
