@@ -286,6 +286,11 @@ impl Writers {
         self.processes.has_open(thread, self.file, &WRITING) != Some(false)
     }
 
+    /// Whether the thread's process is known to have such a descriptor.
+    pub fn can_surely_write(&self, thread: Pid) -> bool {
+        self.processes.has_open(thread, self.file, &WRITING) == Some(true)
+    }
+
     /// Whether an unlock has to save the draft for the process. An output that was emptied before the lock was
     /// taken, and that has not been written to yet, must not show as an empty file.
     pub fn has_changes_of(&self, process: Pid, locked_at: Instant) -> bool {

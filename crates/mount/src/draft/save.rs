@@ -4,6 +4,7 @@
 //! is a conflict with another machine, which no retry can cure: that ends the draft.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use tidewater_client::{Error as ClientError, FileId, Found, No, Onto, Timed, Version, Writer};
 use tidewater_protocol::{Entry, Failure};
@@ -17,7 +18,7 @@ use crate::close::Decision;
 use crate::error::{Error, Result};
 use crate::fs::Handle;
 use crate::inodes::Place;
-use crate::procfs::{Mode, Pid};
+use crate::procfs::{Mode, Pid, Thread};
 
 /// A save whose outcome is unknown. It is sent again before any other, so that an append is neither lost
 /// nor made twice.
@@ -52,10 +53,29 @@ impl Draft {
 
     /// Saves it now, for an `fsync` or an unlock.
     pub async fn sync(&self, thread: Pid) -> Result<()> {
-        let mut work = self.between_writes(thread).await;
-        let outcome = self.sync_with(thread, &mut work).await;
+        self.sync_and_note(thread, &mut *self.between_writes(thread).await).await
+    }
+
+    /// Saves the holder's changes for the unlock of another file. That may have waited behind another thread's
+    /// close. If the close was refused, the changes are no longer the holder's, and must never be saved.
+    pub async fn sync_for_unlock(&self, holder: &Thread, locked_at: Instant) -> Result<()> {
+        let mut work = self.between_writes(holder.id).await;
+        if !self.has_changes_of(holder.process, locked_at) {
+            return Ok(());
+        }
+        // `/proc` does not always show whether that close was the last.
+        if let Some(failure) = work.last_failure
+            && !self.writers.lock().can_surely_write(holder.id)
+        {
+            return Err(failure);
+        }
+        self.sync_and_note(holder.id, &mut work).await
+    }
+
+    async fn sync_and_note(&self, thread: Pid, work: &mut Work) -> Result<()> {
+        let outcome = self.sync_with(thread, work).await;
         if outcome == Err(Error(libc::EROFS)) {
-            self.note_failed_sync(&mut work, thread).await;
+            self.note_failed_sync(work, thread).await;
         }
         outcome
     }

@@ -74,7 +74,7 @@ impl FileSystem {
         for draft in drafts {
             match is_killed(holder) {
                 true => draft.save_if_log().await,
-                false => saved = saved.and(draft.sync(holder.id).await),
+                false => saved = saved.and(draft.sync_for_unlock(holder, locked_at).await),
             }
         }
         saved
