@@ -8,4 +8,4 @@
 
 **Test.** `unlock-saves-a-file-whose-close-was-refused.py`.
 
-**Cost.** None.
+**Cost.** After a failed save of a file that `/proc` does not show open, an unlock reports that failure without trying again. The bytes wait for their own close.
