@@ -10,4 +10,4 @@
 
 **Cost.** After a region's return, what was removed in its absence keeps its room for one more retention period. Protocol: `Pin`. Store: two rows for a pin.
 
-**Limit.** A descriptor that is merely open still holds nothing. Its read gives `EIO` once every region has shown the removal for the retention period.
+**Since.** Every open file is now pinned, whether or not a read waits, and a lost one too: see 616.

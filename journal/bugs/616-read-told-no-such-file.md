@@ -1,14 +1,20 @@
-# 616: the benchmark was told "no such file" by a read of an open file
+# 616: an open file was purged under its reader
 
-**Showed.** It was seen three times with a retention of 6 s, and was not reproduced here.
+**Showed.** A retention period after a file was replaced or removed, a read on a mount gave `EIO`, and the library's `read_at` said "no such file". The benchmark met it with a retention of 6 s.
 
-**Cause.** By reading: a reader whose version had been purged said `NotFound`, and the benchmark took that for an answer about the name. See also [120](120-reader-after-a-cut.md).
+**Cause.** An open file held nothing in the cluster. Since [120](120-reader-after-a-cut.md) a read that waited for storage nodes pinned its file, unless it took the file for lost. A region whose storage nodes are all down looks the same.
 
-**Fix.** `Reader::read`, `read_to_end` and `open_found` say "retry later". `read_at` still says `NotFound`, since a mount must know that no retry helps.
+**Fix.** Every `Reader` holds a pin, and so does the saved part of a mount's file that is open to write (`client/src/pins.rs`). A pin is first sent after an eighth of the retention, in one call for each shard,
+and is renewed at that pace. It is logged, and ages as a removal does: not in an outage, and not while a region is behind. So it survives a change of leader and a cut, and lapses by itself.
+No read waits for it. A shorter retention takes effect a round of pruning late, so that clients can pin first.
 
-**Test.** The simulator accepts that answer only once the retention has passed (`lab/src/drive.rs`), and never `NotFound`. Nor does the fault runner excuse `Pruned` (`trial/src/load/hand.rs`).
+**Test.** `open-file-is-purged-under-its-reader.py`, `every-client-keeps-its-open-file.py`, and `open_files` in the keeper's scenarios. Three older tests waited for the purge of a file that they had open.
+They now shorten `region_grace` to get it, and two more close the file first.
 
-**Cost.** None.
+**Cost.** With the defaults, nothing is sent for a file that is open for under three hours, but a client that has files open asks for the map once a minute. A removed file keeps its room while it is open, and for
+up to a retention period and 5 s more. That goes for a lost file too, so a read of one waits until its process is killed. Wire and log: `Pin` names many files.
 
-**Still open.** A file that is merely open is purged under its reader, which `open-file-is-purged-under-its-reader.py` shows. Having the benchmark take that answer for "retry" was tried and
-undone, since it only hid the bug. Every open reader would have to pin its file, as one that waits now does. That is what to try next.
+**Limit.** A client that is stopped, or cannot reach its region, for seven eighths of the retention cannot be told from a dead one. And a pin puts a purge off for no longer than `region_grace`, or any user who may read could fill the cluster for good.
+There is no limit on how many files one user pins, since a file has one pin however many ask, and a limit would break the promise for the next file.
+
+**Failed attempt.** Having the benchmark take "no such file" for "retry" only hid the bug, and was undone.

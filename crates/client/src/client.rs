@@ -14,6 +14,7 @@ use crate::abandoned::Abandoned;
 use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
+use crate::pins::Pins;
 use crate::retrace::Hop;
 use crate::retry::Pace;
 use crate::routing::Routing;
@@ -21,7 +22,7 @@ use crate::spread::{BUSY_REQUESTS, Spread};
 use crate::steps::Tally;
 
 /// A connection to one region of a cluster. Clones and views are cheap, and are the same client:
-/// each sees what the others have done. An idle client sends nothing.
+/// each sees what the others have done. An idle client sends nothing, except to keep the files that it has had open for long.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     pub paths: PathCache,
     pub abandoned: Abandoned,
     pub contents: Contents,
+    pub pins: Pins,
 }
 
 impl Client {

@@ -92,6 +92,7 @@ impl Client {
             pace: Pace::default(),
             abandoned: Default::default(),
             paths: Default::default(),
+            pins: Default::default(),
             contents: Contents::new(env.clone(), peers.clone()),
             env,
             peers,

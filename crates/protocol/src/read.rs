@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, Date, DirId, Directory, Entry, Extent, FileId, Inode, InodeNumber, Kind, Layout, Name,
-    No, Resolved, Tail, Time, Timed, Times, User, call,
+    No, Resolved, ShardId, Tail, Time, Timed, Times, User, call,
 };
 
 /// The answer to a read. In the primary its time is the shard's, which on an idle shard is earlier
@@ -255,11 +255,19 @@ pub struct GetTailAt {
 }
 call!(GetTailAt => Result<Option<Tail>, No>);
 
-/// Tells a file's home that a read of the file is waiting for blocks that are out of reach. If the file
-/// has been removed, it is kept for a retention period from now.
+/// Tells the home of some files that they are open. Any that is removed is kept for a retention period
+/// from now. The reply is whether that is known to have been logged: a node that cannot reach the primary
+/// still serves reads, and must not look as if it had failed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
-    /// The id of its last whole save.
-    pub file: FileId,
+    /// Their home.
+    pub shard: ShardId,
+    /// The id of the last whole save of each. To know the id is to be allowed.
+    pub files: Vec<FileId>,
 }
-call!(Pin => ());
+call!(Pin => bool);
+
+impl Pin {
+    /// The most files in one call. A guess that keeps a log entry short.
+    pub const MAX_FILES: usize = 256;
+}

@@ -83,8 +83,8 @@ pub enum Task {
     Lost(RegionId, Vec<u64>),
     /// These files may not be lost after all, so every region's copy of them is waited for again.
     Found(Vec<FileId>),
-    /// A read of this file is waiting. Its purge is put off, but is not renewed for longer than this.
-    Pin(FileId, std::time::Duration),
+    /// These files are open. The purge of each is put off, but for no longer than this.
+    Pin(Vec<FileId>, std::time::Duration),
 }
 
 impl Task {
@@ -96,7 +96,7 @@ impl Task {
         match self {
             Task::Done(_, chores) | Task::Lost(_, chores) => chores.len(),
             Task::Fence(files) | Task::Purge(files) | Task::Found(files) => files.len(),
-            Task::Pin(..) => 1,
+            Task::Pin(files, _) => files.len(),
         }
     }
 }

@@ -1,13 +1,11 @@
 //! Bytes that were saved in one go: the contents of a file, or one extent of its tail.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_protocol::{Failure, FileId, No, Stored, Time};
 
 use super::download::{Download, mismatch};
-use super::pin::Pin;
 use super::stored_file::StoredFile;
 use crate::error::IsNo;
 use crate::{Client, Error, Result};
@@ -27,18 +25,12 @@ impl Body {
         }
     }
 
-    pub async fn stored(
-        client: &Client,
-        file: FileId,
-        stored: Stored,
-        seen: Time,
-        pin: &Arc<Pin>,
-    ) -> Result<Body> {
+    pub async fn stored(client: &Client, file: FileId, stored: Stored, seen: Time) -> Result<Body> {
         let layout = match stored.layout {
             Some(layout) => layout,
             None => client.layout(file, seen).await?,
         };
-        let file = StoredFile { client: client.clone(), id: file, layout, pin: pin.clone() };
+        let file = StoredFile { client: client.clone(), id: file, layout };
         Ok(Body::Stored(Download::new(file, stored.size)?, seen))
     }
 

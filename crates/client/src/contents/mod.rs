@@ -11,7 +11,6 @@ mod download;
 mod gather;
 mod latency;
 mod open_volumes;
-mod pin;
 mod placing;
 mod progress;
 mod span_read;
@@ -29,7 +28,6 @@ use tokio::sync::Semaphore;
 
 pub use block_io::{BlockError, BlockIo};
 pub(crate) use body::Body;
-pub(crate) use pin::Pin;
 pub use span_read::Unreadable;
 pub use span_write::Unwritten;
 pub(crate) use stretches::append;

@@ -2,8 +2,6 @@
 //! another region's, by way of a courier.
 
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,9 +11,8 @@ use tidewater_protocol::block::{Refusal, SpanId};
 use tidewater_protocol::fetch::{MAX_STRANDED_COURIERS, couriers};
 use tidewater_protocol::volume::Volume;
 use tidewater_protocol::{Failure, FileId, Layout, NodeId};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
-use super::pin::{LONG_WAIT, Pin};
 use super::{BlockError, BlockIo};
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
@@ -31,7 +28,6 @@ pub(super) struct StoredFile {
     pub client: Client,
     pub id: FileId,
     pub layout: Layout,
-    pub pin: Arc<Pin>,
 }
 
 /// Why one round of attempts did not get the bytes.
@@ -45,29 +41,6 @@ impl StoredFile {
     /// Reads the bytes in `range` of span `number`, in stretches. At the timeout no new round
     /// begins, but one whose bytes are moving may end.
     pub async fn read_span(&self, number: usize, range: Range<usize>) -> Result<Vec<Bytes>> {
-        // It is no use keeping a file that is lost, and its purge ends the wait.
-        let is_lost = AtomicBool::new(false);
-        let keep = async {
-            loop {
-                sleep(LONG_WAIT).await;
-                if !is_lost.load(Ordering::Relaxed) {
-                    Box::pin(self.pin.renew(&self.client)).await;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            read = self.rounds(number, range, &is_lost) => read,
-            never = keep => never,
-        }
-    }
-
-    async fn rounds(
-        &self,
-        number: usize,
-        range: Range<usize>,
-        is_lost: &AtomicBool,
-    ) -> Result<Vec<Bytes>> {
         let (began, deadline) = (Instant::now(), deadline_after(self.client.timeout));
         let mut retry = self.client.retry(Purpose::Read, deadline);
         let unreadable = Error::RetryLater(Failure::Unreadable);
@@ -79,10 +52,7 @@ impl StoredFile {
                 Some(Err(Miss::Lost)) if began.elapsed() >= LOSS_PATIENCE => {
                     return Err(unreadable);
                 }
-                Some(Err(miss)) => {
-                    is_lost.store(miss == Miss::Lost, Ordering::Relaxed);
-                    self.client.refresh_aside()
-                }
+                Some(Err(_)) => self.client.refresh_aside(),
                 None => return Err(unreadable),
             }
             retry.recover(Failure::Unreadable, 1).await?;

@@ -13,7 +13,6 @@ use tidewater_protocol::{Extent, File, FileId, Tail, Time, Timed};
 
 use super::body::Body;
 use super::download::mismatch;
-use super::pin::Pin;
 use crate::{Client, Error, Result};
 
 /// How many extents one read fetches at a time. Most are short, so each costs a round trip. A guess.
@@ -25,7 +24,6 @@ type Page = Vec<(Range<u64>, Extent)>;
 pub(crate) struct TailReader {
     client: Client,
     id: FileId,
-    pin: Arc<Pin>,
     /// The longest version of it that is known, and when that was found.
     longest: Mutex<Timed<Tail>>,
     /// Where in the file the tail begins.
@@ -38,13 +36,12 @@ pub(crate) struct TailReader {
 
 impl TailReader {
     /// The reader of the tail of `file`, which was found at `time`, if it has one.
-    pub fn of(client: &Client, file: &File, time: Time, pin: &Arc<Pin>) -> Option<TailReader> {
+    pub fn of(client: &Client, file: &File, time: Time) -> Option<TailReader> {
         let (tail, start, client) = (file.tail?, file.contents.size(), client.clone());
         let (id, longest) = (tail.id, Mutex::new(Timed { time, value: tail }));
         Some(TailReader {
             client,
             id,
-            pin: pin.clone(),
             longest,
             start,
             page: Mutex::default(),
@@ -121,7 +118,7 @@ impl TailReader {
             (Some((_, body)), _) => body,
             (None, Extent::Inline { bytes, crc }) => Arc::new(Body::inline(self.id, bytes, crc)?),
             (None, Extent::Stored(id, stored)) => {
-                Arc::new(Body::stored(&self.client, id, stored, seen, &self.pin).await?)
+                Arc::new(Body::stored(&self.client, id, stored, seen).await?)
             }
         };
         if range.end < covers.end {

@@ -35,7 +35,7 @@ async fn remove_all(shelf: &Shelf<'_>) -> Result<Vec<String>, tidewater_lab::che
     Ok(paths)
 }
 
-async fn until_empty(shelf: &Shelf<'_>, region: RegionId) -> Outcome {
+pub async fn until_empty(shelf: &Shelf<'_>, region: RegionId) -> Outcome {
     shelf.until(&format!("region {region} is empty"), || shelf.blocks(region).is_empty()).await
 }
 
@@ -192,6 +192,7 @@ fn retention_is_counted_from_when_a_region_shows_the_removal() {
         shelf.world.mend(cut);
         pass_s(15).await;
         open.read_to_end().await.map_err(violation)?;
+        drop(open);
         until_empty(shelf, WEST).await
     });
 }
@@ -215,6 +216,7 @@ fn a_removed_file_is_kept_while_a_read_waits_for_its_storage_nodes() {
         };
         let (read, ()) = futures::future::join(open.read_to_end(), outage).await;
         assert_eq!(read.map_err(violation)?, [contents(1), contents(2)].concat());
+        drop(open);
         until_empty(shelf, EAST).await?;
         until_empty(shelf, WEST).await
     });

@@ -3,10 +3,10 @@
 //! So opening a file copies nothing, and neither does appending to it. The first write into the saved
 //! part copies that part to the spool.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use tidewater_client::{Client, Found, No, Reader, Time, Timed, Version};
+use tidewater_client::{Client, FileId, Found, No, Pin, Reader, Time, Timed, Version};
 use tidewater_protocol::{Access, Entry};
 use tokio::sync::OnceCell;
 
@@ -25,6 +25,8 @@ pub struct Base {
     /// Its entry. A save does not return that.
     found: OnceCell<Timed<Found>>,
     reader: OnceCell<Reader>,
+    /// Keeps its bytes until they are opened. That takes the id in its entry, since the version's is veiled.
+    pin: OnceLock<Pin>,
 }
 
 pub struct Body {
@@ -70,6 +72,7 @@ impl Body {
 
     /// Makes it the whole of `base`, or empty.
     pub fn reset(&mut self, base: Option<Base>) {
+        base.iter().for_each(|base| base.pin_if_found(&self.client));
         (self.kept, self.is_updated_in_place) =
             (base.as_ref().map_or(0, |it| it.version.size), false);
         (self.base, self.spool) = (base.map(Arc::new), Spool::new(self.room.clone()));
@@ -124,11 +127,25 @@ impl Body {
 
 impl Base {
     pub fn saved(version: Version, place: Place, time: Time) -> Base {
-        Base { version, place, time, found: OnceCell::new(), reader: OnceCell::new() }
+        Base {
+            version,
+            place,
+            time,
+            found: OnceCell::new(),
+            reader: OnceCell::new(),
+            pin: OnceLock::new(),
+        }
     }
 
     pub fn found(version: Version, place: Place, found: Timed<Found>) -> Base {
-        Base { version, place, time: found.time, found: found.into(), reader: OnceCell::new() }
+        Base {
+            version,
+            place,
+            time: found.time,
+            found: found.into(),
+            reader: OnceCell::new(),
+            pin: OnceLock::new(),
+        }
     }
 
     /// Wherever the version has gone, the history leads there for as long as the retention lasts.
@@ -144,7 +161,19 @@ impl Base {
             Err(tidewater_client::Error::No(..)) => Err(Error::GONE),
             located => Ok(located?.found),
         };
-        found.get_or_try_init(locate).await
+        found.get_or_try_init(locate).await.inspect(|_| self.pin_if_found(client))
+    }
+
+    pub fn pin(&self, client: &Client, id: FileId) {
+        if self.version.size > 0 {
+            self.pin.get_or_init(|| client.pin(id, self.time));
+        }
+    }
+
+    fn pin_if_found(&self, client: &Client) {
+        if let Some(Entry::File(file)) = self.found.get().map(|found| &found.value.entry) {
+            self.pin(client, file.id);
+        }
     }
 
     async fn open(&self, client: &Client) -> Result<Reader> {

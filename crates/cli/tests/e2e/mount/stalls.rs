@@ -93,7 +93,7 @@ fn a_read_of_a_file_that_is_gone_for_good_does_not_wait() {
 
         write("a/f", noise(1, 20_000_000))
         fd = os.open("b/f", os.O_RDONLY | os.O_DIRECT)
-        os.unlink("a/f")
+        os.unlink("a/f"), tidewater("admin", "set", "--region-grace", "1s")  # An open file is kept no longer.
         signal.alarm(240), eventually(is_gone, 240)
         "#,
     );

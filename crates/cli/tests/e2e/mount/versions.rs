@@ -127,7 +127,8 @@ fn a_name_whose_version_is_purged_just_after_its_lookup_is_not_called_missing() 
         cat = subprocess.Popen([os.environ["TIDEWATER"], "cat", "/f", "--timeout", "2s"], stdout=subprocess.PIPE)
         cat.stdout.read(1)
         eventually(lambda: used() > 0)
-        write("a/f", b"new"), tidewater("admin", "set", "--retention", "1s")
+        # An open file outlasts its retention by no more than the grace.
+        write("a/f", b"new"), tidewater("admin", "set", "--retention", "1s", "--region-grace", "1s")
         eventually(lambda: used() == 0)
         with raises(errno.EAGAIN):
             os.open(f"/proc/self/fd/{found}", os.O_RDONLY)

@@ -274,7 +274,9 @@ impl Files {
                     }
                 }
             }
-            Task::Pin(file, at_most) => pins::renew(state, now, file, at_most)?,
+            Task::Pin(files, at_most) => {
+                files.into_iter().try_for_each(|file| pins::renew(state, now, file, at_most))?
+            }
             Task::Fence(files) => return self.fence(state, files, locks),
         }
         Ok(Vec::new())

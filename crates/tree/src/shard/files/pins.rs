@@ -1,8 +1,8 @@
-//! Files that a read is waiting for.
+//! Files that are open.
 //!
-//! An open file holds nothing in the cluster. But a read can wait out an outage of the storage nodes,
-//! and the file's retention must not run out meanwhile. So such a read *pins* its file now and then.
-//! A pin ages as a removal does, and the file's purge is put off until the pin is pruned.
+//! A reader keeps its version whatever becomes of the name. So a client that has had a file open for a part
+//! of the retention period *pins* it now and then. A pin ages as a removal does, and the file's purge is put
+//! off until the pin is pruned. A file has one pin however many have it open, and no user can renew that for good.
 
 use std::time::Duration;
 

@@ -1,0 +1,125 @@
+//! Keeping open files from being purged.
+//!
+//! A version is kept for the retention period after it was found, so most opens need nothing from the
+//! cluster. One that has lasted for a part of that period *pins* its file, and does so again for as long
+//! as it lasts. A pin ages as a removal does, so nothing has to be undone when a file is closed or its
+//! client dies.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{FileId, ShardId, Time, read};
+use tokio::time::{Instant, sleep};
+
+use crate::Client;
+
+/// How often a client with open files looks for pins that are due. It asks nobody for that. A guess
+/// that suits a retention of a second or two.
+const LOOK_PERIOD: Duration = Duration::from_millis(250);
+
+/// A pin is due once this share of the retention has passed, which is three hours by default. The rest
+/// is left for outages. A guess.
+const PINS_IN_RETENTION: u32 = 8;
+
+/// However short the retention, a pin that has been logged is not renewed sooner. It lasts far longer.
+const SHORTEST_RENEWAL: Duration = Duration::from_secs(1);
+
+/// After a failure a pin waits for this share of its period, or for this long if that is less. Guesses.
+const TRIES_IN_PERIOD: u32 = 8;
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+/// The retention may have been shortened while the client had no connection to hear of it by. So for as
+/// long as files are open it asks for the map this often. A guess.
+const MAP_PERIOD: Duration = Duration::from_mins(1);
+
+/// While this exists, its file is not purged. That takes a client which can reach the
+/// cluster, and holds for no longer than `region_grace` beyond the file's retention.
+pub struct Pin(#[expect(dead_code, reason = "it is only held")] Arc<Pinned>);
+
+struct Pinned {
+    file: FileId,
+    state: Mutex<State>,
+}
+
+/// It goes by the client's monotonic clock, since its reckoning of cluster time can go back.
+struct State {
+    /// When the file was opened, or the last pin was sent that is known to have been logged.
+    since: Instant,
+    /// How much of the retention may have passed by then.
+    age: Duration,
+    /// When it may next be sent, unless it is on its way.
+    not_before: Option<Instant>,
+}
+
+/// The pins of one client. A task renews them for as long as there are any.
+#[derive(Default)]
+pub(crate) struct Pins(Mutex<Option<Vec<Weak<Pinned>>>>);
+
+impl Client {
+    /// Keeps the contents of `file`, which had a name at the time `seen`, and all that is appended to it.
+    pub fn pin(&self, file: FileId, seen: Time) -> Pin {
+        let now = Instant::now();
+        let state = State { since: now, age: self.now().since(seen), not_before: Some(now) };
+        let pin = Arc::new(Pinned { file, state: state.into() });
+        let mut pins = self.shared.pins.0.lock();
+        let is_first = pins.is_none();
+        pins.get_or_insert_default().push(Arc::downgrade(&pin));
+        drop(pins);
+        if is_first {
+            self.env().spawn(self.with_timeout(LONGEST_PAUSE).renew_pins());
+        }
+        Pin(pin)
+    }
+
+    async fn renew_pins(self) {
+        let mut refreshed = Instant::now();
+        loop {
+            sleep(LOOK_PERIOD).await;
+            if refreshed.elapsed() >= MAP_PERIOD {
+                refreshed = Instant::now();
+                self.refresh_aside();
+            }
+            let period = self.map().retention / PINS_IN_RETENTION;
+            let Some(due) = self.shared.pins.take_due(period) else { return };
+            // A shard that is down must not hold up the pins of the others.
+            for (shard, pins) in due {
+                self.env().spawn(self.clone().send_pins(shard, pins, period));
+            }
+        }
+    }
+
+    async fn send_pins(self, shard: ShardId, pins: Vec<Arc<Pinned>>, period: Duration) {
+        let mut is_logged = true;
+        for batch in pins.chunks(read::Pin::MAX_FILES) {
+            let call = read::Pin { shard, files: batch.iter().map(|it| it.file).collect() };
+            let sent = Instant::now();
+            is_logged = is_logged && self.call_replica(shard.into(), &call).await == Ok(true);
+            let retry_at = Instant::now() + LONGEST_PAUSE.min(period / TRIES_IN_PERIOD);
+            for mut state in batch.iter().map(|it| it.state.lock()) {
+                if is_logged {
+                    (state.since, state.age) = (sent, Duration::ZERO);
+                }
+                state.not_before = Some(if is_logged { sent + SHORTEST_RENEWAL } else { retry_at });
+            }
+        }
+    }
+}
+
+impl Pins {
+    /// The pins that must be sent now, by their files' homes. `None` means that no file is open any more.
+    fn take_due(&self, period: Duration) -> Option<BTreeMap<ShardId, Vec<Arc<Pinned>>>> {
+        let (mut all, mut due, now) = (self.0.lock(), BTreeMap::<_, Vec<_>>::new(), Instant::now());
+        all.as_mut()?.retain(|pin| {
+            let Some(pin) = pin.upgrade() else { return false };
+            let mut state = pin.state.lock();
+            let is_old = state.age.saturating_add(now - state.since) >= period;
+            if state.not_before.take_if(|it| is_old && *it <= now).is_some() {
+                due.entry(pin.file.home()).or_default().push(pin.clone());
+            }
+            true
+        });
+        all.take_if(|pins| pins.is_empty()).is_none().then_some(due)
+    }
+}

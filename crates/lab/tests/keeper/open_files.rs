@@ -1,0 +1,111 @@
+//! A reader keeps the version that it opened, long after the retention period.
+
+use std::time::Duration;
+
+use tidewater_client::Reader;
+use tidewater_lab::cluster::Shape;
+use tidewater_lab::sim::Death;
+use tidewater_protocol::{ClusterMap, NodeKind, RegionId};
+
+use crate::absent_regions::until_empty;
+use crate::appending::append;
+use crate::copying::cut_off;
+use crate::shelf::{contents, violation};
+use crate::{EAST, Outcome, Shelf, WEST, check, pass_s, shape};
+
+const RETENTION: Duration = Duration::from_secs(4);
+
+/// Opens a plain file, one with a tail, and one that is inline but for its tail.
+async fn open_three(shelf: &Shelf<'_>, region: RegionId) -> Vec<(Reader, Vec<u8>)> {
+    let (east, mut open) = (shelf.client(EAST), Vec::new());
+    let parts = [[contents(2), "".into()], [contents(1), contents(2)], ["a".into(), contents(1)]];
+    for (number, [body, tail]) in parts.into_iter().enumerate() {
+        let path = format!("/{number}/open");
+        east.put(path.as_str(), body.clone()).await.unwrap();
+        if !tail.is_empty() {
+            append(shelf, EAST, &path, &tail).await;
+        }
+        east.sync_replicated(path.as_str()).await.unwrap();
+        shelf.client(region).sync().await.unwrap();
+        open.push((shelf.client(region).open(path.as_str()).await.unwrap(), [body, tail].concat()));
+    }
+    open
+}
+
+/// Their names go on other shards than their homes.
+async fn take_names(shelf: &Shelf<'_>) {
+    for from in ["/0/open", "/1/open", "/2/open"] {
+        shelf.client(EAST).rename(from, "/3/open").await.unwrap();
+    }
+    shelf.client(EAST).remove("/3/open").await.unwrap();
+}
+
+/// Each is whole, and gives up its room once it is closed.
+async fn read_and_close(shelf: &Shelf<'_>, open: Vec<(Reader, Vec<u8>)>) -> Outcome {
+    for (mut reader, bytes) in open {
+        assert!(reader.read_to_end().await.map_err(violation)? == bytes);
+    }
+    until_empty(shelf, EAST).await?;
+    until_empty(shelf, WEST).await
+}
+
+#[test]
+fn open_files_are_kept_through_changes_of_leader() {
+    check(0..2, Shape { retention: RETENTION, ..shape(2, 6) }, async |shelf| {
+        let mut open = open_three(shelf, EAST).await;
+        take_names(shelf).await;
+        open.extend(open_three(shelf, WEST).await);
+        take_names(shelf).await;
+        for voter in shelf.cluster.nodes(EAST, NodeKind::Meta) {
+            voter.machine.stop(Death::Kill);
+            pass_s(15).await;
+            voter.start();
+            pass_s(5).await;
+        }
+        shelf.until_sound(EAST).await?;
+        read_and_close(shelf, open).await
+    });
+}
+
+#[test]
+fn open_files_are_read_in_a_cut_and_kept_after_it() {
+    check(0..3, Shape { retention: RETENTION, ..shape(2, 6) }, async |shelf| {
+        let open = open_three(shelf, WEST).await;
+        let cut = cut_off(shelf, WEST);
+        take_names(shelf).await;
+        pass_s(60).await;
+        assert!(open[0].0.read_at(0, 9).await.map_err(violation)? == open[0].1[..9]);
+        shelf.world.mend(cut);
+        pass_s(40).await;
+        read_and_close(shelf, open).await
+    });
+}
+
+#[test]
+fn open_files_cost_nothing_at_first_and_are_kept_when_the_retention_is_shortened() {
+    check(0..3, shape(2, 6), async |shelf| {
+        let open = open_three(shelf, WEST).await;
+        take_names(shelf).await;
+        let requests = shelf.client(WEST).requests();
+        pass_s(30).await;
+        assert_eq!(shelf.client(WEST).requests(), requests);
+        let retention = Duration::from_secs(1);
+        shelf.cluster.set_map(ClusterMap { retention, ..shelf.cluster.map() }).await?;
+        pass_s(30).await;
+        read_and_close(shelf, open).await
+    });
+}
+
+#[test]
+fn a_client_that_has_gone_keeps_nothing() {
+    check(0..1, Shape { retention: RETENTION, ..shape(2, 6) }, async |shelf| {
+        let caller = shelf.cluster.caller(EAST).await?;
+        caller.client.put("/file", contents(2)).await.map_err(violation)?;
+        let _open = caller.client.open("/file").await.map_err(violation)?;
+        caller.client.remove("/file").await.map_err(violation)?;
+        pass_s(30).await;
+        assert!(!shelf.blocks(EAST).is_empty());
+        caller.machine.stop(Death::Kill);
+        until_empty(shelf, EAST).await
+    });
+}
