@@ -24,7 +24,7 @@ use crate::{Client, Error, Result};
 const PATIENCE: Duration = Duration::from_millis(1500);
 
 /// A file is usually copied within a second or two. This is a guess at what no passing load explains.
-const OVERDUE_COPY: Duration = Duration::from_secs(60);
+pub const OVERDUE_COPY: Duration = Duration::from_secs(60);
 
 const COPY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -5,18 +5,24 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tidewater_client::ClusterStatus;
 use tidewater_deploy::{Disk, Host};
+use tidewater_protocol::registry::DiskStatus;
 use tidewater_protocol::{ClusterMap, GroupId, Node, NodeId, NodeKind, RegionId, node};
+use tokio::time::{Instant, sleep};
 
-use super::{Cluster, deployment, disks, node_named, wait};
+use super::{Cluster, POLL_PERIOD, deployment, disks, node_named, wait};
 use crate::exit::Exit;
 use crate::output;
 
 /// A node that is added gets this plus the version of the map that adds it, so no id comes twice.
 const FIRST_ADDED_ID: u32 = 100_000;
+
+/// A disk looks at its volumes once a second, and then sends a heartbeat. This is a guess at ample time for both.
+const COUNT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// With fewer voters, a group stops when one is lost.
 const MIN_VOTERS: usize = 3;
@@ -207,13 +213,27 @@ impl Cluster<'_> {
         Ok(self.options.deployment().map_or(Ok(()), |deployment| deployment.follow(map))?)
     }
 
+    /// The disks of a node. Whatever changes a site makes them count what they owe anew, so a count that is
+    /// unknown is waited for.
+    async fn counted_disks(&self, node: NodeId) -> Result<Vec<DiskStatus>> {
+        let deadline = Instant::now() + COUNT_PATIENCE.min(self.options.timeout);
+        loop {
+            let mut disks = self.confirmed_disks().await?;
+            disks.retain(|disk| disk.at.node == node);
+            let is_counting = |disk: &DiskStatus| disk.volumes == 0 && disk.owed_blocks.is_none();
+            if !disks.iter().any(is_counting) || Instant::now() >= deadline {
+                return Ok(disks);
+            }
+            sleep(POLL_PERIOD).await;
+        }
+    }
+
     async fn remove(&self, name: &str) -> Result<()> {
         let mut map = self.next_map().await?;
         let id = node_named(&map, name)?;
         let in_use = match map.nodes[&id].kind {
             NodeKind::Storage => {
-                let mut disks = self.confirmed_disks().await?;
-                disks.retain(|disk| disk.at.node == id);
+                let disks = self.counted_disks(id).await?;
                 if disks.iter().any(|disk| disk.volumes > 0) {
                     Some("has volumes; drain it first")
                 } else {

@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use tidewater_check::{Depth, whole_in_none};
-use tidewater_client::Client;
+use tidewater_client::{Client, OVERDUE_COPY};
 use tidewater_protocol::{ClusterMap, RegionId, RegionState};
 
 use super::{Cluster, wait};
@@ -54,6 +54,12 @@ impl RetireRegion {
         let others = cluster.other_regions(region).await?;
         if !self.lose_files && list_lacking(&others, Depth::Tree).await? > 0 {
             bail!(Exit::no(format!("{name} is retired, but only its disks have these files")));
+        }
+        if self.lose_files {
+            // `status` must not say OK from now on. It shows such a file once a region has found that it
+            // is lost, which ends this wait, or else once its copy is overdue.
+            let find = async |it: &Client| it.with_timeout(OVERDUE_COPY).sync_contents().await;
+            join_all(others.iter().map(find)).await;
         }
         output::lines([format!(
             "{name} is no longer part of the cluster, and can be switched off."

@@ -112,8 +112,9 @@ impl Survey<'_> {
     pub fn disks_ever(&self, region: RegionId) -> Vec<DiskStatus> {
         let nodes = self.map.nodes_in(region, NodeKind::Storage);
         let forgotten = nodes.flat_map(|(node, _)| self.catalog.accepted_on(node)).filter(|at| {
-            self.catalog.disk(at.disk).is_none()
-                && (self.has_losses(region) || self.census.heard(*at).report.is_some())
+            let heard = self.census.heard(*at);
+            let is_back = heard.report.is_some() && !heard.is_silent();
+            self.catalog.disk(at.disk).is_none() && (self.has_losses(region) || is_back)
         });
         let unknown = |at| {
             let status = self.status(&Disk::new(at, region, 0, false));

@@ -248,6 +248,27 @@ fn a_dead_node_is_rebuilt_by_all_the_others_after_the_grace_period() {
 }
 
 #[test]
+fn a_dead_node_owes_nothing_at_any_moment_after_it_has_been_rebuilt_until_it_is_back() {
+    let mut world = World::started(&[8]);
+    let owes = |world: &World| {
+        let mut disks = world.survey().disks_ever(EAST).into_iter();
+        disks.any(|disk| disk.at.node == NodeId(1) && disk.owed_blocks != Some(0))
+    };
+    world.silence([1]);
+    while world.places_on(1) > 0 {
+        world.tick();
+        world.complete_successors();
+    }
+    for _ in 0..100 {
+        assert!(!owes(&world));
+        world.tick();
+    }
+    world.unheard.clear();
+    world.tick();
+    assert!(owes(&world));
+}
+
+#[test]
 fn an_emptied_node_is_refilled_even_if_there_is_no_other_machine() {
     let mut world = World::started(&[6]);
     world.fit_new_disks(NodeId(1), 2);
