@@ -12,4 +12,5 @@
 
 **Holes.** `put -r --replace` followed a link that took a directory's place while it ran, and one that had a source's own name in the target. It now follows none below the path that
 it was given (`Client::without_links_in_last`): `put-r-follows-a-link-that-comes-later.py`. Python's `put` and `copy` went through links below their target too, and now refuse one that is there when they come
-to it: `test_a_copy_follows_no_link_below_its_target`. They, and `rm` with a `maxdepth`, still follow one that comes later.
+to it: `test_a_copy_follows_no_link_below_its_target`. They, and `rm` with a `maxdepth` or a pattern, now write through the same
+view, and so follow none that comes later either: `test_a_link_that_takes_a_directorys_place_during_a_call_is_not_followed`.

@@ -3,7 +3,7 @@
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -22,11 +22,13 @@ const PARALLEL_OPENS: usize = 256;
 
 /// The way to one region of a cluster. Each process connects at its first call, as a new client.
 #[pyclass(frozen, module = "tidewater._native")]
+#[derive(Clone)]
 pub struct Client {
-    file: ClusterFile,
+    file: Arc<ClusterFile>,
     region: Option<String>,
     timeout: Duration,
-    connected: PerProcess<OnceLock<Connected>>,
+    connected: Arc<PerProcess<OnceLock<Connected>>>,
+    plain_names: usize,
 }
 
 #[pymethods]
@@ -36,7 +38,12 @@ impl Client {
         let file = ClusterFile::load(&cluster)
             .and_then(|file| file.region(region.as_deref()).map(drop).map(|()| file))
             .map_err(|error| PyValueError::new_err(error.to_string()))?;
-        Ok(Client { file, region, timeout, connected: PerProcess::new() })
+        let (file, connected) = (Arc::new(file), Arc::new(PerProcess::new()));
+        Ok(Client { file, region, timeout, connected, plain_names: 0 })
+    }
+
+    fn without_links_in_last(&self, names: usize) -> Client {
+        Client { plain_names: names, ..self.clone() }
     }
 
     fn stat<'py>(&self, py: Python<'py>, path: OsString, follow: bool) -> PyResult<Info<'py>> {
@@ -148,10 +155,10 @@ impl Client {
     fn connect(&self, py: Python<'_>) -> PyResult<Result<Connected>> {
         let connected = self.connected.get(py, || Ok(OnceLock::new()))?;
         if let Some(client) = connected.get() {
-            return Ok(Ok(client.clone()));
+            return Ok(Ok(client.without_links_in_last(self.plain_names)));
         }
         let new = wait(py, Connected::from_file(&self.file, self.region.as_deref(), self.timeout))?;
-        Ok(new.map(|new| connected.get_or_init(|| new).clone()))
+        Ok(new.map(|new| connected.get_or_init(|| new).without_links_in_last(self.plain_names)))
     }
 }
 

@@ -85,6 +85,33 @@ def test_a_copy_follows_no_link_below_its_target(fs, tree, tmp_path, how):
     assert fs.cat(f"{tree}/dir/a") == b"new"
 
 
+@pytest.mark.parametrize("how", ["put", "copy", "rm", "rm by pattern"])
+def test_a_link_that_takes_a_directorys_place_during_a_call_is_not_followed(
+    fs, tree, tmp_path, monkeypatch, how
+):
+    fs.pipe({f"{tree}/{top}/latest/a": b"new" for top in ("new", "prices")})
+    fs.get(f"{tree}/new", f"{tmp_path}/new", recursive=True)
+    step = "rm_file" if how.startswith("rm") else "open"
+    take = getattr(fs, step)
+
+    def swap_and_take(path, *arguments, **options):
+        if path == f"{tree}/prices/latest/a":
+            fs.rename(f"{tree}/prices/latest", f"{tree}/gone")
+            fs.symlink("../dir", f"{tree}/prices/latest")
+        return take(path, *arguments, **options)
+
+    with monkeypatch.context() as patch, pytest.raises(NotADirectoryError):
+        patch.setitem(vars(fs), step, swap_and_take)
+        if how == "rm":
+            fs.rm(f"{tree}/prices", recursive=True, maxdepth=3)
+        elif how == "rm by pattern":
+            fs.rm(f"{tree}/prices/*/a")
+        else:
+            top, call = (tree, fs.copy) if how == "copy" else (tmp_path, fs.put)
+            call(f"{top}/new/", f"{tree}/prices", recursive=True)
+    assert fs.cat(f"{tree}/dir/a") == b"dir/a"
+
+
 def test_get_closes_the_file_that_gets_private_bytes(fs, tree, tmp_path):
     fs.chmod(f"{tree}/file", 0o600)
     (local := tmp_path / "public").touch()

@@ -1,4 +1,4 @@
-"""What one call of `put`, `get` or `copy` knows beyond the file in hand.
+"""What one call of `put`, `get`, `copy` or `rm` knows beyond the file in hand.
 
 fsspec works out the pairs of paths, and hands them over one at a time.
 """
@@ -26,7 +26,9 @@ def take_target(source: str, target: str) -> None:
         raise ValueError(f"two of the sources would be {target}")
 
 
-def is_below_target(path: str) -> bool:
-    """Whether the call came to `path` by itself."""
-    call = _call.get()
-    return call is not None and path not in call[0]
+def depth_below_target(path: str) -> int:
+    """How many names at the end of `path` the call came to by itself. None of them may be a link."""
+    targets = call[0] if (call := _call.get()) else []
+    tops = [top.rstrip("/") + "/" for top in targets]
+    rests = [f"{path}/".removeprefix(top) for top in tops if f"{path}/".startswith(top)]
+    return min((len(list(filter(None, rest.split("/")))) for rest in rests), default=0)

@@ -9,13 +9,14 @@ from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from functools import lru_cache
 from glob import has_magic
+from itertools import takewhile
 from typing import TYPE_CHECKING, Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.spec import AbstractFileSystem
 
 from . import _native
-from ._copying import copying, is_below_target, take_target
+from ._copying import copying, depth_below_target, take_target
 from ._errors import ABSENT, before_write, in_steps, note_change, os_error, unwrap
 from ._reading import FileReader
 from ._transaction import OwnTransaction
@@ -81,6 +82,10 @@ class TidewaterFileSystem(AbstractFileSystem):
         if isinstance(path, list):
             return [cls._strip_protocol(each) for each in path]
         return "/" + super()._strip_protocol(path).lstrip("/")
+
+    def _writer_of(self, path: str) -> _native.Client:
+        """The client that changes `path`. It follows no link below what the caller named."""
+        return self._client.without_links_in_last(depth_below_target(path))
 
     def sync(self) -> None:
         """Waits until this region shows all that the primary had at the call."""
@@ -327,10 +332,10 @@ class TidewaterFileSystem(AbstractFileSystem):
         name: str = self._strip_protocol(path)
         self._make_parents(name)
         # Its owner has yet to fill it.
-        self._client.make_dir_all(name, _masked(source_mode) | 0o700)
+        self._writer_of(name).make_dir_all(name, _masked(source_mode) | 0o700)
         # A link may lead out of the target. This region shows it by now, since the write has met it.
         with before_write():
-            if is_below_target(name) and self._type(name, follow=False) == "link":
+            if depth_below_target(name) and self._type(name, follow=False) == "link":
                 raise os_error(errno.ENOTDIR, name, "a link is in the place of a directory")
 
     def get_file(
@@ -406,7 +411,8 @@ class TidewaterFileSystem(AbstractFileSystem):
         # Libraries call this before each file. A read is cheaper than a mkdir that says "exists".
         with before_write():
             if not self.isdir(path):
-                self._client.make_dir_all(self._strip_protocol(path), _masked(0o777))
+                name = self._strip_protocol(path)
+                self._writer_of(name).make_dir_all(name, _masked(0o777))
 
     def _make_parents(self, path: Path) -> None:
         # If a file is in the way, the call that follows says so, with the right errno.
@@ -414,10 +420,12 @@ class TidewaterFileSystem(AbstractFileSystem):
             self.makedirs(self._parent(path), exist_ok=True)
 
     def rmdir(self, path: Path) -> None:
-        self._client.remove_dir(self._strip_protocol(path))
+        name = self._strip_protocol(path)
+        self._writer_of(name).remove_dir(name)
 
     def rm_file(self, path: Path) -> None:
-        self._client.remove(self._strip_protocol(path))
+        name = self._strip_protocol(path)
+        self._writer_of(name).remove(name)
         note_change()
 
     @in_steps
@@ -427,26 +435,30 @@ class TidewaterFileSystem(AbstractFileSystem):
         """Removes links, and never what they lead to. A pattern does not go through them either."""
         with before_write():
             paths = self.expand_path(path, False, maxdepth, follow_links=False) if path != [] else []
-        for each in reversed(paths):
-            try:
-                self.rm_file(each)
-            except IsADirectoryError:
-                if not recursive:
-                    raise
-                self._remove_tree(each, maxdepth)
+        named = self._strip_protocol(path if isinstance(path, list) else [path])
+        with copying([_before_pattern(each) for each in named]):
+            for each in reversed(paths):
+                try:
+                    self.rm_file(each)
+                except IsADirectoryError:
+                    if not recursive:
+                        raise
+                    self._remove_tree(each, maxdepth)
 
     def _remove_tree(self, top: str, maxdepth: int | None) -> None:
         if maxdepth is None:
-            self._client.remove_all(top)
+            self._writer_of(top).remove_all(top)
             return note_change()
         with before_write():
             below = self.find(top, maxdepth, withdirs=True, follow_links=False)
-        for each in reversed(below):
-            try:
-                self.rm_file(each)
-            except IsADirectoryError:
-                self.rmdir(each)
-                note_change()
+        # The top was a directory just now, so it is not followed either if it has become a link.
+        with copying(top.rsplit("/", max(1, depth_below_target(top)))[0]):
+            for each in reversed(below):
+                try:
+                    self.rm_file(each)
+                except IsADirectoryError:
+                    self.rmdir(each)
+                    note_change()
 
     def rename(self, path1: Path, path2: Path, replace: bool = True, **_: Any) -> None:
         """Gives a file or directory exactly the path `path2`, atomically, as `os.rename` does."""
@@ -496,6 +508,11 @@ class TidewaterFileSystem(AbstractFileSystem):
 
     def chmod(self, path: Path, mode: int) -> None:
         self._client.chmod(self._strip_protocol(path), mode)
+
+
+def _before_pattern(path: str) -> str:
+    """The names of `path` up to the first that has a wildcard."""
+    return "/".join(takewhile(lambda name: not has_magic(name), path.split("/")))
 
 
 def _masked(mode: int) -> int:

@@ -49,7 +49,8 @@ class FileWriter(AbstractBufferedFile):
         autocommit: bool = True,
         source_mode: int | None = None,
     ) -> None:
-        self._writer: _native.Writer | None = fs._client.create(path, mode == "wb", source_mode)
+        client = fs._writer_of(path)
+        self._writer: _native.Writer | None = client.create(path, mode == "wb", source_mode)
         self._turn, self._is_in_call = threading.RLock(), False
         self._gathered = bytearray()
         self._failure: OSError | None = None
