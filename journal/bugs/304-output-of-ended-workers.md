@@ -10,4 +10,4 @@ with 0, or closes having written. A killed process that opened the file itself s
 **Test.** The script, `a_job_that_ends_well_leaves_the_output_of_the_workers_that_it_has_ended`, the table in `close/tests.rs`, and the model. The table had a row in which the parent's close
 returned 0 and saved nothing. That was this bug, and the row now has the child open the file itself.
 
-**Cost.** A script that ignores the death of its step and exits with 0 now leaves that step's partial output. A job that prints nothing, ends a child and exits with another status still leaves the old file.
+**Cost.** A script that ignores the death of its step and exits with 0 now leaves that step's partial output, unless [815](815-killed-writers-half-is-saved.md) applies. A job that prints nothing, ends a child and exits with another status still leaves the old file.

@@ -4,7 +4,7 @@
 
 **Cause.** An unlock saved only the file that was locked.
 
-**Fix.** The end of an exclusive lock first saves every draft that its process has written to, or has emptied under the lock. A file that the process has locked too is left
+**Fix.** The end of an exclusive lock first saves every draft that its process has written to or emptied under the lock. A file that the process has locked too is left
 to that lock, since it may be a database in the middle of a commit. The kernel reports the last close of a `flock` late and without a process, so each close of such a descriptor saves.
 
 **Test.** Both scripts, `however_a_lock_ends_its_holders_other_files_are_saved_first`, and the model.

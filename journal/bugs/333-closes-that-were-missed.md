@@ -8,5 +8,5 @@
 
 **Test.** The scripts.
 
-**Cost.** One `stat` in `/proc` for each write. The kernel does not wait for a `RELEASE`, so that save comes just after the close has returned, and cannot fail it. The mount is also not told why a
-direct descriptor went, so it saves when its process is killed too: see [703](703-killed-io-uring-writer.md).
+**Cost.** One `stat` in `/proc` for each write. The kernel does not wait for a `RELEASE`, so that save comes just after the close has returned, and cannot fail it. This also saved
+the file of a killed process, until [703](703-killed-io-uring-writer.md).

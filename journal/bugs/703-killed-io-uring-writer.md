@@ -1,14 +1,14 @@
-# 703: a killed writer leaves half a file, if it wrote through a direct descriptor of an `io_uring`
+# 703: a killed writer left half a file, if it wrote through a direct descriptor of an `io_uring`
 
-**Open.** It came with the fix of [333](333-closes-that-were-missed.md), before which such a file was dropped even when its close had succeeded. That was worse, so the fix stays.
+**Showed.** `killed-io-uring-writer-leaves-half-a-file.py`. It came with the fix of [333](333-closes-that-were-missed.md).
 
-**Showed.** `killed-io-uring-writer-leaves-half-a-file.py`.
+**Cause.** The mount gets a `RELEASE`, and no `FLUSH`, for a close, an exit and a death alike, and it saved at each.
 
-**Cause.** The mount gets the same `RELEASE`, and no `FLUSH`, for a close and for a death.
+**Fix.** The release of a close comes from the thread that closed, and that of a ring's end from one of the kernel's. Only then does the mount ask how the writer has ended, by a pidfd
+that it took when one of the ring's workers opened or wrote. If a signal killed it, nothing is saved.
 
-**What was tried.** We logged both. The release of a close came at once, and that of a death 50 ms after it. But the kernel does not wait for either, so a writer that closes and is then killed
-may be dead too by the time that the mount looks. Going by the writer's life, or by the delay, would lose files whose close had returned 0.
+**Failed attempt.** Going by the writer's life alone, or by the delay of the release, would lose the file of a writer that closes and is then killed.
 
-**Left to try.** Some kernels name the thread that caused a release, which for a death would be one of the kernel's. A pidfd can give the exit status, from Linux 6.15 on.
+**Test.** The script, and `io-uring-writer-is-saved-unless-it-is-killed-first.py`.
 
-**Test.** The script, which is expected to fail.
+**Cost.** A descriptor for each such writer, and an `unsafe` call. A kernel that does not name the thread, or gives no exit code by a pidfd, saves as before. We tried only Linux 7.3.

@@ -2,10 +2,15 @@
 
 **Showed.** By trying to break the fixes of 304 and 311. `d27304e` kept the old file in both cases.
 
-**Cause.** Since [311](311-lock-file-given-up-before-the-data.md) an exclusive unlock saves all that its process has written. Since [304](304-output-of-ended-workers.md) a job that exits with 0 answers for the bytes of its killed children.
+**Cause.** Since [311](311-lock-file-given-up-before-the-data.md) an exclusive unlock saved all that its process had written. Since [304](304-output-of-ended-workers.md) a job that exits with 0 answered for the bytes of all its killed children.
 
-**Fix.** None. The mount cannot tell the files that a lock stands for from others, nor a worker that was ended from a step that died. The old bugs lost confirmed data, while here the old version can be restored, so those fixes stay.
+**Fix.** An unlock saves only the files that its process has changed while the lock was held. And an exit does not answer for a worker that the job cannot have ended: one that crashed,
+or got `SIGKILL` while all its ancestors up to the opener had been asleep since its first unsaved write (`close/job.rs`). Their processor time shows that.
 
-**Test.** `killed-writers-half-is-saved.py`, which is expected to fail.
+**Where the promises collide**, confirmed data wins, and the old version can be restored. A file that is written to under a lock makes the same calls whether or not the lock stands for it, so it is saved.
+Nothing shows who sent a signal, so a worker's output is saved if the signal is a request to end, such as `SIGTERM`, or if the job has run meanwhile or has several threads.
 
-**Cost.** None.
+**Test.** `killed-writers-half-is-saved.py`, `only-what-a-lock-or-a-job-stands-for-is-saved.py`, the table in `close/tests.rs`, and the model.
+
+**Cost.** The first write of a process that only inherited the file looks at its ancestors, and waits for one that is running: for 2 ms of its processor time, and 2 s at most.
+If another child of the sleeping job has sent the `SIGKILL`, the worker's bytes are only kept in the spool.

@@ -11,6 +11,7 @@
 //! one: where the mount cannot tell, the close saves or fails. `docs/semantics.md` states the rules for users,
 //! and `tests.rs` as a table.
 
+mod job;
 #[cfg(test)]
 mod tests;
 
@@ -18,14 +19,22 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use job::Job;
+
 use crate::error::{Error, Result};
-use crate::procfs::{Life, Mode, Numbers, Pid, Processes, Thread, WRITING};
+use crate::procfs::{Fate, Life, Mode, Numbers, Pid, Processes, Thread, WRITING};
 
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
 const MAX_ANCESTORS: usize = 64;
 
 /// The least that C's and Python's buffered streams write at a time. Standard error has no buffer.
 const BUFFER_BYTES: u64 = 4096;
+
+/// The signals that a process gets for a fault of its own, or for passing a limit.
+const CRASHES: [i32; 9] = {
+    use libc::*;
+    [SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ]
+};
 
 /// What to do about a draft's unsaved changes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -64,8 +73,10 @@ pub struct Writers {
     was_used: bool,
     /// Whether it has been opened to write yet. Until then nobody has a descriptor for it.
     was_opened: bool,
-    /// When it was last opened with `O_TRUNC`.
-    emptied_at: Option<Instant>,
+    /// The jobs that were asleep when a process that had only inherited the file began its unsaved writes.
+    sleeping_jobs: HashMap<Pid, Job>,
+    /// The processes that have made unsaved changes through an `io_uring`. They may die without a flush.
+    ring_users: HashMap<Pid, Box<dyn Fate>>,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -75,6 +86,8 @@ struct Writer {
     has_written: bool,
     has_unsaved_writes: bool,
     has_unsaved_truncation: bool,
+    /// When it last wrote or truncated.
+    changed_at: Option<Instant>,
     /// Whether a change of attributes that it has made waits for the next save.
     has_unsaved_attributes: bool,
     /// The mode of its latest open, until it next closes. `/proc` may not show that open's descriptor yet.
@@ -86,7 +99,7 @@ struct Writer {
 /// Who may still declare a draft whole, after a death.
 enum Unfinished {
     /// The dead had only inherited the file, as a job's workers do. The job may have ended them when they were done.
-    ByWorkers { common_ancestors: Vec<Pid>, had_written: bool },
+    ByWorkers { common_ancestors: Vec<Pid>, had_written: bool, was_cut_short: bool },
     /// Nobody. The dead had opened the file itself, or somebody has been told that it is not saved.
     ForGood,
 }
@@ -96,7 +109,7 @@ impl Writers {
         let writer = Writer { has_opened: true, ..Writer::default() };
         let by_process =
             processes.thread(opener).map(|it| (it.process, writer)).into_iter().collect();
-        let (known_threads, is_log, unfinished, was_used, emptied_at) = Default::default();
+        let (known_threads, is_log, unfinished, was_used) = Default::default();
         Writers {
             processes,
             file,
@@ -106,7 +119,8 @@ impl Writers {
             unfinished,
             was_used,
             was_opened: false,
-            emptied_at,
+            sleeping_jobs: HashMap::new(),
+            ring_users: HashMap::new(),
         }
     }
 
@@ -131,12 +145,14 @@ impl Writers {
         let is_first = !std::mem::replace(&mut self.was_opened, true);
         self.is_log |= appends;
         if empties {
-            (self.unfinished, self.emptied_at) = (None, Some(Instant::now()));
+            self.unfinished = None;
             self.known_threads.clear();
+            self.ring_users.clear();
         }
         let Some(opener) = opener else { return Ok(()) };
         // A direct descriptor of an `io_uring` is closed without a flush.
         self.was_used |= opener.is_ring_worker;
+        self.watch_if_on_ring(&opener);
         let writer = self.by_process.entry(opener.process).or_default();
         writer.has_opened = true;
         writer.has_twin_opens = writer.opening.replace(mode) == Some(mode)
@@ -144,7 +160,7 @@ impl Writers {
             || (!is_first && self.processes.has_open(thread, self.file, &[mode]) != Some(false));
         if empties {
             (writer.has_written, writer.has_unsaved_writes) = (false, false);
-            writer.has_unsaved_truncation = true;
+            (writer.has_unsaved_truncation, writer.changed_at) = (true, Some(Instant::now()));
         }
         Ok(())
     }
@@ -153,15 +169,53 @@ impl Writers {
     pub fn written_by(&mut self, thread: Pid, appends: bool) -> Result<()> {
         (self.is_log, self.was_used) = (self.is_log || appends, true);
         // A thread that has ended leaves its id to any other.
-        if self.known_threads.get(&thread).is_some_and(|&it| self.processes.is_in(thread, it)) {
-            return Ok(());
-        }
-        let Some(Thread { process, .. }) = self.admit(thread, appends)? else { return Ok(()) };
+        let process = match self.known_threads.get(&thread) {
+            Some(&process) if self.processes.is_in(thread, process) => process,
+            _ => {
+                let Some(found) = self.admit(thread, appends)? else { return Ok(()) };
+                self.is_log = self.is_log || self.processes.is_stderr(thread, self.file);
+                self.known_threads.insert(thread, found.process);
+                self.watch_if_on_ring(&found);
+                found.process
+            }
+        };
         let writer = self.by_process.entry(process).or_default();
         (writer.has_written, writer.has_unsaved_writes) = (true, true);
-        self.is_log = self.is_log || self.processes.is_stderr(thread, self.file);
-        self.known_threads.insert(thread, process);
+        writer.changed_at = Some(Instant::now());
         Ok(())
+    }
+
+    fn watch_if_on_ring(&mut self, thread: &Thread) {
+        if thread.is_ring_worker
+            && let Some(fate) = self.processes.fate(thread.process)
+        {
+            self.ring_users.insert(thread.process, fate);
+        }
+    }
+
+    /// The job that would answer for the thread, if that only inherited the file and has no unsaved writes yet.
+    pub fn job_to_watch(&self, thread: Pid) -> Option<Job> {
+        if self.is_log || self.known_threads.contains_key(&thread) {
+            return None;
+        }
+        let worker = self.processes.thread(thread)?;
+        let own = self.by_process.get(&worker.process);
+        if own.is_some_and(|it| it.has_opened || it.has_unsaved_writes) {
+            return None;
+        }
+        let mut ancestors = Vec::new();
+        for ancestor in self.lineage(worker.parent) {
+            ancestors.push(ancestor);
+            if self.by_process.get(&ancestor).is_some_and(|it| it.has_opened) {
+                break;
+            }
+        }
+        Job::of(&*self.processes, worker.process, ancestors)
+    }
+
+    /// Notes a job that has fallen asleep while its worker's write was waiting.
+    pub fn note_sleeping(&mut self, job: Job) {
+        self.sleeping_jobs.insert(job.worker, job);
     }
 
     /// Notes a write of `len` bytes. A script may make the file its standard error after its first write, and be
@@ -183,6 +237,8 @@ impl Writers {
     pub fn start_afresh(&mut self) {
         self.unfinished = None;
         self.known_threads.clear();
+        self.sleeping_jobs.clear();
+        self.ring_users.clear();
         for writer in self.by_process.values_mut() {
             (writer.has_unsaved_writes, writer.has_unsaved_truncation) = (false, false);
             writer.has_unsaved_attributes = false;
@@ -227,29 +283,44 @@ impl Writers {
         }
         let mut common_ancestors: Vec<_> = self.lineage(dead.parent).collect();
         let mut had_written = writer.has_unsaved_writes;
-        if let Some(Unfinished::ByWorkers { common_ancestors: of_others, had_written: others }) =
-            &self.unfinished
+        let mut was_cut_short = had_written && !self.may_have_been_dismissed(dead);
+        if let Some(Unfinished::ByWorkers {
+            common_ancestors: of_others,
+            had_written: others_had,
+            was_cut_short: others_were,
+        }) = &self.unfinished
         {
             common_ancestors.retain(|it| of_others.contains(it));
-            had_written |= others;
+            (had_written, was_cut_short) =
+                (had_written || *others_had, was_cut_short || *others_were);
         }
         let is_for_good = writer.has_opened || matches!(self.unfinished, Some(Unfinished::ForGood));
         self.unfinished = Some(match is_for_good {
             true => Unfinished::ForGood,
-            false => Unfinished::ByWorkers { common_ancestors, had_written },
+            false => Unfinished::ByWorkers { common_ancestors, had_written, was_cut_short },
         });
         Decision::Wait
     }
 
+    /// Whether its job may have ended a worker on purpose. Otherwise the worker's output is known to be cut short.
+    fn may_have_been_dismissed(&self, dead: &Thread) -> bool {
+        let has_slept = |job: &Job| job.has_slept_since(&*self.processes);
+        match dead.fatal_signal {
+            Some(libc::SIGKILL) => !self.sleeping_jobs.get(&dead.process).is_some_and(has_slept),
+            signal => signal.is_none_or(|it| !CRASHES.contains(&it)),
+        }
+    }
+
     fn closed_or_exited(&mut self, closer: &Thread, writer: Writer, mode: Mode) -> Decision {
         // The process that opened the file, or started the dead workers, answers for their bytes.
-        let (is_their_job, had_written) = match &self.unfinished {
-            Some(Unfinished::ByWorkers { common_ancestors, had_written }) => {
-                (writer.has_opened || common_ancestors.contains(&closer.process), *had_written)
+        let (is_their_job, had_written, was_cut_short) = match &self.unfinished {
+            Some(Unfinished::ByWorkers { common_ancestors, had_written, was_cut_short }) => {
+                let is_ancestor = common_ancestors.contains(&closer.process);
+                (writer.has_opened || is_ancestor, *had_written, *was_cut_short)
             }
-            _ => (false, false),
+            _ => (false, false, false),
         };
-        if is_their_job && closer.has_succeeded {
+        if is_their_job && closer.has_succeeded && !was_cut_short {
             self.unfinished = None;
             // A writer that is still at work will save them with its own.
             if had_written && !self.by_process.values().any(|it| it.has_unsaved_writes) {
@@ -291,13 +362,20 @@ impl Writers {
         self.processes.has_open(thread, self.file, &WRITING) == Some(true)
     }
 
-    /// Whether an unlock has to save the draft for the process. An output that was emptied before the lock was
-    /// taken, and that has not been written to yet, must not show as an empty file.
+    /// Whether an unlock has to save the draft for the process. A lock does not stand for a file that was left
+    /// alone while it was held, and that may be half written.
     pub fn has_changes_of(&self, process: Pid, locked_at: Instant) -> bool {
-        let is_under_lock = self.emptied_at.is_some_and(|it| it > locked_at);
-        let writer = self.by_process.get(&process);
-        writer
-            .is_some_and(|it| it.has_unsaved_writes || (it.has_unsaved_truncation && is_under_lock))
+        self.by_process.get(&process).is_some_and(|it| {
+            (it.has_unsaved_writes || it.has_unsaved_truncation) && it.changed_at >= Some(locked_at)
+        })
+    }
+
+    /// Notes the release of an open file. A thread that closes a direct descriptor releases it itself, and may have been
+    /// killed since. The kernel's own threads release those that are left when a ring goes.
+    pub fn released_by(&mut self, thread: Pid) {
+        if self.ring_users.values().any(|it| it.was_killed()) && self.processes.is_kernels(thread) {
+            self.unfinished = Some(Unfinished::ForGood);
+        }
     }
 
     /// Whether all that is unsaved was left by the killed, and nobody may declare it whole.

@@ -3,10 +3,12 @@
 //! A script is a list of steps, each a process and what it does. Process `s` is a shell, `w` is a child of `a`, and all
 //! others are the shell's. A step that is judged has its outcome after a `=`, unless that is [`Decision::Wait`].
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 
 use super::*;
-use crate::procfs::Window;
+use crate::procfs::{Activity, Window};
 
 const SHELL: Pid = b's' as Pid;
 
@@ -17,6 +19,9 @@ struct Table(Mutex<HashMap<Pid, Process>>);
 struct Process {
     life: Life,
     has_succeeded: bool,
+    fatal_signal: Option<i32>,
+    /// Set while it sleeps: how many steps it had taken by then.
+    asleep_after: Option<u64>,
     has_siblings: bool,
     is_unreadable: bool,
     /// Nothing if they cannot be seen.
@@ -27,6 +32,8 @@ struct Process {
 const NEW: Process = Process {
     life: Life::Running,
     has_succeeded: false,
+    fatal_signal: None,
+    asleep_after: None,
     has_siblings: false,
     is_unreadable: false,
     descriptors: Some(0),
@@ -35,7 +42,7 @@ const NEW: Process = Process {
 
 impl Processes for Table {
     fn thread(&self, id: Pid) -> Option<Thread> {
-        let Process { life, has_succeeded, has_siblings, is_unreadable, .. } =
+        let Process { life, has_succeeded, fatal_signal, has_siblings, is_unreadable, .. } =
             *self.0.lock().get(&id)?;
         let parent = match id as u8 {
             b's' => 0,
@@ -50,6 +57,7 @@ impl Processes for Table {
             groups,
             life,
             has_succeeded,
+            fatal_signal,
             has_siblings,
             is_ring_worker,
             is_in_exec,
@@ -77,6 +85,19 @@ impl Processes for Table {
         false
     }
 
+    fn activity(&self, process: Pid) -> Option<Activity> {
+        let steps = self.0.lock()[&process].asleep_after?;
+        Some(Activity { is_asleep: true, processor_time: Duration::from_secs(steps) })
+    }
+
+    fn fate(&self, _: Pid) -> Option<Box<dyn Fate>> {
+        None
+    }
+
+    fn is_kernels(&self, _: Pid) -> bool {
+        false
+    }
+
     fn window(&self, _: Pid) -> Option<Window> {
         None
     }
@@ -87,7 +108,7 @@ fn check(script: &str) {
     let table = Arc::new(Table::default());
     let (mut writers, mut is_dirty) = (Writers::new(table.clone(), [0; 2], 0), false);
     table.0.lock().insert(SHELL, NEW);
-    for step in script.split(", ") {
+    for (number, step) in (0..).zip(script.split(", ")) {
         let (action, expected) = step.split_once(" = ").unwrap_or((step, "Wait"));
         let (id, verb) = (Pid::from(action.as_bytes()[0]), &action[2..]);
         let mut process = *table.0.lock().entry(id).or_insert(NEW);
@@ -96,7 +117,10 @@ fn check(script: &str) {
             "opens" => writers.opened_by(id, libc::O_RDWR | libc::O_TRUNC),
             "appends" => writers.opened_by(id, libc::O_RDWR | libc::O_APPEND),
             "updates" => writers.opened_by(id, libc::O_RDWR),
-            "writes" => writers.written_by(id, false),
+            "writes" => {
+                writers.job_to_watch(id).into_iter().for_each(|job| writers.note_sleeping(job));
+                writers.written_by(id, false)
+            }
             _ => Ok(()),
         };
         match verb {
@@ -113,6 +137,10 @@ fn check(script: &str) {
             "fails" => process.life = Life::Exited,
             "is killed" => process.life = Life::KilledProgram,
             "is killed as a copy" => process.life = Life::KilledCopy,
+            "sleeps" => process.asleep_after = Some(number),
+            "gets SIGKILL" => process.fatal_signal = Some(libc::SIGKILL),
+            "gets SIGTERM" => process.fatal_signal = Some(libc::SIGTERM),
+            "gets SIGSEGV" => process.fatal_signal = Some(libc::SIGSEGV),
             "chmods" => writers.deferred_by(id),
             "writes" | "syncs" | "waits" | "is last" => {}
             _ => panic!("no such step: {step}"),
@@ -215,6 +243,23 @@ fn a_job_that_ends_well_answers_for_the_workers_that_it_has_ended() {
     check("a updates, w opens, w writes, w is killed, a exits = Cancel");
     check("s opens, s writes, a inherits, w writes, w is killed, a exits, s is killed");
     check("a opens, w writes, w is killed, a syncs = Cancel, a exits = Cancel");
+}
+
+#[test]
+fn a_job_does_not_answer_for_a_step_that_it_cannot_have_ended() {
+    check("a opens, a sleeps, w writes, w gets SIGKILL, w is killed, a exits = Cancel");
+    check("a opens, w writes, w gets SIGSEGV, w is killed as a copy, a exits = Cancel");
+    check(
+        "s opens, s sleeps, a sleeps, w writes, w gets SIGKILL, w is killed, a exits, s closes = Cancel",
+    );
+
+    check("a opens, a sleeps, w writes, a sleeps, w gets SIGKILL, w is killed, a exits = Save");
+    check("a opens, w writes, w gets SIGKILL, w is killed, a exits = Save");
+    check("a opens, a sleeps, w writes, w gets SIGTERM, w is killed, a exits = Save");
+    check("a opens, w inherits, w gets SIGSEGV, w is killed, a exits = Save");
+    check(
+        "s opens, s sleeps, a sleeps, w writes, s sleeps, w gets SIGKILL, w is killed, a exits = Save",
+    );
 }
 
 #[test]

@@ -270,8 +270,13 @@ impl Draft {
             None => self.long_writes.resume(&*self.desk.processes, thread, len).await,
             Some(_) => None,
         };
+        let mut job = self.writers.lock().job_to_watch(thread);
+        if let Some(awake) = job {
+            job = awake.once_asleep(&*self.desk.processes).await;
+        }
         let mut work = self.work.lock().await;
         work.require_sound()?;
+        job.into_iter().for_each(|job| self.writers.lock().note_sleeping(job));
         let (size, appends) = (self.size(), offset.is_none());
         self.writers.lock().note_message(thread, len);
         let admitted = self.writers.lock().written_by(thread, appends);

@@ -96,6 +96,16 @@ impl Draft {
         self.sync_with(thread, &mut work).await
     }
 
+    /// An open file has been released by `thread`. If it `has_changes` that no flush has followed they are saved,
+    /// unless it went with the `io_uring` of a process that was killed.
+    pub async fn close_unflushed(&self, thread: Pid, has_changes: bool) {
+        let mut work = self.work.lock().await;
+        self.writers.lock().released_by(thread);
+        if has_changes && work.last_failure.is_none() {
+            let _ = self.sync_with(0, &mut work).await;
+        }
+    }
+
     pub(super) async fn sync_with(&self, thread: Pid, work: &mut Work) -> Result<()> {
         let decision = self.writers.lock().synced_by(thread);
         self.act_on(decision, work).await

@@ -1,6 +1,6 @@
 //! How a lock carries data from one holder to the next.
 //!
-//! Before an exclusive lock is given up, all that its holder has written on the mount is saved: the file that is
+//! Before an exclusive lock is given up, each file that its holder has changed under it is saved: the file that is
 //! locked often only stands for others. A grant brings the new holder's descriptors of the locked file to its
 //! newest version, and has the reads fail of those that cannot follow.
 

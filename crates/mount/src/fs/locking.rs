@@ -194,8 +194,9 @@ impl FileSystem {
             Owner::Record(other) => other != owner && held.process == process,
         };
         if let Some(closer) = closer
-            && let Some(held) =
-                held_here.iter().find(|held| may_end_with_handle(held, closer.process))
+            && let Some(held) = (held_here.iter())
+                .filter(|held| may_end_with_handle(held, closer.process))
+                .min_by_key(|held| held.since)
         {
             self.save_before_close(&closer, open, held.since).await;
         }

@@ -115,8 +115,12 @@ impl Table {
         Ranges::new(chosen.chain(wanted).map(Lock::range_in_primary))
     }
 
-    pub fn insert(&mut self, lock: Lock) {
+    pub fn insert(&mut self, mut lock: Lock) {
         assert_eq!(self.conflict(&lock), None, "two locks that conflict were granted");
+        // An exclusive lock that is taken again still stands for what was written under it.
+        let goes_on =
+            |held: &Lock| lock.is_exclusive && held.is_exclusive && held.is_replaced_by(&lock);
+        lock.since = self.held_since(goes_on).unwrap_or(lock.since);
         self.remove(|held| held.is_replaced_by(&lock), (lock.first, lock.last));
         self.0.push(lock);
     }

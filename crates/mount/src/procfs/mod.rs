@@ -6,8 +6,11 @@
 //! this trait, so their tests need no real processes.
 
 mod descriptor;
+mod pidfd;
 mod real;
 mod system_call;
+
+use std::time::Duration;
 
 pub use real::Procfs;
 pub use system_call::{SystemCall, Window};
@@ -25,6 +28,8 @@ pub struct Thread {
     pub life: Life,
     /// Whether its process has exited with status 0.
     pub has_succeeded: bool,
+    /// The signal that has killed it, if that can be seen.
+    pub fatal_signal: Option<i32>,
     /// Whether its process has other threads.
     pub has_siblings: bool,
     /// Whether the kernel made it to serve an `io_uring`.
@@ -45,6 +50,20 @@ pub enum Life {
     KilledCopy,
     /// Killed by a signal, while it ran a program of its own.
     KilledProgram,
+}
+
+/// What a process of one thread is doing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Activity {
+    pub is_asleep: bool,
+    /// All that it has had so far.
+    pub processor_time: Duration,
+}
+
+/// Tells how one process has ended, even after it has left `/proc`.
+pub trait Fate: Send {
+    /// False while it lives, and if that cannot be seen.
+    fn was_killed(&self) -> bool;
 }
 
 /// A draft's node id in the kernel, which is its alone, and its `st_ino`, which all drafts of its file share.
@@ -73,6 +92,15 @@ pub trait Processes: Send + Sync {
 
     /// Whether the thread is seen to be asleep, and not for the answer to a request.
     fn sleeps_elsewhere(&self, thread: Pid) -> bool;
+
+    /// Nothing if the process has several threads, or if this cannot be seen.
+    fn activity(&self, process: Pid) -> Option<Activity>;
+
+    /// Keeps one of the mount's descriptors for as long as it lives.
+    fn fate(&self, process: Pid) -> Option<Box<dyn Fate>>;
+
+    /// Whether the thread behind a release is seen to be one of the kernel's own.
+    fn is_kernels(&self, thread: Pid) -> bool;
 
     /// Shows which system call the thread is in, if the mount may trace it.
     fn window(&self, thread: Pid) -> Option<Window>;

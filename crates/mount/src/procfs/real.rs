@@ -13,10 +13,11 @@ use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 
 use super::descriptor::Descriptor;
-use super::{Life, Mode, Numbers, Pid, Processes, Thread, WRITING, Window};
+use super::pidfd::Pidfd;
+use super::{Activity, Fate, Life, Mode, Numbers, Pid, Processes, Thread, WRITING, Window};
 
 /// The bits of a wait status that hold the fatal signal.
-const SIGNAL_BITS: u32 = 0x7f;
+pub(super) const SIGNAL_BITS: u32 = 0x7f;
 
 /// The task flag of a process that has forked and not yet run a program of its own.
 const PF_FORKNOEXEC: u32 = 0x40;
@@ -39,6 +40,8 @@ const EXIT_CODE_FIELD: usize = 49;
 pub struct Procfs {
     /// The mount's device, as `major:minor`. Another mount of the cluster has the same inode numbers.
     pub device: OnceLock<String>,
+    /// Whether the kernel says which thread has caused a release. Older ones give 0 for all.
+    pub are_releases_named: AtomicBool,
     /// Whether a look at the descriptors of a process in `exec` has been seen to wait for that.
     does_exec_block: AtomicBool,
 }
@@ -47,14 +50,15 @@ impl Processes for Procfs {
     fn thread(&self, id: Pid) -> Option<Thread> {
         let status = read_text(&format!("/proc/{id}/status")).ok()?;
         let groups = field(&status, "Groups:")?.split_ascii_whitespace();
-        let (life, has_succeeded) = self.life(id, &status)?;
+        let (life, code) = self.life(id, &status)?;
         Some(Thread {
             id,
             process: number(&status, "Tgid:")?,
             parent: number(&status, "PPid:")?,
             groups: groups.filter_map(|group| group.parse().ok()).collect(),
             life,
-            has_succeeded,
+            has_succeeded: code == Some(0),
+            fatal_signal: code.map(|it| (it & SIGNAL_BITS).cast_signed()).filter(|&it| it != 0),
             has_siblings: number::<u32>(&status, "Threads:")? > 1,
             // Its new memory has no program in it yet.
             is_in_exec: field(&status, "VmExe:") == Some("0 kB"),
@@ -104,6 +108,29 @@ impl Processes for Procfs {
         })
     }
 
+    fn activity(&self, process: Pid) -> Option<Activity> {
+        self.thread(process).filter(|it| !it.has_siblings && self.can_trace(process))?;
+        // Unlike its state, this shows a function only once the process has left its core.
+        let is_asleep = read_text(&format!("/proc/{process}/wchan")).ok()? != "0";
+        let times = read_text(&format!("/proc/{process}/schedstat")).ok()?;
+        let nanoseconds =
+            times.split(' ').next()?.parse().ok().filter(|&it| it > 0 || !is_asleep)?;
+        Some(Activity { is_asleep, processor_time: Duration::from_nanos(nanoseconds) })
+    }
+
+    fn fate(&self, process: Pid) -> Option<Box<dyn Fate>> {
+        Some(Box::new(Pidfd::of(process)?))
+    }
+
+    fn is_kernels(&self, thread: Pid) -> bool {
+        // The kernel's threads are outside any pid namespace but the first.
+        if thread == 0 {
+            return self.are_releases_named.load(Relaxed);
+        }
+        read_text(&format!("/proc/{thread}/status"))
+            .is_ok_and(|it| field(&it, "Kthread:") == Some("1"))
+    }
+
     fn window(&self, thread: Pid) -> Option<Window> {
         Window::on(thread)
     }
@@ -112,13 +139,13 @@ impl Processes for Procfs {
 impl Procfs {
     /// An exiting thread lets go of its table of descriptors before it closes them. Its own flags do not tell
     /// why it ends, since a process that exits normally kills its other threads. The exit code does.
-    /// This also returns whether that code is 0.
-    fn life(&self, thread: Pid, status: &str) -> Option<(Life, bool)> {
+    /// This also returns that code, if there is one to be seen.
+    fn life(&self, thread: Pid, status: &str) -> Option<(Life, Option<u32>)> {
         if number(status, "FDSize:") != Some(0) {
             // The kernel makes a `SIGKILL` of any signal that ends a process at once.
             let pending = u64::from_str_radix(field(status, "SigPnd:")?, 16).ok()?;
             let is_doomed = pending & (1 << (libc::SIGKILL - 1)) != 0;
-            return Some((if is_doomed { Life::Doomed } else { Life::Running }, false));
+            return Some((if is_doomed { Life::Doomed } else { Life::Running }, None));
         }
         let stat = read_text(&format!("/proc/{thread}/stat")).ok()?;
         let fields: Vec<_> = stat.rsplit_once(')')?.1.split_ascii_whitespace().collect();
@@ -132,11 +159,12 @@ impl Procfs {
             libc::SIGPIPE => field(status, "Name:") != Some("tee"),
             _ => true,
         };
-        Some(match (is_killed, flags & PF_FORKNOEXEC) {
-            (false, _) => (Life::Exited, code == 0 && !is_hidden),
-            (true, 0) => (Life::KilledProgram, false),
-            (true, _) => (Life::KilledCopy, false),
-        })
+        let life = match (is_killed, flags & PF_FORKNOEXEC) {
+            (false, _) => Life::Exited,
+            (true, 0) => Life::KilledProgram,
+            (true, _) => Life::KilledCopy,
+        };
+        Some((life, (!is_hidden).then_some(code)))
     }
 }
 

@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""Owed: both M2, and the fixes of 304 and 311. A step that dies by itself leaves the last version, and so does a file that was left alone
+under a lock. Workers that their job has killed leave their output, and a file that was changed under a lock is saved with its end.
+"""
+import subprocess, sys
+from rig import *
+
+LOCKS = """import fcntl, os, sys
+out, lock = os.open("f", os.O_WRONLY | os.O_TRUNC), os.open("lock", os.O_RDWR | os.O_CREAT)
+write, take, unlock = lambda: os.write(out, b"new"), lambda: fcntl.{0}(lock, fcntl.LOCK_EX), lambda: fcntl.{0}(lock, fcntl.LOCK_UN)
+{1}, os.kill(os.getpid(), 9)"""
+COMMITS = """import os, sqlite3
+os.write(os.open("f", os.O_WRONLY | os.O_TRUNC), b"new")
+sqlite3.connect("db", isolation_level=None).execute("create table t (n)"), os.kill(os.getpid(), 9)"""
+KILLS = """import subprocess
+worker = subprocess.Popen(["sh", "-c", "printf new; echo done >&2; exec sleep 99"], stderr=subprocess.PIPE)
+worker.stderr.readline(), worker.kill(), worker.wait()"""
+CASES = [(["-c", COMMITS], b"old")]
+for call in "flock", "lockf":
+    for steps, left in [("write(), take(), unlock()", b"old"), ("write(), take(), os.close(lock)", b"old"), ("take(), write(), unlock()", b"new"),
+                        ("write(), take(), write(), unlock()", b"newnew"), ("take(), write(), take(), unlock()", b"new")]:
+        CASES.append((["-c", LOCKS.format(call, steps)], left))
+CASES = [([sys.executable, *arguments], left) for arguments, left in CASES]
+for shell in "bash", "dash":
+    for step, left in [("sh -c 'printf new; kill -KILL $$'", b"old"), ("sh -c 'printf new; kill -SEGV $$'", b"old"),
+                       ("timeout --foreground -s KILL 99 sh -c 'printf new; kill -ALRM $PPID; exec sleep 99'", b"new"), ('"$0" -c "$1"', b"new")]:
+        CASES.append(([shell, "-c", f"ulimit -c 0; ({step}; true) > f", sys.executable, KILLS], left))
+
+with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
+    mount = c.mount()
+    for command, left in CASES:
+        (mount / "f").write_text("old")
+        subprocess.run(command, cwd=mount, stderr=subprocess.DEVNULL)
+        promise((found := c.run("cat", "/f")) == left, f"{command[:3]} left {found}, and not {left}")
