@@ -13,3 +13,4 @@ and are not yet past that time: it cancels them, or, if their group does not ans
 **Cost.** The wire and log formats of `Mutate`. One more round trip for a write that outlasts two seconds, and up to three seconds for the first write after one was given up.
 
 **Limit.** Between two processes the order rests on the first one's reckoning of cluster time, and on its having waited: one that is killed, or gives up early, leaves a request that is good for its two seconds.
+Those are cluster time, which stands still in an outage, so a request that was sent in one is good for longer. Both end with an unknown outcome or none, and such a write may take effect at any later time without breaking a promise.

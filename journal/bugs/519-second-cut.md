@@ -10,4 +10,4 @@
 
 **Cost.** None. `--at` a time before the retention period now works for what has not changed.
 
-**Limit.** What did change during the absence still says "retry" until the region has caught up. Having a learner put off pruning would not mend that: after so long an absence it gets a snapshot, which has been pruned already.
+**Limit.** What did change during the absence still says "retry" until the region has caught up, which is [822](822-second-cut-and-what-changed.md). Having a learner put off pruning would not mend that: after so long an absence it gets a snapshot, which has been pruned already.

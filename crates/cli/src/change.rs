@@ -134,7 +134,8 @@ impl Rmdir {
 
 /// Bring back the last removed or replaced version of a file or a directory
 ///
-/// A directory gets what it held when its removal began. If that is interrupted, run it again.
+/// A directory gets what it held when its removal began, even if that took several runs of `rm -r`. If part of that is
+/// past its retention, it gets the rest and the exit code is 1. If the restore is interrupted, run it again.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  tidewater restore /shared/result-7\n  tidewater restore --at '3h ago' /shared/result-7"

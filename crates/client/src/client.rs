@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidewater_net::{Env, Peers};
 use tidewater_protocol::node::{CatchUp, Instant};
 use tidewater_protocol::read::When;
+use tidewater_protocol::write::Bulk;
 use tidewater_protocol::{ClientId, ClusterMap, GroupId, RegionId, Time, User};
 
 use crate::Result;
@@ -37,6 +38,8 @@ pub struct Client {
     pub(crate) hops: Option<Arc<[Hop]>>,
     /// How many names at the end of a path are not followed if they are links.
     pub(crate) plain_names: usize,
+    /// What its removals are marked with.
+    pub(crate) bulk: Option<Bulk>,
 }
 
 pub(crate) struct Shared {
@@ -70,6 +73,11 @@ impl Client {
     /// So work that far below a directory cannot be led out of it.
     pub fn without_links_in_last(&self, names: usize) -> Client {
         Client { plain_names: names, ..self.clone() }
+    }
+
+    /// A view whose removals say whether they are meant to empty their directory. A restore of that goes by it.
+    pub fn in_bulk(&self, bulk: Option<Bulk>) -> Client {
+        Client { bulk, ..self.clone() }
     }
 
     /// A view whose calls give up after `timeout`.

@@ -102,6 +102,7 @@ impl Client {
             user: Arc::new(user),
             hops: None,
             plain_names: 0,
+            bulk: None,
             past: None,
             tally: None,
             is_past_named: false,

@@ -95,6 +95,7 @@ fn errno_of(no: No) -> i32 {
         No::TooLarge => libc::EFBIG,
         No::NoSpace => libc::ENOSPC,
         No::Pruned | No::Fenced | No::Outdated | No::LeaseLost | No::StalePath => libc::ESTALE,
+        No::PartlyPruned => libc::ESTALE,
         No::Locked | No::Claimed => libc::EWOULDBLOCK,
         No::NoXattr => libc::ENODATA,
         No::NeedsCoordinator | No::SiteChanged | No::TooLate => libc::EIO,

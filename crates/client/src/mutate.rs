@@ -43,6 +43,7 @@ impl Walk<'_> {
         }
         let mut request = self.client.request(op, self.deadline).await?;
         request.detours.clone_from(&self.detours);
+        request.bulk = self.client.bulk;
         self.has_written = true;
         loop {
             let sending = self.client.send_request(&mut request, self.deadline);

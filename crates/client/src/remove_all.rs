@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tidewater_protocol::read::{List, Listed};
-use tidewater_protocol::write::Op;
+use tidewater_protocol::write::{Bulk, Op};
 use tidewater_protocol::{DirId, MAX_DEPTH, No, Place, Resolved, Time, Timed};
 
 use crate::error::IsNo;
@@ -49,7 +49,8 @@ impl Client {
         if parsed.ending == Ending::Dot {
             return Err(No::Invalid.into());
         }
-        let mut walk = self.walk_to_write(&parsed)?;
+        let emptier = self.in_bulk(Some(Bulk::Surely));
+        let mut walk = emptier.walk_to_write(&parsed)?;
         let (mut begun, first_listed) = (None, FirstListed::default());
         loop {
             let emptied = walk.empty_if_directory(&mut begun, &first_listed).await;

@@ -63,11 +63,9 @@ impl Client {
         self.remove_emptied_dir(path, None).await
     }
 
-    pub(crate) async fn remove_emptied_dir(
-        &self,
-        path: impl AsPath,
-        after: Option<Time>,
-    ) -> Result<Time> {
+    /// Like [`Client::remove_dir`], for a caller that listed it at the time `after` and has emptied it since. A
+    /// restore leaves out what had been removed before, unless that went [in bulk](Client::in_bulk).
+    pub async fn remove_emptied_dir(&self, path: impl AsPath, after: Option<Time>) -> Result<Time> {
         let path = Path::new(path)?;
         let mut walk = self.walk_to_write(&path)?;
         loop {

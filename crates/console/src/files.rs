@@ -72,7 +72,7 @@ async fn removals(client: &Client, calendar: &Calendar, dir: DirId) -> Result<(V
             break;
         }
     }
-    let entry = |(time, name, listed): &(Time, Name, Listed)| Entry {
+    let entry = |(time, name, _, listed): &(Time, Name, _, Listed)| Entry {
         time: Some(calendar.date_of(*time).into()),
         ..Entry::new(name, listed)
     };

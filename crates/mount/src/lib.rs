@@ -14,6 +14,7 @@ mod caller;
 mod changes;
 mod close;
 mod draft;
+mod emptying;
 mod error;
 mod fs;
 mod fuse;

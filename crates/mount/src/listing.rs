@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_client::{Client, DirId, Listing, Name, No, Stat};
+use tidewater_client::{Client, DirId, Listing, Name, No, Stat, Time};
 
 use crate::draft::Draft;
 use crate::error::Result;
@@ -43,12 +43,13 @@ impl Cursor {
         self.page.is_some()
     }
 
-    /// Takes a new snapshot. The `drafts` are older, so one that is saved meanwhile is in one or the other.
-    pub async fn rewind(&mut self, drafts: BTreeMap<Name, Arc<Draft>>) -> Result<()> {
+    /// Takes a new snapshot, and returns its time. The `drafts` are older, so one that is saved meanwhile is in one or the other.
+    pub async fn rewind(&mut self, drafts: BTreeMap<Name, Arc<Draft>>) -> Result<Time> {
         self.drafts = drafts;
         let listing = self.client.list_page(self.dir, None).await?;
+        let time = listing.time;
         self.page = Some(self.page(0, None, listing));
-        Ok(())
+        Ok(time)
     }
 
     /// Some items from `position` on. None only at the end.

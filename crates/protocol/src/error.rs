@@ -65,6 +65,9 @@ pub enum No {
     /// Only for clients, which send a new request if their caller still waits.
     #[error("the request came too late")]
     TooLate,
+    /// Only from clients, which restore a directory in many steps.
+    #[error("restored only in part: the rest was removed before the retention period")]
+    PartlyPruned,
 }
 
 /// Why a call got no answer.

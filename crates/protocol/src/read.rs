@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::write::Bulk;
 use crate::{
     Access, Date, DirId, Directory, Entry, Extent, FileId, Inode, InodeNumber, Kind, Layout, Name,
     No, Resolved, ShardId, Tail, Time, Timed, Times, User, call,
@@ -204,18 +205,27 @@ call!(ListRemoved => Answer<RemovedPage>);
 /// The reply to [`ListRemoved`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemovedPage {
-    /// When each was removed, its name, and what it was.
-    pub entries: Vec<(Time, Name, Listed)>,
+    /// When each was removed, its name, whether it went with others, and what it was.
+    pub entries: Vec<(Time, Name, Option<Bulk>, Listed)>,
     /// Whether others may follow. If so, this page is not empty.
     pub more: bool,
-    /// If a client emptied the directory in order to remove it, what that client first listed was of this time.
-    pub emptied_after: Option<Time>,
+    /// Nothing is known of this until the directory has been removed.
+    pub emptied: Emptied,
+}
+
+/// How a directory that has been removed came to be empty.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Emptied {
+    /// If a client emptied it in order to remove it, what that client first listed was of this time.
+    pub after: Option<Time>,
+    /// If entries that were removed from it have been pruned since: when the last went, and the surest of their marks.
+    pub pruned: Option<(Time, Option<Bulk>)>,
 }
 
 impl RemovedPage {
     /// What the next page comes after, if there is one.
     pub fn next(&self) -> Option<(Name, Time)> {
-        self.entries.last().filter(|_| self.more).map(|(until, name, _)| (name.clone(), *until))
+        self.entries.last().filter(|_| self.more).map(|(until, name, ..)| (name.clone(), *until))
     }
 }
 

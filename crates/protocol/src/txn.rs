@@ -11,7 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{Grant, Leased, Ranges};
-use crate::write::{Change, Removed};
+use crate::write::{Bulk, Change, Removed};
 use crate::{
     Access, DateOffset, DirId, Entry, Extent, File, FileId, Inode, Layout, LeaseId, Name, No,
     Reign, ShardId, Tail, Time, TxnId, Xattrs, call,
@@ -158,7 +158,7 @@ pub enum Effect {
     /// Grants, renews or ends a lease.
     Lease(Leased, Option<Grant>),
     /// Ends an entry. The history owns it.
-    Remove(DirId, Name),
+    Remove(DirId, Name, Option<Bulk>),
     /// Ends the entry of a directory that lives on under another name.
     MoveOut(DirId, Name),
     /// Ends the entry of a file, under the first name, that lives on under the second.

@@ -39,8 +39,20 @@ pub struct Mutate {
     pub not_after: Time,
     /// Whether the coordinator decides it even if one shard could, after [`No::NeedsCoordinator`].
     pub to_coordinator: bool,
+    /// Whether a removal is one of many by which its directory is emptied. Other operations ignore it.
+    pub bulk: Option<Bulk>,
 }
 call!(Mutate => Outcome);
+
+/// How sure a client is that it removes an entry only in order to remove the directory. The removed version
+/// keeps that, so a restore of the directory finds it although that client was interrupted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bulk {
+    /// A process on a mount removes it while going through the directory. It may mean to leave others.
+    Maybe,
+    /// It is `rm -r`.
+    Surely,
+}
 
 /// Something that a path relied on, other than the directories above its end. If it has changed, the
 /// outcome is [`No::StalePath`].
@@ -64,7 +76,16 @@ impl Mutate {
     /// A request that relies on nothing but what `op` names, and is good until the horizon.
     pub fn new(id: RequestId, user: User, op: Op) -> Mutate {
         let (seen, not_after) = (Time::ZERO, Time::MAX);
-        Mutate { id, seen, user, op, detours: Vec::new(), not_after, to_coordinator: false }
+        Mutate {
+            id,
+            seen,
+            user,
+            op,
+            detours: Vec::new(),
+            not_after,
+            to_coordinator: false,
+            bulk: None,
+        }
     }
 
     /// The group that decides it: [`Op::group`], unless it relies on another shard too.

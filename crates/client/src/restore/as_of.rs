@@ -151,7 +151,7 @@ impl Client {
                 break listed?;
             }
         };
-        let files = all.into_iter().filter_map(|(until, _, listed)| match listed {
+        let files = all.into_iter().filter_map(|(until, .., listed)| match listed {
             Listed::File(file) if until > time => {
                 Some((Removed { dir, name: name.clone(), until }, file))
             }

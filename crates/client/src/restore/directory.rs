@@ -4,11 +4,11 @@
 //! so a second run can tell that it is unfinished, and goes on filling it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_protocol::read::Listed;
-use tidewater_protocol::write::{Op, Removed};
+use tidewater_protocol::read::{Emptied, Listed};
+use tidewater_protocol::write::{Bulk, Op, Removed};
 use tidewater_protocol::{Access, DirId, Name, No, Resolved, Time, Timed};
 
 use crate::error::IsNo;
@@ -23,8 +23,8 @@ const PARALLEL_RESTORES: usize = 128;
 /// Closed to others, and sticky, which does nothing in such a directory.
 const UNFINISHED_MODE: u16 = 0o1700;
 
-/// A mount sees `rm -r` only as single calls. Those count as one removal unless a pause between them
-/// is longer than this, the default timeout of a call.
+/// Removals that do not say what they are for, as in `rm d/*; rmdir d`, count as one unless a pause between
+/// them is longer than this, the default timeout of a call.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 /// What the removal of a directory took.
@@ -32,6 +32,8 @@ struct Taken {
     access: Access,
     began: Time,
     entries: BTreeMap<Name, Part>,
+    /// Whether it took more, at any depth, which has been pruned.
+    is_partial: bool,
 }
 
 enum Part {
@@ -40,12 +42,25 @@ enum Part {
 }
 
 impl Taken {
+    /// Whether it took an entry that was removed at `until`, given that it has all later ones that it took.
+    fn includes(&self, emptied: Emptied, until: Time, bulk: Option<Bulk>) -> bool {
+        let is_just_before = until > self.began - LONGEST_PAUSE;
+        match (bulk, emptied.after) {
+            // Any earlier `rm -r` was interrupted, since the directory was still there.
+            (Some(Bulk::Surely), _) => true,
+            (_, Some(after)) if until > after => true,
+            (Some(Bulk::Maybe), _) | (None, None) => is_just_before,
+            (None, Some(_)) => false,
+        }
+    }
+
     /// Adds what an unfinished restore had yet to take from the directory that it was restoring.
     fn finish_from(&mut self, original: Taken) {
         if self.access.mode & 0o1777 != UNFINISHED_MODE {
             return;
         }
         self.access = original.access;
+        self.is_partial |= original.is_partial;
         for (name, part) in original.entries {
             match (self.entries.get_mut(&name), part) {
                 (Some(Part::Directory(half)), Part::Directory(whole)) => half.finish_from(whole),
@@ -76,7 +91,9 @@ impl Client {
                 earlier => taken.finish_from(earlier?),
             }
         }
-        self.fill(at, taken).await
+        let is_partial = taken.is_partial;
+        let new = self.fill(at, taken).await?;
+        if is_partial { Err(Error::No(No::PartlyPruned, new.time)) } else { Ok(new) }
     }
 
     /// Finds what the removal of `dir` took, which ended at `until`. This view is of a time after that
@@ -88,28 +105,39 @@ impl Client {
         let page = walk.versions(Resolved::handle(dir), None).await?.value;
         let mut versions = page.entries;
         versions.sort_by_key(|(until, ..)| Reverse(*until));
-        let mut taken = Taken { access, began: until, entries: BTreeMap::new() };
-        for (until, name, listed) in versions {
-            let earliest = page.emptied_after.unwrap_or(taken.began - LONGEST_PAUSE);
-            if until <= earliest {
-                break;
+        let mut taken = Taken { access, began: until, entries: BTreeMap::new(), is_partial: false };
+        let mut names = BTreeSet::new();
+        for (until, name, bulk, listed) in versions {
+            if !names.insert(name.clone()) || !taken.includes(page.emptied, until, bulk) {
+                continue;
             }
             // A version that was replaced was not there for the removal to take.
-            if taken.entries.contains_key(&name)
-                || (page.emptied_after.is_none() && self.at(until).has(dir, &name).await?)
-            {
-                continue;
+            if bulk.is_none() && page.emptied.after.is_none() {
+                match self.at(until).has(dir, &name).await {
+                    Ok(false) => {}
+                    Err(error) if !error.is(No::Pruned) => return Err(error),
+                    _ => continue,
+                }
             }
             let (began, part) = match listed {
                 Listed::File(_) => (until, Part::File(Removed { dir, name: name.clone(), until })),
-                Listed::Directory(child) => {
-                    let child = Box::pin(self.survey(child, until)).await?;
-                    (child.began, Part::Directory(child))
-                }
+                Listed::Directory(child) => match Box::pin(self.survey(child, until)).await {
+                    Err(error) if error.is(No::Pruned) => {
+                        taken.is_partial = true;
+                        continue;
+                    }
+                    Err(error) => return Err(error),
+                    Ok(child) => {
+                        taken.is_partial |= child.is_partial;
+                        (child.began, Part::Directory(child))
+                    }
+                },
             };
             taken.began = taken.began.min(began);
             taken.entries.insert(name, part);
         }
+        let pruned = page.emptied.pruned;
+        taken.is_partial |= pruned.is_some_and(|(at, bulk)| taken.includes(page.emptied, at, bulk));
         Ok(taken)
     }
 

@@ -25,6 +25,7 @@ impl Client {
     ///
     /// A file replaces the one that is there, which can be restored in its turn. A directory is made
     /// anew, with what it held when its removal began. If that is interrupted, another call finishes it.
+    /// If some of that is past its retention, the rest is restored and the answer is [`No::PartlyPruned`].
     pub async fn restore(&self, path: impl AsPath) -> Result<Timed<Listed>> {
         let parsed = Path::new(&path)?;
         let mut walk = self.walk_to_write(&parsed)?;
@@ -97,9 +98,9 @@ impl Walk<'_> {
         let to = self.place(No::Invalid).await?;
         let Timed { time: as_of, value: all } =
             self.versions(to.dir.clone(), Some(&to.name)).await?;
-        let (until, _, last) = all.entries.last().ok_or(Error::No(No::NotFound, as_of))?;
+        let (until, .., last) = all.entries.last().ok_or(Error::No(No::NotFound, as_of))?;
         let Listed::File(file) = *last else {
-            let directories = all.entries.iter().filter_map(|&(time, _, listed)| match listed {
+            let directories = all.entries.iter().filter_map(|&(time, .., listed)| match listed {
                 Listed::Directory(value) => Some(Timed { time, value }),
                 Listed::File(_) => None,
             });

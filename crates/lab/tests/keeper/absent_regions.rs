@@ -123,6 +123,32 @@ fn a_region_erases_nothing_that_it_lists_at_its_own_mark() {
     });
 }
 
+// Bug 822 is open.
+#[test]
+#[should_panic(expected = "west does not list")]
+fn a_region_that_is_cut_off_again_while_it_catches_up_lists_what_had_changed() {
+    check(0..1, impatient(Shape { learner_sets: 2, ..shape(2, 6) }), async |shelf| {
+        shelf.add(EAST, 24).await?;
+        shelf.verify().await?;
+        let cut = cut_off(shelf, WEST);
+        remove_all(shelf).await?;
+        until_empty(shelf, EAST).await?;
+        assert_eq!(shelf.listed(WEST).await?.len(), 24);
+
+        // Only one of its two sets catches up before the next cut.
+        let learners = shelf.cluster.nodes(WEST, NodeKind::Meta);
+        let route = Route::one_way(Side::Region(EAST), Side::of([&learners[1].machine]));
+        let lag = shelf.world.afflict(route, Trouble::Cut);
+        shelf.world.mend(cut);
+        pass_s(10).await;
+        let cut = cut_off(shelf, WEST);
+        shelf.world.mend(lag);
+        assert!(shelf.listed(WEST).await.is_ok(), "west does not list its directories");
+        shelf.world.mend(cut);
+        Ok(())
+    });
+}
+
 /// All other regions' marks stand still then, through no fault of theirs.
 #[test]
 fn regions_keep_their_cut_while_a_set_of_the_primary_is_down_for_longer_than_the_grace() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Client, DirId, Error, No, Onto, Result};
+use tidewater_client::{Change, Client, DirId, Error, No, Onto, Result, SetTime};
 use tidewater_lab::cluster::Shape;
 use tidewater_protocol::{Failure, Role, User};
 
@@ -307,6 +307,40 @@ fn a_user_with_a_credential_of_their_own_can_restore_a_held_version() {
                 assert_eq!(owner.get("/home/own").await.map_err(violation)?, contents(5));
             }
             owner.remove("/home/own").await.map(drop).map_err(violation)
+        });
+    }
+}
+
+/// Every change to a directory's own attributes is pruned, long before a held version is.
+#[test]
+fn a_user_can_restore_a_held_version_after_its_directories_were_touched_but_not_after_they_were_opened()
+ {
+    for was_closed in [false, true] {
+        check(0..1, forgetful(2), async |shelf| {
+            let user = User { uid: 7, gid: 7, ..User::ROOT };
+            let owner = shelf.cluster.caller_as(EAST, Role::User(user.clone())).await?;
+            let (owner, east) = (owner.client.as_user(user), shelf.client(EAST));
+            east.make_dir_all("/home/a", 0o777).await.map_err(violation)?;
+            owner.put("/home/a/own", contents(5)).await.map_err(violation)?;
+            owner.sync_replicated("/home/a/own").await.map_err(violation)?;
+            let mut date = None;
+            lose_the_replacement(shelf, async |west| {
+                date = Some(owner.date());
+                pass_s(1).await;
+                west.chmod("/home", if was_closed { 0o700 } else { 0o777 }).await?;
+                replace(west, "/home/a/own", 6).await?;
+                west.chmod("/home", 0o777).await?;
+                let touch = Change { mtime: Some(SetTime::To(1)), ..Change::default() };
+                west.change("/home/a", touch).await.map(drop)
+            })
+            .await?;
+            let restored = owner.restore_as_of("/home/a/own", date.unwrap()).await;
+            assert_eq!(restored.is_err(), was_closed, "{restored:?}");
+            if was_closed {
+                east.restore_as_of("/home/a/own", date.unwrap()).await.map_err(violation)?;
+            }
+            assert_eq!(owner.get("/home/a/own").await.map_err(violation)?, contents(5));
+            owner.remove("/home/a/own").await.map(drop).map_err(violation)
         });
     }
 }

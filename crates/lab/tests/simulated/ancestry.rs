@@ -61,7 +61,7 @@ async fn hide_and_seek(
                     assert!(is_kept, "{found:?}");
                 }
                 let removed = client.list_removed(dir, None).await.map(|page| page.entries);
-                assert!(removed.iter().flatten().all(|(_, name, _)| name.as_bytes() == b"x"));
+                assert!(removed.iter().flatten().all(|(_, name, ..)| name.as_bytes() == b"x"));
                 sleep(cluster.world.draw_ms(0..100)).await;
             }
             Ok(())

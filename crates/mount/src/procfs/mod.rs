@@ -102,6 +102,11 @@ pub trait Processes: Send + Sync {
     /// Whether the thread behind a release is seen to be one of the kernel's own.
     fn is_kernels(&self, thread: Pid) -> bool;
 
+    /// Whether the thread runs a program of that name.
+    fn is_named(&self, _thread: Pid, _name: &str) -> bool {
+        false
+    }
+
     /// Shows which system call the thread is in, if the mount may trace it.
     fn window(&self, thread: Pid) -> Option<Window>;
 

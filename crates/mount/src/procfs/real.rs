@@ -131,6 +131,10 @@ impl Processes for Procfs {
             .is_ok_and(|it| field(&it, "Kthread:") == Some("1"))
     }
 
+    fn is_named(&self, thread: Pid, name: &str) -> bool {
+        read_text(&format!("/proc/{thread}/comm")).is_ok_and(|it| it.trim_end() == name)
+    }
+
     fn window(&self, thread: Pid) -> Option<Window> {
         Window::on(thread)
     }

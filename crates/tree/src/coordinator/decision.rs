@@ -131,7 +131,18 @@ fn judge(
         }
     }
     let (new_dir, fits_in_tree) = (Some(txn.new_dir), Some(fits_in_tree));
-    Ok(Case { op, user, now, date, facts: &vote.facts, dirs: &known, new_dir, fits_in_tree }.plan())
+    Ok(Case {
+        op,
+        user,
+        bulk: txn.request.bulk,
+        now,
+        date,
+        facts: &vote.facts,
+        dirs: &known,
+        new_dir,
+        fits_in_tree,
+    }
+    .plan())
 }
 
 pin_tables!(UNSETTLED);

@@ -158,7 +158,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
                 CHILDREN.put(state, &(*parent, name.clone()), &Timed { time, value: *id });
                 update(state, id, &|dir| Dir { parent: *parent, ..dir })?;
             }
-            Effect::Remove(parent, name) | Effect::MoveOut(parent, name) if ends_a_link => {
+            Effect::Remove(parent, name, _) | Effect::MoveOut(parent, name) if ends_a_link => {
                 CHILDREN.delete(state, &(*parent, name.clone()));
             }
             Effect::RemoveDir(id, _) => DIRS.put(state, id, &None),

@@ -99,7 +99,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::Amend(dir, ..)
         | Effect::Rewrite(dir, ..)
         | Effect::DirXattrs(dir, _)
-        | Effect::Remove(dir, _)
+        | Effect::Remove(dir, ..)
         | Effect::MoveOut(dir, _)
         | Effect::MoveFile(dir, ..)
         | Effect::MakeDir(dir, ..)

@@ -11,7 +11,7 @@ use tidewater_protocol::permissions::{
     changed_access, changed_times, check_sticky, check_xattr_change, of_new_dir,
 };
 use tidewater_protocol::txn::{Effect, Fact};
-use tidewater_protocol::write::{Change, Made, Op, Removed};
+use tidewater_protocol::write::{Bulk, Change, Made, Op, Removed};
 use tidewater_protocol::{
     Access, Date, DirId, Entry, File, FileId, Inode, InodeNumber, Kind, No, Place, Time, Times,
     User, XattrChange,
@@ -28,6 +28,8 @@ const ALL_SEARCH: u16 = 0o111;
 pub struct Case<'a> {
     pub op: &'a Op,
     pub user: &'a User,
+    /// What a removed entry is marked with.
+    pub bulk: Option<Bulk>,
     /// The date of the decision.
     pub date: Date,
     /// Its log time, by which leases run out.
@@ -114,7 +116,7 @@ impl Case<'_> {
     fn remove(&self, at: &Place) -> Ruling {
         let entry = self.entry(at).ok_or(No::NotFound)?;
         self.may_remove_file(at, entry)?;
-        Ok(vec![Effect::Remove(at.dir.id, at.name.clone())])
+        Ok(vec![Effect::Remove(at.dir.id, at.name.clone(), self.bulk)])
     }
 
     fn make_dir(&self, at: &Place, mode: u16) -> Ruling {
@@ -132,7 +134,10 @@ impl Case<'_> {
         let entry = self.entry(at).ok_or(No::NotFound)?;
         let dir = self.may_remove_dir(at, entry)?;
         self.require_empty(dir)?;
-        Ok(vec![Effect::Remove(at.dir.id, at.name.clone()), Effect::RemoveDir(dir, emptied_after)])
+        Ok(vec![
+            Effect::Remove(at.dir.id, at.name.clone(), self.bulk),
+            Effect::RemoveDir(dir, emptied_after),
+        ])
     }
 
     fn move_entry(&self, from: &Place, to: &Place, replace: bool) -> Ruling {

@@ -33,6 +33,8 @@ pub struct Live {
     pub names_lost: u64,
     /// The directory that it is in, and since when. The root is its own.
     pub parent: Timed<DirId>,
+    /// Since when it has had its owner, group and mode.
+    pub access_since: Time,
 }
 
 impl Live {
@@ -110,7 +112,7 @@ pub fn set(
     let (added, gained) = counts(entry.as_ref());
     let (removed, lost) = counts(swap(state, time, offset, dir, name, entry, ending)?.as_ref());
 
-    let Live { mut version, entries, names_lost, parent } = existing(state, dir)?;
+    let Live { mut version, entries, names_lost, parent, access_since } = existing(state, dir)?;
     keep_mtime_until(state, time, dir, &mut version)?;
     let directory = &mut version.value;
     // A transaction can settle after a later change to another name. The mtime must move even so.
@@ -120,7 +122,7 @@ pub fn set(
     directory.subdirectories = directory.subdirectories.map(|count| count + gained - lost);
     let (entries, names_lost) =
         (entries + added - removed, names_lost + u64::from(added < removed));
-    DIRS.put(state, &dir, &Live { version, entries, names_lost, parent });
+    DIRS.put(state, &dir, &Live { version, entries, names_lost, parent, access_since });
     Ok(())
 }
 
@@ -184,7 +186,7 @@ fn swap(
         None => ENTRIES.delete(state, &key),
     }
     Ok(old.map(|old| {
-        let past = Past { found: old.clone(), ending, replaced_by };
+        let past = Past { found: old.clone(), ending, replaced_by, bulk: None };
         history::add_entry(state, dir, time, key.1, past);
         old.entry
     }))
@@ -252,11 +254,13 @@ fn next_version(
     dir: DirId,
     change: impl FnOnce(Directory) -> Directory,
 ) -> Result<(), Fault> {
-    let Live { version: old, entries, names_lost, parent } = existing(state, dir)?;
+    let Live { version: old, entries, names_lost, parent, access_since } = existing(state, dir)?;
     history::add_dir(state, dir, time, &old);
-    let changed = time.max(old.value.changed);
+    let (changed, access) = (time.max(old.value.changed), old.value.access);
     let value = Directory { changed, ctime: offset.date_of(changed), ..change(old.value) };
-    DIRS.put(state, &dir, &Live { version: Timed { time, value }, entries, names_lost, parent });
+    let access_since = if value.access == access { access_since } else { time };
+    let version = Timed { time, value };
+    DIRS.put(state, &dir, &Live { version, entries, names_lost, parent, access_since });
     Ok(())
 }
 
@@ -287,6 +291,7 @@ fn empty(time: Time, ctime: Date, parent: DirId, access: Access) -> Live {
         entries: 0,
         names_lost: 0,
         parent: Timed { time, value: parent },
+        access_since: time,
     }
 }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::read::{Found, Listed};
-use tidewater_protocol::write::Removed;
+use tidewater_protocol::read::{Emptied, Found, Listed};
+use tidewater_protocol::write::{Bulk, Removed};
 use tidewater_protocol::{DirId, Directory, Entry, File, FileId, Name, Time, Timed};
 use tidewater_store::{Fault, State};
 
@@ -37,8 +37,8 @@ const PAST_PARENTS: Table<(DirId, Time), Timed<DirId>> = Table::new(b'P');
 /// Directories as they last were, with when they were removed.
 const REMOVED_DIRS: Table<DirId, Timed<Live>> = Table::new(b'G');
 
-/// For those that a client emptied in order to remove them, the time after which it did.
-const EMPTIED: Table<DirId, Time> = Table::new(b'Y');
+/// What a restore must know of those besides, if there is anything.
+const EMPTIED: Table<DirId, Emptied> = Table::new(b'Y');
 
 /// The keys of all those, by time across the whole shard. A directory's own version has no name.
 const ENDED: Table<Ended, ()> = Table::new(b'x');
@@ -54,6 +54,8 @@ pub struct Past {
     pub ending: Ending,
     /// The file that replaced it, if one did.
     pub replaced_by: Option<FileId>,
+    /// Whether it was removed in order to empty its directory.
+    pub bulk: Option<Bulk>,
 }
 
 impl Past {
@@ -115,12 +117,41 @@ pub fn add_removed_dir(state: &mut dyn State, dir: DirId, until: Time, last: Liv
     ENDED.put(state, &(until, dir, None), &());
 }
 
-pub fn note_emptied(state: &mut dyn State, dir: DirId, after: Time) {
-    EMPTIED.put(state, &dir, &after);
+pub fn note_bulk(
+    state: &mut dyn State,
+    (dir, name, until): (DirId, Name, Time),
+    bulk: Bulk,
+) -> Result<(), Fault> {
+    let key = (dir, InnerName(name), until);
+    if let Some(past) = PAST_ENTRIES.get(state, &key)? {
+        PAST_ENTRIES.put(state, &key, &Past { bulk: Some(bulk), ..past });
+    }
+    Ok(())
 }
 
-pub fn emptied_after(state: &dyn State, dir: DirId) -> Result<Option<Time>, Fault> {
-    EMPTIED.get(state, &dir)
+/// A removal that has lasted for longer than the retention period is taken to have lost entries.
+pub fn note_emptied(state: &mut dyn State, dir: DirId, after: Time) -> Result<(), Fault> {
+    let pruned = Some((begins(state)?, None)).filter(|(begins, _)| *begins > after);
+    EMPTIED.put(state, &dir, &Emptied { after: Some(after), pruned });
+    Ok(())
+}
+
+/// A directory outlasts the entries that its removal took, and must not seem whole without them.
+fn note_pruned(state: &mut dyn State, version: &Removed, past: &Past) -> Result<(), Fault> {
+    let Removed { dir, until, .. } = *version;
+    if past.replaced_by.is_none()
+        && past.ending.was_restorable_at(until)
+        && removed_dir(state, dir)?.is_some()
+    {
+        let old = emptied(state, dir)?;
+        let bulk = past.bulk.max(old.pruned.and_then(|(_, bulk)| bulk));
+        EMPTIED.put(state, &dir, &Emptied { pruned: Some((until, bulk)), ..old });
+    }
+    Ok(())
+}
+
+pub fn emptied(state: &dyn State, dir: DirId) -> Result<Emptied, Fault> {
+    Ok(EMPTIED.get(state, &dir)?.unwrap_or_default())
 }
 
 /// Corrects when a version of a directory ended.
@@ -310,6 +341,7 @@ pub fn prune(
             (until, dir, Some(name)) => {
                 let version = Removed { dir, name, until };
                 let Some(past) = get(state, &version)? else { continue };
+                note_pruned(state, &version, &past)?;
                 let is_owner = past.ending == Ending::Removed;
                 if holds_replaced && past.awaits().is_some() {
                     held::add(state, now, &version)?;

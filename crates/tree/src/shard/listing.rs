@@ -222,8 +222,8 @@ impl Query for ListRemoved {
         passed: &mut Self::Progress,
     ) -> Result<Option<Result<RemovedPage, No>>, Fault> {
         let after = passed.clone().or_else(|| self.after.clone());
-        let emptied_after = history::emptied_after(view.state, view.id)?;
-        let mut page = RemovedPage { entries: Vec::new(), more: false, emptied_after };
+        let emptied = history::emptied(view.state, view.id)?;
+        let mut page = RemovedPage { entries: Vec::new(), more: false, emptied };
         let rows = history::versions(view.state, view.id, self.only.as_ref(), after);
         for (count, row) in (1..).zip(rows) {
             let (name, until, past) = row?;
@@ -232,7 +232,7 @@ impl Query for ListRemoved {
                 break;
             }
             if until <= view.time && past.ending.was_restorable_at(view.time) {
-                page.entries.push((until, name, Listed::from(&past.found)));
+                page.entries.push((until, name, past.bulk, Listed::from(&past.found)));
             } else if count == STEP_ROWS {
                 *passed = Some((name, until));
                 return Ok(None);

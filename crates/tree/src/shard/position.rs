@@ -25,8 +25,11 @@ impl Shard {
     ) -> Result<Option<Position>, Fault> {
         let Some(last) = dirs::last_unless_removed_by(state, dir, time)? else { return Ok(None) };
         let parent = history::parent_at(state, dir, last.parent, time)?;
+        // Its other attributes change more often, and a held version outlasts their history.
+        let lasting = Timed { time: last.access_since, value: last.version.value.access };
         let version = history::dir_at(state, dir, last.version, time)?;
         let access = version.map(|Timed { time, value }| Timed { time, value: value.access });
+        let access = access.or(Some(lasting).filter(|it| it.time <= time));
         Ok(parent.zip(access).map(|(parent, access)| Position { parent, access }))
     }
 

@@ -81,8 +81,18 @@ impl Shard {
             }
         }
         let facts = &self.facts(state, now, &locks::needed_by(request, self.shards))?;
-        Ok(Case { op, user, now, date, facts, dirs: &dirs, new_dir: None, fits_in_tree: None }
-            .plan())
+        Ok(Case {
+            op,
+            user,
+            bulk: request.bulk,
+            now,
+            date,
+            facts,
+            dirs: &dirs,
+            new_dir: None,
+            fits_in_tree: None,
+        }
+        .plan())
     }
 
     /// Applies a batch from the coordinator. The same batch may come any number of times, in any
@@ -178,7 +188,10 @@ impl Shard {
                 self.leases.end_claim(state, dir, &name);
                 dirs::set(state, time, offset, dir, name, Some(entry), Removed)
             }
-            Effect::Remove(dir, name) => dirs::set(state, time, offset, dir, name, None, Removed),
+            Effect::Remove(dir, name, bulk) => {
+                dirs::set(state, time, offset, dir, name.clone(), None, Removed)?;
+                bulk.map_or(Ok(()), |bulk| history::note_bulk(state, (dir, name, time), bulk))
+            }
             Effect::MoveOut(dir, name) => dirs::set(state, time, offset, dir, name, None, LivesOn),
             Effect::MoveFile(dir, name, to_dir, to_name) => {
                 dirs::set(state, time, offset, dir, name, None, MovedTo(to_dir, to_name))
@@ -214,7 +227,7 @@ impl Shard {
             }
             Effect::RemoveDir(dir, emptied_after) => {
                 if let Some(after) = emptied_after {
-                    history::note_emptied(state, dir, after);
+                    history::note_emptied(state, dir, after)?;
                 }
                 dirs::remove(state, time, dir)
             }

@@ -42,7 +42,10 @@ impl Mallory {
         }
     }
 
-    async fn removed(&self, dir: DirId) -> Vec<(Time, Name, Listed)> {
+    async fn removed(
+        &self,
+        dir: DirId,
+    ) -> Vec<(Time, Name, Option<tidewater_client::Bulk>, Listed)> {
         let call =
             ListRemoved { scope: self.scope(Resolved::handle(dir)), only: None, after: None };
         self.ask(&call).await.unwrap().value.unwrap().entries
@@ -83,7 +86,7 @@ fn what_was_hidden_stays_so(opens: impl AsyncFn(&Client)) {
             assert_eq!(mallory.reads(dir, When::At(open)).await, now);
 
             let removed = mallory.removed(dir).await;
-            let [(_, only, Listed::File(file))] = &removed[..] else { panic!("{removed:?}") };
+            let [(_, only, _, Listed::File(file))] = &removed[..] else { panic!("{removed:?}") };
             assert_eq!((only, file.id), (&name("h"), h.veiled()));
 
             let from = Removed { dir, name: name("f"), until: f_until };

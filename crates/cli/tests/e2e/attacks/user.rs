@@ -108,7 +108,7 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
             let removed =
                 mallory.ask(&ListRemoved { scope: scope(), only: None, after: None }).await;
             let listed = page.unwrap().value.unwrap().entries.into_iter().map(|it| it.1);
-            let removed = removed.unwrap().value.unwrap().entries.into_iter().map(|it| it.2);
+            let removed = removed.unwrap().value.unwrap().entries.into_iter().map(|it| it.3);
             told.extend(listed.chain(removed).map(|listed| match listed {
                 Listed::File(file) => file.id,
                 Listed::Directory(_) => panic!(),
