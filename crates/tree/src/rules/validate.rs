@@ -34,9 +34,8 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), No> {
         Op::Save { file, onto, lock, .. } => {
             let is_bytes =
                 matches!(file.contents, NewContents::Inline { .. } | NewContents::Stored(_));
-            let has_home = !onto.appends() || map.shards.contains(file.id.home());
             let is_lock = lock.as_ref().is_none_or(|lock| matches!(lock.on, Leased::File(_)));
-            require((is_bytes || onto.is_new_file()) && has_home && is_lock)?;
+            require((is_bytes || onto.is_new_file()) && is_lock)?;
             validate_file(file, map)
         }
         Op::Lock(request) => require(request.ranges.as_slice().len() <= MAX_RANGES),
@@ -53,6 +52,7 @@ fn require(is_valid: bool) -> Result<(), No> {
 }
 
 fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), No> {
+    require(map.shards.contains(file.id.home()))?;
     file.xattrs.iter().try_for_each(Xattrs::validate)?;
     match &file.contents {
         NewContents::Inline { bytes, .. } if bytes.len() > MAX_INLINE_BYTES => Err(No::TooLarge),
@@ -66,7 +66,6 @@ fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), No> {
                     .spans
                     .iter()
                     .any(|span| !(1..=MAX_SPAN_BYTES).contains(&(span.len as usize)))
-                || !map.shards.contains(file.id.home())
                 || usize::from(layout.origin.0) >= map.regions.len() =>
         {
             Err(No::Invalid)
