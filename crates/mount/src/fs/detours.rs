@@ -4,6 +4,8 @@
 //! under its readers. So that open fails with `ESTALE`. The kernel then walks the path once more, and this
 //! time, for this thread alone, the file that it ends at is a draft. There is no third walk, so the draft is chosen by
 //! the second, and is held until the open arrives.
+//!
+//! An open to read takes a detour if the draft that it found has ended meanwhile, so that this cannot happen twice.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -195,3 +195,42 @@ fn programs_that_update_their_files() {
         "#,
     );
 }
+
+#[test]
+fn an_open_succeeds_whatever_another_mount_does_to_the_file_meanwhile() {
+    Machine::new().python(
+        r#"
+        def finish(fd):
+            # A save may lose its race.
+            with contextlib.suppress(OSError), open(fd, "rb", buffering=0):
+                os.write(fd, b"y")
+
+        def rewrite():
+            finish(os.open("b/f", os.O_WRONLY | os.O_TRUNC))
+
+        def rename_over():
+            write("b/new", b"x"), os.rename("b/new", "b/f")
+
+        def move_away_and_back():
+            with contextlib.suppress(FileNotFoundError):
+                os.rename("b/f", "b/g"), os.rename("b/g", "b/f")
+
+        def opens():
+            for flags in all_flags * 40:
+                try:
+                    fd = os.open("a/f", flags)
+                except FileNotFoundError:
+                    assert change == move_away_and_back and not flags & os.O_CREAT, (change, oct(flags))
+                except OSError as error:
+                    raise AssertionError((change, oct(flags), error))
+                else:
+                    finish(fd)
+
+        modes = os.O_RDONLY, os.O_RDWR, os.O_WRONLY | os.O_TRUNC, os.O_WRONLY | os.O_APPEND
+        all_flags = [mode | create for mode in modes for create in (0, os.O_CREAT)]
+        for change in rewrite, rename_over, move_away_and_back:
+            write("a/f", b"x")
+            during(lambda: together(*[opens] * 4), change)
+        "#,
+    );
+}

@@ -1,0 +1,12 @@
+# 891: `open` gave `ESTALE`
+
+**Showed.** Four threads opened a file while another mount rewrote it.
+
+**Cause.** The kernel walks a path again only once. The draft that its second walk had found could fail or end before the open arrived, and a create could lose its race twice.
+
+**Fix.** The second walk of an open to read holds its draft too. An open to write shares the draft from that walk on, so a failure since then is reported by its `write` and `close`.
+A create tries again by itself, and with `O_RDONLY` it opens the file of whoever was faster.
+
+**Test.** `an_open_succeeds_whatever_another_mount_does_to_the_file_meanwhile`.
+
+**Cost.** None.
