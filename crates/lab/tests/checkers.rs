@@ -117,6 +117,25 @@ fn a_listing_that_misses_what_finished_before_it() {
 }
 
 #[test]
+fn a_listing_that_shows_a_save_without_an_earlier_one() {
+    let list = Op::List { path: "/".into(), recursive: false };
+    let history = [
+        call(0, (1, 2), put("/x"), done(10)),
+        call(0, (3, 4), put("/y"), done(20)),
+        call(1, (0, 5), list, listed(20, &["x", "y"])),
+    ];
+    check(check::linearizable, &history, &[listed(20, &["y"])]);
+}
+
+#[test]
+fn a_move_that_blames_its_target_though_its_source_fails_first() {
+    let not_a_directory = Outcome::Answered(Time(10), Err(No::NotDirectory));
+    let history =
+        [call(0, (0, 1), put("/x"), done(10)), call(0, (2, 3), mv("/a/y", "/x/y"), missing(10))];
+    check(check::linearizable, &history, &[not_a_directory]);
+}
+
+#[test]
 fn a_listing_that_shows_half_a_move() {
     for reader in [1, 10] {
         let history = [

@@ -124,7 +124,7 @@ impl Stage {
         }
     }
 
-    /// Checks every block in every region. Damage that was planted has some time to be scrubbed away.
+    /// Checks every block in every region. Planted damage to blocks has some time to be scrubbed away, and no other.
     pub async fn check_contents(&self) -> Result<()> {
         let (file, end) = (self.dev.cluster_file()?, Instant::now() + MENDING_PATIENCE);
         for region in &REGIONS[..file.regions.len()] {
@@ -132,7 +132,8 @@ impl Stage {
             client.sync_contents().await.with_context(|| format!("{region} does not catch up"))?;
             let found = loop {
                 let found = tidewater_check::check(&client, Depth::Contents).await?;
-                if found.problems.is_empty() || Instant::now() > end {
+                let may_mend = found.problems.iter().all(|it| it.damaged_file().is_some());
+                if found.problems.is_empty() || !may_mend || Instant::now() > end {
                     break found;
                 }
             };

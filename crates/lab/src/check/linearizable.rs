@@ -20,28 +20,14 @@ const END: i64 = i64::MAX - 1;
 
 /// Every write, and every answer in the primary region, took effect at one instant during its call.
 ///
-/// A listing counts as one read of each name here. That it is a snapshot is for the timeline.
+/// That holds for all of one directory's listing. A tree's counts as one read of each name here, and that
+/// it is a snapshot is for the timeline.
 pub fn linearizable(history: &[Record]) -> Result<(), Violation> {
-    check(history, Listings::ByName)
-}
-
-/// Like [`linearizable`], but all of one directory's listing must have been true at one instant.
-pub fn linearizable_with_whole_listings(history: &[Record]) -> Result<(), Violation> {
-    check(history, Listings::Whole)
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Listings {
-    ByName,
-    Whole,
-}
-
-fn check(history: &[Record], listings: Listings) -> Result<(), Violation> {
     let has_unknowns = history.iter().any(|it| it.outcome == Outcome::Unknown);
-    if has_unknowns && has_likely_order(history, listings) {
+    if has_unknowns && has_likely_order(history) {
         return Ok(());
     }
-    let search = Search::new(history, listings);
+    let search = Search::new(history);
     match search.run() {
         CheckResult::Ok => Ok(()),
         CheckResult::Illegal => Err(Violation(format!("not linearizable:{}", search.explain()))),
@@ -58,13 +44,13 @@ fn check(history: &[Record], listings: Listings) -> Result<(), Violation> {
 /// where an earlier write with the same effect is the true cause. So when no order gets past an
 /// answer, the writes that began after that answer must follow it in the next timeline. Each round
 /// raises a bound, so the rounds end. This is counterexample-guided refinement.
-fn has_likely_order(history: &[Record], listings: Listings) -> bool {
+fn has_likely_order(history: &[Record]) -> bool {
     let ended = history.iter().map(|record| record.ended).max().unwrap_or_default();
     let mut bounds = LowerBounds::new();
     while let Ok(settled) = settle_unknowns(history, &bounds) {
         let known = history.iter().filter(|record| record.outcome != Outcome::Unknown).cloned();
         let open_ended = settled.iter().map(|write| Record { ended, ..write.clone() });
-        let search = Search::new(&known.chain(open_ended).collect::<Vec<_>>(), listings);
+        let search = Search::new(&known.chain(open_ended).collect::<Vec<_>>());
         if search.run() == CheckResult::Ok {
             return true;
         }
@@ -131,7 +117,7 @@ struct State {
     has_ended: bool,
 }
 
-/// A listing whose names may each have been read at another instant.
+/// A tree's listing, whose names may each have been read at another instant.
 ///
 /// As one step for each name, the search would try them in every order. Instead each name is ticked
 /// off at the first instant when the tree agrees with it, which is never worse than a later one.
@@ -139,19 +125,18 @@ struct State {
 struct Watched {
     user: User,
     path: String,
-    recursive: bool,
     listing: Arc<Listing>,
     /// The paths that the tree has disagreed on all along, once it could be listed at all.
     disputed: Option<BTreeSet<String>>,
 }
 
 impl Search {
-    fn new(history: &[Record], listings: Listings) -> Search {
+    fn new(history: &[Record]) -> Search {
         let (mut search, rivals) = (Search(Vec::new()), rivals(history));
         for (id, record) in history.iter().enumerate().filter(|(_, it)| it.result().is_some()) {
             // Other regions may lag, and a no can come from their own copy of the tree.
             if record.region == RegionId::PRIMARY || record.is_applied() {
-                search.push_answered(id, record, &rivals, listings);
+                search.push_answered(id, record, &rivals);
             }
         }
         for record in history.iter().filter(|record| record.outcome == Outcome::Unknown) {
@@ -161,20 +146,13 @@ impl Search {
         search
     }
 
-    fn push_answered(
-        &mut self,
-        id: usize,
-        record: &Record,
-        rivals: &[(usize, usize)],
-        listings: Listings,
-    ) {
+    fn push_answered(&mut self, id: usize, record: &Record, rivals: &[(usize, usize)]) {
         let ((began, ended), record) = (bounds(record), Arc::new(record.clone()));
-        if let (Op::List { path, recursive }, Some(Ok(Answer::Listing(listing)))) =
+        if let (Op::List { path, recursive: true }, Some(Ok(Answer::Listing(listing)))) =
             (record.op.clone(), record.result().cloned())
-            && (recursive || listings == Listings::ByName)
         {
             let (user, listing) = (record.user.clone(), Arc::new(listing));
-            let watched = Watched { user, path, recursive, listing, disputed: None };
+            let watched = Watched { user, path, listing, disputed: None };
             self.push(began, began, Step::ListingBegins(id, watched));
             self.push(ended, ended, Step::ListingEnds(id, record));
         } else {
@@ -279,7 +257,7 @@ impl State {
 
 impl Watched {
     fn is_explained_after(&mut self, tree: &Tree) -> bool {
-        let Ok(actual) = tree.list(&self.user, &self.path, self.recursive) else { return false };
+        let Ok(actual) = tree.list(&self.user, &self.path, true) else { return false };
         let all = || actual.keys().chain(self.listing.keys()).cloned().collect();
         let disputed = self.disputed.get_or_insert_with(all);
         disputed.retain(|path| actual.get(path) != self.listing.get(path));

@@ -8,10 +8,10 @@ mod timeline;
 
 use std::fmt;
 
-pub use self::linearizable::{linearizable, linearizable_with_whole_listings};
+pub use self::linearizable::linearizable;
 pub use self::order::{closed_is_visible, never_back_in_time};
 pub use self::timeline::one_timeline;
-use crate::history::{Op, Record};
+use crate::history::Record;
 use crate::model::Tree;
 
 /// What is wrong with a history, in words.
@@ -47,13 +47,6 @@ pub fn all(history: &[Record]) -> Result<(), Violation> {
 
 /// Makes an answered call on the model, and says whether that gives the same answer.
 fn replay(tree: &mut Tree, record: &Record) -> bool {
-    // A move walks its two paths one after the other, as on Linux. What stopped the second walk is
-    // a true answer even if the first would fail by now.
-    if let (Op::Move { to, .. }, Some(Err(no))) = (&record.op, record.result())
-        && tree.obstacle(&record.user, to) == Some(*no)
-    {
-        return true;
-    }
     record.result() == Some(&tree.apply(&record.user, &record.op))
 }
 

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use tidewater_protocol::{HashSet, Time};
 
-use super::{Violation, mismatch, replay};
-use crate::history::{Answer, Outcome, Record};
+use super::{Violation, mismatch};
+use crate::history::{Answer, Op, Outcome, Record};
 use crate::model::Tree;
 
 /// The search gives up, and so fails, once it has seen this many states besides one for each call.
@@ -224,4 +224,15 @@ fn wrong_entries((tree, record): &(Tree, &Record)) -> usize {
         }
         _ => usize::MAX,
     }
+}
+
+/// An answer has one log time, and that of a move whose target cannot be reached is the target's shard's. The way to
+/// the source may have been made later than that. Only [`super::linearizable`] can require that it was open.
+fn replay(tree: &mut Tree, record: &Record) -> bool {
+    if let (Op::Move { to, .. }, Some(Err(no))) = (&record.op, record.result())
+        && tree.obstacle(&record.user, to) == Some(*no)
+    {
+        return true;
+    }
+    super::replay(tree, record)
 }

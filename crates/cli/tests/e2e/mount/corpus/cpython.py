@@ -12,13 +12,14 @@ MODULES = """bz2 dbm_dumb fcntl file filecmp fileinput fileio genericpath glob g
 # The errors that docs/semantics.md names, by the call that gets them.
 REFUSALS = [
     r"(os\.link|posix\.link|link_to|hardlink_to)\(.*PermissionError: \[Errno 1\]",
+    r"^skipped: (os|posix)\.link\(\): \[Errno 1\]",
     r"test_copytree_retains_permissions.*\[Errno 13\]",  # It lists a directory that it may not search.
     r"mmap ?\(.*OSError: \[Errno 19\]",
 ]
 
 
 def run_here(module, report):
-    """Writes down how each test of the module ended: with nothing, or with a traceback."""
+    """Writes down how each test of the module ended: with nothing, a traceback, or why it was skipped."""
     endings, report = {}, open(report, "w")
     if os.getuid() == 0:
         nobody = pwd.getpwnam("nobody")
@@ -34,6 +35,7 @@ def run_here(module, report):
     result = Result()
     unittest.defaultTestLoader.loadTestsFromName(f"test.test_{module}").run(result)
     endings.update((getattr(it, "test_case", it).id(), text) for it, text in result.errors + result.failures)
+    endings.update((getattr(it, "test_case", it).id(), f"skipped: {why}") for it, why in result.skipped)
     with report:
         json.dump(endings, report)
 
@@ -54,8 +56,8 @@ def compare(mount):
     passed, refused, different = 0, 0, 0
     for mounted, local in [[run.result() for run in pair] for pair in runs]:
         assert None in local.values(), "a module's tests did not run"
-        for test in [test for test, ending in local.items() if ending is None and test in mounted]:
-            if mounted[test] is None:
+        for test in [test for test, ending in local.items() if ending is None]:
+            if mounted.setdefault(test, "it did not run") is None:
                 passed += 1
             elif any(re.search(refusal, mounted[test], re.DOTALL) for refusal in REFUSALS):
                 refused += 1
