@@ -1,0 +1,61 @@
+//! A child process that aborts the kernel's connection if the mount is killed.
+//!
+//! The kernel does that by itself once the mount's last thread has ended. But a thread that has it drop or store
+//! a page waits, unkillably, for any read of that page, and only the end of the connection would end that read.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+
+use rustix::fs::{Mode, OFlags, open, openat};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+/// The child ends, and aborts nothing, when this is dropped.
+pub struct Guard {
+    _stop: mpsc::Sender<()>,
+}
+
+impl Guard {
+    /// Guards the mount of `device`, which is `major:minor`.
+    pub fn start(device: &str) -> io::Result<Guard> {
+        let abort = open_abort(device)?;
+        let (_stop, stopped) = mpsc::channel();
+        // The child is signalled when the thread that started it ends, even if other threads cannot.
+        std::thread::Builder::new().name("guard".into()).spawn(move || match spawn(abort) {
+            Ok(mut child) => {
+                _ = stopped.recv();
+                _ = child.wait();
+            }
+            Err(error) => tracing::debug!(%error, "the mount has no guard"),
+        })?;
+        Ok(Guard { _stop })
+    }
+}
+
+/// The file of `fusectl` that aborts the connection. Root does not need that to be mounted.
+fn open_abort(device: &str) -> io::Result<File> {
+    let path = format!("{}/abort", device.trim_start_matches("0:"));
+    let within = |top: OwnedFd| openat(top, &path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
+    let mounted = open("/sys/fs/fuse/connections", OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let abort = mounted.and_then(within).or_else(|_| {
+        let control = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        fsconfig_create(&control)?;
+        within(fsmount(control, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
+    });
+    Ok(abort?.into())
+}
+
+#[allow(unsafe_code, reason = "only the child can ask to hear of its parent's death")]
+fn spawn(abort: File) -> io::Result<Child> {
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", "trap 'echo 1; exit' USR1; read line", "tidewater-mount-guard"]);
+    command.stdin(Stdio::piped()).stdout(abort).stderr(Stdio::null());
+    command.env_clear().current_dir("/").process_group(0);
+    // SAFETY: this makes one system call, and allocates nothing.
+    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::USR1))?)) };
+    command.spawn()
+}
