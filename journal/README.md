@@ -81,6 +81,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 ## Testing and measuring
 
 - [simulator](simulator.md): the simulated world, its checkers, and how often they catch planted bugs
+- [admitted](admitted.md): each limit that these pages admitted at `d27304e`, and whether it is a bug
 - [simulator-bugs](simulator-bugs.md): what the simulator has found
 - [long-faults](long-faults.md): why both harnesses missed an operator's worst day, and the accidents that they now have
 - [fault-runner](fault-runner.md): checking the promises on real processes

@@ -2,6 +2,20 @@
 
 One page for each bug that was fixed or tried, by its number. [open.txt](../../tests/bugs/open.txt) says which are open.
 
+[admitted.md](../admitted.md) judges each limit that the documents admitted at `d27304e`.
+
+## The shelved work
+
+`c15dc10` mixed fixes with features. We read its journal, its documents, its tests of what is no feature, and its changes to existing code, but for the benchmark, the transport and the client's retries, which it had rewritten for speed.
+We also ran its 15 new tests of the mount that need no feature.
+
+- **Two bugs were still there**: 890 and 891. Its notes on `NOTIFY_STORE` led to 892.
+- Its other fixes were those of 109, 115, 116, 118, 122, 214, 216, 220, 301, 307, 313, 322, 330, 336, 416, 513, 515, 524 and 615.
+- Eight more of those tests fail. One shows 336, and the others expect an answer that the fixes of 301, 312, 313, 318, 322 and 327 chose otherwise, or that rule 5 allows.
+- A write just after the primary's death, which ended as unknown there, was refused here in 132 of 132 simulated runs and 7 of 7 real ones.
+- Its listing's cursor cannot skip entries here, since the index by time is never fetched in the background.
+- We left out what breaks no promise: refusing a file that is too long before it is sent, forgetting the ids of removed directories, spreading published directories over the shards, and printing `ls` a page at a time.
+
 ## What the fixes cost
 
 `d27304e` and `ab7f5ba` in turns, three runs each, on 32 otherwise idle cores with tmpfs and thin LTO: `scripts/bench` for 3 to 5 s, and `scripts/bench-mount`.

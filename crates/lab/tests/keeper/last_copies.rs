@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use tidewater_blocks::{Block, CodedSpan, crc32c};
 use tidewater_check::{Depth, Problem};
+use tidewater_client::Client;
 use tidewater_client::contents::BlockIo;
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Node, PATIENCE, Shape};
 use tidewater_lab::sim::{Death, Files, Harm};
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::registry::Care;
-use tidewater_protocol::volume::{Epoch, GetVolumes, RegionHealth};
+use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes, RegionHealth};
 use tidewater_protocol::write::{Mutate, NewContents, NewFile, Onto, Op, RequestId};
 use tidewater_protocol::{
     ClientId, DirId, FileId, GroupId, Layout, Name, NodeId, Place, RegionId, Resolved, Role, User,
@@ -251,26 +252,44 @@ fn the_scrub_finds_a_bad_span_and_its_age_outlasts_a_restart() {
     });
 }
 
-#[test]
-fn a_forged_block_with_the_right_crc_is_not_copied() {
+/// Changes the first block of each file in the east, and keeps its CRC. Returns the blocks as they were.
+async fn forge(shelf: &Shelf<'_>, forger: &Client) -> Result<Vec<(DiskAt, Block)>, Violation> {
     /// The polynomial of CRC32C, so adding it to any bytes leaves their checksum as it was.
     const UNSEEN: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+    let (io, map) = (BlockIo::new(forger.env().clone(), forger.peers().clone()), forger.map());
+    let (paths, mut originals) = (shelf.files.borrow().clone(), Vec::new());
+    for path in paths.values() {
+        let (span, disks) = first_span(forger, path).await?;
+        let block = io.read_block(&map, disks[0], span.block(0)).await.map_err(violation)?;
+        let mut bytes = block.data().to_vec();
+        bytes.iter_mut().zip(UNSEEN).for_each(|(byte, bits)| *byte ^= bits);
+        assert_eq!(crc32c(&bytes), crc32c(block.data()));
+        let forged = Block::seal(block.id(), bytes.into());
+        io.replace_block(&map, disks[0], Epoch::ANY, &forged).await.map_err(violation)?;
+        originals.push((disks[0], block));
+    }
+    Ok(originals)
+}
+
+// Bug 895 is open.
+#[test]
+#[should_panic(expected = "is wrong")]
+fn a_forged_block_with_the_right_crc_is_not_read() {
+    check(0..1, shape(1, 6), async |shelf| {
+        shelf.add(EAST, 10).await?;
+        forge(shelf, &shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client).await?;
+        shelf.read_all(EAST).await
+    });
+}
+
+#[test]
+fn a_forged_block_with_the_right_crc_is_not_copied() {
     check(0..2, shape(2, 6), async |shelf| {
         shelf.nodes(WEST).iter().for_each(|node| node.machine.stop(Death::Kill));
         shelf.add(EAST, 3).await?;
         let forger = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
         let (io, map) = (BlockIo::new(forger.env().clone(), forger.peers().clone()), forger.map());
-        let (paths, mut originals) = (shelf.files.borrow().clone(), Vec::new());
-        for path in paths.values() {
-            let (span, disks) = first_span(&forger, path).await?;
-            let block = io.read_block(&map, disks[0], span.block(0)).await.map_err(violation)?;
-            let mut bytes = block.data().to_vec();
-            bytes.iter_mut().zip(UNSEEN).for_each(|(byte, bits)| *byte ^= bits);
-            assert_eq!(crc32c(&bytes), crc32c(block.data()));
-            let forged = Block::seal(block.id(), bytes.into());
-            io.replace_block(&map, disks[0], Epoch::ANY, &forged).await.map_err(violation)?;
-            originals.push((disks[0], block));
-        }
+        let originals = forge(shelf, &forger).await?;
         shelf.nodes(WEST).iter().for_each(Node::start);
         shelf.until_copied(WEST).await?;
         shelf.read_all(WEST).await?;
