@@ -4,10 +4,11 @@
 
 **Cause.** By reading: a flush waited for its draft, and then gave up all of its process's `fcntl` locks, those granted meanwhile too.
 
-**Fix.** A flush gives up only what was granted before it came. It also spares a lock that another thread took through another descriptor in the second before,
+**Fix.** A flush gives up only what was granted before it came. It also spares a lock that another thread took through another descriptor,
 since SQLite decides to close some time before it does. Such a lock still ends with its own descriptor.
 
 **Test.** The script, which is a race, and `a_close_spares_a_lock_that_another_thread_has_just_taken`.
 
-**Cost.** Such a lock is kept where Linux would drop it. A thread that stalls for over a second between deciding to close and closing can still lose
-another's lock, as on a local disk.
+**Cost.** Such a lock is kept where Linux would drop it.
+
+**Failed attempt.** At first only a lock that was under a second old was spared. A thread that stalled for longer still ended it.

@@ -4,11 +4,11 @@
 
 **Cause.** By `strace`: DuckDB reads the header, closes the file, opens it again, locks it, and does not read the header again. That is a race on any file system, and a mount widens it from microseconds to many milliseconds.
 
-**Fix.** The mount remembers the version that each thread last read and closed, for five seconds. An `fcntl` lock on the whole file that does not wait is refused, once, if that version is no longer the newest. DuckDB reports
+**Fix.** The mount remembers the version that each thread last read and closed, for as long as the thread lives. An `fcntl` lock on the whole file that does not wait is refused, once, if that version is no longer the newest. DuckDB reports
 a conflicting lock, as it would have a moment earlier.
 
 **Test.** `duckdb_loses_no_commit_of_processes_that_take_turns` and `one_try_for_a_lock_fails_if_what_its_thread_has_just_read_is_out_of_date`.
 
 **Cost.** Such a call is refused although the lock is free, even if the writer in between took no lock. The model allows that case.
 
-**Failed attempt.** With only the fixes of 309 to 313, 35 and 37 of the 41 were there.
+**Failed attempts.** A memory of five seconds did not outlast a stall between the read and the lock. With only the fixes of 309 to 313, 35 and 37 of the 41 were there.

@@ -15,6 +15,7 @@ use crate::abandoned::Abandoned;
 use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
+use crate::guard::Guard;
 use crate::pins::Pins;
 use crate::retrace::Hop;
 use crate::retry::Pace;
@@ -36,6 +37,8 @@ pub struct Client {
     pub(crate) tally: Option<Arc<Tally>>,
     /// How its caller has come to the directories that its writes name by id.
     pub(crate) hops: Option<Arc<[Hop]>>,
+    /// The leases that its writes depend on.
+    pub(crate) guards: Option<Arc<[Guard]>>,
     /// How many names at the end of a path are not followed if they are links.
     pub(crate) plain_names: usize,
     /// What its removals are marked with.

@@ -101,6 +101,7 @@ impl Client {
             shared: Arc::new(shared),
             user: Arc::new(user),
             hops: None,
+            guards: None,
             plain_names: 0,
             bulk: None,
             past: None,

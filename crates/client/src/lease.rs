@@ -18,7 +18,7 @@ use crate::mutate::pause_since;
 use crate::path::Path;
 use crate::retry::deadline_after;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Result};
+use crate::{AsPath, Client, Error, Guard, Result};
 
 /// A lock is renewed so often that its holder can lose most of a term to faults.
 const RENEWALS_IN_A_TERM: u32 = 6;
@@ -57,6 +57,7 @@ struct Held {
     lease: Lease,
     /// Whether the shard is known not to have the lease.
     is_over: Arc<AtomicBool>,
+    guard: Guard,
     renewing: Option<Task>,
 }
 
@@ -93,7 +94,7 @@ impl Client {
     }
 
     async fn take_lock(&self, request: LockRequest) -> Result<FileLock> {
-        let mut held = Held::new(self, request.lease());
+        let mut held = Held::new(self, request.lease(), None);
         held.take(self.mutate_lease(Op::Lock(request.clone()))).await?;
         Ok(FileLock { held, last: Mutex::new((request, true)) })
     }
@@ -159,10 +160,11 @@ impl Walk<'_> {
         let first = FileId::new(home, client.checked_now(self.deadline).await?, key.id_part());
         let file = NewFile { key: Some(key), mode, ..NewFile::new(first, NewContents::EMPTY) };
         let id = LeaseId(client.env().random());
-        let mut held =
-            Held::new(client, Lease { on: Leased::Name(at.dir.id, at.name.clone()), id });
-        held.take(self.mutate(Op::Claim { at, file, id })).await?;
-        Ok(Claim { held, version: Version::first(first, 0) })
+        let lease = Lease { on: Leased::Name(at.dir.id, at.name.clone()), id };
+        let version = Version::first(first, 0);
+        let mut held = Held::new(client, lease, Some(version.inode));
+        held.take(async { Ok(self.mutate(Op::Claim { at, file, id }).await?.time) }).await?;
+        Ok(Claim { held, version })
     }
 }
 
@@ -199,6 +201,11 @@ impl FileLock {
         self.held.release().await
     }
 
+    /// For writes that must not take effect once it is lost.
+    pub fn guard(&self) -> Guard {
+        self.held.guard.clone()
+    }
+
     pub(crate) fn lease(&self) -> Lease {
         self.held.lease.clone()
     }
@@ -210,9 +217,15 @@ impl Claim {
         self.version
     }
 
+    /// For writes that must not take effect once another has been given the name.
+    pub fn guard(&self) -> Guard {
+        self.held.guard.clone()
+    }
+
     /// Lets go of a claim that a save has ended.
     pub fn saved(self) {
         self.held.is_over.store(true, Relaxed);
+        self.held.guard.lift();
     }
 
     /// Gives the name up. It returns false if the claim had ended: the name was listed, or taken.
@@ -225,16 +238,17 @@ impl Claim {
 
 impl Held {
     /// It exists before the request is sent, so that a grant whose answer never comes is released.
-    fn new(client: &Client, lease: Lease) -> Held {
-        Held { client: client.clone(), lease, is_over: Arc::default(), renewing: None }
+    fn new(client: &Client, lease: Lease, unlisted: Option<Inode>) -> Held {
+        let guard = Guard::new(lease.clone(), unlisted);
+        Held { client: client.clone(), lease, is_over: Arc::default(), guard, renewing: None }
     }
 
-    async fn take<T>(&mut self, request: impl Future<Output = Result<T>>) -> Result<()> {
-        request
-            .await
-            .inspect_err(|error| self.is_over.store(!error.may_have_applied(), Relaxed))?;
-        let (client, lease, is_over) =
-            (self.client.clone(), self.lease.clone(), self.is_over.clone());
+    async fn take(&mut self, request: impl Future<Output = Result<Time>>) -> Result<()> {
+        let granted = request.await;
+        self.guard.note_renewal(&granted);
+        granted.inspect_err(|error| self.is_over.store(!error.may_have_applied(), Relaxed))?;
+        let (client, lease, is_over, guard) =
+            (self.client.clone(), self.lease.clone(), self.is_over.clone(), self.guard.clone());
         let period = match lease.on {
             Leased::File(_) | Leased::Share(..) => TERM / RENEWALS_IN_A_TERM,
             Leased::Name(..) => LIST_CLAIM_AFTER,
@@ -243,6 +257,7 @@ impl Held {
             while !is_over.load(Relaxed) {
                 sleep(period).await;
                 let renewed = client.mutate_lease(Op::Renew(lease.clone())).await;
+                guard.note_renewal(&renewed);
                 is_over.fetch_or(renewed.is_no(No::LeaseLost), Relaxed);
             }
         }));
@@ -251,6 +266,7 @@ impl Held {
 
     async fn release(&self) -> Result<Time> {
         let released = self.client.mutate_lease(Op::Release(self.lease.clone())).await;
+        self.guard.note_release(&released);
         self.is_over.store(released.is_ok() || released.is_no(No::LeaseLost), Relaxed);
         released
     }
@@ -259,14 +275,17 @@ impl Held {
 impl Drop for Held {
     /// The release is repeated through an outage, since a term does not run while the primary is down.
     fn drop(&mut self) {
+        self.guard.give_up();
         if !self.is_over.load(Relaxed) {
             let (client, release) = (self.client.clone(), Op::Release(self.lease.clone()));
+            let guard = self.guard.clone();
             self.client.env().spawn(async move {
                 let began = Instant::now();
-                while let Err(Error::Refused(_) | Error::OutcomeUnknown(_)) =
-                    client.mutate_lease(release.clone()).await
-                    && began.elapsed() < RELEASE_FOR
-                {
+                while began.elapsed() < RELEASE_FOR {
+                    match client.mutate_lease(release.clone()).await {
+                        Err(Error::Refused(_) | Error::OutcomeUnknown(_)) => {}
+                        released => return guard.note_release(&released),
+                    }
                     sleep(pause_since(client.env(), began)).await;
                 }
             });

@@ -27,7 +27,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(250);
 
 /// For how long a request may take effect, unless writes are slow. It outlasts a failover, so that few
 /// need a second request.
-const MIN_LIFETIME: Duration = Duration::from_secs(2);
+pub(crate) const MIN_LIFETIME: Duration = Duration::from_secs(2);
 
 /// How long to pause in a wait that `began` then: a part of the wait so far, with jitter.
 pub(crate) fn pause_since(env: &Env, began: Instant) -> Duration {
@@ -107,11 +107,16 @@ impl Client {
         deadline: Instant,
     ) -> Result<Timed<Option<Made>>> {
         let (began, mut retry) = (Instant::now(), self.retry(Purpose::Write, deadline));
+        let is_guarded = self.guards.is_some()
+            && !matches!(request.op, Op::Renew(_) | Op::Release(_) | Op::CheckPath { .. });
         loop {
+            let held_until =
+                if is_guarded { self.renew_guards(deadline).await? } else { Time::MAX };
             request.seen = self.fence_abandoned(deadline).await;
             let slowest = self.shared.pace.slowest(Purpose::Write).max(began.elapsed());
             let left = deadline.saturating_duration_since(Instant::now());
             request.not_after = self.now().max(request.seen) + left.min(MIN_LIFETIME + 2 * slowest);
+            request.not_after = request.not_after.min(held_until);
 
             let under_way = UnderWay::new(self, request);
             let outcome = self.call_once(request, deadline).await;
@@ -128,6 +133,12 @@ impl Client {
                 }
                 Ok(Timed { value: Err(No::NeedsCoordinator), .. }) if !request.to_coordinator => {
                     request.to_coordinator = true;
+                }
+                // It was logged in time, but may have been committed only after the next holder had read.
+                Ok(Timed { value: Ok(_), .. })
+                    if is_guarded && self.renew_guards(deadline).await.is_err() =>
+                {
+                    return Err(Error::OutcomeUnknown(Failure::Expired));
                 }
                 outcome => return answered(outcome?),
             }

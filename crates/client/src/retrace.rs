@@ -55,7 +55,7 @@ impl Client {
 }
 
 /// A check changes nothing, whatever becomes of it.
-fn without_doubt(error: Error) -> Error {
+pub(crate) fn without_doubt(error: Error) -> Error {
     if let Error::OutcomeUnknown(failure) = error { Error::Refused(failure) } else { error }
 }
 

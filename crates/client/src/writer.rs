@@ -16,7 +16,7 @@ use crate::error::IsNo;
 use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
-use crate::{AsPath, Client, Error, FileLock, Result};
+use crate::{AsPath, Client, Error, FileLock, Guard, Result};
 
 const DEFAULT_MODE: u16 = 0o644;
 const SYMLINK_MODE: u16 = 0o777;
@@ -271,6 +271,12 @@ impl Writer {
     /// Has the save refused, with [`No::LeaseLost`], unless `lock` is still held.
     pub fn set_lock(&mut self, lock: &FileLock) -> &mut Writer {
         self.lock = Some(Box::new(lock.lease()));
+        self
+    }
+
+    /// The same for leases on other files. See [`Client::guarded_by`].
+    pub fn set_guards(&mut self, guards: Vec<Guard>) -> &mut Writer {
+        self.client = self.client.guarded_by(guards);
         self
     }
 

@@ -208,3 +208,51 @@ fn shared_locks_conflict_by_their_bytes_and_end_with_their_term() {
         Ok(())
     });
 }
+
+#[test]
+fn a_guarded_write_that_is_held_up_until_its_lease_is_lost_does_nothing() {
+    check(async |cluster, east, west| {
+        let inode = save(east, "/a/lock", Onto::Nothing, "").await?.inode;
+        east.put("/b/data", "0").await?;
+        let holder = cluster.caller(EAST).await.unwrap();
+        let lock = holder.client.try_lock(inode).await?;
+        let guarded = holder.client.with_timeout(10 * TERM).guarded_by(vec![lock.guard()]);
+        holder.machine.set_paused(true);
+        sleep(2 * TERM).await;
+        holder.machine.set_paused(false);
+        guarded.replace("/b/data", "1").await?;
+
+        // The write is under way, and has passed all of the client's own checks.
+        let late = guarded.remove("/b/data");
+        let take_over = async {
+            holder.machine.set_paused(true);
+            let taken = west.lock(inode).await?;
+            west.replace("/b/data", "2").await?;
+            holder.machine.set_paused(false);
+            taken.unlock().await
+        };
+        let (taken, late) = join(take_over, late).await;
+        taken?;
+        assert_no(late, No::LeaseLost);
+        assert_no(lock.unlock().await, No::LeaseLost);
+        assert_no(guarded.rename("/b/data", "/a/data").await, No::LeaseLost);
+        assert_eq!(east.get("/b/data").await?, "2");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lease_that_has_ended_without_being_lost_guards_nothing() {
+    check(async |_, east, west| {
+        let inode = save(east, "/a/f", Onto::Nothing, "").await?.inode;
+        let (lock, claim) = (east.try_lock(inode).await?, east.claim("/a/lock", 0o644).await?);
+        let dropped = east.claim("/a/other", 0o644).await?;
+        let guarded = east.guarded_by(vec![lock.guard(), claim.guard(), dropped.guard()]);
+        drop(dropped);
+        lock.unlock().await?;
+        assert_no(west.claim("/a/lock", 0o644).await, No::Exists);
+        let _next = west.try_lock(inode).await?;
+        sleep(2 * TERM).await;
+        guarded.put("/b/data", "1").await.map(drop)
+    });
+}

@@ -25,7 +25,7 @@ use crate::error::{Error, Result};
 use crate::procfs::{Fate, Life, Mode, Numbers, Pid, Processes, Thread, WRITING};
 
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
-const MAX_ANCESTORS: usize = 64;
+pub const MAX_ANCESTORS: usize = 64;
 
 /// The least that C's and Python's buffered streams write at a time. Standard error has no buffer.
 const BUFFER_BYTES: u64 = 4096;

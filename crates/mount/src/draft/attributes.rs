@@ -35,7 +35,7 @@ impl Draft {
             None => (*change, Change::default()),
         };
         let change_listed = async |place: Place, number| {
-            let time = caller.client().change_file(place, number, now).await?;
+            let time = caller.guarded().change_file(place, number, now).await?;
             self.note_changed_at(time);
             Ok(())
         };
@@ -128,7 +128,7 @@ impl Draft {
         self.settle_first(&mut work).await?;
         caller.require(self.attributes().stat.access, Access::WRITE)?;
         let change_listed = async |place: Place, number| {
-            caller.client().change_xattr(place, Some(number), change.clone()).await.map(drop)
+            caller.guarded().change_xattr(place, Some(number), change.clone()).await.map(drop)
         };
         if self.change_if_listed(change_listed).await? {
             self.show_xattr(&change);

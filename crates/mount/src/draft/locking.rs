@@ -2,12 +2,13 @@
 
 use std::time::Instant;
 
-use tidewater_client::{Found, Inode, InodeNumber, Located, No, Timed, Version};
+use tidewater_client::{Found, Guard, Inode, InodeNumber, Located, No, Onto, Timed, Version};
 use tidewater_protocol::{Access, Entry};
 
 use super::{Base, Draft, Origin, Work};
 use crate::error::Result;
 use crate::inodes::{Place, number_of, stat_of_found};
+use crate::locks::Guards;
 use crate::procfs::Pid;
 
 impl Draft {
@@ -50,6 +51,42 @@ impl Draft {
         }
         self.outline.lock().adopt(&file);
         Ok(())
+    }
+
+    /// Comes before an open to write, which is a change if it empties the file, or makes one that is no log.
+    pub(super) fn guard_open(&self, work: &mut Work, thread: Pid, flags: i32) {
+        if flags & libc::O_TRUNC != 0 {
+            work.guards = Guards::default();
+        }
+        if flags & libc::O_TRUNC != 0 || (flags & libc::O_APPEND == 0 && !self.is_listed()) {
+            self.guard_change(work, thread);
+        }
+    }
+
+    /// Comes before each change, whose save then depends on the thread's locks. Those do not stand for its standard
+    /// error, where it may have to say that it has lost one.
+    pub(super) fn guard_change(&self, work: &mut Work, thread: Pid) {
+        if !self.is_dirty() {
+            work.guards = Guards::default();
+        }
+        let (locks, processes) = (&self.desk.locks, &*self.desk.processes);
+        work.guards.add(locks, thread, || {
+            let (guards, file) = (locks.guards_of(processes, thread), self.writers.lock().file);
+            if guards.is_empty() || processes.is_stderr(thread, file) { Vec::new() } else { guards }
+        });
+    }
+
+    /// What a save depends on. An append undoes nothing, so a lost lock does not cost a log the lines of other writers,
+    /// nor those that have waited for the end of an outage.
+    pub(super) fn guards(&self, work: &Work, onto: Onto) -> Vec<Guard> {
+        let is_spared = onto.appends() && (work.guards.has_bystanders || self.is_pending(work));
+        if is_spared { Vec::new() } else { work.guards.all() }
+    }
+
+    /// A save has failed. The lock may end before the next, which must not then overwrite the next holder's work.
+    pub(super) fn outlast_guards(&self, work: &Work) {
+        let mut outline = self.outline.lock();
+        outline.truncates_exactly |= outline.overwrites() && !work.guards.all().is_empty();
     }
 
     pub fn file_number(&self) -> InodeNumber {

@@ -48,6 +48,7 @@ use crate::close::{Writers, require_seen};
 use crate::error::{Error, Result};
 use crate::fs::Handle;
 use crate::inodes::{Ino, Place, number_of};
+use crate::locks::Guards;
 use crate::procfs::Pid;
 
 pub struct Draft {
@@ -71,6 +72,7 @@ struct Work {
     claim: Option<Claim>,
     unsettled: Option<Unsettled>,
     lines: Lines,
+    guards: Guards,
     /// Why the last save failed, if it did.
     last_failure: Option<Error>,
     /// Why the draft can never be saved.
@@ -158,6 +160,7 @@ impl Draft {
             claim,
             unsettled,
             lines,
+            guards: Guards::default(),
             last_failure,
             failure,
             is_outdated,
@@ -238,6 +241,7 @@ impl Draft {
             self.see_newest().await?;
         }
         self.writers.lock().opened_by(thread, flags)?;
+        self.guard_open(&mut work, thread, flags);
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);
         if flags & libc::O_TRUNC != 0 {
@@ -279,6 +283,7 @@ impl Draft {
         job.into_iter().for_each(|job| self.writers.lock().note_sleeping(job));
         let (size, appends) = (self.size(), offset.is_none());
         self.writers.lock().note_message(thread, len);
+        self.guard_change(&mut work, thread);
         let admitted = self.writers.lock().written_by(thread, appends);
         let is_log = || self.writers.lock().is_log();
         let offset = offset.map_or(size, |it| self.outline.lock().locate(it, len, is_log));
@@ -329,6 +334,7 @@ impl Draft {
             self.writers.lock().written_by(thread, false)?;
         }
         if size != old {
+            self.guard_change(&mut work, thread);
             work.body.resize(size).await?;
             work.upload.touch(size);
             work.lines.forget();

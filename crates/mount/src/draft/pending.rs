@@ -46,7 +46,7 @@ struct Note {
 
 impl Draft {
     /// Whether it is a log that can be saved once an outage is over.
-    fn is_pending(&self, work: &Work) -> bool {
+    pub(super) fn is_pending(&self, work: &Work) -> bool {
         let is_outage =
             matches!(work.last_failure, Some(Error(libc::EROFS | libc::ETIMEDOUT | libc::ENOSPC)));
         is_outage && work.failure.is_none() && self.is_dirty() && self.writers.lock().is_log()
@@ -116,7 +116,7 @@ impl Desk {
     async fn take_up(self: &Arc<Desk>, note: Note, spool: Spool) {
         let (client, (dir, name)) = (self.client.as_user(note.user), note.place);
         let place = Place { dir, name };
-        let caller = Caller::new(0, self.processes.clone(), client.clone(), None);
+        let caller = Caller::new(0, self, client.clone(), None);
         let mut outline = Outline::of_new_file(&caller, place.clone(), note.access);
         outline.follow(note.origin);
         let base = outline.version().map(|version| {

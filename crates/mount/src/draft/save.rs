@@ -155,6 +155,7 @@ impl Draft {
             if work.unsettled.is_none() {
                 let _ = self.give_back(work, &mut carried).await;
             }
+            self.outlast_guards(work);
             self.desk.stats.count_failed_save(error);
             // A log is tried again every few seconds.
             if work.last_failure != Some(error) {
@@ -181,6 +182,7 @@ impl Draft {
                 None => work.upload.send_all(self, &work.body, from).await?,
             };
             work.body.spool.drop_note().await?;
+            sending.writer.set_guards(self.guards(work, onto));
             let (attempt, fence) = {
                 let mut outline = self.outline.lock();
                 let is_dated = outline.describe(sending.writer.set_path(&place)?, onto);

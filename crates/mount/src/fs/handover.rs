@@ -148,12 +148,15 @@ impl FileSystem {
                 .for_each(|it| it.set_outdated(!is_current));
             if !is_current {
                 self.drop_pages(readers[0].ino, 0).await?;
-                // Another's read would bring the old pages back, and the kernel serves those unasked. A `flock` is
-                // granted all the same, since `flock FILE command` reads nothing through its descriptor.
+                // A `flock` is granted all the same, since `flock FILE command` reads nothing through its descriptor.
                 let is_own = readers[0].ino == open.ino && matches!(wanted.owner, Owner::Record(_));
                 if is_own && newest.is_some() {
                     return Err(Error::CONFLICT);
                 }
+                // Another's read would bring the old pages back, and the kernel serves those unasked.
+                let (processes, holder, ino) =
+                    (self.desk.processes.clone(), wanted.process, readers[0].ino);
+                self.client.env().blocking(move || processes.bypass_cache(holder, ino)).await;
             }
         }
         Ok(true)

@@ -24,9 +24,6 @@ const RECORD_GRACE: Duration = Duration::from_millis(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
-/// How long a close may have been on its way to the mount. A guess at a thread's longest wait for a processor.
-const CLOSE_DELAY: Duration = Duration::from_secs(1);
-
 enum Attempt {
     Granted,
     Taken,
@@ -44,6 +41,7 @@ impl FileSystem {
     ) -> Result<()> {
         let open = self.files.get(wanted.handle)?;
         let (file, locks) = self.locks_of(caller, &open).await?;
+        let wanted = Lock { ino: open.ino, opener: open.process, ..wanted };
         let is_flock = matches!(wanted.owner, Owner::Flock(_));
         open.takes_record_locks.fetch_or(!is_flock, SeqCst);
         if is_flock {
@@ -59,7 +57,13 @@ impl FileSystem {
         let mut pause = FIRST_PAUSE;
         loop {
             let released = locks.released.notified();
-            match self.try_lock(caller, &open, (file, locks), (wanted, glance)).await? {
+            let attempt = match self.try_lock(caller, &open, (file, locks), (wanted, glance)).await
+            {
+                // The newest version cannot be found now. The holder must not read an older one, so this waits as a read does.
+                Err(Error::OUT_OF_REACH) if interrupted.is_some() => Attempt::Taken,
+                attempt => attempt?,
+            };
+            match attempt {
                 Attempt::Granted => return Ok(()),
                 Attempt::Outdated if interrupted.is_some() => return Err(Error(libc::EDEADLK)),
                 Attempt::Taken if interrupted.is_some() || Instant::now() < give_up_at => {}
@@ -102,6 +106,7 @@ impl FileSystem {
         let prepared = self.prepare_grant(open, locks, &mut wanted, glance).await;
         if let Ok(Attempt::Granted) = prepared {
             locks.table.lock().insert(Lock { since: Instant::now(), ..wanted });
+            self.desk.locks.note_grant();
         }
         locks.narrow(&self.desk.stats).await;
         prepared
@@ -200,11 +205,11 @@ impl FileSystem {
         {
             self.save_before_close(&closer, open, held.since).await;
         }
-        // Another thread may lock through another descriptor once this one has decided to close, as SQLite's do.
-        // To keep such a lock for longer does no harm, and it still ends with its own descriptor.
+        // Another thread may lock through another descriptor once this one has decided to close, as SQLite's do, and
+        // nothing shows how long ago that was. To keep such a lock does no harm, and it ends with its own descriptor.
         let was_held = |held: &Lock| {
             let is_rival = held.thread != thread && held.handle != handle;
-            held.since + if is_rival { CLOSE_DELAY } else { Duration::ZERO } <= began
+            !is_rival && held.since <= began
         };
         let is_chosen = |held: &Lock| held.owner == Owner::Record(owner) && was_held(held);
         let _ = self.give_up(thread, open, is_chosen, (0, END)).await;

@@ -2,12 +2,14 @@
 //!
 //! The kernel keeps locks by inode, and here one file has several: one for each version and each draft. So the
 //! mount keeps them, by file. It also holds leases for them in the primary region, which exclude other mounts.
-//! Its saves of a file name the exclusive lease, so the shard refuses them once that is lost. A shared lock is
-//! granted even if the primary cannot be asked, and then finds out afterwards whether the file has changed.
+//! Its saves of a file name the exclusive lease, so the shard refuses them once that is lost, and `guards` does
+//! the same for the holder's other writes. A shared lock is granted even if the primary cannot be asked, and then finds out
+//! afterwards whether the file has changed.
 //!
 //! `fs/locking.rs` has the system calls.
 
 mod glances;
+mod guards;
 mod leases;
 mod table;
 
@@ -17,6 +19,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use glances::Glances;
+use guards::Claims;
+pub use guards::Guards;
 use leases::Leases;
 pub use leases::{Answer, cannot_ask};
 use parking_lot::Mutex;
@@ -30,6 +34,9 @@ pub struct Locks {
     /// Whether locks and claims hold only among the processes of this mount.
     pub are_local: bool,
     pub glances: Glances,
+    claims: Claims,
+    /// How many locks and claims have been granted.
+    grants: AtomicU64,
     files: Mutex<HashMap<InodeNumber, Weak<FileLocks>>>,
 }
 
@@ -66,7 +73,8 @@ impl FileLocks {
 
 impl Locks {
     pub fn new(are_local: bool) -> Locks {
-        Locks { are_local, glances: Glances::default(), files: Mutex::default() }
+        let (glances, claims, grants, files) = Default::default();
+        Locks { are_local, glances, claims, grants, files }
     }
 
     pub fn get(&self, file: InodeNumber) -> Option<Arc<FileLocks>> {
@@ -92,7 +100,7 @@ impl Locks {
 
     pub fn drop_unused(&self) {
         self.files.lock().retain(|_, locks| locks.strong_count() > 0);
-        self.glances.drop_old();
+        self.claims.drop_ended();
     }
 
     /// Makes a save of `file` depend on this mount's lease, if it has taken one.

@@ -5,6 +5,7 @@ use std::time::Instant;
 use tidewater_protocol::lease::Ranges;
 
 use crate::fs::Handle;
+use crate::inodes::Ino;
 use crate::procfs::Pid;
 
 /// The last byte of a lock that covers a file however it grows.
@@ -24,6 +25,10 @@ pub struct Lock {
     pub owner: Owner,
     /// The open file through which it was taken. No lock outlives that.
     pub handle: Handle,
+    /// That file's inode, who opened it, and whether the kernel has let go of it.
+    pub ino: Ino,
+    pub opener: Pid,
+    pub is_closed: bool,
     pub process: Pid,
     pub thread: Pid,
     pub first: u64,
@@ -47,11 +52,14 @@ impl Lock {
         (first, last): (u64, u64),
         is_exclusive: bool,
     ) -> Lock {
-        let (process, thread, is_exposed, is_outdated) = Default::default();
+        let (ino, opener, is_closed, process, thread, is_exposed, is_outdated) = Default::default();
         let since = Instant::now();
         Lock {
             owner,
             handle,
+            ino,
+            opener,
+            is_closed,
             process,
             thread,
             first,
@@ -107,6 +115,11 @@ impl Table {
 
     pub fn shared_mut(&mut self) -> impl Iterator<Item = &mut Lock> {
         self.0.iter_mut().filter(|held| !held.is_exclusive)
+    }
+
+    /// The locks that were taken through `handle` are about to end, and are nobody's any more.
+    pub fn note_closed(&mut self, handle: Handle) {
+        self.0.iter_mut().for_each(|held| held.is_closed |= held.handle == handle);
     }
 
     /// What a lease must cover for the chosen locks, and for one that is `wanted`.

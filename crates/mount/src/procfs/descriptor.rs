@@ -35,11 +35,20 @@ impl Descriptor {
             if rights & libc::S_IWUSR == 0 || !modes.contains(&mode) {
                 return Ok(None);
             }
-            let cached = statx(CWD, &self.0, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-            let is_there = format!("{}:{}", cached.stx_dev_major, cached.stx_dev_minor) == device;
-            Ok(is_there.then_some(cached.stx_ino))
+            self.number_on(device)
         };
         look().or_else(|error| if error == Errno::NOENT { Ok(None) } else { Err(error) })
+    }
+
+    /// Whether it is seen to be of the inode with that node id on `device`.
+    pub fn leads_to(&self, device: &str, node: u64) -> bool {
+        matches!(self.number_on(device), Ok(Some(_))) && self.node_id() == Some(node)
+    }
+
+    fn number_on(&self, device: &str) -> Result<Option<u64>, Errno> {
+        let cached = statx(CWD, &self.0, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        let is_there = format!("{}:{}", cached.stx_dev_major, cached.stx_dev_minor) == device;
+        Ok(is_there.then_some(cached.stx_ino))
     }
 
     /// The number by which the kernel names its inode to a FUSE mount.

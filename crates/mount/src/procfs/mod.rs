@@ -9,6 +9,7 @@ mod descriptor;
 mod pidfd;
 mod real;
 mod system_call;
+mod uncached;
 
 use std::time::Duration;
 
@@ -86,6 +87,14 @@ pub trait Processes: Send + Sync {
 
     /// Whether the thread has a descriptor that writes to the draft with one of the `modes`. Nothing if that cannot be seen.
     fn has_open(&self, thread: Pid, file: Numbers, modes: &[Mode]) -> Option<bool>;
+
+    /// The process's descriptors of the inode with that node id, as far as they can be seen.
+    fn descriptors_of(&self, _process: Pid, _node: u64) -> Vec<u32> {
+        Vec::new()
+    }
+
+    /// Has every read through those descriptors come to the mount, if it may trace the process. This waits for the mount.
+    fn bypass_cache(&self, _process: Pid, _node: u64) {}
 
     /// Whether the file is the process's standard error. This may wait for a process that is in `exec`.
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool;

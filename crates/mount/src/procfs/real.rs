@@ -91,6 +91,23 @@ impl Processes for Procfs {
             .ok()?
     }
 
+    fn descriptors_of(&self, process: Pid, node: u64) -> Vec<u32> {
+        let may_look = self.thread(process).is_some_and(|it| !it.is_in_exec);
+        let Some(device) = self.device.get().filter(|_| may_look) else { return Vec::new() };
+        let entries = read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
+        let numbers = entries.filter_map(|it| it.file_name().to_str()?.parse().ok());
+        let is_of_node = |&number: &u32| Descriptor::of(process, number).leads_to(device, node);
+        numbers.take(MAX_DESCRIPTORS).filter(is_of_node).collect()
+    }
+
+    fn bypass_cache(&self, process: Pid, node: u64) {
+        let Some(device) = self.device.get() else { return };
+        let numbers = self.descriptors_of(process, node);
+        if let Err(error) = super::uncached::bypass_cache(process, &numbers, (device, node)) {
+            tracing::debug!(process, %error, "a lock's holder may be served another reader's pages");
+        }
+    }
+
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool {
         let stderr = Descriptor::of(process, libc::STDERR_FILENO.cast_unsigned());
         let number = self.device.get().and_then(|it| stderr.writes_to(it, &WRITING).ok()?);

@@ -181,6 +181,89 @@ fn a_mount_that_was_paused_for_too_long_cannot_save_under_its_lock() {
 }
 
 #[test]
+fn a_lost_lock_file_stops_every_write_of_its_holders_and_of_nobody_else() {
+    let machine = Machine::new();
+    let mount = machine.mounts[0].process.id();
+    let script = r#"
+        def daemon():
+            fcntl.flock(os.open("a/daemon.lock", os.O_RDONLY), fcntl.LOCK_EX)
+            orphan.append(Process()), orphan[0]("1")
+            ends.send(orphan[0].pipe)
+
+        kinds = ["flock", "lockf", "shell", "daemon", "excl"]
+        for kind in kinds:
+            os.mkdir(f"a/{kind}"), kind == "excl" or write(f"a/{kind}.lock", b"")
+            for name in "data", "ledger", "old":
+                write(f"a/{kind}/{name}", b"0")
+        orphan, (ends, pipes) = [], multiprocessing.Pipe()
+        holders, stranger = {kind: Process() for kind in kinds}, Process()
+        fork(lambda: (daemon(), ends.recv()))
+        holders["daemon"].pipe = pipes.recv()
+        pipes.send(None), os.wait()
+        for kind in "flock", "lockf":
+            holders[kind](f"lock = os.open('a/{kind}.lock', os.O_RDWR); fcntl.{kind}(lock, fcntl.LOCK_EX)")
+        holders["shell"]("lock = os.open('a/shell.lock', os.O_RDONLY); subprocess.check_call(['flock', str(lock)], pass_fds=[lock])")
+        holders["excl"]("lock = create('a/excl.lock', os.O_EXCL)")
+        stranger("temporary = create('a/temporary', os.O_EXCL)")
+        for kind, holder in holders.items():
+            holder(f"data = create('a/{kind}/data'); ledger = create('a/{kind}/ledger', os.O_APPEND); os.write(data, b'late')")
+            holder(f"os.dup2(create('a/{kind}/errors', os.O_APPEND), 2)")
+
+        os.kill(mount, signal.SIGSTOP)
+        try:
+            for kind in kinds:
+                if kind == "excl":
+                    os.close(create("b/excl.lock", os.O_EXCL)), os.unlink("b/excl.lock")
+                else:
+                    with open(f"b/{kind}.lock", "r+") as lock:
+                        (fcntl.lockf if kind == "lockf" else fcntl.flock)(lock, fcntl.LOCK_EX)
+                write(f"b/{kind}/data", b"1")
+        finally:
+            os.kill(mount, signal.SIGCONT)
+
+        for kind, holder in holders.items():
+            at = f"'a/{kind}/'"
+            for call in [
+                "os.close(data)", "os.write(ledger, b'late'); os.fsync(ledger)", f"create({at} + 'data')",
+                f"os.rename({at} + 'old', {at} + 'data')", f"os.unlink({at} + 'data')", f"os.truncate({at} + 'data', 0)",
+                f"os.mkdir({at} + 'new')", f"os.chmod({at} + 'data', 0)", f"os.close(create({at} + 'new', 0))",
+            ]:
+                with raises(errno.ESTALE):
+                    holder(call)
+            assert holder(f"subprocess.call(['rm', {at} + 'data'])") == 1
+            holder("os.fsync(2)")
+            assert b"Stale" in read(f"b/{kind}/errors")
+            assert [read(f"b/{kind}/{name}") for name in ("data", "ledger", "old")] == [b"1", b"0", b"0"]
+        stranger("write('a/flock/old', b'2'); os.close(temporary)")
+        for kind in "flock", "lockf":
+            holders[kind](f"fcntl.{kind}(lock, fcntl.LOCK_UN); write('a/{kind}/data', b'2')")
+        "#;
+    machine.python(&format!("\n        mount = {mount}{script}"));
+}
+
+#[test]
+fn what_an_unlock_failed_to_save_does_not_overwrite_the_next_holders_work() {
+    Machine::up("--regions 2 --storage-nodes 0 --shards 8", &["a", "b --region west"]).python(
+        r#"
+        write("a/lock", b""), write("a/data", b"0"), tidewater("--region", "west", "sync")
+        holder = Process()
+        holder("lock = os.open('b/lock', os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX); data = create('b/data'); os.write(data, b'late')")
+        tidewater("dev", "cut", "tw", "west")
+        eventually(lambda: subprocess.run([os.environ["TIDEWATER"], "--region", "west", "mkdir", "/probe"]).returncode == 69)
+        with raises(errno.EROFS, errno.ETIMEDOUT):
+            holder("fcntl.flock(lock, fcntl.LOCK_UN)")
+        tidewater("dev", "heal", "tw")
+        with open("a/lock") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX), write("a/data", b"2")
+        eventually(lambda: subprocess.run([os.environ["TIDEWATER"], "--region", "west", "put", "--replace", "/dev/null", "/healed"]).returncode == 0)
+        with raises(errno.ESTALE, errno.EROFS):
+            holder("os.close(data)")
+        assert read("a/data") == b"2"
+        "#,
+    );
+}
+
+#[test]
 fn local_locks_exclude_only_on_their_own_mount() {
     Machine::up(ONE_REGION, &["a --locks local", "b --locks local"]).python(
         r#"
@@ -345,12 +428,10 @@ fn a_close_spares_a_lock_that_another_thread_has_just_taken() {
         r#"
         write("a/f", b"x")
         other, closing, locking = Process(), os.open("a/f", os.O_RDWR), os.open("a/f", os.O_RDWR)
-        for _ in range(10):
-            began = time.monotonic()
-            together(lambda: fcntl.lockf(locking, fcntl.LOCK_SH)), os.close(os.dup(closing))
-            if time.monotonic() - began < 1:
-                with raises(errno.EAGAIN):
-                    other("fcntl.lockf(os.open('b/f', os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)")
+        for stall in [0] * 10 + [1.5]:
+            together(lambda: fcntl.lockf(locking, fcntl.LOCK_SH)), time.sleep(stall), os.close(os.dup(closing))
+            with raises(errno.EAGAIN):
+                other("fcntl.lockf(os.open('b/f', os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)")
         os.close(locking)
         other("fcntl.lockf(os.open('b/f', os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)")
         "#,
@@ -436,16 +517,11 @@ fn one_try_for_a_lock_fails_if_what_its_thread_has_just_read_is_out_of_date() {
         write("a/f", b"1")
         other, fd = Process(), os.open("b/f", os.O_RDONLY)
         take = lambda: fcntl.lockf(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        while True:
-            began = time.monotonic()
-            read("b/f"), other("write('a/f', b'2')")
-            try:
+        for stall in 0, 6:
+            read("b/f"), other("write('a/f', b'2')"), time.sleep(stall)
+            with raises(errno.EAGAIN):
                 take()
-            except BlockingIOError:
-                break
-            assert time.monotonic() - began > 5
-            fcntl.lockf(fd, fcntl.LOCK_UN)
-        take()
+            take(), fcntl.lockf(fd, fcntl.LOCK_UN)
         "#,
     );
 }

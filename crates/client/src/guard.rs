@@ -1,0 +1,127 @@
+//! Writes that take effect only while a lease is held, whichever file that is on.
+//!
+//! A lock file stands for data on any shard, and only its own shard knows who holds it. But nobody else is given a
+//! lease until a term has passed since its last renewal, by the cluster's time. So a guarded write may take effect
+//! only before then, and the group that decides it refuses it afterwards, however long its client has slept.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidewater_protocol::lease::{Lease, Leased, TERM};
+use tidewater_protocol::write::Op;
+use tidewater_protocol::{Inode, LeaseId, No, Time};
+use tokio::time::Instant;
+
+use crate::error::IsNo;
+use crate::mutate::MIN_LIFETIME;
+use crate::retrace::without_doubt;
+use crate::{Client, Error, Result};
+
+/// A guarded write is logged at least this long before the term ends, so that it has been committed by the time
+/// that the next holder reads. A guess, far above a commit's time and the skew between leaders.
+const MARGIN: Duration = Duration::from_secs(5);
+
+/// Stands for a lock or claim in [`Client::guarded_by`]. It does not keep the lease.
+#[derive(Clone)]
+pub struct Guard(Arc<Tenure>);
+
+struct Tenure {
+    lease: Lease,
+    /// For a claim, the file that it may become.
+    unlisted: Option<Inode>,
+    /// Nobody else has had the lease before this time. [`Time::MAX`] once it has ended without being lost.
+    until: Mutex<Time>,
+    is_given_up: AtomicBool,
+}
+
+impl Guard {
+    pub(crate) fn new(lease: Lease, unlisted: Option<Inode>) -> Guard {
+        let (until, is_given_up) = Default::default();
+        Guard(Arc::new(Tenure { lease, unlisted, until, is_given_up }))
+    }
+
+    /// Tells it from other guards.
+    pub fn id(&self) -> LeaseId {
+        self.0.lease.id
+    }
+
+    /// Whether the lease has ended without being lost, so that this refuses nothing any more.
+    pub fn is_lifted(&self) -> bool {
+        *self.0.until.lock() == Time::MAX
+    }
+
+    /// Whether its holder has let go of the lease, lost or not.
+    pub fn is_given_up(&self) -> bool {
+        self.0.is_given_up.load(Relaxed)
+    }
+
+    pub(crate) fn give_up(&self) {
+        self.0.is_given_up.store(true, Relaxed);
+    }
+
+    pub(crate) fn lift(&self) {
+        *self.0.until.lock() = Time::MAX;
+    }
+
+    /// Takes in the outcome of a grant or renewal.
+    pub(crate) fn note_renewal(&self, outcome: &Result<Time>) {
+        let mut until = self.0.until.lock();
+        match *outcome {
+            Ok(time) => *until = (time + TERM).max(*until),
+            // It had not run out, so it was released, or it was a claim and its name has got an entry.
+            Err(Error::No(No::LeaseLost, time)) if time < *until => *until = Time::MAX,
+            Err(_) => {}
+        }
+    }
+
+    pub(crate) fn note_release(&self, outcome: &Result<Time>) {
+        if outcome.is_ok() { self.lift() } else { self.note_renewal(outcome) }
+    }
+
+    fn not_after(&self) -> Time {
+        *self.0.until.lock() - MARGIN
+    }
+
+    async fn renew(&self, client: &Client, deadline: Instant) -> Result<()> {
+        let renewed = client.mutate(Op::Renew(self.0.lease.clone()), deadline).await;
+        let renewed = renewed.map(|outcome| outcome.time).map_err(without_doubt);
+        self.note_renewal(&renewed);
+        if let (Leased::Name(dir, name), Some(file)) = (&self.0.lease.on, self.0.unlisted)
+            && renewed.is_no(No::LeaseLost)
+        {
+            // A claim that was listed while its holder slept is that holder's lock file still.
+            match client.locate((*dir, name), Time::ZERO, file, None).await {
+                Ok(_) => self.lift(),
+                Err(Error::No(..)) => {}
+                Err(error) => return Err(error.before_write()),
+            }
+        }
+        if self.is_lifted() { Ok(()) } else { renewed.map(drop) }
+    }
+}
+
+impl Client {
+    /// A view whose writes say [`No::LeaseLost`] if any of those leases has gone to another.
+    pub fn guarded_by(&self, guards: Vec<Guard>) -> Client {
+        Client { guards: (!guards.is_empty()).then(|| guards.into()), ..self.clone() }
+    }
+
+    /// Renews those of the view's guards that are near the end of their terms, or says [`No::LeaseLost`].
+    pub async fn require_guards(&self) -> Result<()> {
+        self.renew_guards(crate::retry::deadline_after(self.timeout)).await.map(drop)
+    }
+
+    /// The same. It returns the last time at which a write may take effect.
+    pub(crate) fn renew_guards(&self, deadline: Instant) -> BoxFuture<'_, Result<Time>> {
+        Box::pin(async move {
+            let guards = self.guards.as_deref().unwrap_or_default();
+            for guard in guards.iter().filter(|it| it.not_after() < self.now() + MIN_LIFETIME) {
+                guard.renew(self, deadline).await?;
+            }
+            Ok(guards.iter().map(Guard::not_after).fold(Time::MAX, Time::min))
+        })
+    }
+}
