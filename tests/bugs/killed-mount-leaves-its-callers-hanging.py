@@ -6,8 +6,12 @@ Only the end of the mount would end that read, and the mount cannot end before t
 """
 from rig import *
 
-def wchans(pid):
-    return [(task / "wchan").read_text() for task in Path(f"/proc/{pid}/task").iterdir()]
+def waits_in(pid, *places):
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            if any(place in (task / "wchan").read_text() for place in places):
+                return True
+    return False
 
 given(os.getuid() == 0, "run it as root")
 with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
@@ -23,11 +27,11 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
         for node in c.nodes(role="storage"):
             c.signal(node["name"], signal.SIGSTOP)
         reader.stdin.write(b"\n"), reader.stdin.flush()
-        given(within(30, lambda: "folio" in wchans(reader.pid)[0]), "the read does not wait")
+        given(within(30, lambda: waits_in(reader.pid, "folio", "page", "request_wait")), "the read does not wait")
         with open(b / "f", "ab") as file:
             file.write(b"line")
         looker = subprocess.Popen(["sh", "-c", f"while stat -L /proc/{reader.pid}/fd/{fd}; do sleep 0.2; done"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        within(10, lambda: any("folio" in it for it in wchans(c.mounts[a].pid)))
+        within(10, lambda: waits_in(c.mounts[a].pid, "folio", "page"))
         c.mounts[a].kill()
         promise(within(20, lambda: reader.poll() is not None), "the reader still waits, 20 s after the mount was killed")
     finally:
