@@ -27,7 +27,8 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
         for node in c.nodes(role="storage"):
             c.signal(node["name"], signal.SIGSTOP)
         reader.stdin.write(b"\n"), reader.stdin.flush()
-        given(within(30, lambda: waits_in(reader.pid, "folio", "page", "request_wait")), "the read does not wait")
+        # The kernel does not always say where a thread waits, and the promise is owed anyway.
+        within(10, lambda: waits_in(reader.pid, "folio", "page", "request_wait"))
         with open(b / "f", "ab") as file:
             file.write(b"line")
         looker = subprocess.Popen(["sh", "-c", f"while stat -L /proc/{reader.pid}/fd/{fd}; do sleep 0.2; done"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
