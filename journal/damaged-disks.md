@@ -18,7 +18,7 @@ otherwise works. While running it stops the node and leaves a note, which has th
 that opening does not read stopped the node again and again. Setting the directory aside at once would have been simpler, but would give up good data whenever a disk was away for a moment.
 
 A damaged entry that has been applied stops nothing: the log is cut past it, and a follower that needs it gets a
-snapshot.
+snapshot. [At a start too](bugs/882-rot-in-an-old-segment.md).
 
 ## What the libraries hide
 

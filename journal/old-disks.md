@@ -112,9 +112,8 @@ the stores back was of no use: all since their last flush was gone. Now the log 
 
 ## What is not covered
 
-- A majority that is rolled back *and* rebooted knows nothing of it, nor does one whose logs are damaged only in their last write. It goes on from what it has, [in new terms](bugs/111-lost-terms-used-again.md), and whoever has more is diverged.
-- If every voter of some past membership comes back with a disk from that time, they form a group of their own.
-  Nothing that they can see tells them otherwise.
+- A majority that is rolled back *and* rebooted knows nothing of it, nor does one whose logs are damaged only in their last write. Unless a [witness](bugs/880-witnesses-of-a-replica-set.md) in reach has more, it goes on from what it has, [in new terms](bugs/111-lost-terms-used-again.md), and whoever has more is diverged.
+- If every voter of some past membership comes back with a disk from that time, and reaches no witness, they form a group of their own.
 - A survey does not ask a voter that has been removed. In theory one that does not know of its removal could win
   with a forgotten vote, if its candidacy outlasted the voter's reboot and survey. No run has shown it.
 - A mark that fits an old disk, on a machine that the node had left, is contradicted only by [a voter that has heard of the later one](bugs/112-old-machine-of-a-moved-voter.md).

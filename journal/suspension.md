@@ -20,7 +20,7 @@ A knows that C has been silent. But silence proves nothing: B and C may have gon
 A leader logs *suspend C* once C has been out of touch for 40 s and a majority without it is ready, and *reinstate C* once C has caught up and is proven. The placement has room for one suspended node.
 A replica stops counting C when the first entry is in its log, and counts it again when it has applied the second.
 
-A survey leaves C out if some voter has applied the suspension, and none of the voters that it asks has a reinstatement in its log. It asks all the others. As ever, it assumes that each quorum has a voter that has lost nothing.
+A survey leaves C out if some voter has applied the suspension, and none of the voters that it asks has a reinstatement in its log. It asks all the others, and [witnesses](bugs/880-witnesses-of-a-replica-set.md) can make it ask C too. As ever, it assumes that each quorum has a voter that has lost nothing.
 
 1. **The reinstatement is not committed.** Whoever commits it has not applied it, and so uses a majority without C. One of those has lost nothing, is asked, and would have shown it.
 2. **Every committed entry is on a majority without C.** Committed entries form one log. Whoever committed the suspension or a later entry had the suspension in its log, and by 1 had not applied a reinstatement.
@@ -37,12 +37,12 @@ C cannot stand for election. If its log were the best, it would be a floor that 
 
 Suppose A fails while C is suspended, and then C returns. B and C are a majority, and B has everything, but they do not write. Before, they did.
 
-No rule can allow both. If B and C went on, then C went away, B came back with a disk from before, and A returned, A and B would see exactly what they see after an innocent reboot. One old disk would lose writes,
-which P6 forbids. We chose the case that takes two failures in a certain order over the one that takes a reboot. `vouch` makes B count C, and then reinstate it at once.
+No rule among the voters can allow both. If B and C went on, then C went away, B came back with a disk from before, and A returned, A and B would see exactly what they see after an innocent reboot. One old disk would lose writes,
+which P6 forbids. We chose the case that takes two failures in a certain order over the one that takes a reboot. `vouch` makes B count C, and then reinstate it at once. It first tells the storage nodes, so that no later survey relies on that suspension.
 
 A node that is only cut off from the leader is suspended too. A node that is back says that it has caught up only once it is reinstated, so a rolling restart waits for that.
 
-Two voters of three that are both rolled back to a time of suspension, and rebooted, now serve that past. Before, they would have waited for the third. That is beyond P1.
+Two voters of three that are both rolled back to a time of suspension, and rebooted, serve that past unless a witness knows better. Before, they would have waited for the third. That is beyond P1.
 
 ## How we know
 
@@ -52,7 +52,7 @@ Two voters of three that are both rolled back to a time of suspension, and reboo
 - Real processes: `metadata_faults.rs` kills one node, waits for the suspension, reboots one and then both of the others, and goes through the case above.
 
 The 40 s were first counted in pulses, which a busy node skips. In an audit on an overloaded machine, a voter that had been dead for 63 s was not suspended yet, and the next reboot
-stopped the primary. They are now counted by the monotonic clock, less the node's own pauses.
+stopped the primary. They are now counted by the monotonic clock, less the node's own pauses, and [across restarts](bugs/516-a-restart-put-off-the-suspension.md).
 
 We first gave the simulator's ordinary seeds a delay of 0.5 to 16 s. Seeds 343, 558 and 1545 then stopped for good: each destroys a voter just after another has been away for longer than that. That is the cost above, and the
 simulator has no operator, so those seeds keep the real 40 s.

@@ -6,8 +6,11 @@
 
 **Fix.** Storage nodes ask for the mark once a second anyway. They now keep the highest, and send it with their heartbeats. Metadata nodes that have no mark do not trust disks that are behind it, and say "retry" until the primary is back or an operator vouches.
 
-**Not covered.** Writes of the last second or so before the reboot, and a region whose storage nodes have all restarted too, or that has none. Their memory is not stored.
+**A gap, found later.** Storage nodes forgot the mark when they restarted too, as after a power cut of the region. They now store it once a second, on one disk. A metadata node without a mark asks them, and goes by the disks only once half have answered.
+So such a region says "retry" until those are up.
 
-**Test.** The script.
+**Not covered.** Writes of the last second or two before the reboot, and a region without storage nodes: [881](881-the-last-second-of-a-region.md).
 
-**Cost.** A time in each heartbeat and each report of the mark.
+**Test.** The script, and `storage_nodes_remember_the_tide_mark_through_a_power_cut`.
+
+**Cost.** A time in each heartbeat and each report of the mark. One sync a second on each storage node outside the primary.

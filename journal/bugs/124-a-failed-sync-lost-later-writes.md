@@ -13,4 +13,5 @@ No real kernel was made to fail a sync.
 **Cost.** A start writes up to 8 MiB of log, and the journals, which are kept below about 128 MiB.
 
 **Left.** By reading: when a sync by one of fjall's workers fails, ours can succeed in the moment before that worker makes its error known. The node stops at its next write, and the
-start mends the journal. Only a power cut in between would leave an older store than the node had counted on.
+start mends the journal. Only a power cut in between would leave an older store than the node had counted on. That is an old disk like any other: the log is played again if it reaches back that far, and otherwise the replica
+knows of its loss, and does not vote. So no promise rests on this, and we have left it.

@@ -8,4 +8,5 @@
 
 **Test.** The script, and `a_coordinator_that_has_lost_its_log_begins_a_later_reign_than_the_shards_have_seen`.
 
-**Cost.** `TakeOver` carries the term. If the lost stretch had a leap of its own, and the wall clocks now show an earlier time than they did then, the reign still falls. That ends with a reboot of the set once they are past it.
+**Cost.** `TakeOver` carries the term. If the lost stretch had a leap of its own, and the wall clocks now show an earlier time than they did then, it takes a [witness](880-witnesses-of-a-replica-set.md) of that leap to pass it.
+With none in reach the reign still falls. That ends with a reboot of the set, and a `vouch` if it then waits, once there is one or the clocks are right.

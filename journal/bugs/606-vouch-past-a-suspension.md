@@ -1,8 +1,18 @@
-# 606: `vouch` past a suspension can lose writes (open)
+# 606: `vouch` past a suspension can lose writes (open where there is no witness)
 
-**Showed.** C is suspended and A dies. B and C are vouched for, and write. Then C is away, A returns, and B reboots. If B's disk is whole, nothing is lost. If it is from before the `vouch`, A and B serve without those writes.
+**Showed.** C is suspended and A dies. B and C are vouched for, and write. Then C is away, A returns, and B reboots. If B's disk is whole, nothing is lost. If it is from before the `vouch`, A and B served without those writes.
+The same held for two voters that are both rolled back to a suspension, and for all voters of a past membership.
 
-**Not fixed.** A and B then see exactly what they see after an innocent reboot during the suspension ([why](../suspension.md)). Only C knows better, and not waiting for C is what a suspension is for. The same holds for two voters that are both rolled back
-to a suspension, and for all voters of a past membership. It would take a witness outside the set. Such a restart now [leaps](111-lost-terms-used-again.md), so by reading a node that returns with the lost writes is diverged and keeps them.
+**Fix.** All three are mended [by witnesses](880-witnesses-of-a-replica-set.md): the primary's storage nodes, and the metadata nodes of other regions.
 
-**Test.** `a_reboot_after_a_vouch_past_a_suspension_loses_nothing`, and `nor_does_an_old_disk`, which is expected to fail.
+**What is left.**
+
+- A primary with no storage nodes, or with most of them down at the `vouch` and until B and C have both gone. `vouch` does not refuse then, since it is the last resort. Other regions still help, if they are in reach and have had the writes.
+- Storage nodes that have lost or been replaced with their disks, so many that all which answer have forgotten. They are told the committed entries again within five minutes.
+- In the second and third case, which are beyond P1, a cut between those voters and every witness.
+
+**Why no fix is possible without one.** Take a second run, in which A and B lose power at the moment when A died in the first, and later return with their own disks. B's backup in the first run is its disk of that moment. So both have the same disks in both runs, and
+hear the same from everyone in reach. They must serve in the second run, since after a minute with one node dead the others may reboot. So they serve in the first. Nothing that the vouched node writes can help, since it is what was rolled back.
+Such a restart [leaps](111-lost-terms-used-again.md), so by reading a node that returns with the lost writes is diverged and keeps them.
+
+**Test.** `nor_does_an_old_disk` in `consensus`, and `nor_in_a_cluster_of_one_replica_set_and_nothing_else` in the simulator, which are expected to fail.

@@ -12,6 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_protocol::block::{BlockId, Listing, PAGE_BYTES, Refusal};
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::volume::Epoch;
+use tidewater_protocol::witness::Testimony;
 use tidewater_protocol::{ClusterId, DiskId, Time, VolumeId};
 
 use crate::epochs::Epochs;
@@ -20,7 +21,9 @@ use crate::generation::GenerationFile;
 use crate::pages::Extent;
 use crate::space::Space;
 use crate::store::{MAX_PACKED_BLOCKS, Store, cost_bytes};
-use crate::{Block, FileSystem, OpenError, ScrubTimes, Usage, Wait, identity, scrub_times};
+use crate::{
+    Block, FileSystem, OpenError, ScrubTimes, Usage, Wait, identity, scrub_times, testimony,
+};
 
 /// Changes to one block take turns. Blocks share this many locks, so that few others wait with them.
 const LOCKS: usize = 4096;
@@ -47,6 +50,7 @@ pub struct Disk {
     /// Whether the device has failed since it last passed a probe.
     suspect: AtomicBool,
     probing: Mutex<()>,
+    testifying: Mutex<()>,
 }
 
 impl Disk {
@@ -75,6 +79,7 @@ impl Disk {
             acknowledged: Mutex::default(),
             suspect: false.into(),
             probing: Mutex::default(),
+            testifying: Mutex::default(),
         })
     }
 
@@ -325,6 +330,18 @@ impl Disk {
     /// Durably notes when each volume was last scrubbed. Calls must take turns.
     pub fn set_scrub_times(&self, times: &ScrubTimes) -> Result<(), Refusal> {
         self.attempt(|| scrub_times::save(&*self.files, times))
+    }
+
+    /// All that was given to [`Disk::add_testimony`]. A disk that has been emptied does not answer.
+    pub fn testimony(&self) -> Result<Testimony, Refusal> {
+        let _alone = self.testifying.lock();
+        self.usage().and_then(|_| self.attempt(|| testimony::load(&*self.files)))
+    }
+
+    /// Durably adds to what the disk can testify to.
+    pub fn add_testimony(&self, news: &Testimony) -> Result<(), Refusal> {
+        let _alone = self.testifying.lock();
+        self.usage().and_then(|_| self.attempt(|| testimony::add(&*self.files, news)))
     }
 
     /// Locks are taken in the order of their numbers, so those who take several cannot deadlock.

@@ -41,6 +41,7 @@ fn add_disk(samples: &mut Samples) {
     disk.enforce(example(), example()).unwrap();
     disk.advance_generation(example()).unwrap();
     disk.set_scrub_times(&[(example(), example())].into()).unwrap();
+    disk.add_testimony(&example()).unwrap();
     for geometry in Geometry::ALL {
         for (block_bytes, is_packed) in [(5000, true), (600_000, false)] {
             let block = span(geometry, block_bytes).blocks().last().unwrap().clone();

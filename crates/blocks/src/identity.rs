@@ -7,7 +7,7 @@ use std::io;
 
 use tidewater_protocol::{ClusterId, DiskId};
 
-use crate::{FileSystem, block_files, disk, epochs, packs, scrub_times};
+use crate::{FileSystem, block_files, disk, epochs, packs, scrub_times, testimony};
 
 /// The version of everything on a disk: its names, its checksums and its erasure code.
 pub(crate) const FORMAT: u32 = tidewater_protocol::format::DISK_FORMAT;
@@ -53,7 +53,7 @@ pub(crate) fn establish(
     let is_stray = |name: &&String| {
         let dirs = [block_files::DIR, packs::DIR, epochs::DIR, "lost+found"];
         let files = [scrub_times::FILE, scrub_times::UNFINISHED, REVOKED_FILE, disk::PROBE];
-        !dirs.contains(&name.as_str()) && !files.contains(&name.as_str())
+        ![&dirs[..], &files, &testimony::FILES].concat().contains(&name.as_str())
     };
     let disk = match (marks.next(), marks.next(), names.iter().find(is_stray)) {
         (Some(mark), None, _) => Some(parse(mark, cluster)?),

@@ -25,6 +25,7 @@ pub mod segment;
 mod space;
 mod span;
 mod store;
+pub mod testimony;
 
 pub use code::rebuild;
 pub use disk::Disk;

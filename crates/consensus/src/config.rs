@@ -20,6 +20,8 @@ pub struct Config {
     /// Whether voters whose logs are all empty may begin at once. If not, they wait for
     /// [`Host::allow_founding`](crate::Host::allow_founding), since they may all have lost their disks.
     pub may_found: bool,
+    /// Whether surveys wait for [`Host::hear_witnesses`](crate::Host::hear_witnesses).
+    pub has_witnesses: bool,
     /// The sizes of logs, flushes and the cache.
     pub limits: Limits,
 }

@@ -10,6 +10,7 @@
 //! get cut, so each state keeps the entries on both sides of each leap as [`Landmarks`].
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::Time;
 
 use crate::message::Position;
 
@@ -31,21 +32,26 @@ impl Position {
 
 /// The applied entries before and after each leap, the oldest first.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Landmarks(Vec<Position>);
+pub struct Landmarks {
+    entries: Vec<Position>,
+    /// The log time at the last leap, or zero.
+    pub time: Time,
+}
 
 impl Landmarks {
     /// Takes note of two entries in a row, and says whether there was a leap between them.
-    pub fn note(&mut self, before: Position, after: Position) -> bool {
+    pub fn note(&mut self, before: Position, after: Position, time: Time) -> bool {
         let is_leap = after.term >= before.term + LEAP_TERMS;
         if is_leap {
-            self.0.extend([before, after]);
-            self.0.drain(..self.0.len().saturating_sub(MAX_LANDMARKS));
+            self.time = time;
+            self.entries.extend([before, after]);
+            self.entries.drain(..self.entries.len().saturating_sub(MAX_LANDMARKS));
         }
         is_leap
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Position> {
-        self.0.iter().copied()
+        self.entries.iter().copied()
     }
 
     pub fn contradict(&self, entry: Position) -> bool {

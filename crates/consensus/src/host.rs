@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_net::{Env, Peers, Router, Task};
 use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::witness::Testimony;
 use tidewater_protocol::{Failure, GroupId, NodeId, Role, Time};
 use tidewater_store::{Fault, Overlay, State};
 use tokio::sync::mpsc::error::TrySendError;
@@ -19,7 +20,7 @@ use crate::message::Envelope;
 use crate::node::{Node, Request};
 use crate::reads::{Ask, Reads, confirm_reads};
 use crate::replica::Proposal;
-use crate::{Clock, Config, Disks, Machine, Placement, Seats, Status};
+use crate::{Clock, Config, Disks, Heard, Machine, Placement, Seats, Status};
 
 /// The largest command.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
@@ -182,7 +183,7 @@ impl<M: Machine> Host<M> {
     }
 
     /// Whether a replica here, or at a node that shares a group with this one, has writes that its
-    /// group has given up. A node that has fallen silent counts as it was last heard by this process.
+    /// group has given up. A node that has fallen silent counts as it was last heard.
     pub fn knows_of_divergence(&self) -> bool {
         self.0.shared.knows_of_divergence.load(Relaxed)
     }
@@ -217,9 +218,30 @@ impl<M: Machine> Host<M> {
         status.await.unwrap_or_default()
     }
 
+    /// What the replicas here know to be committed.
+    pub async fn testimony(&self) -> Result<Testimony, Failure> {
+        let (reply, testimony) = oneshot::channel();
+        self.tell(Request::Testimony(reply)).await;
+        testimony.await.map_err(|_| Failure::Unreachable)
+    }
+
+    /// Passes on what witnesses have said since this process started, and how many have answered.
+    pub async fn hear_witnesses(&self, said: Testimony, heard: Heard) {
+        self.tell(Request::HearWitnesses(said, heard)).await;
+    }
+
+    /// The suspensions that [`Host::vouch`] could override now.
+    pub async fn overrides(&self) -> Testimony {
+        let (reply, overrides) = oneshot::channel();
+        self.tell(Request::Overrides(reply)).await;
+        overrides.await.unwrap_or_default()
+    }
+
     /// The operator's word that this node's disk is not old: its replicas stop waiting for voters
-    /// that are out of reach. If the word is wrong, committed entries may be lost.
-    pub async fn vouch(&self) {
+    /// that are out of reach. If the word is wrong, committed entries may be lost. Of the suspensions it
+    /// overrides only those that the witnesses have been `told` of.
+    pub async fn vouch(&self, told: Testimony) {
+        self.tell(Request::Told(told)).await;
         self.tell(Request::Vouch).await;
     }
 

@@ -5,11 +5,12 @@
 //! names it. The data directory's format version covers all of this.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{GroupId, Time, codec};
+use tidewater_protocol::{GroupId, NodeId, Time, codec};
 use tidewater_store::{Fault, Store};
 
 use crate::history::Landmarks;
@@ -51,6 +52,10 @@ pub struct Header {
     pub seals: Vec<(GroupId, Seal)>,
     /// How far this log has come, and those of the other voters (see `node/serials.rs`).
     pub serials: StoredSerials,
+    /// For how long the voters had been out of touch that were.
+    pub silences: Vec<(NodeId, Duration)>,
+    /// The peers that had a diverged replica when they were last heard.
+    pub diverged: Vec<NodeId>,
 }
 
 /// A group's record in the log.
@@ -114,7 +119,7 @@ impl Applied {
     /// Founders start after an entry that no log holds, so anyone else needs a snapshot, and learns
     /// the members from it.
     pub fn founding(placement: Placement) -> Applied {
-        let members = Members { index: FOUNDING.index, placement };
+        let members = Members { term: FOUNDING.term, index: FOUNDING.index, placement };
         Applied { position: FOUNDING, time: Time::ZERO, members, landmarks: Landmarks::default() }
     }
 }

@@ -23,6 +23,7 @@ pub struct Placement {
 /// The placement that is in force, and the entry that made it so.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
+    pub term: u64,
     pub index: u64,
     pub placement: Placement,
 }

@@ -14,7 +14,7 @@
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
 //! 5. In the background: `pruning`, which waits for `replication`, the `upkeep` of blocks, the
-//!    `registry` and its `map` and `stored_map`, `dates` and `founding`.
+//!    `registry` and its `map` and `stored_map`, `dates`, `founding` and `witnesses`.
 //! 6. For operators: `status`, `data_disk`, `vitals` and `inspect`.
 
 mod ancestry;
@@ -45,6 +45,7 @@ mod upkeep;
 mod uptime;
 mod vitals;
 mod window;
+mod witnesses;
 mod writes;
 
 use std::path::PathBuf;
@@ -122,6 +123,7 @@ impl MetadataServer {
             registry::routes,
             status::routes,
             vitals::routes,
+            witnesses::routes,
         ] {
             routes(&node, &mut router);
         }
@@ -136,6 +138,8 @@ impl MetadataServer {
         if node.is_primary() {
             seals::routes(&node, &mut router);
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
+            tasks.push(env.spawn_owned(node.clone().hear_witnesses()));
+            tasks.push(env.spawn_owned(node.clone().inform_witnesses()));
             tasks.push(env.spawn_owned(node.clone().seal()));
             tasks.push(env.spawn_owned(node.clone().ask_for_seals()));
             tasks.push(env.spawn_owned(node.clone().coordinate()));
@@ -146,6 +150,7 @@ impl MetadataServer {
             tide::routes(&node, &mut router);
             tasks.push(env.spawn_owned(node.clone().follow_tide(high_water)));
             tasks.push(env.spawn_owned(node.clone().dispel_doubt()));
+            tasks.push(env.spawn_owned(node.clone().hear_witnesses_of_tide()));
             tasks.push(env.spawn_owned(node.clone().store_floor(store)));
             tasks.push(env.spawn_owned(node.clone().report_to_primary()));
         }

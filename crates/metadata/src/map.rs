@@ -46,7 +46,7 @@ impl Node {
         (!all.is_empty()).then(|| self.peers.metadata_at(draw()))
     }
 
-    async fn newer_map(&self, contact: Option<Peer>) -> Option<ClusterMap> {
+    pub async fn newer_map(&self, contact: Option<Peer>) -> Option<ClusterMap> {
         let map = self.map();
         // A region that is retired keeps its last map, and so behaves as if it were cut off.
         let is_newer =
@@ -117,6 +117,7 @@ pub fn host_config(Config { node, map, limits, .. }: &Config) -> tidewater_conse
         addresses: metadata_nodes(map).map(|(id, address)| (id, address.to_owned())).collect(),
         founding: founded.map(|group| (group, placement(map, group))).collect(),
         may_found: false,
+        has_witnesses: map.nodes[node].region == RegionId::PRIMARY,
         limits: *limits,
     }
 }

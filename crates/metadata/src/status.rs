@@ -38,7 +38,7 @@ impl Node {
 
     async fn vouch(self: Arc<Self>, _: Context, _: Vouch) -> Result<(), Failure> {
         self.vouch_for_tide();
-        self.host.vouch().await;
+        self.vouch_for_replicas().await;
         Ok(())
     }
 

@@ -132,6 +132,8 @@ methods! {
     30 Envelope: Meta,
     31 Ask: Meta,
     32 Bootstrap: Admin,
+    37 AskWitness: Meta,
+    38 TellWitness: Meta,
 
     // Background work: 40 to 59.
     40 Chores: Meta | Storage,

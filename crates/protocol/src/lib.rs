@@ -49,6 +49,7 @@ mod veil;
 mod version;
 pub mod vitals;
 pub mod volume;
+pub mod witness;
 pub mod write;
 mod xattrs;
 

@@ -10,6 +10,7 @@ mod leftovers;
 mod node;
 mod probes;
 mod suspects;
+mod witness;
 
 pub use node::{DiskConfig, StartError, Storage, Urgency};
 pub use tidewater_blocks::REVOKED_FILE;

@@ -11,12 +11,13 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewater_protocol::witness::{Milestones, Testimony};
 use tidewater_protocol::{Date, DateOffset, Failure, GroupId, HashMap, NodeId, Time};
 use tokio::sync::oneshot;
 
 use crate::links::BEAT_PULSES;
 use crate::message::{Envelope, Message};
-use crate::replica::{Context, Proposal, Replica};
+use crate::replica::{Context, Heard, Proposal, Replica};
 use crate::{Machine, Placement, Status};
 use schedule::Schedule;
 use serials::Serials;
@@ -30,6 +31,11 @@ pub enum Request<M: Machine> {
     Seal(Time),
     Place(GroupId, Placement),
     Status(oneshot::Sender<Vec<Status>>),
+    Testimony(oneshot::Sender<Testimony>),
+    HearWitnesses(Testimony, Heard),
+    Overrides(oneshot::Sender<Testimony>),
+    /// The witnesses have been told of these overrides.
+    Told(Testimony),
     Vouch,
     AllowFounding,
     HandOver(oneshot::Sender<()>),
@@ -72,6 +78,18 @@ impl<M: Machine> Node<M> {
                 all.sort_by_key(|status| status.group);
                 drop(reply.send(all));
             }
+            Request::Testimony(reply) => drop(reply.send(self.testimony(Replica::milestones))),
+            Request::HearWitnesses(said, heard) => {
+                self.cx.hearing.said.merge(&said);
+                self.cx.hearing.heard = heard.max(self.cx.hearing.heard);
+                self.wake_all(Replica::seek_proof);
+            }
+            Request::Overrides(reply) => {
+                drop(reply.send(self.testimony(|replica| replica.override_to_tell(&self.cx))));
+            }
+            Request::Told(overrides) => {
+                self.cx.hearing.told.iter_mut().for_each(|told| told.merge(&overrides));
+            }
             Request::Vouch => self.wake_all(Replica::vouch),
             Request::AllowFounding => {
                 self.cx.may_found = true;
@@ -98,11 +116,16 @@ impl<M: Machine> Node<M> {
             return;
         }
         // The sender has had its echo by now, so this cannot hide that its disk is old.
-        if let Some(number) = envelope.serial
-            && self.voters.contains(&self.cx.me)
-            && self.voters.contains(&from)
-        {
+        if let Some(number) = envelope.serial.filter(|_| self.votes_with(from)) {
             self.serials.handle_serial(from, Serial { boot: envelope.from_boot, number });
+        }
+        for &(node, serial) in &envelope.hearsay {
+            if self.votes_with(node) {
+                self.serials.handle_hearsay(node, serial);
+            }
+        }
+        if self.votes_with(from) {
+            self.cx.links.resume_silences(&envelope.silences);
         }
         for (group, message) in envelope.messages {
             if !self.cx.shared.has_place_for(group) || !message.is_well_formed() {
@@ -126,7 +149,9 @@ impl<M: Machine> Node<M> {
         }
         self.drive_clock(wall);
         self.has_diverged = self.replicas.values().any(|replica| replica.has_diverged());
-        let is_known = self.has_diverged || self.cx.links.has_any_diverged();
+        let diverged = self.cx.links.diverged();
+        let is_known = self.has_diverged || !diverged.is_empty();
+        self.schedule.note_diverged(diverged);
         self.cx.shared.knows_of_divergence.store(is_known, Relaxed);
         if self.cx.pulse % BEAT_PULSES == 1 {
             self.cx.links.beat(&self.partners, &self.voters);
@@ -167,6 +192,12 @@ impl<M: Machine> Node<M> {
         (envelope.serial, envelope.echo) =
             (is_told.then(|| self.serials.synced()), self.serials.heard_of(to));
         envelope.has_diverged = self.has_diverged;
+        if self.votes_with(to) {
+            let others = self.voters.iter().filter(|&&node| node != to);
+            envelope.hearsay =
+                others.filter_map(|&it| Some((it, self.serials.heard_of(it)?))).collect();
+            envelope.silences = self.cx.links.silences(&self.voters);
+        }
         Some((to, envelope))
     }
 
@@ -188,6 +219,16 @@ impl<M: Machine> Node<M> {
             activate(&mut self.active, replica);
         }
         replica.handle_message(&mut self.cx, from, message);
+    }
+
+    /// Whether this node and `other` are two voters.
+    fn votes_with(&self, other: NodeId) -> bool {
+        other != self.cx.me && self.voters.contains(&self.cx.me) && self.voters.contains(&other)
+    }
+
+    fn testimony(&self, of: impl Fn(&Replica<M>) -> Option<Milestones>) -> Testimony {
+        let groups = self.replicas.iter().filter_map(|(&group, it)| Some((group, of(it)?)));
+        Testimony { groups: groups.collect(), ..Testimony::default() }
     }
 
     /// Begins a new lineage, as if the machine had rebooted, unless this process has begun one.

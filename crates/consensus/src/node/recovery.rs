@@ -35,15 +35,27 @@ impl<M: Machine> Node<M> {
         };
         tracing::info!(log_is_whole = lineage.is_some(), has_lost, "recovering the replicas");
         let loss = if has_lost { boot } else { old.as_ref().map_or(0, |old| old.loss) };
-        let (clock, seals, serials) =
-            old.map(|old| (old.clock, old.seals, old.serials)).unwrap_or_default();
+        let diverged = old.as_ref().map(|old| old.diverged.clone()).unwrap_or_default();
+        let (clock, seals, serials, silences) =
+            old.map(|old| (old.clock, old.seals, old.serials, old.silences)).unwrap_or_default();
         let mut serials = Serials::new(boot, serials, lineage.is_some());
         shared.clock.observe(clock);
         let (mark, found_mark) = (Mark { boot, writes: 0 }, disks.high_water.get());
         let lineage = lineage.unwrap_or(boot);
-        let mut header =
-            Header { mark, found_mark, lineage, loss, clock, seals, serials: serials.take_write() };
+        let mut header = Header {
+            mark,
+            found_mark,
+            lineage,
+            loss,
+            clock,
+            seals,
+            serials: serials.take_write(),
+            silences,
+            diverged,
+        };
         let mut cx = Context::new(config, &header, disks.store.clone(), shared, load);
+        cx.links.resume_silences(&header.silences);
+        cx.links.resume_diverged(&header.diverged);
         // This also syncs what a killed process wrote last, which is about to be relied on.
         let write = LogWrite { header: codec::encode(&header).into(), groups: Vec::new() };
         Job::WriteLog(write, cx.is_relied_on.then_some(mark)).run(disks)?;

@@ -6,8 +6,9 @@
 //! they have heard from each other, and every envelope tells its receiver which that is. A process
 //! that started below it is on an old disk, and all its replicas become unproven.
 //!
-//! A message is taken only from a process that has had an envelope from the receiver. So a voter that
-//! knows better never counts the old disk. Stances travel apart, and wait until most voters are heard.
+//! Voters pass on to each other when a node has begun on another log, so all that helped to prove it there
+//! know of that. A replica is counted only once its process has heard from most voters, and so from one of
+//! those.
 
 use std::collections::BTreeMap;
 
@@ -80,6 +81,15 @@ impl Serials {
         if known.is_none_or(|known| serial.number > known.number) {
             self.is_write_due |= known.is_none_or(|known| known.boot != serial.boot);
             self.latest.heard.insert(from, serial);
+        }
+    }
+
+    /// Takes in what another voter has heard from `node`, if that shows a skip. Lesser steps could be those
+    /// of an old disk that has not had this node's echo.
+    pub fn handle_hearsay(&mut self, node: NodeId, serial: Serial) {
+        let known = self.heard_of(node).map_or(0, |known| known.number);
+        if serial.number.saturating_sub(known) > SKIPPED_SERIALS / 2 {
+            self.handle_serial(node, serial);
         }
     }
 

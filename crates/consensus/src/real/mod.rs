@@ -17,9 +17,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_protocol::node::DataDisk;
-use tidewater_protocol::{ClusterId, NodeId};
-use tidewater_store::{DiskStore, Fault, Ward};
+use tidewater_protocol::{ClusterId, GroupId, NodeId};
+use tidewater_store::{DiskStore, Fault, Source, Ward};
 
+use crate::layout::{Checkpoint, checkpoint_key};
 use crate::{Disks, Log};
 use identity::{FORMAT, check_identity};
 use lock::Lock;
@@ -63,14 +64,21 @@ pub fn open(
 ) -> Result<Disks, OpenError> {
     fs::create_dir_all(directory).map_err(at(directory))?;
     check_unoccupied(directory)?;
-    let lock = Lock::take(directory)?;
+    let lock = Arc::new(Lock::take(directory)?);
     check_identity(directory, &format!("node {node} of cluster {cluster}"))?;
-    let [log, store] = wards(directory);
-    let log = FileLog::open(log, lock, Ring::of(log_bytes))?;
+    let ([log_ward, store], ring) = (wards(directory), Ring::of(log_bytes));
+    let mut log = FileLog::open_with_gaps(log_ward.clone(), lock.clone(), ring)?;
     let logged: Vec<_> = log.recover()?.records.into_iter().map(|(group, _)| group).collect();
     let salvage = |it: &_| salvage::sound_groups(it, &logged);
+    let (store, gaps) = (DiskStore::open_or_salvage(store, store_bytes, salvage)?, log.gaps());
+    if !has_applied(&store, &gaps)? {
+        drop(log);
+        log = FileLog::open(log_ward, lock, ring)?;
+    } else if !gaps.is_empty() {
+        tracing::error!(?gaps, "old entries of the log are damaged; the store has what they did");
+    }
     let disks = Disks {
-        store: Arc::new(DiskStore::open_or_salvage(store, store_bytes, salvage)?),
+        store: Arc::new(store),
         log: Arc::new(log),
         high_water: Arc::new(high_water::SharedMemory::open(cluster, node)?),
     };
@@ -80,6 +88,17 @@ pub fn open(
         parent.sync_all().map_err(at(directory))?;
     }
     Ok(disks)
+}
+
+/// Whether the stored states have applied these entries, so that a log which lacks them has lost nothing.
+fn has_applied(store: &DiskStore, entries: &[(GroupId, u64)]) -> Result<bool, Fault> {
+    for &(group, index) in entries {
+        let stored = store.get(&checkpoint_key(group))?.and_then(|it| Checkpoint::decode(&it).ok());
+        if stored.is_none_or(|checkpoint| checkpoint.applied.position.index < index) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Whether damage has been found that the next [`open`] will set aside. If so, starting again helps.

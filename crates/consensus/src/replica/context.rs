@@ -11,6 +11,7 @@ use tidewater_store::{Cache, Store};
 use tokio::sync::Semaphore;
 
 use super::download::MAX_DOWNLOADS;
+use super::testimony::Hearing;
 use crate::group::Shared;
 use crate::job::{Fetch, Job};
 use crate::layout::Header;
@@ -32,6 +33,7 @@ pub struct Context<M> {
     pub is_relied_on: bool,
     pub limits: Limits,
     pub may_found: bool,
+    pub hearing: Hearing,
     pub shared: Arc<Shared<M>>,
     pub load: Loader<M>,
     /// Only to be read, by machines and snapshots.
@@ -90,6 +92,7 @@ impl<M> Context<M> {
             is_relied_on: header.lineage != boot,
             limits: config.limits,
             may_found: config.may_found,
+            hearing: Hearing::new(config.has_witnesses),
             shared,
             load,
             store,

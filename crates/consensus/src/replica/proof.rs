@@ -11,7 +11,7 @@
 //!   log that is behind the best heard. That is the best there ever was only if every majority has
 //!   a voter that has lost nothing, so the survey waits while a majority *know* that they have.
 //!   Founding a group is a survey among empty logs, which takes the server's leave, since voters
-//!   that have all lost their disks look the same;
+//!   that have all lost their disks look the same. Witnesses can hold a survey up (`testimony.rs`);
 //! * or an operator's word, which ends a survey early.
 //!
 //! Unless most voters are sure of their logs, they may all have lost the same entries without knowing
@@ -23,7 +23,7 @@ use tidewater_protocol::NodeId;
 use tidewater_protocol::codec::decode;
 use tidewater_protocol::planted::{self, Bug};
 
-use super::{Context, Replica};
+use super::{Context, Heard, Replica};
 use crate::Machine;
 use crate::history::LEAP_TERMS;
 use crate::layout::{FOUNDING, Proof};
@@ -38,18 +38,27 @@ const RESURVEY_PULSES: u64 = 10;
 const LEAP_SPREAD_TERMS: u64 = 1 << 20;
 
 impl<M: Machine> Replica<M> {
+    /// Its proof, once that can be relied on: a voter's may rest on a mark that most voters would contradict.
+    pub(super) fn counted_proof(&self) -> Option<Proof> {
+        self.proof.filter(|_| self.has_met_most || !self.is_voter())
+    }
+
     pub(super) fn may_vote_for(&self, last: Position) -> bool {
-        self.proof.is_some_and(|proof| last >= proof.floor) || planted::is(Bug::VoteWhileUnproven)
+        self.counted_proof().is_some_and(|proof| last >= proof.floor)
+            || planted::is(Bug::VoteWhileUnproven)
     }
 
     /// How far it has applied, if it is unproven.
     pub(super) fn unproven_at(&self) -> Option<u64> {
-        self.proof.is_none().then(|| self.applied_index())
+        self.counted_proof().is_none().then(|| self.applied_index())
     }
 
     pub(super) fn apply_proof(&mut self, cx: &mut Context<M>, node: NodeId, boot: u64) {
-        if (node, boot) == (cx.me, cx.boot) && self.proof.is_none() && !self.has_diverged {
-            self.prove(cx, Position::default());
+        if (node, boot) == (cx.me, cx.boot) && !self.has_diverged {
+            self.has_met_most = true;
+            if self.proof.is_none() {
+                self.prove(cx, Position::default());
+            }
         }
     }
 
@@ -81,7 +90,7 @@ impl<M: Machine> Replica<M> {
         }
         // The best log heard may since have been lost, and then no candidate would ever do.
         let is_repeat = is_due && self.leader().is_none();
-        for node in self.witnesses() {
+        for node in self.surveyed(cx) {
             if is_repeat || !self.reports.contains_key(&node) {
                 cx.links.call_on(node, self.group, Message::Inquire);
             }
@@ -128,10 +137,11 @@ impl<M: Machine> Replica<M> {
     /// If their terms were used again, it would mistake them for the new entries at the same indexes.
     ///
     /// The lost entries may have had leaps of their own. The wall clock, in microseconds, takes this
-    /// one beyond those, so that the new history also wins elections against the old.
+    /// one beyond those, so that the new history also wins elections against the old. So do the
+    /// witnesses, if the clock has been set back.
     fn leap(&mut self, cx: &mut Context<M>) {
         let by_wall = u64::try_from(cx.wall.0 / 1000).unwrap_or(0);
-        let least = by_wall.max(self.raft.term + LEAP_TERMS);
+        let least = by_wall.max(self.raft.term.max(self.witnessed_term(cx)) + LEAP_TERMS);
         let term = least + cx.jitter(self.group, LEAP_SPREAD_TERMS);
         self.raft.become_follower(term, raft::INVALID_ID);
         self.collect(cx);
@@ -173,13 +183,14 @@ impl<M: Machine> Replica<M> {
         heard.fold(&self.state.applied.members, |a, b| if b.index > a.index { b } else { a })
     }
 
-    /// The other nodes that are active voters, or may be.
-    fn witnesses(&self) -> BTreeSet<NodeId> {
+    /// The other nodes that may have been in a quorum.
+    fn surveyed(&self, cx: &Context<M>) -> BTreeSet<NodeId> {
         let (newest, own) = (self.newest_members(), self.report());
         let current = self.reports.values().chain(&own).filter(|r| r.members.index == newest.index);
         let proposed = current.flat_map(|report| &report.proposed_voters);
-        let voters = newest.placement.active_voters().chain(proposed.copied());
-        voters.filter(|&node| node != self.me()).collect()
+        let excused = self.excused(cx);
+        let voters = newest.placement.voters.iter().filter(|&&voter| Some(voter) != excused);
+        voters.chain(proposed).copied().filter(|&node| node != self.me()).collect()
     }
 
     /// A replica that has been removed must not be proven. It would lend its empty log to a former
@@ -190,14 +201,17 @@ impl<M: Machine> Replica<M> {
     }
 
     fn conclude_survey(&mut self, cx: &mut Context<M>) {
-        let has_heard_all = self.witnesses().iter().all(|node| self.reports.contains_key(node));
+        let has_heard_all = self.surveyed(cx).iter().all(|node| self.reports.contains_key(node));
         if !self.is_member() || !has_heard_all {
             return;
         }
         // An empty disk counts as lost until its group is founded. So if most have lost nothing and yet
         // there is no past, the power went between the founding and its first entry.
-        if !self.most_have_lost() || (cx.may_found && self.finds_no_past()) {
-            let must_leap = self.proof.is_none() && !self.most_are_sure() && !self.finds_no_past();
+        let (are_sure, is_behind) = (self.most_are_sure(), self.lacks_what_was_witnessed(cx, None));
+        let is_unopposed = are_sure || (cx.hearing.heard > Heard::Nobody && !is_behind);
+        if (is_unopposed && !self.most_have_lost(cx)) || (cx.may_found && self.finds_no_past()) {
+            let must_leap =
+                self.proof.is_none() && !are_sure && (is_behind || !self.finds_no_past());
             self.accept_reports(cx);
             if must_leap {
                 self.leap(cx);
@@ -212,14 +226,14 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Whether an entry may have been committed by voters that have all lost it.
-    fn most_have_lost(&self) -> bool {
-        let (placement, witnesses) = (&self.newest_members().placement, self.witnesses());
+    fn most_have_lost(&self, cx: &Context<M>) -> bool {
+        let (placement, surveyed) = (&self.newest_members().placement, self.surveyed(cx));
         let may_be_reinstated =
             self.reports.values().any(|it| it.proposed_voters.contains(&self.me()));
         placement.has_majority(|voter| match voter == self.me() {
             true => self.has_lost && (placement.suspended != Some(voter) || may_be_reinstated),
             false => {
-                witnesses.contains(&voter) && self.reports.get(&voter).is_some_and(|it| it.has_lost)
+                surveyed.contains(&voter) && self.reports.get(&voter).is_some_and(|it| it.has_lost)
             }
         })
     }
@@ -245,9 +259,9 @@ impl<M: Machine> Replica<M> {
         }
         // One who is only about to be a voter cannot stand, so its log would be a floor that nobody
         // reaches. It is not needed if the voters are odd: any majority with it has one without it.
-        let (voters, witnesses) = (&self.newest_members().placement.voters, self.witnesses());
+        let (voters, surveyed) = (&self.newest_members().placement.voters, self.surveyed(cx));
         let counts = |node: &&NodeId| voters.contains(node) || voters.len().is_multiple_of(2);
-        let logs = witnesses.iter().filter(counts).filter_map(|node| self.reports.get(node));
+        let logs = surveyed.iter().filter(counts).filter_map(|node| self.reports.get(node));
         self.prove(cx, logs.map(|report| report.last).max().unwrap_or_default());
     }
 

@@ -64,7 +64,7 @@ impl<M: Machine> Replica<M> {
     }
 
     pub(super) fn handle_motion(&self, cx: &mut Context<M>, from: NodeId, term: u64, time: Time) {
-        if self.proof.is_some() && self.raft.term <= term {
+        if self.counted_proof().is_some() && self.raft.term <= term {
             cx.shared.clock.observe(time.next());
             cx.after_clock_is_written.push((from, self.group, Message::Uphold { term, time }));
         }

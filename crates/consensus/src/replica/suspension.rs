@@ -19,7 +19,8 @@
 //! committed is on a majority without that node, and no leader of a later term owes its election to it.
 //!
 //! The price is that a suspended node cannot stand in for a second voter that fails before it has been
-//! reinstated. journal/suspension.md says why no rule can allow both.
+//! reinstated. journal/suspension.md says why no rule among the voters can allow both. An operator can
+//! override the suspension, and witnesses then keep surveys from relying on it (`testimony.rs`).
 
 use tidewater_protocol::NodeId;
 use tidewater_protocol::codec::decode;
@@ -75,9 +76,13 @@ impl<M: Machine> Replica<M> {
     /// On the operator's word, counts a suspended voter that is back while the group has no leader.
     /// If this replica is then elected, it reinstates that voter at once.
     pub(super) fn override_suspension(&mut self, cx: &Context<M>) {
-        if self.leader().is_none() && self.suspended().is_some_and(|it| cx.links.is_in_touch(it)) {
+        if self.could_override(cx) && self.has_told_of_override(cx) {
             tracing::warn!(group = %self.group, "counting a suspended voter on the operator's word");
             self.overrides_suspension = true;
         }
+    }
+
+    pub(super) fn could_override(&self, cx: &Context<M>) -> bool {
+        self.leader().is_none() && self.suspended().is_some_and(|it| cx.links.is_in_touch(it))
     }
 }

@@ -176,6 +176,7 @@ impl Cluster {
             addresses: BTreeMap::new(),
             founding,
             may_found: self.may_found,
+            has_witnesses: false,
             limits: self.limits,
         };
         let (disks, shared) = (self.server(id).disks.open(), Arc::new(Shared::new()));

@@ -131,7 +131,7 @@ fn a_voter_that_has_forgotten_an_entry_does_not_speak_for_its_log() {
 /// Most of the voters that the reader knows need not meet any majority of the leader's.
 #[test]
 fn a_claim_counts_only_among_the_voters_that_it_goes_by() {
-    let members = Members { index: 5, placement: placement(1, &[1, 2, 3], &[]) };
+    let members = Members { term: 1, index: 5, placement: placement(1, &[1, 2, 3], &[]) };
     let at = |index| Position { term: 2, index };
     let mut standing = Standing::default();
     (standing.members, standing.applied) = (members, at(6));

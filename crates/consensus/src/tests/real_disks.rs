@@ -15,6 +15,7 @@ use tidewater_store::Fault;
 
 use super::script::{FIRST, seeds};
 use crate::layout::{self, Checkpoint, checkpoint_key, state_keys};
+use crate::message::Position;
 use crate::{
     Disks, Entry, GroupWrite, LogWrite, Mark, OpenError, forget_high_water, is_damaged, open,
 };
@@ -119,6 +120,35 @@ fn a_log_that_is_overwritten_cut_and_cleared_is_the_same_when_reopened() {
         let disks = site.open().unwrap();
         write(&disks, true, &[entry(index, 3)], index);
         check(disks, &[entry(index, 3)]);
+    }
+}
+
+#[test]
+fn damage_to_old_entries_costs_the_log_only_if_the_store_lacks_what_they_did() {
+    for (applied, is_kept) in [(5, true), (4, false)] {
+        let site = Site::new(NodeId(1));
+        let disks = site.open().unwrap();
+        write(&disks, true, &(2..6).map(|index| entry(index, 1)).collect::<Vec<_>>(), 2);
+        let mut checkpoint = Checkpoint::default();
+        checkpoint.applied.position = Position { term: 1, index: applied };
+        let stored = (checkpoint_key(FIRST), Some(codec::encode(&checkpoint).into()));
+        disks.store.write(vec![stored], true).unwrap();
+        let old = files_under(&site.path().join("log")).remove(0);
+        drop(disks);
+        // Each process begins a segment.
+        write(&site.open().unwrap(), false, &[entry(6, 1)], 2);
+        let mut bytes = fs::read(&old).unwrap();
+        bytes[40] ^= 1;
+        fs::write(&old, bytes).unwrap();
+
+        for next in 7..10 {
+            let disks = site.open().unwrap();
+            let kept: Vec<_> = (6..next).map(|index| entry(index, 1)).collect();
+            assert_eq!(disks.log.read(FIRST, 6..99, usize::MAX).unwrap() == kept, is_kept);
+            assert_eq!(crate::look_at(site.path()).unwrap().set_aside.is_empty(), is_kept);
+            assert!(!disks.log.recover().unwrap().is_cut_short);
+            write(&disks, false, &[entry(next, 1)], 2);
+        }
     }
 }
 

@@ -61,8 +61,14 @@ impl Hosts {
         let env =
             Env::real(&self.authority.issue(&Role::Meta(node), None, vec![east]).unwrap()).unwrap();
         let founding = [(FIRST, placement(1, &[1, 2, 3], &[]))].into();
-        let config =
-            Config { node, addresses: BTreeMap::new(), founding, may_found: true, limits: TINY };
+        let config = Config {
+            node,
+            addresses: BTreeMap::new(),
+            founding,
+            may_found: true,
+            has_witnesses: false,
+            limits: TINY,
+        };
         let (site, peers) = (&self.sites[&id], Peers::new(env.clone()));
         let start = || {
             Host::start(&env, config.clone(), site.open().unwrap(), &peers, self.witness.loader())

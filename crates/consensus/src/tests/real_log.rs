@@ -262,8 +262,14 @@ fn a_node_whose_only_segment_is_damaged_does_not_take_itself_for_new() {
     fs::write(&pair.files()[0], bytes).unwrap();
 
     let (node, founding) = (NodeId(1), [(FIRST, placement(1, &[1, 2, 3], &[]))].into());
-    let config =
-        Config { node, addresses: BTreeMap::new(), founding, may_found: true, limits: TINY };
+    let config = Config {
+        node,
+        addresses: BTreeMap::new(),
+        founding,
+        may_found: true,
+        has_witnesses: false,
+        limits: TINY,
+    };
     let (disks, shared) = (pair.site.open().unwrap(), Arc::new(Shared::new()));
     Node::recover(&config, &disks, 1, shared.clone(), Witness::default().loader()).unwrap();
     assert!(shared.seats.borrow()[&FIRST].has_lost);

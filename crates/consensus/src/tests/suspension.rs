@@ -68,6 +68,30 @@ fn nodes_that_are_too_busy_for_most_pulses_suspend_within_a_minute_too() {
 }
 
 #[test]
+fn restarts_of_the_others_do_not_put_it_off() {
+    // One that is down meanwhile has the count from the other. Two that restart together have stored it.
+    for together in [false, true] {
+        let mut cluster = Cluster::of(3);
+        let [leader, follower, dead] = cluster.cast();
+        cluster.kill(dead);
+        if !together {
+            cluster.kill(leader);
+        }
+        cluster.run(35_000);
+        if together {
+            cluster.write("line");
+            cluster.start(follower);
+        }
+        cluster.start(leader);
+        cluster.run(1000);
+        if !together {
+            cluster.start(follower);
+        }
+        cluster.wait(|cluster| suspended(cluster, follower) == Some(dead));
+    }
+}
+
+#[test]
 fn all_the_others_can_lose_power_at_once() {
     for voters in [3, 4, 5] {
         let mut cluster = Cluster::of(voters);

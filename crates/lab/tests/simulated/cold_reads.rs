@@ -100,6 +100,8 @@ fn most_of_a_crowd_does_not_wait_for_one_nodes_slow_disk() {
         slow.machine.stop(Death::Kill);
         slow.start();
         cluster.until_at_rest().await?;
+        // New leaders log entries. One that waited for the slow disk would turn the readers away unasked.
+        sleep(Duration::from_secs(3)).await;
         readers.lock().clear();
 
         slow.machine.set_disk_latency(DISK_LATENCY_MS..=DISK_LATENCY_MS);

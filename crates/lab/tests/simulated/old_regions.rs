@@ -226,6 +226,54 @@ fn the_only_blocks_of_a_file_that_a_diverged_region_lists_are_not_taken_for_aban
     });
 }
 
+/// The region is away from before the primary is restored, or only from before it restarts once more.
+#[test]
+fn nor_if_the_region_is_away_for_long() {
+    let care = Care { abandon_after: Duration::from_secs(20), ..Care::DEV };
+    for is_heard_first in [false, true] {
+        check(
+            0..2,
+            Shape { storage_nodes: 3, shards: 2, care, ..two_regions() },
+            async |cluster| {
+                let (east, voters) =
+                    (cluster.caller(EAST).await?.client, cluster.nodes(EAST, NodeKind::Meta));
+                let (west, storage) =
+                    (cluster.caller(WEST).await?.client, cluster.nodes(WEST, NodeKind::Storage));
+                let cut_off =
+                    || cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+                // History makes the shards log how far the regions have got.
+                for name in ["/a", "/b"] {
+                    east.make_dir(name, 0o755).await.unwrap();
+                    east.put(format!("{name}/old").as_str(), "x").await.unwrap();
+                    east.remove(format!("{name}/old").as_str()).await.unwrap();
+                    east.remove_dir(name).await.unwrap();
+                }
+                sleep(A_WHILE).await;
+                let images = voters.iter().map(|it| cluster.meta_disks(it.id).image()).collect();
+                storage.iter().for_each(|node| node.machine.stop(Death::Kill));
+                east.put("/lost", vec![7; 5000]).await.unwrap();
+                west.sync().await.unwrap();
+                let mut cut = (!is_heard_first).then(cut_off);
+                roll_back(cluster, images);
+                sleep(A_WHILE).await;
+                vouch(cluster, &voters).await;
+                if is_heard_first {
+                    sleep(4 * care.abandon_after).await;
+                    cut = Some(cut_off());
+                    voters.iter().for_each(|node| node.machine.stop(Death::Kill));
+                    voters.iter().for_each(Node::start);
+                }
+                sleep(4 * care.abandon_after).await;
+
+                cluster.world.mend(cut.expect("it is cut off either way"));
+                storage.iter().for_each(Node::start);
+                assert_eq!(west.get("/lost").await.unwrap(), vec![7; 5000]);
+                rebuild_the_west(cluster).await
+            },
+        );
+    }
+}
+
 // Bug 613 is open.
 #[test]
 #[should_panic(expected = "the client cannot write")]

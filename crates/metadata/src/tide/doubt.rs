@@ -4,8 +4,9 @@
 //! region has caught up with that. Only when the primary does not answer does it go by the disks, and
 //! then only by those of a whole set, none of them empty or damaged, so that one which is not old is
 //! enough. The region's storage nodes are witnesses too: if one has heard of a later mark than the disks
-//! have reached, those are all old.
+//! have reached, those are all old. They store that mark, and half of them must have been asked.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub struct Doubt {
     is_vouched_for: bool,
     /// The highest mark that a storage node has told of.
     pub witnessed: Time,
+    /// Whether half of the storage nodes have said what they have stored.
+    pub has_heard_witnesses: bool,
 }
 
 impl Doubt {
@@ -37,6 +40,7 @@ impl Doubt {
             patient_until: now + PRIMARY_PATIENCE,
             is_vouched_for: false,
             witnessed: Time::ZERO,
+            has_heard_witnesses: false,
         }
     }
 
@@ -48,8 +52,8 @@ impl Doubt {
     /// Whether the disks that have been heard from, which put the mark `at_most` there, are all that
     /// there is to go by.
     pub fn trusts_disks(&self, hears_whole_set: bool, at_most: Time, now: Instant) -> bool {
-        self.is_vouched_for
-            || (hears_whole_set && at_most >= self.witnessed && now >= self.patient_until)
+        let is_unopposed = self.has_heard_witnesses && at_most >= self.witnessed;
+        self.is_vouched_for || (hears_whole_set && is_unopposed && now >= self.patient_until)
     }
 }
 
@@ -62,6 +66,20 @@ impl Node {
                     tide.mark.doubt.goal.get_or_insert(time);
                     tide.mark.doubt.patient_until = Instant::now() + PRIMARY_PATIENCE;
                 });
+            }
+            sleep(ASK_PERIOD).await;
+        }
+    }
+
+    /// Asks the storage nodes, whose heartbeats do not begin until the region has a mark.
+    pub async fn hear_witnesses_of_tide(self: Arc<Self>) {
+        let mut answered = BTreeSet::new();
+        while self.tide.borrow().mark() == Time::ZERO {
+            self.hear_witness(
+                self.ask_witnesses(self.storage_nodes(), &mut answered).await.tide_mark,
+            );
+            if self.is_quorum_of_witnesses(&answered).await {
+                return self.tide.send_modify(|tide| tide.mark.doubt.has_heard_witnesses = true);
             }
             sleep(ASK_PERIOD).await;
         }

@@ -128,6 +128,7 @@ mod tests {
         let sets = [[1, 2, 3], [4, 5, 6]].map(|set| set.map(NodeId).to_vec());
         let mut now = Instant::now();
         let mut known = Mark::new(Time::ZERO, now);
+        known.doubt.has_heard_witnesses = true;
         for &(node, safe, mark) in reports {
             now += Duration::from_millis(gap_ms);
             let report = Report { safe: Time(safe), mark: Time(mark), ..Report::default() };
@@ -177,6 +178,7 @@ mod tests {
     fn a_recovered_mark_is_not_visible_until_most_replicas_have_reached_it() {
         let (sets, now) = ([[1, 2, 3].map(NodeId).to_vec()], Instant::now());
         let mut mark = Mark::new(Time::ZERO, now);
+        mark.doubt.has_heard_witnesses = true;
         let mut visible_after = |node, safe| {
             let report =
                 Report { safe: Time(safe), mark: Time(20), covered: Time(20), ..Report::default() };

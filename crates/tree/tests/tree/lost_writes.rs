@@ -55,3 +55,14 @@ fn a_coordinator_that_has_lost_its_log_begins_a_later_reign_than_the_shards_have
         Some(No::NotFound)
     );
 }
+
+// Bug 883 is open.
+#[test]
+#[should_panic(expected = "it stays listed")]
+fn a_directory_that_the_coordinator_has_lost_can_be_removed() {
+    let mut world = World::new();
+    world.roll_back_coordinator();
+    world.take_over_in(1 << 40);
+    let op = Op::RemoveDir { at: at(DirId::ROOT, "a"), emptied_after: Default::default() };
+    assert_eq!(world.run(op).err(), None, "it stays listed");
+}

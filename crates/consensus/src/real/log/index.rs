@@ -25,7 +25,8 @@ pub struct Index {
 struct Group {
     record: Bytes,
     first_index: u64,
-    /// There are gaps only during recovery, where the segments of entries that were cut later are gone.
+    /// There are gaps only during recovery: where the segments of entries that were cut later are gone, and
+    /// where there is damage.
     places: VecDeque<Option<Place>>,
 }
 
@@ -73,8 +74,13 @@ impl Index {
         Some(())
     }
 
-    pub fn is_whole(&self) -> bool {
-        self.groups.values().all(|group| group.places.iter().all(Option::is_some))
+    /// Cuts each group's log after the last entry that it lacks, and returns the indexes of those.
+    pub fn cut_gaps(&mut self) -> Vec<(GroupId, u64)> {
+        let cut = |(&group, it): (&GroupId, &mut Group)| {
+            let last = it.first_index + it.places.iter().rposition(Option::is_none)? as u64;
+            it.keep(&(last + 1..it.indexes().end)).map(|()| (group, last))
+        };
+        self.groups.iter_mut().filter_map(cut).collect()
     }
 
     pub fn recovered(&self, is_cut_short: bool) -> Recovered {

@@ -9,7 +9,8 @@
 //!
 //! Damage in the newest segment ends the log early, and so makes it an old one. That is noticed here
 //! if whole frames follow the damage. If none do it looks like a torn write, and only the high-water
-//! mark or the other voters can tell.
+//! mark or the other voters can tell. Damage in an older segment costs only entries, which may all be in
+//! the store by now.
 
 mod frame;
 mod index;
@@ -85,6 +86,8 @@ struct State {
     /// The sequence of later writes that the start found and could not use. It is not given out
     /// again, or they would seem to follow the new ones too.
     lost: Option<Sequence>,
+    /// For each group that the start found entries missing of, the last of those.
+    gaps: Vec<(GroupId, u64)>,
     /// That of the newest segment.
     secret: Option<Secret>,
     /// The highest name of a file.
@@ -100,7 +103,34 @@ impl FileLog {
         lock: impl Send + Sync + 'static,
         ring: Ring,
     ) -> Result<FileLog, Fault> {
-        let (directory, state) = ward.open(|it| Ok((it.to_owned(), State::recover(it)?)))?;
+        let whole = |directory: &Path| match State::recover(directory)? {
+            state if state.gaps.is_empty() => Ok(state),
+            _ => Err(Trouble::damage("some entries are missing")),
+        };
+        FileLog::open_by(ward, lock, ring, whole)
+    }
+
+    /// Like [`FileLog::open`], but entries may be missing. A group's log then starts after its last gap.
+    pub(super) fn open_with_gaps(
+        ward: Ward,
+        lock: impl Send + Sync + 'static,
+        ring: Ring,
+    ) -> Result<FileLog, Fault> {
+        FileLog::open_by(ward, lock, ring, State::recover)
+    }
+
+    /// For each group that had entries missing, the last of those.
+    pub(super) fn gaps(&self) -> Vec<(GroupId, u64)> {
+        self.state.lock().gaps.clone()
+    }
+
+    fn open_by(
+        ward: Ward,
+        lock: impl Send + Sync + 'static,
+        ring: Ring,
+        recover: impl Fn(&Path) -> Result<State, Trouble>,
+    ) -> Result<FileLog, Fault> {
+        let (directory, state) = ward.open(|it| Ok((it.to_owned(), recover(it)?)))?;
         let _lock = Box::new(lock);
         Ok(FileLog { directory, ring, ward, writer: None.into(), state: state.into(), _lock })
     }
@@ -217,9 +247,7 @@ impl State {
                 return Err(Trouble::damage("one segment is a copy of another"));
             }
         }
-        if !state.index.is_whole() {
-            return Err(Trouble::damage("some entries are missing"));
-        }
+        state.gaps = state.index.cut_gaps();
         // Any file may have been the newest, since damage to a first frame hides its sequence.
         let later = state.newest().max(1)..state.newest().saturating_add(SEQUENCES_AHEAD);
         for (segment, offset) in rests {

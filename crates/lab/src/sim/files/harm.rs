@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tidewater_blocks::{name, scrub_times, segment};
+use tidewater_blocks::{name, scrub_times, segment, testimony};
 
 use super::{Contents, Files, State, parent};
 
@@ -106,6 +106,7 @@ impl State {
                 }));
             } else if !bytes.is_empty()
                 && ![scrub_times::FILE, scrub_times::UNFINISHED].contains(&&**path)
+                && !testimony::FILES.contains(&&**path)
             {
                 let (name, path) = (path.clone(), path.clone());
                 stored.push(Stored { name, path, bytes: 0..bytes.len(), slot: None });

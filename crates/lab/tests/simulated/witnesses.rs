@@ -1,0 +1,292 @@
+//! Voters that agree with each other and lack saved files, and the other nodes that know better.
+
+use std::time::Duration;
+
+use tidewater_consensus::Limits;
+use tidewater_consensus::memory::Image;
+use tidewater_lab::check::Violation;
+use tidewater_lab::cluster::{Cluster, Node, Shape, add_node};
+use tidewater_lab::history::Outcome;
+use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_protocol::node::{Status, Vouch};
+use tidewater_protocol::{GroupId, NodeKind, User};
+use tokio::time::sleep;
+
+use crate::{EAST, WEST, check};
+
+/// Long enough for a suspension, a survey and an election.
+const A_WHILE: Duration = Duration::from_secs(8);
+
+fn shape(regions: usize, storage_nodes: usize) -> Shape {
+    let shape = Shape::default();
+    let limits = Limits { suspend_after: Duration::from_secs(2), ..shape.limits };
+    Shape { regions, storage_nodes, shards: 2, limits, ..shape }
+}
+
+/// Either kind of witness alone.
+fn with_witnesses() -> [Shape; 2] {
+    [shape(1, 3), shape(2, 0)]
+}
+
+fn voters(cluster: &Cluster) -> [Node; 3] {
+    cluster.voters(GroupId::Coordinator).try_into().ok().expect("there are three")
+}
+
+fn image(cluster: &Cluster, node: &Node) -> Image {
+    cluster.meta_disks(node.id).image()
+}
+
+fn reboot_with(cluster: &Cluster, nodes: &[Node], images: impl IntoIterator<Item = Image>) {
+    nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+    nodes.iter().zip(images).for_each(|(node, image)| cluster.meta_disks(node.id).restore(image));
+    nodes.iter().for_each(Node::start);
+}
+
+async fn vouch(cluster: &Cluster, nodes: &[Node]) {
+    for node in nodes {
+        cluster.observer.call(node.machine.name(), &Vouch).await.unwrap();
+    }
+}
+
+/// No node of `nodes` takes itself for a leader.
+async fn expect_no_leader(cluster: &Cluster, nodes: &[Node]) -> Result<(), Violation> {
+    sleep(A_WHILE).await;
+    for node in nodes {
+        let status = cluster.observer.call(node.machine.name(), &Status);
+        if status.await.unwrap().replicas.iter().any(|it| it.leader == Some(node.id)) {
+            return Err(Violation(format!("{} leads without a saved file", node.machine)));
+        }
+    }
+    Ok(())
+}
+
+/// C is suspended and A dies. B and C are vouched for, and save a file. Returns B's disk from before that.
+async fn vouch_past_a_suspension(cluster: &Cluster) -> Result<Image, Violation> {
+    let [a, b, c] = voters(cluster);
+    c.machine.stop(Death::Kill);
+    sleep(A_WHILE).await;
+    a.machine.stop(Death::Kill);
+    c.start();
+    sleep(A_WHILE).await;
+    let before = image(cluster, &b);
+    vouch(cluster, &[b, c]).await;
+    cluster.caller(EAST).await?.must("put /x 1").await?;
+    Ok(before)
+}
+
+async fn an_old_disk_after_a_vouch_past_a_suspension(cluster: &Cluster) -> Result<(), Violation> {
+    let [a, b, c] = voters(cluster);
+    let before = vouch_past_a_suspension(cluster).await?;
+    if cluster.shape.regions > 1 {
+        cluster.caller(WEST).await?.client.sync().await.unwrap();
+    }
+    c.machine.stop(Death::Kill);
+    let storage = cluster.nodes(EAST, NodeKind::Storage);
+    storage.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+    let others = [b, a];
+    reboot_with(cluster, &others[..1], [before]);
+    others[1].start();
+    expect_no_leader(cluster, &others).await?;
+    storage.iter().for_each(Node::start);
+    expect_no_leader(cluster, &others).await?;
+    c.start();
+    // It went so soon that it may have the best log, and not know of its reinstatement.
+    sleep(A_WHILE).await;
+    vouch(cluster, &[c]).await;
+    cluster.caller(EAST).await?.must("get /x").await.map(drop)
+}
+
+#[test]
+fn an_old_disk_after_a_vouch_past_a_suspension_loses_nothing() {
+    for shape in with_witnesses() {
+        check(0..4, shape, an_old_disk_after_a_vouch_past_a_suspension);
+    }
+}
+
+// Bug 606 is open.
+#[test]
+#[should_panic(expected = "leads without a saved file")]
+fn nor_in_a_cluster_of_one_replica_set_and_nothing_else() {
+    check(0..1, shape(1, 0), an_old_disk_after_a_vouch_past_a_suspension);
+}
+
+#[test]
+fn a_later_suspension_can_be_relied_on_again() {
+    check(0..4, shape(1, 3), async |cluster| {
+        let [a, b, c] = voters(cluster);
+        vouch_past_a_suspension(cluster).await?;
+        sleep(A_WHILE).await;
+        cluster.nodes(EAST, NodeKind::Storage)[0].machine.stop(Death::Kill);
+        reboot_with(cluster, &[b, c], []);
+        cluster.caller(EAST).await?.script(&["get /x", "mkdir /a"]).await?;
+        cluster.nodes(EAST, NodeKind::Storage)[0].start();
+        a.start();
+        Ok(())
+    });
+}
+
+/// The third voter is the witness if it runs.
+#[test]
+fn two_voters_that_are_rolled_back_to_a_suspension_wait_for_the_third() {
+    for (shape, third_runs) in [(shape(1, 3), false), (shape(2, 0), false), (shape(1, 0), true)] {
+        check(0..4, shape, async |cluster| {
+            let [a, b, c] = voters(cluster);
+            c.machine.stop(Death::Kill);
+            sleep(A_WHILE).await;
+            let images = [image(cluster, &a), image(cluster, &b)];
+            c.start();
+            sleep(A_WHILE).await;
+            cluster.caller(EAST).await?.must("put /x 1").await?;
+            cluster.until_caught_up().await?;
+            if !third_runs {
+                c.machine.stop(Death::Kill);
+            }
+            let others = [a, b];
+            reboot_with(cluster, &others, images);
+            if !third_runs {
+                expect_no_leader(cluster, &others).await?;
+                c.start();
+            }
+            cluster.caller(EAST).await?.must("get /x").await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn the_voters_of_a_past_membership_form_no_second_group() {
+    for shape in with_witnesses() {
+        check(0..4, shape, async |cluster| {
+            let (old, mut map) = (voters(cluster), cluster.map());
+            let images = old.each_ref().map(|node| image(cluster, node));
+            let new = old.iter().map(|_| add_node(&mut map, EAST, NodeKind::Meta)).collect();
+            old.iter().for_each(|node| drop(map.nodes.remove(&node.id)));
+            map.regions[0].sets = vec![new];
+            cluster.set_map(map).await?;
+            cluster.until_caught_up().await?;
+            cluster.caller(EAST).await?.must("put /x 1").await?;
+            sleep(A_WHILE).await;
+
+            let new = Side::of(voters(cluster).iter().map(|node| &node.machine));
+            let cut = cluster.world.afflict(Route::around(new), Trouble::Cut);
+            reboot_with(cluster, &old, images);
+            expect_no_leader(cluster, &old).await?;
+            cluster.world.mend(cut);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_set_that_is_rolled_back_and_rebooted_waits_if_another_region_has_more() {
+    check(0..4, shape(2, 0), async |cluster| {
+        let nodes = voters(cluster);
+        let old = nodes.each_ref().map(|node| image(cluster, node));
+        // This is kept out of the history, in which nothing is ever given up.
+        cluster.caller(WEST).await?.client.put("/x", "x").await.unwrap();
+        reboot_with(cluster, &nodes, old);
+        sleep(A_WHILE).await;
+        let east = cluster.caller(EAST).await?;
+        let read = east.call_as(User::ROOT, "get /x".into(), A_WHILE).await;
+        assert_eq!(read.outcome, Outcome::RetryLater);
+        vouch(cluster, &nodes).await;
+        let learners = cluster.nodes(WEST, NodeKind::Meta);
+        reboot_with(cluster, &learners, learners.iter().map(|_| Image::default()));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_power_cut_of_all_voters_needs_no_witness() {
+    check(0..4, shape(2, 3), async |cluster| {
+        let east = cluster.caller(EAST).await?;
+        east.must("mkdir /a").await?;
+        let (storage, west) = (cluster.nodes(EAST, NodeKind::Storage), Side::Region(WEST));
+        let cut = cluster.world.afflict(Route::around(west), Trouble::Cut);
+        storage.iter().for_each(|node| node.machine.stop(Death::Kill));
+        reboot_with(cluster, &voters(cluster), []);
+        east.must("mkdir /a/b").await?;
+        storage.iter().for_each(Node::start);
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+/// Otherwise the shards would go on refusing the coordinator, and the disks the registry (504, 505).
+#[test]
+fn a_set_that_is_restored_passes_the_lost_terms_though_its_clocks_were_set_back() {
+    for shape in with_witnesses() {
+        check(0..2, shape, async |cluster| {
+            let nodes = voters(cluster);
+            let backups = nodes.each_ref().map(|node| image(cluster, node));
+            let term = async || {
+                cluster.leader(GroupId::Registry).await?;
+                sleep(A_WHILE).await;
+                Ok(cluster.survey().await.replicas(GroupId::Registry).next().unwrap().term)
+            };
+            reboot_with(cluster, &nodes, []);
+            let lost = term().await?;
+            nodes.iter().for_each(|node| node.machine.set_clock_error(-3600 * 1_000_000_000));
+            reboot_with(cluster, &nodes, backups);
+            sleep(A_WHILE).await;
+            // They have testified. If they ran on, they would also tell the next leader of their terms.
+            let learners = cluster.nodes(WEST, NodeKind::Meta);
+            learners.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+            vouch(cluster, &nodes).await;
+            assert!(term().await? > lost);
+            reboot_with(cluster, &learners, learners.iter().map(|_| Image::default()));
+            Ok(())
+        });
+    }
+}
+
+/// The west saves a file, and `later` all its machines lose power in a cut. Its metadata nodes come back
+/// first, with disks from before the save.
+async fn a_region_is_rolled_back(cluster: &Cluster, later: Duration) -> Result<(), Violation> {
+    let (learners, storage) =
+        (cluster.nodes(WEST, NodeKind::Meta), cluster.nodes(WEST, NodeKind::Storage));
+    let west = cluster.caller(WEST).await?;
+    let images: Vec<_> = learners.iter().map(|node| image(cluster, node)).collect();
+    west.must("mkdir /saved").await?;
+    sleep(later).await;
+    let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+    storage.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+    reboot_with(cluster, &learners, images);
+    sleep(A_WHILE).await;
+    storage.iter().for_each(Node::start);
+    let new = cluster.caller(WEST).await?;
+    let read = new.call_as(User::ROOT, "stat /saved".into(), A_WHILE).await;
+    assert_eq!(read.outcome, Outcome::RetryLater, "the west denies a saved file");
+    cluster.world.mend(cut);
+    new.must("stat /saved").await.map(drop)
+}
+
+#[test]
+fn storage_nodes_remember_the_tide_mark_through_a_power_cut() {
+    check(0..4, shape(2, 3), async |cluster| a_region_is_rolled_back(cluster, A_WHILE).await);
+}
+
+// Bug 881 is open.
+#[test]
+#[should_panic(expected = "the west denies a saved file")]
+fn and_that_of_the_last_moment() {
+    check(0..1, shape(2, 3), async |cluster| {
+        a_region_is_rolled_back(cluster, Duration::ZERO).await
+    });
+}
+
+#[test]
+fn a_cut_off_region_reads_after_a_power_cut_of_all_its_machines() {
+    check(0..4, shape(2, 3), async |cluster| {
+        cluster.caller(WEST).await?.must("mkdir /saved").await?;
+        sleep(A_WHILE).await;
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        let storage = cluster.nodes(WEST, NodeKind::Storage);
+        storage.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        storage[1..].iter().for_each(Node::start);
+        reboot_with(cluster, &cluster.nodes(WEST, NodeKind::Meta), []);
+        cluster.caller(WEST).await?.must("stat /saved").await?;
+        storage[0].start();
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
