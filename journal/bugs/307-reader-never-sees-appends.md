@@ -11,4 +11,4 @@ as fresh only afterwards, so a second reader waits for the first.
 
 **Test.** The script, and `the_first_look_after_an_append_finds_it`.
 
-**Cost.** One more fetch each time that an open file has grown. `sendfile` and `splice` never ask the mount for the length, so they see an append only after an `fstat` or a `read`.
+**Cost.** One more fetch each time that an open file has grown. `sendfile` and `splice` never ask the mount for the length, which was bug [832](832-sendfile-never-sees-appends.md).

@@ -8,4 +8,4 @@
 
 **Test.** `a_reader_gets_every_append_whatever_becomes_of_the_name`.
 
-**Cost.** One or two more requests, once for each move. A reader that does not look for longer than the retention period still loses the trail.
+**Cost.** One or two more requests, once for each move. A reader that does not look for longer than the retention period still lost the trail: see [833](833-idle-reader-of-a-moved-file.md).

@@ -1,11 +1,12 @@
-# 794: a thread that prefetches and then waits in a direct read still stops all cached reads of a mount
+# 794: a thread that prefetched and then waited in a direct read stopped all cached reads of a mount
 
-**Open.** It is what the fix of [332](332-stalled-read-ahead.md) leaves.
+**Showed.** `waiting-prefetcher-stops-all-reads-of-a-mount.py`. It is what the fix of [332](332-stalled-read-ahead.md) had left.
 
-**Showed.** `waiting-prefetcher-stops-all-reads-of-a-mount.py`.
+**Cause.** The thread waits for one of its requests, and the mount could not tell which.
 
-**Cause.** The thread waits for one of its requests, and the mount cannot tell which. Their order does not tell either, since the kernel holds read-ahead back while its slots are full.
+**Fix.** A thread that waits for a read sends no other. So a read is read-ahead if its thread has since sent a direct read, or more reads than can have come out of order: one that the
+kernel held back, and one for each of the mount's other threads. This needs nothing from `/proc`, so it also covers a thread that never sleeps.
 
-**Left to try.** Without `FUSE_ASYNC_READ` read-ahead takes no slots at all. Our FUSE library always asks for that flag, and the cost in speed has not been measured.
+**Test.** The script, and `only_reads_that_their_thread_has_gone_past_are_given_up`.
 
-**Test.** The script, which is expected to fail.
+**Cost.** A thread that `/proc` does not show asleep elsewhere, and that makes no direct read, keeps its last five requests. About forty such threads can still take all the slots.

@@ -137,6 +137,11 @@ impl Client {
         if !self.shared.clock.is_stopped() {
             return Ok(());
         }
+        self.require_writes(dir).await
+    }
+
+    /// Like [`Client::require_no_outage`], but always asks.
+    pub async fn require_writes(&self, dir: DirId) -> Result<()> {
         let lease =
             Lease { on: Leased::Name(dir, Name::new("-")?), id: LeaseId(self.env().random()) };
         match self.mutate_lease(Op::Renew(lease)).await {

@@ -292,6 +292,14 @@ impl Writer {
         self.upload.write(bytes.into()).await
     }
 
+    /// Waits until all the bytes are stored, and saves nothing yet. No more can be written.
+    pub async fn finish(&mut self) -> Result<()> {
+        if self.contents.is_none() {
+            self.contents = Some(self.upload.finish().await?);
+        }
+        Ok(())
+    }
+
     /// Saves the file. Once this succeeds the file is durable, and visible in the whole region.
     pub async fn close(mut self) -> Result<Timed<FileId>> {
         let time = self.commit().await?.time;

@@ -7,15 +7,18 @@
 //! The kernel's read-ahead is the exception. All files share a few slots for it, and every cached read needs one, so
 //! read-ahead that stalls may keep only some of them. Nobody sees the rest fail: the kernel asks again for a page that is needed.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Result};
 use crate::fuse::MAX_BACKGROUND_REQUESTS;
+use crate::mount::THREADS;
 use crate::procfs::{Pid, Processes};
 use crate::stats::Counters;
 
@@ -25,6 +28,10 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// Read-ahead that takes this long has stalled. A guess, far above the time of a read from another region.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
 
+/// A thread that waits for a read sends no other. Yet this many of its earlier ones may be noted later: one that the kernel
+/// has held back, and one in each of the mount's other threads.
+const MAX_LATE_READS: u64 = THREADS as u64;
+
 pub struct Outages {
     processes: Arc<dyn Processes>,
     stats: Arc<Counters>,
@@ -32,12 +39,59 @@ pub struct Outages {
     is_cut_off: AtomicBool,
     /// The slots that stalled read-ahead may keep.
     stalled: Semaphore,
+    readers: Arc<Mutex<HashMap<Pid, Reader>>>,
+}
+
+/// A thread with reads under way.
+#[derive(Default)]
+struct Reader {
+    under_way: usize,
+    /// Rises with each of its reads.
+    progress: u64,
+}
+
+/// Lasts as long as one read.
+pub struct Read {
+    thread: Pid,
+    readers: Arc<Mutex<HashMap<Pid, Reader>>>,
+}
+
+impl Drop for Read {
+    fn drop(&mut self) {
+        let mut readers = self.readers.lock();
+        let reader = readers.get_mut(&self.thread).expect("this read is under way");
+        reader.under_way -= 1;
+        if reader.under_way == 0 {
+            readers.remove(&self.thread);
+        }
+    }
 }
 
 impl Outages {
     pub fn new(processes: Arc<dyn Processes>, stats: Arc<Counters>) -> Outages {
         let stalled = Semaphore::new(usize::from(MAX_BACKGROUND_REQUESTS / 4));
-        Outages { processes, stats, is_cut_off: AtomicBool::new(false), stalled }
+        Outages {
+            processes,
+            stats,
+            is_cut_off: AtomicBool::new(false),
+            stalled,
+            readers: Arc::default(),
+        }
+    }
+
+    /// Call this as soon as a read has come from the kernel. One that `is_direct` is never read-ahead, so all its
+    /// thread's others are.
+    pub fn note_read(&self, thread: Pid, is_direct: bool) -> Read {
+        let mut readers = self.readers.lock();
+        let reader = readers.entry(thread).or_default();
+        reader.under_way += 1;
+        reader.progress += if is_direct { MAX_LATE_READS + 1 } else { 1 };
+        Read { thread, readers: self.readers.clone() }
+    }
+
+    /// All callers outside the pid namespace have the id 0.
+    fn progress_of(&self, thread: Pid) -> u64 {
+        self.readers.lock().get(&thread).filter(|_| thread != 0).map_or(0, |it| it.progress)
     }
 
     pub fn cut_off(&self) {
@@ -54,6 +108,7 @@ impl Outages {
         thread: Pid,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
+        let progress = self.progress_of(thread);
         let retry = async {
             loop {
                 match attempt().await {
@@ -69,7 +124,9 @@ impl Outages {
             sleep(PAUSE).await;
             while !self.is_cut_off() && !self.processes.is_doomed(thread) {
                 // Nothing in a request marks it as read-ahead, but the thread of any other waits for the answer.
-                is_read_ahead = is_read_ahead || self.processes.sleeps_elsewhere(thread);
+                is_read_ahead = is_read_ahead
+                    || self.progress_of(thread) > progress + MAX_LATE_READS
+                    || self.processes.sleeps_elsewhere(thread);
                 if is_read_ahead && slot.is_none() && began.elapsed() >= STALLED_AFTER {
                     let Ok(kept) = self.stalled.try_acquire() else { break };
                     slot = Some(kept);
@@ -97,6 +154,24 @@ mod tests {
         let hours = || began.elapsed().as_secs() / 3600;
         let attempt = || async { if hours() < 24 { Err(error) } else { Ok(()) } };
         (outages.ride_out(thread, attempt).await, hours())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_reads_that_their_thread_has_gone_past_are_given_up() {
+        // This thread runs whenever it is looked at, so `/proc` tells nothing.
+        let thread = nix::unistd::gettid().as_raw().cast_unsigned();
+        for (is_last_direct, spared) in [(false, MAX_LATE_READS as usize + 1), (true, 1)] {
+            let outages = Outages::new(Arc::new(Procfs::default()), Arc::default());
+            outages.stalled.forget_permits(usize::MAX);
+            let read = async |number| {
+                let _under_way = outages.note_read(thread, is_last_direct && number == 19);
+                let stalled = outages.ride_out(thread, async || Err::<(), _>(Error::OUT_OF_REACH));
+                tokio::time::timeout(10 * STALLED_AFTER, stalled).await.is_err()
+            };
+            let waits = futures::future::join_all((0..20).map(read)).await;
+            assert_eq!(waits, (0..20).map(|it| it >= 20 - spared).collect::<Vec<_>>());
+            assert!(outages.readers.lock().is_empty());
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -48,6 +48,15 @@ pub enum Decision {
     Unseen,
 }
 
+/// What has to become of a process's changes, if its close was refused and they cannot be taken out of the draft.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Remains {
+    /// Another writer is to save the draft, and so them too.
+    GoWithOthers,
+    /// They must never be saved, not even by a process that has inherited the file.
+    AreVoid,
+}
+
 /// The kernel gives no id for a caller outside the mount's pid namespace. Its death would look like
 /// a close, and half a file would be saved.
 pub fn require_seen(writer: Pid) -> Result<()> {
@@ -85,6 +94,8 @@ struct Writer {
     /// Whether it has written since it last opened the file with `O_TRUNC`.
     has_written: bool,
     has_unsaved_writes: bool,
+    /// Whether any of those was no append, and so cannot be taken out of the draft again.
+    has_unsaved_updates: bool,
     has_unsaved_truncation: bool,
     /// When it last wrote or truncated.
     changed_at: Option<Instant>,
@@ -160,6 +171,7 @@ impl Writers {
             || (!is_first && self.processes.has_open(thread, self.file, &[mode]) != Some(false));
         if empties {
             (writer.has_written, writer.has_unsaved_writes) = (false, false);
+            writer.has_unsaved_updates = false;
             (writer.has_unsaved_truncation, writer.changed_at) = (true, Some(Instant::now()));
         }
         Ok(())
@@ -181,6 +193,7 @@ impl Writers {
         };
         let writer = self.by_process.entry(process).or_default();
         (writer.has_written, writer.has_unsaved_writes) = (true, true);
+        writer.has_unsaved_updates |= !appends;
         writer.changed_at = Some(Instant::now());
         Ok(())
     }
@@ -241,7 +254,7 @@ impl Writers {
         self.ring_users.clear();
         for writer in self.by_process.values_mut() {
             (writer.has_unsaved_writes, writer.has_unsaved_truncation) = (false, false);
-            writer.has_unsaved_attributes = false;
+            (writer.has_unsaved_attributes, writer.has_unsaved_updates) = (false, false);
         }
     }
 
@@ -350,6 +363,24 @@ impl Writers {
             self.by_process.remove(&closer.process);
             self.known_threads.clear();
         }
+    }
+
+    /// Judges a close that was refused, ahead of [`Writers::closed_by`]. The draft may have `other_opens` to write.
+    pub fn remains_of(&mut self, thread: Pid, other_opens: bool) -> Option<Remains> {
+        let (closer, is_log) = (self.processes.thread(thread)?.process, self.is_log());
+        let own = self.by_process.get(&closer)?;
+        if !own.has_unsaved_updates && (is_log || !own.has_unsaved_truncation) {
+            return None;
+        }
+        // The kernel tells late that an open has ended, so `/proc` must show it too.
+        let counts_on_it = |(&process, it): (&Pid, &Writer)| {
+            (process != closer && it.has_unsaved_writes)
+                || (other_opens && self.may_still_write(process))
+        };
+        if is_log || self.by_process.iter().any(counts_on_it) {
+            return Some(Remains::GoWithOthers);
+        }
+        (own.has_unsaved_updates && !self.may_still_write(thread)).then_some(Remains::AreVoid)
     }
 
     /// Whether the thread's process may have another descriptor that can write to the draft.

@@ -160,7 +160,13 @@ impl Draft {
         self.keep_pending(work).await;
     }
 
-    pub(super) async fn note_failed_close(&self, work: &mut Work, thread: Pid, handle: Handle) {
+    /// Returns whether its caller hears of it.
+    pub(super) async fn note_failed_close(
+        &self,
+        work: &mut Work,
+        thread: Pid,
+        handle: Handle,
+    ) -> bool {
         let is_told = self.hears_of_close(thread).await;
         let closer = match is_told {
             false => Closer::Untold,
@@ -174,6 +180,7 @@ impl Draft {
             self.desk.note_outdated(place, version);
         }
         self.keep_pending(work).await;
+        is_told
     }
 
     /// A thread that is gone was one of a process that lives, since the end of a process is a close.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_client::{Change, DirId, Name, Opened, User, Version, Xattrs};
+use tidewater_client::{Change, DirId, Name, Opened, User, Version, Writer, Xattrs};
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{Access, ClusterId, codec};
 
@@ -70,6 +70,20 @@ impl Draft {
         if let Err(error) = kept {
             tracing::debug!(path = self.path(), %error, "a log would not outlive the mount");
         }
+    }
+
+    /// A log without its note dies with the mount. So all that waits in an outage comes before the note is dropped.
+    pub(super) async fn get_ready(
+        &self,
+        work: &Work,
+        writer: &mut Writer,
+        place: &Place,
+    ) -> tidewater_client::Result<()> {
+        if work.body.spool.has_note() {
+            writer.finish().await?;
+            self.desk.client.require_writes(place.dir).await?;
+        }
+        Ok(())
     }
 
     fn note(&self, work: &Work, place: Place) -> Note {

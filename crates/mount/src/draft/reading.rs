@@ -39,6 +39,10 @@ impl Readers {
         self.writing.contains(&handle)
     }
 
+    pub fn has_writer_besides(&self, handle: Handle) -> bool {
+        self.writing.iter().any(|&it| it != handle)
+    }
+
     /// Notes that the unsaved bytes have been saved or dropped, and whether they `stayed` where they were read.
     pub fn settle(&mut self, stayed: bool) {
         let early = std::mem::take(&mut self.early);

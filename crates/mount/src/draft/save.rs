@@ -1,11 +1,12 @@
 //! Saving a draft as the next version of its file, and what becomes of one that cannot be saved.
 //!
-//! A save that fails leaves the draft as it was, for the next close or `fsync` to try again. The exception
-//! is a conflict with another machine, which no retry can cure: that ends the draft.
+//! A save that fails leaves the draft as it was, for the next close or `fsync` to try again. Two things end
+//! the draft instead: a conflict with another machine, which no retry can cure, and the refusal of its one writer's last close.
 
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::{TryFutureExt, future};
 use tidewater_client::{Error as ClientError, FileId, Found, No, Onto, Timed, Version, Writer};
 use tidewater_protocol::{Entry, Failure};
 
@@ -14,7 +15,7 @@ use super::merge::Carried;
 use super::spool::Spool;
 use super::upload::Sending;
 use super::{Draft, Origin, Work};
-use crate::close::Decision;
+use crate::close::{Decision, Remains};
 use crate::error::{Error, Result};
 use crate::fs::Handle;
 use crate::inodes::Place;
@@ -44,11 +45,19 @@ impl Draft {
         let decision = self.writers.lock().flushed_by(thread, mode, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
         let outcome = self.act_on(decision, &mut work).await;
+        let other_opens = self.readers.lock().has_writer_besides(handle);
+        let remains = (outcome == Err(Error(libc::EROFS)))
+            .then(|| self.writers.lock().remains_of(thread, other_opens));
         self.writers.lock().closed_by(thread, outcome.is_err());
-        if outcome.is_err() && decision == Decision::Save && work.failure.is_none() {
-            self.note_failed_close(&mut work, thread, handle).await;
+        if outcome.is_ok() || decision != Decision::Save || work.failure.is_some() {
+            return outcome;
         }
-        outcome
+        let is_told = self.note_failed_close(&mut work, thread, handle).await;
+        match remains.flatten().filter(|_| is_told) {
+            Some(Remains::GoWithOthers) => Err(Error(libc::ETIMEDOUT)),
+            Some(Remains::AreVoid) => Err(self.fail(&mut work, Error(libc::EROFS))),
+            None => outcome,
+        }
     }
 
     /// Saves it now, for an `fsync` or an unlock.
@@ -181,7 +190,10 @@ impl Draft {
                 Some(sending) => sending,
                 None => work.upload.send_all(self, &work.body, from).await?,
             };
-            work.body.spool.drop_note().await?;
+            let ready = self.get_ready(work, &mut sending.writer, &place).await;
+            if ready.is_ok() {
+                work.body.spool.drop_note().await?;
+            }
             sending.writer.set_guards(self.guards(work, onto));
             let (attempt, fence) = {
                 let mut outline = self.outline.lock();
@@ -190,7 +202,7 @@ impl Draft {
                 outline.being_saved = outline.unsaved.take();
                 (Attempt { place, onto, from, size: outline.stat.size, is_dated }, fence)
             };
-            let error = match sending.writer.save().await {
+            let error = match future::ready(ready).and_then(|()| sending.writer.save()).await {
                 Ok(version) => break self.note_saved(work, attempt, version),
                 Err(error @ ClientError::OutcomeUnknown(_)) => {
                     let Sending { writer, .. } = sending;

@@ -211,6 +211,10 @@ impl Spool {
         self.room.env.blocking(write).await
     }
 
+    pub fn has_note(&self) -> bool {
+        self.name.as_ref().is_some_and(|it| it.has_note)
+    }
+
     /// Once this has returned, no other mount will save the bytes.
     pub async fn drop_note(&mut self) -> io::Result<()> {
         let Some(name) = self.name.as_mut().filter(|it| it.has_note) else { return Ok(()) };

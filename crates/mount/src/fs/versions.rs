@@ -86,7 +86,7 @@ impl FileSystem {
 
     /// A read takes the length for the end of the file, so it waits for the true one as it does for bytes.
     pub(super) async fn follow_for_read(&self, thread: Pid, ino: Ino) -> Result<()> {
-        self.desk.outages.ride_out(thread, || self.follow(ino)).await?;
+        self.desk.outages.ride_out(thread, || self.follow(ino, true)).await?;
         self.desk.inodes.lock().get(ino)?.idle_looks = 0;
         Ok(())
     }
@@ -96,7 +96,7 @@ impl FileSystem {
         let idle_looks = || Ok::<_, Error>(self.desk.inodes.lock().get(ino)?.idle_looks);
         let look = async {
             let before = idle_looks()?;
-            self.follow(ino).await?;
+            self.follow(ino, true).await?;
             // The mount hears nothing of a read that the kernel's pages can answer, so they go before the last look.
             let is_next_last = before == MAX_IDLE_LOOKS - 2 && idle_looks()? > before;
             if is_next_last { self.drop_pages(ino, 0).await } else { Ok(()) }
@@ -106,7 +106,8 @@ impl FileSystem {
     }
 
     /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.
-    async fn follow(&self, ino: Ino) -> Result<()> {
+    /// Unless a caller `has_asked`, a look that finds no append leaves no trace but the trail.
+    pub(super) async fn follow(&self, ino: Ino, has_asked: bool) -> Result<()> {
         let inode = self.inode(ino)?;
         let (Some(own), Some(place)) = (&inode.file, &inode.place) else { return Ok(()) };
         let first = || Trail { place: place.clone(), since: inode.stat.as_of, has_ended: false };
@@ -120,16 +121,28 @@ impl FileSystem {
             return Ok(());
         }
         let stamp = self.desk.changes.stamp();
+        let take_in = async |found: Option<Timed<Found>>| {
+            let is_longer = |it: Stat| it.id == Id::File(own.id) && it.size > inode.stat.size;
+            let has_grown = found.as_ref().map(stat_of_found).is_some_and(is_longer);
+            // No reply will give the kernel the new length, so it must be told as if it had pages.
+            self.desk.inodes.lock().get(ino)?.is_cached |= has_grown && !has_asked;
+            if has_asked || has_grown { self.grow(ino, found, stamp).await } else { Ok(()) }
+        };
         let found = if_there(self.client.lookup(&trail.place).await)?;
         if let Some(found) = found.as_ref().filter(|it| stat_of_found(it).id == Id::File(own.id)) {
             (trail.since, trail.has_ended) = (found.time, false);
         } else if !trail.has_ended
             && let Some(last) = self.track(own, &mut trail).await?
         {
-            self.grow(ino, Some(last), stamp).await?;
+            take_in(Some(last)).await?;
         }
-        self.desk.inodes.lock().get(ino)?.trail = Some(trail.into());
-        self.grow(ino, found, stamp).await
+        // A lock's grant may have moved the inode to another version meanwhile.
+        if let Ok(now) = self.desk.inodes.lock().get(ino)
+            && now.file.as_ref().is_some_and(|it| it.id == own.id)
+        {
+            now.trail = Some(trail.into());
+        }
+        take_in(found).await
     }
 
     /// A version has left its name, and may have grown before or since. This finds it as it is, or as it last was.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use tidewater_protocol::Access;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::Pid;
 
@@ -25,6 +26,11 @@ const MAX_LOOKS: usize = 8;
 /// How long to wait for a thread that is kept off its core, and so is slow to fall asleep. A guess.
 const SLEEP_PAUSE: Duration = Duration::from_millis(1);
 const MAX_SLEEP_PAUSES: usize = 5000;
+
+/// A caller can make its memory wait for ever, so each list of buffers is read by a thread of its own. This is how many
+/// of those there may be, and how long one is waited for. Guesses.
+static MEMORY_READERS: Semaphore = Semaphore::const_new(256);
+const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The flag of `pwritev2` that makes a write go to its offset in spite of `O_APPEND`.
 const RWF_NOAPPEND: usize = 0x20;
@@ -138,12 +144,11 @@ impl Window {
         match number(&registers)? {
             libc::SYS_write | libc::SYS_pwrite64 => Some(count as u64),
             libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
-                let mut list = vec![0; count.min(libc::UIO_MAXIOV as usize) * 16];
-                let (remote, thread) = (RemoteIoVec { base, len: list.len() }, self.thread);
-                let thread = nix::unistd::Pid::from_raw(thread.cast_signed());
-                process_vm_readv(thread, &mut [IoSliceMut::new(&mut list)], &[remote]).ok()?;
-                let lens = list.as_chunks().0.iter().skip(1).step_by(2);
-                Some(lens.map(|&len| u64::from_ne_bytes(len)).fold(0, u64::saturating_add))
+                let (turn, thread) = (MEMORY_READERS.try_acquire().ok()?, self.thread);
+                let (tell, told) = oneshot::channel();
+                let read = move || drop((tell.send(total_len(thread, base, count)), turn));
+                std::thread::Builder::new().spawn(read).ok()?;
+                tokio::time::timeout(MEMORY_PATIENCE, told).await.ok()?.ok()?
             }
             _ => None,
         }
@@ -212,6 +217,16 @@ impl Window {
         }
         None
     }
+}
+
+/// The sum of the lengths in a thread's list of buffers. This blocks for as long as its memory does.
+fn total_len(thread: Pid, base: usize, count: usize) -> Option<u64> {
+    let mut list = vec![0; count.min(libc::UIO_MAXIOV as usize) * 16];
+    let remote = RemoteIoVec { base, len: list.len() };
+    let thread = nix::unistd::Pid::from_raw(thread.cast_signed());
+    process_vm_readv(thread, &mut [IoSliceMut::new(&mut list)], &[remote]).ok()?;
+    let lens = list.as_chunks().0.iter().skip(1).step_by(2);
+    Some(lens.map(|&len| u64::from_ne_bytes(len)).fold(0, u64::saturating_add))
 }
 
 /// Which of a call's arguments are paths to walk. Calls that are left out only lose time.

@@ -1,0 +1,82 @@
+//! Looking for appends to open files that nobody asks about.
+//!
+//! `sendfile` and `splice` go by the length that the kernel has, and send no request at the end of a file. And a file
+//! that has been moved can be found only within the retention period. So the mount looks at each open file by itself,
+//! less and less often while it does not grow.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::FileSystem;
+use crate::inodes::Ino;
+
+/// How often the open files are gone through. With the time for which a length is trusted, that is under a second.
+const ROUND: Duration = Duration::from_millis(250);
+
+/// The pause between two looks is this share of the time for which the file has not grown, up to a limit. Guesses: with these,
+/// 40,000 mounts that each keep 20 files open ask for 13,000 lookups a second.
+const LOOKS_IN_QUIET: u32 = 16;
+const LONGEST_PAUSE: Duration = Duration::from_mins(1);
+
+/// However short the retention period, there are so many looks in it. A guess.
+const LOOKS_IN_RETENTION: u32 = 4;
+
+/// How many looks may be under way, and so how many a round can begin. A guess.
+const MAX_LOOKS: usize = 64;
+
+struct Watch {
+    size: u64,
+    /// When it was opened, or last seen to have grown.
+    quiet_since: Instant,
+    /// Nothing while a look is under way.
+    looked_at: Option<Instant>,
+}
+
+impl FileSystem {
+    pub async fn watch_open_files(self: Arc<FileSystem>) {
+        let (mut watches, mut looks) = (HashMap::<Ino, Watch>::new(), FuturesUnordered::new());
+        let (mut rounds, fs) = (tokio::time::interval(ROUND), &self);
+        rounds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(ino) = looks.next() => {
+                    watches.entry(ino).and_modify(|it| it.looked_at = Some(Instant::now()));
+                }
+                _ = rounds.tick() => {
+                    for ino in self.choose_due(&mut watches, MAX_LOOKS - looks.len()) {
+                        looks.push(async move { (fs.follow(ino, false).await, ino).1 });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Brings the `watches` up to date, and takes at most `count` of those that have been due the longest.
+    fn choose_due(&self, watches: &mut HashMap<Ino, Watch>, count: usize) -> Vec<Ino> {
+        let (now, open) = (Instant::now(), self.files.all());
+        let sizes: HashMap<_, _> =
+            open.iter().filter_map(|it| Some((it.ino, it.reading()?.size()))).collect();
+        watches.retain(|ino, it| sizes.contains_key(ino) || it.looked_at.is_none());
+        let longest = LONGEST_PAUSE.min(self.client.map().retention / LOOKS_IN_RETENTION);
+        let mut due = Vec::new();
+        for (ino, size) in sizes {
+            let new = Watch { size, quiet_since: now, looked_at: Some(now) };
+            let watch = watches.entry(ino).or_insert(new);
+            if watch.size != size {
+                (watch.size, watch.quiet_since) = (size, now);
+            }
+            let pause = ((now - watch.quiet_since) / LOOKS_IN_QUIET).max(ROUND).min(longest);
+            due.extend(watch.looked_at.map(|it| (it + pause, ino)).filter(|it| it.0 <= now));
+        }
+        due.sort_unstable();
+        due.truncate(count);
+        for (_, ino) in &due {
+            watches.entry(*ino).and_modify(|it| it.looked_at = None);
+        }
+        due.into_iter().map(|(_, ino)| ino).collect()
+    }
+}
