@@ -8,9 +8,8 @@
 or got `SIGKILL` while all its ancestors up to the opener had been asleep since its first unsaved write (`close/job.rs`). Their processor time shows that.
 
 **Where the promises collide**, confirmed data wins, and the old version can be restored. A file that is written to under a lock makes the same calls whether or not the lock stands for it, so it is saved.
-Nothing shows who sent a signal, so a worker's output is saved if the signal is a request to end, such as `SIGTERM`, or if the job has run meanwhile or has several threads.
+Nothing shows who sent a signal, so a worker's output is saved if the signal is a request to end, such as `SIGTERM`, or if the job has run meanwhile or has other threads or processes.
 
 **Test.** `killed-writers-half-is-saved.py`, `only-what-a-lock-or-a-job-stands-for-is-saved.py`, the table in `close/tests.rs`, and the model.
 
-**Cost.** The first write of a process that only inherited the file looks at its ancestors, and waits for one that is running: for 2 ms of its processor time, and 2 s at most.
-If another child of the sleeping job has sent the `SIGKILL`, the worker's bytes are only kept in the spool.
+**Cost.** The first write of a process that only inherited the file looks at its ancestors, and waits for one that is running: for 10 ms of its processor time, and 2 s at most.

@@ -12,9 +12,13 @@ write, take, unlock = lambda: os.write(out, b"new"), lambda: fcntl.{0}(lock, fcn
 COMMITS = """import os, sqlite3
 os.write(os.open("f", os.O_WRONLY | os.O_TRUNC), b"new")
 sqlite3.connect("db", isolation_level=None).execute("create table t (n)"), os.kill(os.getpid(), 9)"""
+# A worker reports from a subshell, since a redirection of its own would close its output, and so save that.
 KILLS = """import subprocess
-worker = subprocess.Popen(["sh", "-c", "printf new; echo done >&2; exec sleep 99"], stderr=subprocess.PIPE)
+worker = subprocess.Popen(["sh", "-c", "printf new; (echo done >&2); exec sleep 99"], stderr=subprocess.PIPE)
 worker.stderr.readline(), worker.kill(), worker.wait()"""
+# The pauses only keep the shell asleep from the write to the death. The outcome that is owed does not depend on them.
+SIBLING = """rm -f ../done; mkfifo ../done; sh -c 'sleep 0.1; printf new; (echo > ../done); exec sleep 99' &
+sh -c "read _ < ../done; kill -9 $!; sleep 0.1"; wait"""
 CASES = [(["-c", COMMITS], b"old")]
 for call in "flock", "lockf":
     for steps, left in [("write(), take(), unlock()", b"old"), ("write(), take(), os.close(lock)", b"old"), ("take(), write(), unlock()", b"new"),
@@ -23,7 +27,7 @@ for call in "flock", "lockf":
 CASES = [([sys.executable, *arguments], left) for arguments, left in CASES]
 for shell in "bash", "dash":
     for step, left in [("sh -c 'printf new; kill -KILL $$'", b"old"), ("sh -c 'printf new; kill -SEGV $$'", b"old"),
-                       ("timeout --foreground -s KILL 99 sh -c 'printf new; kill -ALRM $PPID; exec sleep 99'", b"new"), ('"$0" -c "$1"', b"new")]:
+                       ("timeout --foreground -s KILL 99 sh -c 'printf new; kill -ALRM $PPID; exec sleep 99'", b"new"), ('"$0" -c "$1"', b"new"), (SIBLING, b"new")]:
         CASES.append(([shell, "-c", f"ulimit -c 0; ({step}; true) > f", sys.executable, KILLS], left))
 
 with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:

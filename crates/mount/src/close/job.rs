@@ -1,14 +1,15 @@
 //! Tells a worker that its job has killed from one that was killed by anything else, such as a lack of memory.
 //!
-//! Nothing shows who sent a signal. But a job that has not run since its worker wrote cannot have sent it. That is so
-//! for a shell that waits for its step. Wherever this cannot be proved, the job is taken to have sent it.
+//! Nothing shows who sent a signal. But a job that has no other process or thread, and has not run since its worker
+//! wrote, cannot have sent it. That is so for a shell that waits for its step.
+//! Wherever this cannot be proved, the job is taken to have sent it.
 
 use std::time::{Duration, Instant};
 
 use crate::procfs::{Activity, Pid, Processes};
 
 /// A process that is about to wait for its child needs far less processor time than this. A guess.
-const BUSY_AFTER: Duration = Duration::from_millis(2);
+const BUSY_AFTER: Duration = Duration::from_millis(10);
 
 /// How long a write waits at most for a job that is kept off its core, and how often it looks. Guesses.
 const PATIENCE: Duration = Duration::from_secs(2);

@@ -102,7 +102,7 @@ pub trait Processes: Send + Sync {
     /// Whether the thread is seen to be asleep, and not for the answer to a request.
     fn sleeps_elsewhere(&self, thread: Pid) -> bool;
 
-    /// Nothing if the process has several threads, or if this cannot be seen.
+    /// Nothing if the process has several threads or several children, or if this cannot be seen.
     fn activity(&self, process: Pid) -> Option<Activity>;
 
     /// Keeps one of the mount's descriptors for as long as it lives.

@@ -129,6 +129,10 @@ impl Processes for Procfs {
         self.thread(process).filter(|it| !it.has_siblings && self.can_trace(process))?;
         // Unlike its state, this shows a function only once the process has left its core.
         let is_asleep = read_text(&format!("/proc/{process}/wchan")).ok()? != "0";
+        let children = read_text(&format!("/proc/{process}/task/{process}/children")).ok()?;
+        if children.split_ascii_whitespace().count() > 1 {
+            return None;
+        }
         let times = read_text(&format!("/proc/{process}/schedstat")).ok()?;
         let nanoseconds =
             times.split(' ').next()?.parse().ok().filter(|&it| it > 0 || !is_asleep)?;
