@@ -14,4 +14,4 @@ between the open and the close lost them. Another file is now replaced only if i
 **Test.** `earlier-truncation-wipes-out-later-saves.py`, `a_truncation_undoes_only_what_it_saw_or_an_overwrite` in the simulator, and the mount's model, which
 has the new rule.
 
-**Cost.** A flag in each entry and in each save, and `Onto::Truncate`. At first it misjudged the saves of other regions: see 760. See also 761, 810 and 811.
+**Cost.** A flag in each entry and in each save, and `Onto::Truncate`. At first it misjudged the saves of other regions: see 760. Any writer now keeps others' appends: see 761, 810, 811 and 850.

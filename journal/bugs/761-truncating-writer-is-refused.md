@@ -1,17 +1,17 @@
-# 761: a truncating writer is refused if another has appended since its open
+# 761: a truncating writer was refused if another had appended since its open
 
-**Showed.** Promise M5 says that the first save after `O_TRUNC` replaces whatever is there. Since the fix of 314 it gives `ESTALE` if another writer has
-appended to the file or updated it since the open, or if a file that was written in that way has been moved onto the name.
+**Showed.** Promise M5 says that the first save after `O_TRUNC` replaces whatever is there. Since the fix of 314 it gave `ESTALE` if another writer had
+appended to the file since the open. `job > f` then exited with 0 and its output was not saved.
 
-**Cause.** M5 and P1 cannot both be kept. A opens with `O_TRUNC`. B appends a line, and its close returns 0. A writes and closes. By M5 the file now holds only
-A's bytes. By P1 it holds B's line, since nobody has asked to be rid of that: A's only request came before the line was written. No contents satisfy both.
+**Cause.** Only a log or a bare truncation kept others' appends. And an entry did not say which of its bytes were appended, so an append to another's overwrite looked like an update.
 
-**Fix.** None: P1 comes first. These would not keep both either:
+**Fix.** An entry counts the bytes at its end that were appended. Every truncating save now takes away what its open saw, or what one writer has overwritten that with,
+and puts the appended bytes after its own (`mount/src/draft/merge.rs`). 811 says how it gets its turn.
 
-- To save the truncation at the open, as a local disk does, leaves an empty file if the writer is killed, and A's later save meets B's line all the same.
-- To put B's line after A's bytes is what we do for a log or a bare truncation. That does not replace it, and would garble any other kind of file.
-- To refuse B's append breaks the other half of M5, by which all machines' lines arrive.
+To the letter, M5 would have those bytes go. But they were confirmed, and the only request to be rid of the file came before them, so P1 comes first. A write at an offset still conflicts: see 850.
 
-**Test.** `truncating-writer-is-refused-after-an-append.py`, which is expected to fail. It cannot hold while `earlier-truncation-wipes-out-later-saves.py` does.
+**Test.** `truncating-writer-is-told-estale.py`, `truncating-writer-keeps-what-was-appended-since.py`, and the mount's model, which has the new rule.
 
-**Cost.** The refused writer's bytes are only in the spool, and a shell does not report a failed close.
+**A wrong test.** `truncating-writer-is-refused-after-an-append.py` demanded that the confirmed line be lost, which is bug 314. The new script has its case, and demands exact contents too.
+
+**Cost.** A number in each entry. A save that meets appends sends its bytes twice.

@@ -1,11 +1,12 @@
-# 793: a `chmod` that waits for the save undoes a later one from another mount
+# 793: a `chmod` that waited for the save undid a later one from another mount
 
-**Open.** It came with the fix of 401. That bug was worse, since it needed no race.
+**Showed.** `waiting-chmod-undoes-a-later-one.py`. It came with the fix of 401.
 
-**Showed.** `waiting-chmod-undoes-a-later-one.py`.
+**Cause.** The save carried the new mode, and nothing of when it had been asked for.
 
-**Cause.** The save carries the new mode, and not the one that it was meant to replace.
+**Fix.** An entry counts how often its mode, owner and group have each been set. The save carries the counts that the waiting change saw, and the shard leaves alone what has been set since.
+To compare the modes would not do: a `chmod 600` of a file that still has mode 600 must count too.
 
-**Left to try.** Send the permissions that the `chmod` saw with the save, and have the shard drop the change if the file has others by then. That changes the protocol, and has not been tried.
+**Test.** That script, and `waiting-chmod-gives-way-only-to-a-later-one.py` for the other orders and attributes.
 
-**Test.** The script, which is expected to fail.
+**Cost.** Three small numbers in each entry and in a save, on the wire and on disk.

@@ -4,8 +4,7 @@
 
 **Cause.** The save copies into its draft what others have appended since its open. If it then could not replace the file it appended the draft, with the copies.
 
-**Fix.** A save takes the copies out again whenever it stops trying to replace that file, or fails. They still stay in the draft if the outcome of the save is
-unknown, and can be doubled if that save was refused and the next gives up too.
+**Fix.** The copies go straight into the save, and are never part of the draft (see 811). A first fix took them out of the draft again, but could not after a save of unknown outcome.
 
 **Test.** `truncating-log-doubles-the-lines-of-busy-appenders.py`.
 

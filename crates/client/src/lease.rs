@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::error::IsNo;
 use crate::mutate::pause_since;
 use crate::path::Path;
+use crate::retrace::without_doubt;
 use crate::retry::deadline_after;
 use crate::walk::Walk;
 use crate::{AsPath, Client, Error, Guard, Result};
@@ -51,6 +52,10 @@ pub struct Claim {
     held: Held,
     version: Version,
 }
+
+/// Keeps other saves of a file waiting. Dropping it lets them go on.
+#[must_use = "dropping the pause ends it"]
+pub struct Pause(Held);
 
 struct Held {
     client: Client,
@@ -130,6 +135,19 @@ impl Client {
         }
     }
 
+    /// Has the saves of the file at `path` wait for a few seconds, so that an [`Onto::Carry`](crate::Onto::Carry) is not
+    /// overtaken. Once it returns, this region shows all that came before. Nothing but progress depends on it.
+    pub async fn pause(&self, path: impl AsPath) -> Result<Pause> {
+        let path = Path::new(path)?;
+        let mut walk = self.walk_to_write(&path)?;
+        loop {
+            let pause = walk.pause().await;
+            if walk.stands(&pause).await? {
+                return pause;
+            }
+        }
+    }
+
     /// Gives the refusal that a write in `dir` would get, if there is a sign of an outage. Only then does it ask
     /// the primary, by renewing a lease that nobody has.
     pub async fn require_no_outage(&self, dir: DirId) -> Result<()> {
@@ -159,6 +177,16 @@ impl Client {
 }
 
 impl Walk<'_> {
+    async fn pause(&mut self) -> Result<Pause> {
+        let (at, id) =
+            (self.file_place(No::IsDirectory).await?, LeaseId(self.client.env().random()));
+        let held =
+            Held::new(self.client, Lease { on: Leased::Name(at.dir.id, at.name.clone()), id });
+        let paused = self.mutate(Op::Pause { at, id }).await;
+        held.is_over.store(paused.as_ref().is_err_and(|it| !it.may_have_applied()), Relaxed);
+        paused.map(|_| Pause(held)).map_err(without_doubt)
+    }
+
     async fn claim(&mut self, mode: u16, key: WriteKey) -> Result<Claim> {
         let (client, at) = (self.client, self.file_place(No::IsDirectory).await?);
         let home = client.shared.routing.shards.of(at.dir.id);
@@ -213,6 +241,13 @@ impl FileLock {
 
     pub(crate) fn lease(&self) -> Lease {
         self.held.lease.clone()
+    }
+}
+
+impl Pause {
+    /// Lets go of a pause that a save has ended.
+    pub fn saved(self) {
+        self.0.is_over.store(true, Relaxed);
     }
 }
 

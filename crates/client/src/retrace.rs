@@ -54,7 +54,7 @@ impl Client {
     }
 }
 
-/// A check changes nothing, whatever becomes of it.
+/// For a request that leaves nothing behind, whatever becomes of it.
 pub(crate) fn without_doubt(error: Error) -> Error {
     if let Error::OutcomeUnknown(failure) = error { Error::Refused(failure) } else { error }
 }

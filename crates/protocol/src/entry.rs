@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::write::AccessChanges;
 use crate::{Access, Date, DirId, FileId, Inode, RegionId, Tail, Time, VolumeId, Xattrs};
 
 /// The largest file that lives in its entry. Listings read past these bytes, so it is small.
@@ -71,9 +72,13 @@ pub struct File {
     pub contents: Contents,
     /// What has been appended since.
     pub tail: Option<Tail>,
-    /// Whether all of it was saved by one writer, who created it exclusively or overwrote what was there. See
+    /// How many of its last bytes were saved as appends, by writers that did not care where they went.
+    pub appended: u64,
+    /// Whether all before those was saved by one writer, who created it exclusively or overwrote what was there. See
     /// [`Onto::Truncate`](crate::write::Onto::Truncate).
     pub is_overwrite: bool,
+    /// How often its permissions have been set.
+    pub access_changes: AccessChanges,
     /// Its extended attributes.
     pub xattrs: Xattrs,
 }

@@ -18,6 +18,10 @@ pub const TERM: Duration = Duration::from_secs(30);
 /// for a lock file, and its file is listed, empty. It is ten times the bound on a whole publish.
 pub const LIST_CLAIM_AFTER: Duration = Duration::from_secs(1);
 
+/// The longest that a truncation keeps other saves waiting. It needs a few round trips, and if it takes longer it is
+/// only tried again. A guess, well within a waiting writer's timeout.
+pub const MAX_PAUSE: Duration = Duration::from_secs(10);
+
 /// The most leases that one user has on one shard, which keeps them in memory. It leaves room for a
 /// claim by each of 40,000 machines in one directory.
 pub const MAX_LEASES_OF_A_USER: usize = 1 << 16;
@@ -35,6 +39,7 @@ pub enum Leased {
     /// A file, in all its versions: its advisory exclusive lock.
     File(Inode),
     /// A name that is free: a claim, as `O_EXCL` needs. It ends when the name gets an entry.
+    /// Or a name that has a file: a [pause](crate::write::Op::Pause), whose grant has no unlisted file.
     Name(DirId, Name),
     /// One holder's advisory shared lock on a file. It ends with its term, since nobody takes its place.
     Share(Inode, LeaseId),

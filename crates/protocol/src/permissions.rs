@@ -129,7 +129,8 @@ fn bytes_go_into_another_file_only_if_nobody_gains_by_it() {
     let (alice, team) = (User { uid: 1, gid: 9, groups: Vec::new() }, 9);
     let check = |meant, (mode, uid, gid), dir, expected: Option<u16>| {
         let access = Access { mode: meant, uid: alice.uid, gid: team };
-        let opened = Opened { inode: crate::InodeNumber(1), access, is_shared: false };
+        let opened =
+            Opened { inode: crate::InodeNumber(1), access, is_shared: false, access_changes: None };
         let (found, dir) = (Access { mode, uid, gid }, Access { mode: dir, uid: 0, gid: team });
         let result = in_place_of(opened, found, dir, &alice, Access::READ);
         assert_eq!(result.ok().map(|it| it.mode), expected, "{meant:o} into {found:?}");

@@ -168,6 +168,9 @@ pub enum Op {
     /// Lists the empty file of a claim, if there is one. It ends in [`No::Claimed`] unless the holder
     /// has shown that it still wants the name, by a renewal after the time `met`.
     ListClaim { at: Place, met: Time },
+    /// Has saves onto the file at a name wait, but for an [`Onto::Carry`]. They are told [`No::Claimed`] until the
+    /// file is rewritten, or for [`MAX_PAUSE`](crate::lease::MAX_PAUSE).
+    Pause { at: Place, id: LeaseId },
     /// Takes a lock on a file, or changes what it covers.
     Lock(LockRequest),
     /// Begins another term of a lock or claim.
@@ -194,6 +197,9 @@ pub enum Onto {
     /// who overwrite the last wins, and a file that was created whole is replaced. But an append or update
     /// since then, of that file or of another that has taken the name, makes it [`No::Outdated`].
     Truncate(Option<Version>),
+    /// Like `Follow`, for a truncation that keeps what others have appended since. So many of its last bytes are a
+    /// copy of those.
+    Carry(Version, u64),
     /// The bytes are the next version after exactly this one.
     Follow(Version),
     /// The bytes go on the end of exactly this version.
@@ -221,13 +227,21 @@ impl Onto {
 
     /// Whether it asks to be rid of what the name holds.
     pub fn overwrites(self) -> bool {
-        matches!(self, Onto::Replace | Onto::Overwrite | Onto::Supersede { .. } | Onto::Truncate(_))
+        use Onto::*;
+        matches!(self, Replace | Overwrite | Supersede { .. } | Truncate(_) | Carry(..))
+    }
+
+    /// How many of its bytes are a copy of other writers'.
+    pub fn carried(self) -> u64 {
+        if let Onto::Carry(_, len) = self { len } else { 0 }
     }
 
     /// The version whose file the name must hold.
     pub fn version(self) -> Option<Version> {
         match self {
-            Onto::Follow(version) | Onto::Extend(version) => Some(version),
+            Onto::Follow(version) | Onto::Extend(version) | Onto::Carry(version, _) => {
+                Some(version)
+            }
             Onto::Append(version) => version,
             Onto::Nothing | Onto::Replace | Onto::Overwrite | Onto::Supersede { .. } => None,
             Onto::Truncate(_) => None,
@@ -270,6 +284,7 @@ impl Op {
             | Op::ChangeFileXattr { at, .. }
             | Op::Claim { at, .. }
             | Op::ListClaim { at, .. }
+            | Op::Pause { at, .. }
             | Op::Restore { to: at, .. } => [Some(at), None],
             Op::Move { from, to, .. } => [Some(from), Some(to)],
             Op::ChangeDir { .. }
@@ -315,6 +330,7 @@ impl Op {
             | Op::ChangeFileXattr { at, .. }
             | Op::Claim { at, .. }
             | Op::ListClaim { at, .. }
+            | Op::Pause { at, .. }
             | Op::Restore { to: at, .. } => [Some(&mut at.dir), None],
             Op::Move { from, to, .. } => [Some(&mut from.dir), Some(&mut to.dir)],
             Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } | Op::CheckPath { dir } => {
@@ -359,6 +375,31 @@ pub struct Opened {
     pub access: Access,
     /// Whether other users have opened it by those permissions. Any other file must then have the very same.
     pub is_shared: bool,
+    /// What it had when its writer asked for the save's [`Change`], if it was listed then. An attribute that has been
+    /// set since stays as it is.
+    pub access_changes: Option<AccessChanges>,
+}
+
+/// How often a file's mode, owner and group have each been set, even to what they were. The counts wrap around.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessChanges([u16; 3]);
+
+impl AccessChanges {
+    /// The counts once `change` has been made.
+    pub fn after(self, change: &Change) -> AccessChanges {
+        let sets = [change.mode.is_some(), change.uid.is_some(), change.gid.is_some()];
+        AccessChanges(std::array::from_fn(|n| self.0[n].wrapping_add(sets[n].into())))
+    }
+
+    /// What is left of a `change` that was asked for at these counts, if they are `now` those.
+    pub fn left_of(self, change: Change, now: AccessChanges) -> Change {
+        Change {
+            mode: change.mode.filter(|_| self.0[0] == now.0[0]),
+            uid: change.uid.filter(|_| self.0[1] == now.0[1]),
+            gid: change.gid.filter(|_| self.0[2] == now.0[2]),
+            ..change
+        }
+    }
 }
 
 /// What a new file holds. See [`Contents`](crate::Contents).

@@ -21,7 +21,9 @@ pub fn needed_by(Mutate { op, user, detours, .. }: &Mutate, shards: ShardCount) 
         Op::Lock(LockRequest { inode, turn: 0, .. }) => {
             Some(Question::HasRoomForLease(inode.home(), user.uid))
         }
-        Op::Claim { at, .. } => Some(Question::HasRoomForLease(shards.of(at.dir.id), user.uid)),
+        Op::Claim { at, .. } | Op::Pause { at, .. } => {
+            Some(Question::HasRoomForLease(shards.of(at.dir.id), user.uid))
+        }
         Op::ChangeDirXattr { dir, .. } => Some(Question::Xattrs(dir.id)),
         _ => None,
     };

@@ -1,12 +1,15 @@
 //! Files that are written again, appended to, and given extended attributes.
 
 use bytes::Bytes;
+use futures::future::join;
 use tidewater_client::{Client, Error, No, Onto, Result, User, Version, XattrChange};
 use tidewater_lab::cluster::{Cluster, Shape};
 use tidewater_lab::sim::{Detail, Route, Side, Trouble, World};
+use tidewater_protocol::lease::MAX_PAUSE;
 use tidewater_protocol::read::{GetExtents, GetTailAt};
 use tidewater_protocol::write::HORIZON;
 use tidewater_protocol::{Entry, Failure, Role, ShardId, Tail};
+use tokio::time::{Instant, sleep};
 
 use crate::{ALICE, EAST, WEST};
 
@@ -266,6 +269,33 @@ fn a_truncation_undoes_only_what_it_saw_or_an_overwrite() {
         save(east, "/a/i", Onto::Truncate(Some(last)), "").await?;
         east.put("/a/h", "put").await?;
         save(east, "/a/h", Onto::Truncate(None), "").await?;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_pause_keeps_appends_from_overtaking_a_truncation() {
+    check(async |_, east, west| {
+        save(east, "/a/f", Onto::Overwrite, "old").await?;
+        let last = save(east, "/a/f", Onto::Append(None), "+1").await?;
+        let pause = west.pause("/a/f").await?;
+        let truncate = async {
+            sleep(MAX_PAUSE / 2).await;
+            save(west, "/a/f", Onto::Carry(last, 2), "new+1").await.map(|_| pause.saved())
+        };
+        let began = Instant::now();
+        let (appended, truncated) =
+            join(save(east, "/a/f", Onto::Append(Some(last)), "+2"), truncate).await;
+        appended.and(truncated)?;
+        assert!(began.elapsed() < MAX_PAUSE, "the truncation ends the pause");
+        assert_eq!(east.get("/a/f").await?, "new+1+2");
+        let Entry::File(file) = east.lookup("/a/f").await?.value.entry else { panic!() };
+        assert_eq!((file.is_overwrite, file.appended), (true, 4));
+
+        assert_no(east.as_user(BOB).pause("/a/f").await, No::AccessDenied);
+        let _forgotten = west.pause("/a/f").await?;
+        save(east, "/a/f", Onto::Append(None), "+3").await?;
+        assert_no(save(west, "/a/f", Onto::Carry(file.version(), 0), "").await, No::Outdated);
         Ok(())
     });
 }

@@ -3,6 +3,7 @@
 //! A file that is not listed yet gets them with its first save, so that a publish is one log entry. One that
 //! is listed gets them at once, with the rights of whoever changes them. Its times wait for the bytes,
 //! whose save would otherwise undo them. So does what lets more users in, if the name still holds bytes that it is not meant for.
+//! The save then leaves alone whatever another has set in the meantime.
 
 use tidewater_client::{Change, InodeNumber, No, Opened, Time, XattrChange, Xattrs};
 use tidewater_protocol::permissions::{changed_access, widens};
@@ -37,6 +38,8 @@ impl Draft {
         let change_listed = async |place: Place, number| {
             let time = caller.guarded().change_file(place, number, now).await?;
             self.note_changed_at(time);
+            let counts = &mut self.outline.lock().opened.access_changes;
+            *counts = counts.map(|it| it.after(&now));
             Ok(())
         };
         if now != Change::default() && !self.change_if_listed(change_listed).await? {
@@ -81,13 +84,20 @@ impl Draft {
         Ok(Some(Change { mode, ..Change::default() }))
     }
 
-    /// Looks up the permissions that its file has now, if that is still under its name.
+    /// Looks up the permissions that its file has now, if that is still under its name. The caller holds `work`.
     async fn saved_access(&self) -> Result<Option<Access>> {
         let Some(place) = self.place().filter(|_| self.is_listed()) else { return Ok(None) };
         let Some(found) = self.look_up(&place).await? else { return Ok(None) };
         let Entry::File(file) = &found.value.entry else { return Ok(None) };
         self.learn_access(file, found.time);
-        Ok(self.outline.lock().is_of(file).then_some(file.access))
+        let mut outline = self.outline.lock();
+        if !outline.is_of(file) {
+            return Ok(None);
+        }
+        if outline.replaces_saved_bytes() {
+            outline.give_way_to(file);
+        }
+        Ok(Some(file.access))
     }
 
     /// Takes in what a lookup of its name has found.

@@ -1,28 +1,38 @@
 //! What a save does when another writer has got in first.
 //!
 //! Mostly that is a conflict, and the writer is told. But a log's writer would not hear of it, since its errors
-//! go to the log. And a bare truncation has an outcome that loses nothing: it came first, as on a local disk.
+//! go to the log. And a truncation that meets appends has an outcome that loses nothing: they go after its own bytes.
+//!
+//! Those appends are copied from the cluster straight into the save, and are never part of the draft. Further saves of
+//! the file are paused meanwhile, or a busy log would always get in first.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tidewater_client::{Kind, Located, Onto, RegionId, Version};
+use tidewater_client::{Found, Kind, Located, Onto, Pause, RegionId, Timed, Version, Writer};
 use tidewater_protocol::{Entry, File};
 
 use super::body::{Body, PIECE_BYTES};
-use super::{Base, Draft, Origin, Work};
-use crate::error::Result;
+use super::{Base, Draft, Origin};
+use crate::error::{Error, Result};
 use crate::inodes::Place;
 
-/// How often a truncation is tried while others append, within the mount's timeout. A guess.
-const MAX_CARRIES: usize = 64;
+/// How often a truncation is tried. It is overtaken only by a move, or if its pause runs out. A guess.
+const MAX_TRUNCATIONS: usize = 16;
 
-/// What one save has taken over of others' appends.
+/// How far one save has got with a truncation that was refused.
 #[derive(Default)]
-pub struct Carried {
-    bytes: u64,
-    times: usize,
-    /// When it began to, and what the truncation was to take away until then.
-    began: Option<(Instant, Option<Version>)>,
+pub struct Carrying {
+    tries: usize,
+    /// Whether the next attempt is to keep others' appends.
+    is_due: bool,
+    pub pause: Option<Pause>,
+}
+
+/// The bytes of a file that a truncation keeps: all `from` an offset on.
+struct Kept {
+    found: Timed<Found>,
+    version: Version,
+    from: u64,
 }
 
 /// How often a wait for the primary looks whether there is an outage. A guess.
@@ -56,25 +66,17 @@ impl Draft {
 
     /// The save `onto` that was refused, because the name holds something else by now. Returns whether the draft
     /// has been changed so that another save can succeed.
-    pub(super) async fn merge(
-        &self,
-        work: &mut Work,
-        onto: Onto,
-        carried: &mut Carried,
-    ) -> Result<bool> {
+    pub(super) async fn merge(&self, onto: Onto, carrying: &mut Carrying) -> Result<bool> {
         let Some(place) = self.place() else { return Ok(false) };
-        let is_log = self.writers.lock().is_log();
-        let (truncates, seen) = {
+        let truncates = {
             let outline = self.outline.lock();
             let is_claimed = matches!(outline.origin, Origin::Claimed(_));
             let is_exclusive = is_claimed || (outline.is_exclusive && !outline.is_listed());
-            (outline.overwrites() && !is_exclusive, outline.truncated)
+            outline.overwrites() && !is_exclusive
         };
         match onto {
-            _ if truncates && (is_log || self.size() == carried.bytes) => {
-                self.truncate_first(work, (place, seen), is_log, carried).await
-            }
-            Onto::Extend(_) if is_log => {
+            _ if truncates => self.truncate_again(&place, carrying).await,
+            Onto::Extend(_) if self.writers.lock().is_log() => {
                 self.outline.lock().append_instead();
                 Ok(true)
             }
@@ -83,86 +85,122 @@ impl Draft {
         }
     }
 
-    /// Has the truncation take away only what was `seen` at the open.
-    async fn truncate_first(
-        &self,
-        work: &mut Work,
-        (place, seen): (Place, Option<Version>),
-        is_log: bool,
-        carried: &mut Carried,
-    ) -> Result<bool> {
-        carried.times += 1;
-        let (began, _) = *carried.began.get_or_insert((Instant::now(), seen));
-        let is_in_time = carried.times < MAX_CARRIES;
-        let Some(found) = self.look_up(&place).await? else {
-            self.give_back(work, carried).await?;
+    async fn truncate_again(&self, place: &Place, carrying: &mut Carrying) -> Result<bool> {
+        carrying.tries += 1;
+        let may_try = carrying.tries < MAX_TRUNCATIONS;
+        let Some(found) = self.look_up(place).await? else {
             self.outline.lock().truncates_exactly = false;
-            return Ok(is_in_time);
+            return Ok(may_try);
         };
-        let file = match &found.value.entry {
-            Entry::File(file) if file.contents.kind() == Kind::File => file,
-            _ => return Ok(false),
-        };
-        let version = file.version();
-        if file.is_overwrite && Some(version) != seen {
-            // Of two who overwrite, the last to close wins.
-            self.give_back(work, carried).await?;
-            self.outline.lock().truncates_exactly = false;
-            return Ok(is_in_time && !self.outline.lock().is_left);
+        let Some(file) = regular_file(&found) else { return Ok(false) };
+        carrying.is_due = may_try && self.kept_from(file).is_some();
+        Ok(carrying.is_due || self.append_if_harmless(file))
+    }
+
+    /// From which offset on its truncation keeps the bytes of `file`. It takes away what its open saw, and what
+    /// another has overwritten that with: of those two the last to close wins. Nothing if no offset will do.
+    fn kept_from(&self, file: &File) -> Option<u64> {
+        let is_log = self.writers.lock().is_log();
+        let (outline, version) = (self.outline.lock(), file.version());
+        // Such a draft has no offsets that others' bytes must agree with.
+        let is_loose = is_log || outline.stat.size == 0;
+        let seen = outline.truncated.filter(|seen| seen.inode == version.inode);
+        let seen_len = seen.filter(|it| it.id == version.id && it.size <= version.size);
+        let appends_from = version.size - file.appended;
+        match seen_len.map(|it| it.size) {
+            Some(len) if len >= appends_from => Some(len),
+            // To append comes to the same, and copies nothing.
+            _ if is_loose && seen.is_none() && file.appended > 0 => None,
+            _ if file.is_overwrite => Some(appends_from).filter(|_| !outline.is_left),
+            _ if appends_from == 0 => Some(0),
+            len => len.filter(|_| is_loose),
         }
-        let Some(seen) = seen.filter(|seen| seen.inode == version.inode) else {
-            self.give_back(work, carried).await?;
-            return Ok(self.append_to(file));
+    }
+
+    async fn find_kept(&self, place: &Place) -> Result<Option<Kept>> {
+        let Some(found) = self.look_up(place).await? else { return Ok(None) };
+        let kept = regular_file(&found).and_then(|it| Some((it.version(), self.kept_from(it)?)));
+        Ok(kept.map(|(version, from)| Kept { found, version, from }))
+    }
+
+    /// Has `writer`, which has the draft's bytes for a save `onto` that, go on with others' appends if that is due.
+    /// Returns what it then goes onto, or nothing if the save must begin again.
+    pub(super) async fn carry(
+        &self,
+        (place, onto): (&Place, Onto),
+        writer: &mut Writer,
+        carrying: &mut Carrying,
+    ) -> Result<Option<Onto>> {
+        if !std::mem::take(&mut carrying.is_due) {
+            return Ok(Some(onto));
+        }
+        // Nobody is kept waiting for a long copy.
+        let long =
+            self.find_kept(place).await?.filter(|it| it.version.size - it.from > PIECE_BYTES);
+        if let Some(long) = &long
+            && !self.copy(place, long, long.from, writer).await?
+        {
+            return Ok(None);
+        }
+        let client = self.outline.lock().client.clone();
+        let pause = match client.pause(place).await {
+            Err(tidewater_client::Error::No(..)) => None,
+            pause => Some(pause?),
         };
-        let may_carry = is_in_time && began.elapsed() < self.desk.client.timeout();
-        if may_carry && seen.id == version.id && seen.size <= version.size {
-            let base = Base::found(version, place, found.clone());
-            if let Ok(len) = self.carry(work, base, seen.size).await {
-                carried.bytes += len;
-                return Ok(true);
+        let Some(kept) = self.find_kept(place).await? else { return Ok(None) };
+        let Kept { version, from, .. } = kept;
+        let copied = match long {
+            Some(it) if (it.version.id, it.from) != (version.id, from) => return Ok(None),
+            Some(it) if it.version.size > version.size => return Ok(None),
+            long => long.map_or(from, |it| it.version.size),
+        };
+        if !self.copy(place, &kept, copied, writer).await? {
+            return Ok(None);
+        }
+        carrying.pause = pause;
+        Ok(Some(Onto::Carry(version, version.size - from)))
+    }
+
+    /// Gives `writer` the `kept` bytes `from` an offset on. False if they cannot be read, and the draft is to be appended.
+    async fn copy(
+        &self,
+        place: &Place,
+        kept: &Kept,
+        from: u64,
+        writer: &mut Writer,
+    ) -> Result<bool> {
+        let mut theirs = Body::new(self.outline.lock().client.clone(), self.desk.room.clone());
+        theirs.reset(Some(Base::found(kept.version, place.clone(), kept.found.clone())));
+        for offset in (from..kept.version.size).step_by(PIECE_BYTES as usize) {
+            match theirs.read(offset, PIECE_BYTES.min(kept.version.size - offset)).await {
+                Ok(piece) => writer.write(piece).await?,
+                Err(_)
+                    if regular_file(&kept.found).is_some_and(|it| self.append_if_harmless(it)) =>
+                {
+                    return Ok(false);
+                }
+                Err(Error::OUT_OF_REACH) => return Err(Error::OUT_OF_REACH),
+                Err(_) => return Err(Error::CONFLICT),
             }
         }
-        self.give_back(work, carried).await?;
-        Ok(is_log && self.append_to(file))
+        Ok(true)
     }
 
-    /// Takes others' appends out of the draft again. Unless it replaces their file they would be there twice.
-    pub(super) async fn give_back(&self, work: &mut Work, carried: &mut Carried) -> Result<()> {
-        let Some((_, seen)) = carried.began.filter(|_| carried.bytes > 0) else { return Ok(()) };
-        let size = self.size() - carried.bytes;
-        work.body.resize(size).await?;
-        work.upload.touch(size);
+    /// Gives up the truncation if nothing that it was to take away is in `file` and it has no bytes, or if a log's
+    /// lines would otherwise be lost. Returns whether it has.
+    fn append_if_harmless(&self, file: &File) -> bool {
+        let is_log = self.writers.lock().is_log();
         let mut outline = self.outline.lock();
-        (outline.stat.size, outline.truncated, carried.bytes) = (size, seen, 0);
-        Ok(())
-    }
-
-    /// Gives up the truncation, since nothing that it was to take away is in `file`, or lines would be lost.
-    fn append_to(&self, file: &File) -> bool {
-        let mut outline = self.outline.lock();
+        let is_another = outline.truncated.is_none_or(|seen| seen.inode != file.inode());
+        // A log that was closed long ago must not outlive the overwrite that came after.
+        let is_superseded = outline.is_left && file.is_overwrite && file.appended == 0;
+        if is_superseded || !(is_log || (is_another && outline.stat.size == 0)) {
+            return false;
+        }
         outline.follow(Origin::Saved(Version { size: 0, ..file.version() }));
         (outline.saved_len, outline.truncates_exactly) = (0, false);
         outline.append_instead();
         true
-    }
-
-    /// Adds the bytes of `base` `from` an offset on to the draft's, and returns how many they are.
-    async fn carry(&self, work: &mut Work, base: Base, from: u64) -> Result<u64> {
-        let (version, size) = (base.version, self.size());
-        let mut theirs = Body::new(self.outline.lock().client.clone(), self.desk.room.clone());
-        theirs.reset(Some(base));
-        for offset in (from..version.size).step_by(PIECE_BYTES as usize) {
-            let piece = theirs.read(offset, PIECE_BYTES.min(version.size - offset)).await;
-            let copy = async { work.body.write(size + offset - from, piece?).await };
-            if let Err(error) = copy.await {
-                return work.body.resize(size).await.and(Err(error));
-            }
-        }
-        let mut outline = self.outline.lock();
-        outline.overtaken(size + version.size - from);
-        outline.truncated = Some(version);
-        (outline.is_overwrite, outline.truncates_exactly) = (false, true);
-        Ok(version.size - from)
     }
 
     /// Takes the name that another mount has moved its file to, if it has.
@@ -180,5 +218,12 @@ impl Draft {
         };
         let Some(Version { inode, .. }) = version else { return Ok(None) };
         self.desk.locate(place, since, inode).await
+    }
+}
+
+fn regular_file(found: &Timed<Found>) -> Option<&File> {
+    match &found.value.entry {
+        Entry::File(file) if file.contents.kind() == Kind::File => Some(file),
+        _ => None,
     }
 }

@@ -65,8 +65,7 @@ pub struct Outline {
     pub truncated: Option<Version>,
     /// Whether all of its bytes have been written through it since then.
     pub is_overwrite: bool,
-    /// Whether it must not replace even what another has overwritten that with. It then holds bytes that others had
-    /// appended, or its writer has closed it already.
+    /// Whether it must not replace even what another has overwritten that with, since its writer has closed it already.
     pub truncates_exactly: bool,
     /// Where the last write that was made at an offset ended, as its writer counts.
     pub own_end: Option<u64>,
@@ -154,6 +153,7 @@ impl Outline {
         self.stat = Stat { size: file.size(), ..stat };
         (self.xattrs, self.saved_len, self.unsaved) = (file.xattrs.clone(), file.size(), None);
         (self.pending, self.has_pending_xattrs, self.is_overwrite) = Default::default();
+        self.opened.access_changes = None;
         self.follow(Origin::Saved(file.version()));
     }
 
@@ -294,11 +294,28 @@ impl Outline {
         }
     }
 
+    /// Drops what waits for the save and has been set anew in `file`. What waits from now on comes after all that.
+    pub fn give_way_to(&mut self, file: &File) {
+        let Some(asked_at) = self.opened.access_changes.replace(file.access_changes) else {
+            return;
+        };
+        let (was, left) = (self.pending, asked_at.left_of(self.pending, file.access_changes));
+        if left != was {
+            let Access { mode, uid, gid } = after_write(file.access, self.client.user());
+            self.stat.access = Access {
+                mode: left.mode.unwrap_or(mode),
+                uid: left.uid.unwrap_or(uid),
+                gid: left.gid.unwrap_or(gid),
+            };
+            (self.opened.access, self.pending) = (self.stat.access, left);
+        }
+    }
+
     /// Notes that the cluster has let its bytes into the file that it now follows.
     pub fn note_admitted(&mut self) {
         let inode = opened(&self.stat).inode;
         if std::mem::replace(&mut self.opened.inode, inode) != inode {
-            self.access_as_of = None;
+            (self.access_as_of, self.opened.access_changes) = (None, None);
         }
     }
 
@@ -385,5 +402,5 @@ impl Outline {
 
 pub fn opened(stat: &Stat) -> Opened {
     let inode = stat.inode().expect("a file has an inode number");
-    Opened { inode, access: stat.access, is_shared: false }
+    Opened { inode, access: stat.access, is_shared: false, access_changes: None }
 }

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures::{TryFutureExt, future};
-use tidewater_client::{Error as ClientError, FileId, Found, No, Onto, Timed, Version, Writer};
+use tidewater_client::{
+    Error as ClientError, FileId, Found, No, Onto, Pause, Timed, Version, Writer,
+};
 use tidewater_protocol::{Entry, Failure};
 
 use super::body::Base;
-use super::merge::Carried;
+use super::merge::Carrying;
 use super::spool::Spool;
 use super::upload::Sending;
 use super::{Draft, Origin, Work};
@@ -154,16 +156,12 @@ impl Draft {
     }
 
     pub(super) async fn save(&self, work: &mut Work) -> Result<()> {
-        let mut carried = Carried::default();
-        let outcome = self.try_to_save(work, &mut carried).await.map_err(|error| match error {
+        let outcome = self.try_to_save(work).await.map_err(|error| match error {
             // The bytes that it keeps of the last version could not be read.
             Error::OUT_OF_REACH => Error(libc::EROFS),
             error => error,
         });
         if let Err(error) = outcome {
-            if work.unsettled.is_none() {
-                let _ = self.give_back(work, &mut carried).await;
-            }
             self.outlast_guards(work);
             self.desk.stats.count_failed_save(error);
             // A log is tried again every few seconds.
@@ -177,10 +175,11 @@ impl Draft {
         outcome
     }
 
-    async fn try_to_save(&self, work: &mut Work, carried: &mut Carried) -> Result<()> {
+    async fn try_to_save(&self, work: &mut Work) -> Result<()> {
         self.settle(work).await?;
         self.withdraw(work).await;
         work.require_sound()?;
+        let mut carrying = Carrying::default();
         loop {
             let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };
             let Some(place) = self.place() else { return Ok(()) };
@@ -190,6 +189,13 @@ impl Draft {
                 Some(sending) => sending,
                 None => work.upload.send_all(self, &work.body, from).await?,
             };
+            let onto = match self.carry((&place, onto), &mut sending.writer, &mut carrying).await {
+                Ok(Some(onto)) => onto,
+                Ok(None) => continue,
+                Err(Error::CONFLICT) => return Err(self.fail(work, Error::CONFLICT)),
+                Err(error) => return Err(error),
+            };
+            let pause = carrying.pause.take();
             let ready = self.get_ready(work, &mut sending.writer, &place).await;
             if ready.is_ok() {
                 work.body.spool.drop_note().await?;
@@ -203,7 +209,10 @@ impl Draft {
                 (Attempt { place, onto, from, size: outline.stat.size, is_dated }, fence)
             };
             let error = match future::ready(ready).and_then(|()| sending.writer.save()).await {
-                Ok(version) => break self.note_saved(work, attempt, version),
+                Ok(version) => {
+                    pause.into_iter().for_each(Pause::saved);
+                    break self.note_saved(work, attempt, version);
+                }
                 Err(error @ ClientError::OutcomeUnknown(_)) => {
                     let Sending { writer, .. } = sending;
                     work.unsettled = Some(Unsettled { writer, attempt });
@@ -211,13 +220,14 @@ impl Draft {
                 }
                 Err(error) => error,
             };
+            drop(pause);
             self.note_not_saved();
             if error.is(No::Outdated) && self.find_home(onto, sending.writer.id()).await? {
                 continue;
             }
             drop(sending);
             let is_overtaken = error.is(No::Outdated) || error.is(No::Exists);
-            if is_overtaken && self.merge(work, onto, carried).await? {
+            if is_overtaken && self.merge(onto, &mut carrying).await? {
                 continue;
             }
             let may_overwrite_claim = self.outline.lock().may_overwrite_claim();
@@ -310,7 +320,8 @@ impl Draft {
         let now = file.version();
         let skip = last.filter(|last| last.id == now.id).map_or(0, |last| last.size);
         if writer.is_saved_in(found, skip).await? {
-            let value = if appends { now } else { Version { size: attempt.size, ..now } };
+            let size = attempt.size + attempt.onto.carried();
+            let value = if appends { now } else { Version { size, ..now } };
             return Ok(Some(Timed { time: found.time, value }));
         }
         // It may have been saved, and overwritten since. Only an append can then be repeated without undoing that.
@@ -334,7 +345,7 @@ impl Draft {
         let mut outline = self.outline.lock();
         (outline.being_saved, outline.stat.as_of, outline.truncates_exactly) = (None, time, false);
         work.lines.saved(size, outline.unsaved.is_none());
-        outline.is_overwrite &= !matches!(onto, Onto::Append(_));
+        outline.is_overwrite &= !matches!(onto, Onto::Append(_)) && onto.carried() == 0;
         if outline.unsaved.is_some() {
             // It has been written to while this save was unsettled, and keeps its own offsets. If another
             // machine's appends came in between, no version has this length, and only an append can follow.
@@ -345,12 +356,13 @@ impl Draft {
         } else {
             outline.follow(Origin::Saved(version));
             outline.overtaken(version.size);
-            self.readers.lock().settle(version.size == size);
+            self.readers.lock().settle(version.size == size + onto.carried());
             (outline.saved_len, outline.stat.ctime) = (version.size, outline.client.date_of(time));
             if !is_dated && (size > from || !onto.appends()) {
                 outline.stat.times.mtime_ns = outline.stat.ctime.0;
             }
             (outline.pending, outline.has_pending_xattrs, outline.is_reopened) = Default::default();
+            outline.opened.access_changes = None;
             if !work.body.is_updated_in_place || from != 0 || version.size != size {
                 work.body.reset(Some(Base::saved(version, place, time)));
             }

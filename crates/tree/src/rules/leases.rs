@@ -1,6 +1,6 @@
 //! What taking, keeping and ending a lock or a claim means.
 
-use tidewater_protocol::lease::{Grant, Lease, Leased, LockRequest};
+use tidewater_protocol::lease::{Grant, Lease, Leased, LockRequest, MAX_PAUSE};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::NewFile;
@@ -59,13 +59,19 @@ impl Case<'_> {
         Ok(vec![Effect::Lease(on, Some(Grant { unlisted, ..self.new_grant(id) }))])
     }
 
+    pub(super) fn pause(&self, at: &Place, id: LeaseId) -> Ruling {
+        self.may_write(self.file(at, None)?)?;
+        self.require_unclaimed(at)?;
+        Ok(vec![Effect::Lease(Leased::Name(at.dir.id, at.name.clone()), Some(self.new_grant(id)))])
+    }
+
     /// Whoever is told that a name exists must be able to find it, so the claim's file is listed.
     /// A holder that is silent may have died or given up, and would leave that empty file for good.
     pub(super) fn list_claim(&self, at: &Place, met: Time) -> Ruling {
-        self.require(at.dir.id, Access::WRITE)?;
         match self.claim_on(at).filter(|claim| claim.excludes_at(self.now)) {
             Some(claim) if claim.renewed <= met.max(claim.since) => Err(No::Claimed),
             Some(Grant { unlisted: Some(file), .. }) => {
+                self.require(at.dir.id, Access::WRITE)?;
                 Ok(vec![put(at, Entry::File(File::clone(file)))])
             }
             _ => Ok(Vec::new()),
@@ -105,10 +111,12 @@ impl Case<'_> {
         }
     }
 
+    /// The claim on a name, or its pause.
     pub(super) fn claim_on(&self, at: &Place) -> Option<&Grant> {
         self.grant(
             |on| matches!(on, Leased::Name(dir, name) if (*dir, name) == (at.dir.id, &at.name)),
         )
+        .filter(|it| it.unlisted.is_some() || self.now.since(it.since) < MAX_PAUSE)
     }
 
     /// A lease that has outlasted its term is still held if nobody else has had it meanwhile. A shared lock is

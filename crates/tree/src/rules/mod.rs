@@ -106,6 +106,7 @@ impl Case<'_> {
             Op::ChangeDirXattr { dir, change } => self.change_dir_xattr(dir.id, change),
             Op::Claim { at, file, id } => self.claim(at, file, *id),
             Op::ListClaim { at, met } => self.list_claim(at, *met),
+            Op::Pause { at, id } => self.pause(at, *id),
             Op::Lock(request) => self.lock(request),
             Op::Renew(lease) => self.renew(lease),
             Op::Release(lease) => self.release(lease),
@@ -248,7 +249,13 @@ impl Case<'_> {
 
     fn changed_file(&self, file: File, change: &Change) -> Result<File, No> {
         let access = changed_access(file.access, self.user, change, false)?;
-        Ok(File { access, times: changed_times(file.times, change, self.date), ..file })
+        let access_changes = file.access_changes.after(change);
+        Ok(File {
+            access,
+            access_changes,
+            times: changed_times(file.times, change, self.date),
+            ..file
+        })
     }
 
     fn may_put_file(&self, at: &Place, replace: bool) -> Result<(), No> {

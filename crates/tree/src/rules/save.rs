@@ -4,7 +4,7 @@ use std::mem::take;
 
 use tidewater_protocol::permissions::{after_write, in_place_of, of_new_file, widens};
 use tidewater_protocol::txn::{Effect, Fact};
-use tidewater_protocol::write::{Change, NewContents, NewFile, Onto, Opened};
+use tidewater_protocol::write::{AccessChanges, Change, NewContents, NewFile, Onto, Opened};
 use tidewater_protocol::{
     Access, Contents, Entry, Extent, File, FileId, Kind, MAX_REPEATED_SPANS, No, Place, Special,
     Stored, Tail, Times, Xattrs,
@@ -25,6 +25,9 @@ impl Case<'_> {
             Some(_) if !keeps_entry => self.require(at.dir.id, Access::WRITE)?,
             Some(old) => self.may_write(old)?,
         }
+        if keeps_entry && !matches!(onto, Onto::Carry(..)) {
+            self.require_unclaimed(at)?;
+        }
         if self.facts.contains(&Fact::Spent(new.id)) {
             return Err(No::Fenced);
         }
@@ -41,9 +44,17 @@ impl Case<'_> {
         let is_another = |it: &Opened| old.is_some_and(|old| old.inode().number() != it.inode);
         let mut file = match new.opened.filter(is_another) {
             Some(opened) => self.changed_in_place_of(opened, at, file, new, onto)?,
-            None => self.changed_file(file, &new.change)?,
+            None => {
+                let asked_at =
+                    new.opened.and_then(|it| it.access_changes).filter(|_| old.is_some());
+                let left = asked_at.map(|it| it.left_of(new.change, file.access_changes));
+                self.changed_file(file, &left.unwrap_or(new.change))?
+            }
         };
-        if old.is_none_or(|old| old.version() != file.version()) {
+        if matches!(onto, Onto::Append(_)) {
+            file.appended += file.size() - old.map_or(0, File::size);
+        } else if old.is_none_or(|old| old.version() != file.version()) {
+            file.appended = onto.carried().min(file.size());
             file.is_overwrite = onto.overwrites() || new.continues_overwrite;
         }
         if let Some(xattrs) = &new.xattrs {
@@ -86,8 +97,8 @@ impl Case<'_> {
         // Those who append to one log need not agree on who else may.
         let rights = if onto.appends() { Access::READ } else { Access::READ | Access::WRITE };
         let access = in_place_of(opened, file.access, self.access(at.dir.id)?, self.user, rights)?;
-        let keeps_bytes =
-            onto.appends() && matches!(self.entry(at), Some(Entry::File(old)) if old.size() > 0);
+        let had_bytes = matches!(self.entry(at), Some(Entry::File(old)) if old.size() > 0);
+        let keeps_bytes = (onto.appends() && had_bytes) || onto.carried() > 0;
         let mut file = self.changed_file(File { access, ..file }, &new.change)?;
         if keeps_bytes && widens(access, file.access) {
             // The writer's `chmod` or `chown` was not meant for those.
@@ -111,7 +122,8 @@ impl Case<'_> {
             _ if file.contents.kind() != Kind::File => false,
             Onto::Append(Some(version)) => file.inode() == version.inode,
             Onto::Truncate(seen) => {
-                seen == Some(file.version()) || file.is_overwrite || file.size() == 0
+                let is_whole = file.is_overwrite && file.appended == 0;
+                seen == Some(file.version()) || is_whole || file.size() == 0
             }
             _ => named.is_none_or(|version| file.version() == version),
         };
@@ -120,7 +132,7 @@ impl Case<'_> {
 
     /// A file's creator may go on writing it whatever its mode, as through an open descriptor. The
     /// shard keeps no descriptors, but an owner could change the mode anyway.
-    fn may_write(&self, file: &File) -> Result<(), No> {
+    pub(super) fn may_write(&self, file: &File) -> Result<(), No> {
         let Self { user, .. } = self;
         let allowed = file.access.is_owned_by(user) || file.access.allows(user, Access::WRITE);
         if allowed { Ok(()) } else { Err(No::AccessDenied) }
@@ -135,7 +147,9 @@ impl Case<'_> {
             access: of_new_file(self.access(at.dir.id)?, self.user, new.mode),
             times: times_at(self.date),
             tail: None,
+            appended: 0,
             is_overwrite: false,
+            access_changes: AccessChanges::default(),
             xattrs: Xattrs::default(),
         })
     }

@@ -103,7 +103,7 @@ impl Leases {
         Some(grant)
     }
 
-    /// A name that has an entry has no claim.
+    /// A name that gets an entry has no claim any more, and one whose file is rewritten no pause.
     pub fn end_claim(&mut self, state: &mut dyn State, dir: DirId, name: &Name) {
         if !self.grants.is_empty() {
             self.set(state, Leased::Name(dir, name.clone()), None);

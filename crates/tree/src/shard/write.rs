@@ -139,8 +139,7 @@ impl Shard {
         for lock in locks {
             facts.extend(match lock {
                 Lock::Name(dir, name) => dirs::entry(state, *dir, name)?
-                    .map(|found| Fact::Entry(*dir, name.clone(), found.entry))
-                    .or_else(|| self.leases.claim(*dir, name)),
+                    .map(|found| Fact::Entry(*dir, name.clone(), found.entry)),
                 Lock::Lease(inode) => self.leases.fact(Leased::File(*inode)),
                 Lock::Directory(dir) => {
                     (!dirs::is_empty(state, *dir)?).then_some(Fact::NotEmpty(*dir))
@@ -168,6 +167,9 @@ impl Shard {
                 }
                 Lock::NewDirectory(_) | Lock::PathsThrough(_) => None,
             });
+            if let Lock::Name(dir, name) = lock {
+                facts.extend(self.leases.claim(*dir, name));
+            }
         }
         Ok(facts)
     }
@@ -200,6 +202,7 @@ impl Shard {
                 dirs::amend(state, time, offset, dir, name, entry, LivesOn)
             }
             Effect::Rewrite(dir, name, entry) => {
+                self.leases.end_claim(state, dir, &name);
                 dirs::amend(state, time, offset, dir, name, entry, Removed)
             }
             Effect::BeginTail(file, tail, moved) => {

@@ -1,0 +1,14 @@
+# 850: a truncating writer is refused if another has written at an offset since its open
+
+**Open.** It is what is left of 761.
+
+**Showed.** A opens with `O_TRUNC`. B changes a byte of the file, and its close returns 0. A writes, and its close gives `ESTALE`, where M5 says that it replaces the file.
+
+**Cause.** No contents keep both M5 and P1. By M5 the file holds only A's bytes. By P1 it holds B's, since A's only request to be rid of anything came before them. That is bug 314.
+Unlike appended bytes, B's cannot go after A's: their offsets matter, and both writers' may be the same.
+
+**Fix.** None. To save the truncation at the open, as a local disk does, would leave an empty file if the writer is killed (M2), and A's later save would meet B's all the same.
+
+**Test.** `truncating-writer-is-refused-after-an-update.py`, which is expected to fail.
+
+**Cost.** The refused writer's bytes are only in the spool, and a shell does not report a failed close.
