@@ -1,12 +1,14 @@
-# 785: `cd` in a lagging region enters a directory that has been moved
+# 785: `cd` in a lagging region entered a directory that had been moved
 
-**Showed.** After `mv /stage /published` had returned, `cd /stage && rm f` in the west removed `/published/f`.
+**Showed.** After `mv /stage /published` had returned, `cd /stage && rm f` in the west removed `/published/f`. `cp f /stage/` wrote there too, since it opens its target with `O_PATH`.
 
-**Cause.** `cd` is a read, and may be behind. A working directory then stays with its directory, as does a descriptor that is opened with `O_PATH` or never listed.
+**Cause.** Both were reads, and could be behind. A working directory or a descriptor then stays with its directory.
 
-**Fix.** None. What mends `rm -r` (see 204) does not carry over. The kernel tells the mount nothing of an `O_PATH` open, or of who inherits a working directory.
-And a move just before the lookup cannot be told from one just after it, which a working directory must survive. Only a lookup that waits for the primary could tell.
+**Fix.** The kernel does tell of a `chdir`: it asks whether the caller may search the directory. Outside the primary the mount then has the primary check the path, as for an open to write, and the kernel
+walks again if that is stale. An open with `O_PATH` is seen in the caller's system call, and checked at its last lookup. In an outage both go on unchecked.
 
-**Test.** `cd-on-a-lagging-mount-enters-a-published-directory.py`, which is expected to fail.
+**Test.** `cd-on-a-lagging-mount-enters-a-published-directory.py`, and `directory-is-held-by-a-stale-path.py` for `O_PATH`, a moved ancestor, a name that is taken again, and a cut.
 
-**Cost.** None.
+**Cost.** On a writable mount outside the primary, each takes a round trip and a log entry. As an outage begins it waits until that is known, 10 s at most. Each lookup of a directory there reads `/proc` once more.
+
+**Limit.** See 851.

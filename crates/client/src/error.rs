@@ -86,7 +86,7 @@ fn errno_of(no: No) -> i32 {
         No::Exists => libc::EEXIST,
         No::NotDirectory => libc::ENOTDIR,
         No::IsDirectory => libc::EISDIR,
-        No::NotEmpty => libc::ENOTEMPTY,
+        No::NotEmpty | No::Occupied(_) => libc::ENOTEMPTY,
         No::IntoItself | No::BadName | No::Invalid => libc::EINVAL,
         No::AccessDenied => libc::EACCES,
         No::NotPermitted => libc::EPERM,

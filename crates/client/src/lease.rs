@@ -135,6 +135,15 @@ impl Client {
         }
     }
 
+    /// Keeps `dir` from being removed, by claiming a name in it that nobody else knows. Unlike other claims this is
+    /// renewed only by [`Claim::renew`], which says that the directory is still needed.
+    pub async fn occupy(&self, dir: DirId) -> Result<Claim> {
+        let name = Name::new(format!(".occupied-{:016x}", self.env().random()))?;
+        let mut claim = self.claim((dir, &name), 0).await?;
+        claim.held.renewing = None;
+        Ok(claim)
+    }
+
     /// Has the saves of the file at `path` wait for a few seconds, so that an [`Onto::Carry`](crate::Onto::Carry) is not
     /// overtaken. Once it returns, this region shows all that came before. Nothing but progress depends on it.
     pub async fn pause(&self, path: impl AsPath) -> Result<Pause> {
@@ -260,6 +269,11 @@ impl Claim {
     /// For writes that must not take effect once another has been given the name.
     pub fn guard(&self) -> Guard {
         self.held.guard.clone()
+    }
+
+    /// Begins another term.
+    pub async fn renew(&self) -> Result<Time> {
+        self.held.client.mutate_lease(Op::Renew(self.held.lease.clone())).await
     }
 
     /// Lets go of a claim that a save has ended.

@@ -35,8 +35,31 @@ pub(crate) fn pause_since(env: &Env, began: Instant) -> Duration {
     pause - pause * (env.random() % 256) as u32 / 512
 }
 
+/// Whoever has claims in a directory that is to be removed.
+struct Occupant {
+    met: Instant,
+    /// How many renewals have been seen since then, and the time that the next must come after.
+    renewals: u8,
+    latest: Time,
+}
+
+impl Occupant {
+    fn met_at(time: Time) -> Occupant {
+        Occupant { met: Instant::now(), renewals: 0, latest: time }
+    }
+
+    /// One renewal may have been on its way already. A second was sent after it was met.
+    fn lives(&mut self, renewed: Time) -> bool {
+        if renewed > self.latest {
+            (self.renewals, self.latest) = (self.renewals + 1, renewed);
+        }
+        self.renewals >= 2
+    }
+}
+
 impl Walk<'_> {
     /// Applies `op` exactly once. If it needs a name that is claimed, it waits for the claim to end.
+    /// So it does if it would remove a directory with claims in it, unless their holder shows that it lives.
     pub(crate) async fn mutate(&mut self, mut op: Op) -> Result<Timed<Option<Made>>> {
         if self.client.hops.is_some() {
             Box::pin(self.retrace(&mut op)).await?;
@@ -45,6 +68,7 @@ impl Walk<'_> {
         request.detours.clone_from(&self.detours);
         request.bulk = self.client.bulk;
         self.has_written = true;
+        let mut occupant = None;
         loop {
             let sending = self.client.send_request(&mut request, self.deadline);
             let outcome = self.client.counted(sending).await;
@@ -55,6 +79,17 @@ impl Walk<'_> {
             match (request.op.places().last(), &outcome) {
                 (Some(at), &Err(Error::No(No::Claimed, met))) => {
                     Box::pin(self.outwait_claim(at, met)).await?;
+                }
+                (_, &Err(Error::No(No::Occupied(renewed), now))) => {
+                    let occupant = occupant.get_or_insert_with(|| Occupant::met_at(now));
+                    if occupant.lives(renewed) {
+                        return Err(Error::No(No::NotEmpty, now));
+                    }
+                    let pause = pause_since(self.client.env(), occupant.met);
+                    if Instant::now() + pause >= self.deadline {
+                        return Err(Error::Refused(Failure::Busy));
+                    }
+                    sleep(pause).await;
                 }
                 _ => return outcome,
             }

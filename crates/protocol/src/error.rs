@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, Time};
 
 /// A definite no. It is an answer like any other: it has a time, and a repeated request gets it again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
@@ -68,6 +68,9 @@ pub enum No {
     /// Only from clients, which restore a directory in many steps.
     #[error("restored only in part: the rest was removed before the retention period")]
     PartlyPruned,
+    /// The client waits to see whether those files are still wanted. They last were at that time.
+    #[error("files are being created in the directory")]
+    Occupied(Time),
 }
 
 /// Why a call got no answer.

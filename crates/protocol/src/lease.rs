@@ -38,7 +38,8 @@ pub const MAX_RANGES: usize = 16;
 pub enum Leased {
     /// A file, in all its versions: its advisory exclusive lock.
     File(Inode),
-    /// A name that is free: a claim, as `O_EXCL` needs. It ends when the name gets an entry.
+    /// A name that is free: a claim, as `O_EXCL` needs. It ends when the name gets an entry, and until
+    /// then keeps its directory from being removed.
     /// Or a name that has a file: a [pause](crate::write::Op::Pause), whose grant has no unlisted file.
     Name(DirId, Name),
     /// One holder's advisory shared lock on a file. It ends with its term, since nobody takes its place.

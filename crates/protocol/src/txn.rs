@@ -102,6 +102,8 @@ pub enum Fact {
     Entry(DirId, Name, Entry),
     /// The directory has entries.
     NotEmpty(DirId),
+    /// It has none, but names in it are claimed. The latest of those claims was renewed at that time.
+    Occupied(DirId, Time),
     /// The directory is not on its shard. If the coordinator knows it, the shard has lost writes.
     NoDirectory(DirId),
     /// The removed version still owns this file.

@@ -176,6 +176,44 @@ fn the_claim_of_a_silent_holder_is_never_listed() {
 }
 
 #[test]
+fn a_directory_stays_while_its_occupant_shows_that_it_lives() {
+    check(async |cluster, east, west| {
+        let holder = cluster.caller(EAST).await.unwrap();
+        let Entry::Directory(dir) = east.lookup("/a").await?.value.entry else { panic!() };
+        let claim = holder.client.occupy(dir).await?;
+        let renew = async {
+            for _ in 0..10 {
+                sleep(LIST_CLAIM_AFTER).await;
+                claim.renew().await.unwrap();
+            }
+        };
+        let remove = async {
+            assert_no(west.remove_dir("/a").await, No::NotEmpty);
+            assert_no(west.rename("/b", "/a").await, No::NotEmpty);
+        };
+        join(renew, remove).await;
+
+        // One late renewal proves nothing.
+        let leave = async {
+            sleep(LIST_CLAIM_AFTER).await;
+            claim.renew().await?;
+            sleep(LIST_CLAIM_AFTER).await;
+            claim.release().await
+        };
+        let (left, removed) = join(leave, west.remove_dir("/a")).await;
+        left.and(removed)?;
+        assert_no(holder.client.occupy(dir).await, No::NotFound);
+
+        let Entry::Directory(dir) = east.lookup("/b").await?.value.entry else { panic!() };
+        let _silent = holder.client.occupy(dir).await?;
+        let began = Instant::now();
+        west.with_timeout(2 * TERM).remove_dir("/b").await?;
+        assert!(began.elapsed() > TERM / 2);
+        Ok(())
+    });
+}
+
+#[test]
 fn shared_locks_conflict_by_their_bytes_and_end_with_their_term() {
     let bytes = |first, last| Ranges::new([(first, last)]);
     let wanted = move |is_shared, at, beside| Wanted { is_shared, ranges: bytes(at, at), beside };

@@ -6,8 +6,6 @@
 //! Those appends are copied from the cluster straight into the save, and are never part of the draft. Further saves of
 //! the file are paused meanwhile, or a busy log would always get in first.
 
-use std::time::Duration;
-
 use tidewater_client::{Found, Kind, Located, Onto, Pause, RegionId, Timed, Version, Writer};
 use tidewater_protocol::{Entry, File};
 
@@ -35,26 +33,15 @@ struct Kept {
     from: u64,
 }
 
-/// How often a wait for the primary looks whether there is an outage. A guess.
-const LOOK_FOR_OUTAGE_EVERY: Duration = Duration::from_secs(1);
-
 impl Draft {
     /// A truncation takes away all that was saved before its open, which another region's lookups may not show yet.
     pub(super) async fn see_newest(&self) -> Result<()> {
         let client = &self.desk.client;
         let place = self.place().filter(|_| client.region() != RegionId::PRIMARY);
         let Some(place) = place else { return Ok(()) };
-        let outage = async {
-            loop {
-                tokio::time::sleep(LOOK_FOR_OUTAGE_EVERY).await;
-                if let Err(error) = client.require_no_outage(place.dir).await {
-                    return error;
-                }
-            }
-        };
         let found = tokio::select! {
             found = async { client.sync().await?; client.lookup(&place).await } => found,
-            error = outage => Err(error),
+            error = self.desk.until_outage(place.dir) => Err(error),
         };
         self.outline.lock().seen = match found.map(|found| found.value.entry) {
             Ok(Entry::File(file)) => Some(file.version()),

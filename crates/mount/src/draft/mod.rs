@@ -6,6 +6,7 @@
 //! `outline` is what is known of it and `body` its bytes, of which `spool` keeps those that are local.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `names`, `attributes` and `locking` are the calls that do not write bytes. `lines` and `pending` are what outages do to a log.
+//! `occupancy` keeps the directory of a new file.
 
 mod attributes;
 mod body;
@@ -14,6 +15,7 @@ mod locking;
 mod long_write;
 mod merge;
 mod names;
+mod occupancy;
 mod outline;
 mod pending;
 mod reading;

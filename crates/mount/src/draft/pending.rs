@@ -131,6 +131,7 @@ impl Desk {
         let (client, (dir, name)) = (self.client.as_user(note.user), note.place);
         let place = Place { dir, name };
         let caller = Caller::new(0, self, client.clone(), None);
+        let _occupancy = (note.origin == Origin::Free).then(|| self.occupy(&client, dir));
         let mut outline = Outline::of_new_file(&caller, place.clone(), note.access);
         outline.follow(note.origin);
         let base = outline.version().map(|version| {

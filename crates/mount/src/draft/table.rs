@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -10,6 +10,7 @@ use tidewater_client::{Client, DirId, Inode, Located, Name, Time, Version};
 use tidewater_protocol::Entry;
 use tokio::runtime::Handle as Runtime;
 
+use super::occupancy::Occupancies;
 use super::spool::KEEP_FOR;
 use super::upload::Turns;
 use super::{Draft, Room};
@@ -22,6 +23,12 @@ use crate::outages::Outages;
 use crate::procfs::{Pid, Processes};
 use crate::stats::Counters;
 
+/// How often a wait for the primary looks whether there is an outage. A guess.
+const LOOK_FOR_OUTAGE_EVERY: Duration = Duration::from_secs(1);
+
+/// The longest that a call waits for the primary, if it also works without. A guess, far above a failover.
+const PATIENCE: Duration = Duration::from_secs(10);
+
 pub struct Desk {
     /// Has the rights of the mount's credential.
     pub client: Client,
@@ -33,6 +40,7 @@ pub struct Desk {
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
     pub locks: Arc<Locks>,
+    pub occupancies: Occupancies,
     pub outages: Outages,
     pub processes: Arc<dyn Processes>,
     pub room: Arc<Room>,
@@ -52,6 +60,7 @@ impl Desk {
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
             locks: locks.into(),
+            occupancies: Occupancies::default(),
             outages: Outages::new(processes.clone(), stats.clone()),
             processes,
             room: room.into(),
@@ -72,6 +81,29 @@ impl Desk {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the refusal that a write in `dir` would get, once there is an outage.
+    pub(super) async fn until_outage(&self, dir: DirId) -> tidewater_client::Error {
+        loop {
+            tokio::time::sleep(LOOK_FOR_OUTAGE_EVERY).await;
+            if let Err(error) = self.client.require_no_outage(dir).await {
+                return error;
+            }
+        }
+    }
+
+    /// Waits for an `answer` of the primary about `dir`, for a call that must go on without in an outage.
+    pub async fn unless_out_of_reach<T>(
+        &self,
+        dir: DirId,
+        answer: impl Future<Output = T>,
+    ) -> Option<T> {
+        tokio::select! {
+            biased;
+            answer = answer => Some(answer),
+            _ = tokio::time::timeout(PATIENCE, self.until_outage(dir)) => None,
+        }
     }
 
     /// The drafts at `place` that the thread is kin to, and that can never be saved.
@@ -161,6 +193,7 @@ impl Desk {
         };
         let drafts = [&self.drafts, &self.failed].map(|table| table.lock().all()).concat();
         join_all(drafts.into_iter().map(end)).await;
+        self.occupancies.leave_all().await;
     }
 }
 
@@ -192,6 +225,10 @@ impl Drafts {
 
     pub fn within(&self, dir: DirId) -> BTreeMap<Name, Vec<Arc<Draft>>> {
         self.0.get(&dir).cloned().unwrap_or_default()
+    }
+
+    pub(super) fn has_unlisted_within(&self, dir: DirId) -> bool {
+        self.0.get(&dir).is_some_and(|names| names.values().flatten().any(|it| !it.is_listed()))
     }
 
     pub fn all(&self) -> Vec<Arc<Draft>> {

@@ -91,6 +91,13 @@ impl SystemCall {
         last_names.eq([source, target])
     }
 
+    /// False if its path goes on to another name after this one. A name that is not in it came from a link.
+    pub fn may_end_at(&self, name: &[u8]) -> bool {
+        let names = self.paths.iter().flat_map(|path| path.split(|&byte| byte == b'/'));
+        let mut names = names.filter(|it| !matches!(*it, b"" | b".")).rev();
+        names.position(|it| it == name).is_none_or(|after| after == 0)
+    }
+
     /// Whether it has `RENAME_NOREPLACE`.
     pub fn keeps_target(&self) -> bool {
         number(&self.registers) == Some(libc::SYS_renameat2)
@@ -162,6 +169,23 @@ impl Window {
     /// the mount may not trace the thread. Root's mount may trace any that it can see.
     pub async fn may_lead_to_a_watch(&self) -> bool {
         self.once_asleep().await.is_some_and(|registers| !keeps_nothing_unchecked(&registers))
+    }
+
+    /// Whether the thread is in `chdir` or `chroot`, if the mount may trace it.
+    pub async fn changes_directory(&self) -> Option<bool> {
+        Some(matches!(number(&self.once_asleep().await?), Some(libc::SYS_chdir | libc::SYS_chroot)))
+    }
+
+    /// Whether the thread is seen to open with `O_PATH`.
+    pub async fn opens_path_only(&self) -> bool {
+        let registers = self.once_asleep().await.unwrap_or_default();
+        let flags = match number(&registers) {
+            Some(libc::SYS_openat) => argument(&registers, 2),
+            #[cfg(target_arch = "x86_64")]
+            Some(libc::SYS_open) => argument(&registers, 1),
+            _ => None,
+        };
+        flags.is_some_and(|it| it & libc::O_PATH as usize != 0)
     }
 
     /// Whether the thread is seen to write with `RWF_NOAPPEND`.

@@ -292,7 +292,11 @@ impl Case<'_> {
     }
 
     fn require_empty(&self, dir: DirId) -> Result<(), No> {
-        if self.facts.contains(&Fact::NotEmpty(dir)) { Err(No::NotEmpty) } else { Ok(()) }
+        self.facts.iter().try_for_each(|fact| match *fact {
+            Fact::NotEmpty(it) if it == dir => Err(No::NotEmpty),
+            Fact::Occupied(it, renewed) if it == dir => Err(No::Occupied(renewed)),
+            _ => Ok(()),
+        })
     }
 
     fn access(&self, dir: DirId) -> Result<Access, No> {

@@ -75,6 +75,16 @@ impl Leases {
         if self.grants.is_empty() { None } else { self.fact(Leased::Name(dir, name.clone())) }
     }
 
+    /// The claims in `dir` that have not outlasted their term. It looks at no more than one user could hold.
+    pub fn claims_in(&self, dir: DirId, now: Time) -> Option<Fact> {
+        let first = Leased::Name(dir, Name::new([1]).expect("the name that sorts first"));
+        let is_within = |on: &Leased| matches!(on, Leased::Name(it, _) if *it == dir);
+        let within = self.grants.range(first..).take_while(|(on, _)| is_within(on));
+        let claims = within.take(MAX_LEASES_OF_A_USER).map(|(_, grant)| grant);
+        let alive = claims.filter(|it| it.unlisted.is_some() && it.excludes_at(now));
+        Some(Fact::Occupied(dir, alive.map(|it| it.renewed).max()?))
+    }
+
     pub fn set(&mut self, state: &mut dyn State, on: Leased, grant: Option<Grant>) {
         match (self.remove(&on), &grant) {
             (None, None) => {}

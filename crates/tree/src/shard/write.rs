@@ -141,9 +141,8 @@ impl Shard {
                 Lock::Name(dir, name) => dirs::entry(state, *dir, name)?
                     .map(|found| Fact::Entry(*dir, name.clone(), found.entry)),
                 Lock::Lease(inode) => self.leases.fact(Leased::File(*inode)),
-                Lock::Directory(dir) => {
-                    (!dirs::is_empty(state, *dir)?).then_some(Fact::NotEmpty(*dir))
-                }
+                Lock::Directory(dir) if !dirs::is_empty(state, *dir)? => Some(Fact::NotEmpty(*dir)),
+                Lock::Directory(dir) => self.leases.claims_in(*dir, now),
                 Lock::Removed(removed) => history::owned(state, removed)?.map(Fact::Restorable),
                 Lock::Record(file) => {
                     self.files.is_spent(state, *file)?.then_some(Fact::Spent(*file))

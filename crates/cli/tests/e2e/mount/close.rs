@@ -380,7 +380,8 @@ fn the_shell_of_a_killed_writer_finds_the_last_version_at_once() {
 #[test]
 fn what_was_not_saved_is_logged_counted_and_kept() {
     let mut machine = Machine::up(ONE_REGION, &["b"]);
-    let address = machine.mount_with_metrics("");
+    // Only such a mount lets another remove the directory of its new file.
+    let address = machine.mount_with_metrics("--locks local");
     let script = r#"
         import re
         os.mkdir("a/d"), os.mkdir("a/gone")
