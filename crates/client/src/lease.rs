@@ -189,8 +189,11 @@ impl Walk<'_> {
     async fn pause(&mut self) -> Result<Pause> {
         let (at, id) =
             (self.file_place(No::IsDirectory).await?, LeaseId(self.client.env().random()));
-        let held =
-            Held::new(self.client, Lease { on: Leased::Name(at.dir.id, at.name.clone()), id });
+        let held = Held::new(
+            self.client,
+            Lease { on: Leased::Name(at.dir.id, at.name.clone()), id },
+            None,
+        );
         let paused = self.mutate(Op::Pause { at, id }).await;
         held.is_over.store(paused.as_ref().is_err_and(|it| !it.may_have_applied()), Relaxed);
         paused.map(|_| Pause(held)).map_err(without_doubt)

@@ -73,6 +73,9 @@ impl Draft {
     }
 
     async fn truncate_again(&self, place: &Place, carrying: &mut Carrying) -> Result<bool> {
+        if !self.is_loose() && self.outline.lock().truncates_exactly {
+            return Ok(false);
+        }
         carrying.tries += 1;
         let may_try = carrying.tries < MAX_TRUNCATIONS;
         let Some(found) = self.look_up(place).await? else {
@@ -84,13 +87,17 @@ impl Draft {
         Ok(carrying.is_due || self.append_if_harmless(file))
     }
 
+    /// Whether it has no offsets that others' bytes must agree with.
+    fn is_loose(&self) -> bool {
+        self.size() == 0 || self.writers.lock().is_log()
+    }
+
     /// From which offset on its truncation keeps the bytes of `file`. It takes away what its open saw, and what
     /// another has overwritten that with: of those two the last to close wins. Nothing if no offset will do.
     fn kept_from(&self, file: &File) -> Option<u64> {
-        let is_log = self.writers.lock().is_log();
+        let is_loose = self.is_loose();
         let (outline, version) = (self.outline.lock(), file.version());
-        // Such a draft has no offsets that others' bytes must agree with.
-        let is_loose = is_log || outline.stat.size == 0;
+        let is_late = outline.is_left || outline.truncates_exactly;
         let seen = outline.truncated.filter(|seen| seen.inode == version.inode);
         let seen_len = seen.filter(|it| it.id == version.id && it.size <= version.size);
         let appends_from = version.size - file.appended;
@@ -98,7 +105,7 @@ impl Draft {
             Some(len) if len >= appends_from => Some(len),
             // To append comes to the same, and copies nothing.
             _ if is_loose && seen.is_none() && file.appended > 0 => None,
-            _ if file.is_overwrite => Some(appends_from).filter(|_| !outline.is_left),
+            _ if file.is_overwrite => Some(appends_from).filter(|_| !is_late),
             _ if appends_from == 0 => Some(0),
             len => len.filter(|_| is_loose),
         }

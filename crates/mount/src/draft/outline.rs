@@ -65,7 +65,8 @@ pub struct Outline {
     pub truncated: Option<Version>,
     /// Whether all of its bytes have been written through it since then.
     pub is_overwrite: bool,
-    /// Whether it must not replace even what another has overwritten that with, since its writer has closed it already.
+    /// Whether it must not replace even what another has overwritten that with, since its writer has closed it already
+    /// or may have let go of a lock.
     pub truncates_exactly: bool,
     /// Where the last write that was made at an offset ended, as its writer counts.
     pub own_end: Option<u64>,
