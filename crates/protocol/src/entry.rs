@@ -20,6 +20,7 @@ pub const MAX_REPEATED_SPANS: usize = 4;
 
 /// What a name leads to.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most entries are files")]
 pub enum Entry {
     /// A directory. Its attributes are on its own shard, in a [`Directory`].
     Directory(DirId),

@@ -37,6 +37,7 @@ pub struct Rows {
 /// One row. What is live lasts until [`Time::MAX`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants describe their fields")]
+#[allow(clippy::large_enum_variant, reason = "most rows are entries")]
 pub enum Row {
     /// A file's record, and whether its blocks should be in the replica's region by now. If not,
     /// `elsewhere` has the regions that they should be in.
