@@ -5,7 +5,7 @@
 **Fix.** Each envelope says whether its sender has a diverged replica. A node that knows of one fences nothing, and without a fence no unrecorded block is erased.
 
 **A gap, found later.** The primary had to have heard from a diverged node since it started. Now it stores which nodes have diverged. And a shard that has leapt fences nothing until every region's tide mark has passed the time of that leap, since a region
-that is away may have diverged unheard. By reading, a moment remains between a returning region's first report of its mark and its nodes' finding that they have diverged.
+that is away may have diverged unheard. A sweep asks again about the files that were not fenced, which it used to leave to the scrub. By reading, a moment remains between a returning region's first report of its mark and its nodes' finding that they have diverged.
 
 **Test.** `the_only_blocks_of_a_file_that_a_diverged_region_lists_are_not_taken_for_abandoned` and `nor_if_the_region_is_away_for_long`, in the simulator.
 

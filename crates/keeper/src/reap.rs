@@ -152,27 +152,32 @@ impl Keeper {
         if swept.at.is_none_or(|at| at.elapsed() >= self.sweep_period()) {
             let volumes = self.on_disk(disk, |disk| disk.volumes()).await?;
             swept.at = Some(Instant::now());
-            let (abandoned_before, mut outcome) = (self.abandoned_before().await?, Ok(()));
+            let abandoned_before = self.abandoned_before().await?;
+            let mut is_done: Result<bool, Setback> = Ok(true);
             for volume in volumes {
-                outcome = outcome.and(self.tidy(disk, volume, swept.born_before).await);
+                let tidied = self.tidy(disk, volume, swept.born_before).await;
+                is_done = is_done.and_then(|so_far| Ok(tidied? && so_far));
             }
-            outcome?;
-            swept.born_before = abandoned_before;
+            if is_done? {
+                swept.born_before = abandoned_before;
+            }
         }
         Ok(())
     }
 
     /// Erases what may go of one volume on one disk. Files born before `from` are not asked about.
-    pub async fn tidy(&self, disk: DiskId, volume: VolumeId, from: Time) -> Result<(), Setback> {
-        let mut after = None;
+    /// Returns whether the fate of all the others is decided.
+    pub async fn tidy(&self, disk: DiskId, volume: VolumeId, from: Time) -> Result<bool, Setback> {
+        let (mut after, mut are_all_decided) = (None, true);
         while let Some(mut blocks) = self.own_blocks(disk, volume, &mut after).await? {
             let spans =
                 blocks.iter().map(|block| block.span).filter(|span| span.file.born() >= from);
-            let dead = self.dead_spans(spans.collect()).await?;
+            let (dead, are_decided) = self.judge(self.old_enough(spans.collect()).await?).await?;
+            are_all_decided &= are_decided;
             blocks.retain(|block| dead.contains(&block.span));
             self.on_disk(disk, move |disk| disk.erase(&blocks)).await?;
         }
-        Ok(())
+        Ok(are_all_decided)
     }
 
     /// Those of `spans` that are old enough to ask about, and that no file has or ever will have.
@@ -189,6 +194,12 @@ impl Keeper {
 
     /// Those of `spans` that no file has or ever will have. A file that is not saved is fenced.
     pub async fn dead_among(&self, spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, Setback> {
+        Ok(self.judge(spans).await?.0)
+    }
+
+    /// The dead ones, and whether all the others have a record. The primary fences nothing while a region
+    /// may have diverged, so a file without one must be asked about again.
+    async fn judge(&self, spans: Vec<SpanId>) -> Result<(BTreeSet<SpanId>, bool), Setback> {
         let files = || spans.iter().map(|span| span.file);
         let records = self.records(files().collect()).await?;
         let unrecorded = files().filter(|file| !records.contains_key(file));
@@ -202,7 +213,9 @@ impl Keeper {
             Some(layout) => !names(layout, span),
             None => fenced.contains(&span.file) || !shards.contains(span.file.home()),
         };
-        Ok(spans.into_iter().filter(is_dead).collect())
+        let are_decided =
+            spans.iter().all(|span| records.contains_key(&span.file) || is_dead(span));
+        Ok((spans.into_iter().filter(is_dead).collect(), are_decided))
     }
 
     /// The next page of the blocks that one of this node's disks holds of a volume, if there is one.

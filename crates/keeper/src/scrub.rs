@@ -99,7 +99,7 @@ impl Keeper {
         let note =
             |setback: Setback| tracing::debug!(?place, %setback, "a scrub left something undone");
         // This compares the blocks' ids, and so their spans' lengths and checksums, with the records.
-        self.tidy(place.disk, place.volume, Time::ZERO).await.unwrap_or_else(note);
+        self.tidy(place.disk, place.volume, Time::ZERO).await.map(drop).unwrap_or_else(note);
         // A span may be missing from the whole region. One disk of each site looks out for that.
         self.check(place, place.index == 0).await.unwrap_or_else(note);
         let mut after = None;

@@ -268,7 +268,16 @@ fn nor_if_the_region_is_away_for_long() {
                 cluster.world.mend(cut.expect("it is cut off either way"));
                 storage.iter().for_each(Node::start);
                 assert_eq!(west.get("/lost").await.unwrap(), vec![7; 5000]);
-                rebuild_the_west(cluster).await
+                rebuild_the_west(cluster).await?;
+
+                sleep(care.abandon_after).await;
+                let nodes = cluster.nodes(EAST, NodeKind::Storage);
+                let mut disks = nodes.iter().flat_map(|node| cluster.storage_disks(node.id));
+                assert!(
+                    disks.all(|disk| disk.blocks().is_empty()),
+                    "they go once nobody lists them"
+                );
+                Ok(())
             },
         );
     }
