@@ -4,7 +4,10 @@
 
 **Cause.** The kernel opens FIFOs without asking the mount, which since 405 judges them at the lookup. A reopen has no lookup.
 
-**Fix.** None yet. `default_permissions` would do it, at a request for each component of every path. It was not tried.
+**Fix.** None.
+
+**Failed attempt.** We mounted with `default_permissions`. The script then held, and all three scripts of 204 failed: writes went to directories that their paths had left, which is worse. The kernel then asks for
+attributes in the middle of each walk, by the request that ends a `stat`, so the mount loses the hops that a write has to check. It would also cost a request for each component of every path.
 
 **Test.** Its script, which is expected to fail.
 
