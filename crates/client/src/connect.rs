@@ -190,7 +190,7 @@ impl Client {
         self.shared.clock.tide_mark()
     }
 
-    fn hello(&self) -> Hello {
+    pub(crate) fn hello(&self) -> Hello {
         Hello { map_version: self.map().version }
     }
 

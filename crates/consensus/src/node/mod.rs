@@ -54,6 +54,9 @@ pub struct Node<M: Machine> {
     voters: BTreeSet<NodeId>,
     /// The nodes that get beats: those voters, and the learners of the groups that this node votes in.
     partners: BTreeSet<NodeId>,
+    /// The partners that are no voters, and how many of them were out of touch at the last pulse.
+    learners: BTreeSet<NodeId>,
+    missed_learners: u32,
     /// Those who wait for the node to have handed over.
     farewells: Vec<oneshot::Sender<()>>,
 }
@@ -143,10 +146,14 @@ impl<M: Machine> Node<M> {
         self.cx.links.handle_pulse(&self.cx.shared.clock);
         self.schedule.handle_pulse();
         self.cx.is_disk_stalled = self.schedule.is_stalled(&self.cx);
-        self.cx.willing = !self.cx.must_hand_over() && self.cx.pulse >= self.cx.lagging_until;
         if std::mem::take(&mut self.cx.members_changed) {
             self.find_partners();
         }
+        self.missed_learners = self.cx.links.count_missed(&self.learners);
+        let is_outreached = self.cx.links.is_outreached(&self.voters, &self.learners);
+        self.cx.outreached_pulses = if is_outreached { self.cx.outreached_pulses + 1 } else { 0 };
+        self.cx.willing =
+            !self.cx.must_hand_over() && !is_outreached && self.cx.pulse >= self.cx.lagging_until;
         self.drive_clock(wall);
         self.has_diverged = self.replicas.values().any(|replica| replica.has_diverged());
         let diverged = self.cx.links.diverged();
@@ -198,6 +205,7 @@ impl<M: Machine> Node<M> {
                 others.filter_map(|&it| Some((it, self.serials.heard_of(it)?))).collect();
             envelope.silences = self.cx.links.silences(&self.voters);
         }
+        envelope.missed_learners = self.missed_learners;
         Some((to, envelope))
     }
 
@@ -263,6 +271,7 @@ impl<M: Machine> Node<M> {
                 self.partners.extend(&members.learners);
             }
         }
+        self.learners = &self.partners - &self.voters;
     }
 
     /// Shows the clock the voters of some group that has most of them in earshot.

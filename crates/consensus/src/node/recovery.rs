@@ -87,6 +87,8 @@ impl<M: Machine> Node<M> {
             serials,
             voters,
             partners,
+            learners: BTreeSet::new(),
+            missed_learners: 0,
             farewells: Vec::new(),
         })
     }

@@ -20,6 +20,10 @@ use crate::machine::Loader;
 use crate::message::Message;
 use crate::{Config, Limits, Placement};
 
+/// A node hands over once another voter has reached more learners for this long. Links mend a little
+/// apart when a learner or a region returns, and that should move no leader. Two seconds are a guess.
+const OUTREACHED_PULSES: u64 = 40;
+
 pub struct Context<M> {
     pub me: NodeId,
     /// The nonce that this process drew at its start.
@@ -46,9 +50,11 @@ pub struct Context<M> {
     pub wall: Date,
     /// Whether this node would take on more leaderships.
     pub willing: bool,
-    /// The two reasons to give up those that it has.
+    /// The reasons to give up those that it has. The last is for how long another voter has reached more
+    /// of the learners, which only a leader feeds.
     pub is_leaving: bool,
     pub is_disk_stalled: bool,
+    pub outreached_pulses: u64,
     /// The pulse until which it counts as catching up in some group.
     pub lagging_until: u64,
     /// Where each group should be.
@@ -108,6 +114,7 @@ impl<M> Context<M> {
             willing: true,
             is_leaving: false,
             is_disk_stalled: false,
+            outreached_pulses: 0,
             lagging_until: 0,
             wanted: HashMap::default(),
             seal_wanted: Time::ZERO,
@@ -124,7 +131,7 @@ impl<M> Context<M> {
     }
 
     pub fn must_hand_over(&self) -> bool {
-        self.is_leaving || self.is_disk_stalled
+        self.is_leaving || self.is_disk_stalled || self.outreached_pulses >= OUTREACHED_PULSES
     }
 
     /// As many fetches as could fill one window.

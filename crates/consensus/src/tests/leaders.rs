@@ -105,6 +105,49 @@ fn a_follower_that_loses_only_its_leader_disturbs_nobody() {
     assert_eq!(cluster.status(leader).seat, seat);
 }
 
+fn with_learners() -> Cluster {
+    Cluster::found(placement(1, &[1, 2, 3], &[4, 5, 6]), 30, Limits::default())
+}
+
+#[test]
+fn a_voter_that_has_lost_its_learners_leads_nothing_until_they_are_back() {
+    for (outward, inward) in [(true, true), (true, false), (false, true)] {
+        let mut cluster = with_learners();
+        // One is dead, so no voter reaches all.
+        cluster.kill(6);
+        cluster.cuts.extend([(1, 4), (1, 5)].into_iter().filter(|_| outward));
+        cluster.cuts.extend([(4, 1), (5, 1)].into_iter().filter(|_| inward));
+        cluster.run(3000);
+        assert!(is_spread_over(&cluster, &[2, 3]));
+        let terms =
+            |cluster: &mut Cluster| Vec::from_iter(cluster.statuses(2).iter().map(|it| it.seat));
+        let before = terms(&mut cluster);
+        cluster.fill(1);
+        (4..=5).for_each(|id| cluster.catch_up(id));
+        cluster.run(10_000);
+        assert_eq!(terms(&mut cluster), before);
+
+        cluster.kill(2);
+        cluster.wait(|cluster| is_spread_over(cluster, &[3]));
+        cluster.cuts.clear();
+        cluster.wait(|cluster| is_spread_over(cluster, &[1, 3]));
+    }
+}
+
+#[test]
+fn learners_that_every_voter_loses_move_no_leader() {
+    let mut cluster = with_learners();
+    let before = cluster.statuses(1);
+    cluster.isolate(&[4, 5, 6]);
+    cluster.run(5000);
+    for voter in 1..=3 {
+        cluster.cuts.retain(|&(from, to)| from != voter && to != voter);
+        cluster.run(500);
+    }
+    cluster.run(5000);
+    assert_eq!(cluster.statuses(1), before);
+}
+
 #[test]
 fn a_pause_of_all_nodes_at_once_starts_no_election() {
     let mut cluster = Cluster::of(3);
