@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::RwLock;
 use tidewater_protocol::registry::{Changes, VolumeChanges};
 use tidewater_protocol::volume::{Geometry, Site, Volume};
-use tidewater_protocol::{GroupId, NodeId, RegionId, VolumeId};
+use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId, VolumeId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -140,12 +141,37 @@ impl Mirror {
 }
 
 impl Keeper {
+    /// A replica that misses most of another region may have lost its own route there. Those nodes
+    /// then count as silent only if the other replicas here that answer miss them too.
+    async fn doubt_silence_abroad(&self, Changes { silent, version, .. }: &mut Changes) {
+        let map = self.client.map();
+        let mut doubted = BTreeSet::new();
+        for region in map.region_ids().filter(|&region| region != self.region) {
+            let nodes = map.nodes_in(region, NodeKind::Storage).map(|(id, _)| id);
+            let (missed, heard): (Vec<_>, Vec<_>) = nodes.partition(|id| silent.contains(id));
+            if missed.len() > heard.len() {
+                doubted.extend(missed);
+            }
+        }
+        if doubted.is_empty() {
+            return;
+        }
+        let call = VolumeChanges { after: *version };
+        let replicas = map.replicas(GroupId::Registry, self.region).iter();
+        let peers = replicas.filter_map(|&node| self.peer(node).ok());
+        let opinions = join_all(peers.map(|peer| peer.call_within(POLL_PERIOD, &call))).await;
+        for other in opinions.into_iter().flatten() {
+            silent.retain(|node| !doubted.contains(node) || other.silent.contains(node));
+        }
+    }
+
     pub async fn follow_registry(self: Arc<Self>) {
         let mut map_read = Instant::now();
         loop {
             let call = VolumeChanges { after: self.mirror.state.read().version };
             match self.client.call_replica(GroupId::Registry, &call).await {
-                Ok(changes) => {
+                Ok(mut changes) => {
+                    self.doubt_silence_abroad(&mut changes).await;
                     if !self.mirror.learn(changes) {
                         continue;
                     }

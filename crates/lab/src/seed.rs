@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use crate::archive::Archive;
 use crate::check::Violation;
 use crate::cluster::{Cluster, PATIENCE, Shape};
-use crate::faults::{Accident, Fault, Nemesis, SHORT_CARE, SHORT_RETENTION};
-use crate::history::{Data, Outcome};
+use crate::faults::{Accident, Fault, Lone, Nemesis, SHORT_CARE, SHORT_RETENTION};
+use crate::history::{Data, Outcome, Record};
 use crate::sharing;
 use crate::sim::{Detail, Report, World};
 use crate::workload::{Mix, Verb, Workload};
@@ -56,8 +56,17 @@ const ONE_LONG_IN: u64 = 50;
 /// From this seed on, the clients append to, lock and claim the same files: see [`sharing`].
 pub const FIRST_SHARING: u64 = 3_000_000_000;
 
+/// From this seed on, only one node is in trouble at a time, and every call must be answered.
+pub const FIRST_SERVICE: u64 = 6_000_000_000;
+
+/// How long such a call may take, with all of its requests.
+const SERVED_WITHIN: Duration = Duration::from_secs(10);
+
 /// Runs one seed.
 pub fn run(seed: u64, detail: Detail) -> Report {
+    if seed >= FIRST_SERVICE {
+        return World::run(seed, detail, run_service);
+    }
     if seed >= FIRST_SHARING {
         return World::run(seed, detail, run_sharing);
     }
@@ -91,6 +100,30 @@ async fn run_sharing(world: World) -> Result<(), Violation> {
     let cluster = Cluster::found(world, plan.shape).await?;
     let nemesis = Nemesis::new(&cluster);
     sharing::during(&cluster, nemesis.rage(&plan.faults, plan.fault_count, STORM)).await?;
+    cluster.verify().await
+}
+
+async fn run_service(world: World) -> Result<(), Violation> {
+    let mut shape =
+        Shape { regions: world.pick(&[1, 2, 2, 3]), learners: 3, ..Shape::draw(&world) };
+    let mut load = Load { timeout: SERVED_WITHIN, think_ms: LONG_THINK_MS, ..Load::draw(&world) };
+    if world.chance(0.15) {
+        shape.storage_nodes = 8;
+        load.mix.sizes = Data::MIN_SIZE..=3 * MAX_INLINE_BYTES as u64;
+    }
+    let kind = world.pick(&Lone::ALL);
+    let cluster = Cluster::found(world, shape).await?;
+    let trouble = async {
+        sleep(cluster.world.draw_ms(0..4_000)).await;
+        Nemesis::new(&cluster).trouble_one(kind).await
+    };
+    load.during(&cluster, trouble).await?;
+    let is_served = |it: &Record| it.result().is_some() && it.ended - it.began <= SERVED_WITHIN;
+    if let Some(call) = cluster.history().iter().find(|it| !is_served(it)) {
+        return Err(Violation(format!(
+            "one node was {kind:?}, and this was not served:\n  {call}"
+        )));
+    }
     cluster.verify().await
 }
 

@@ -133,9 +133,13 @@ impl Node {
         let with_epoch = |id| (id, claimed.get(&id).copied().unwrap_or(Epoch::ANY));
         let known = layout.spans.iter().map(|span| with_epoch(span.volume)).collect();
         let (call, map) = (ChangedSites { region: layout.origin, known }, self.map());
-        let changed = match map.replicas(GroupId::Registry, self.region) {
-            replicas if replicas.contains(&self.id) => self.changed_sites(&call).await,
-            replicas => self.call_any(replicas, &call).await,
+        let replicas = map.replicas(GroupId::Registry, self.region);
+        let others: Vec<_> = replicas.iter().copied().filter(|&node| node != self.id).collect();
+        // A replica that has lost only the registry's leader goes on leading its shards.
+        let is_led = self.host.leader(GroupId::Registry).is_some();
+        let changed = match replicas.contains(&self.id) && (is_led || others.is_empty()) {
+            true => self.changed_sites(&call).await,
+            false => self.call_any(&others, &call).await,
         };
         // A failure of the registry's must not pass for one of `group`.
         let changed = changed.map_err(|_| Failure::Behind)?;

@@ -7,6 +7,7 @@ mod accidents;
 mod blocks;
 mod clocks;
 mod disks;
+mod lone;
 mod members;
 mod network;
 mod processes;
@@ -21,6 +22,7 @@ use tokio::sync::{Mutex, RwLock, Semaphore};
 use tokio::time::sleep;
 
 pub use self::accidents::{Accident, SHORT_CARE, SHORT_RETENTION};
+pub use self::lone::Lone;
 use crate::check::Violation;
 use crate::cluster::{Cluster, Node};
 use crate::sim::{Death, World};

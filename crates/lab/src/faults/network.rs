@@ -40,7 +40,7 @@ impl Nemesis<'_> {
         self.trouble(route, trouble).await;
     }
 
-    fn any_way(&self, one: Side, other: Side) -> Route {
+    pub(super) fn any_way(&self, one: Side, other: Side) -> Route {
         match self.world.draw(0..4) {
             0 => Route::one_way(one, other),
             1 => Route::one_way(other, one),
