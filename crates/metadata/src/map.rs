@@ -123,11 +123,14 @@ pub fn host_config(Config { node, map, limits, .. }: &Config) -> tidewater_conse
 }
 
 fn placement(map: &ClusterMap, group: GroupId) -> Placement {
-    let others = map.region_ids().filter(|&region| region != RegionId::PRIMARY);
+    let voters = map.replicas(group, RegionId::PRIMARY);
+    let holders =
+        |region| map.replicas(group, region).iter().chain(map.next_replicas(group, region));
+    let learners = map.region_ids().flat_map(holders).filter(|node| !voters.contains(node));
     Placement {
         version: map.version,
-        voters: map.replicas(group, RegionId::PRIMARY).iter().copied().collect(),
-        learners: others.flat_map(|region| map.replicas(group, region)).copied().collect(),
+        voters: voters.iter().copied().collect(),
+        learners: learners.copied().collect(),
         suspended: None,
     }
 }

@@ -38,6 +38,10 @@ pub struct Region {
     pub sets: Vec<Vec<NodeId>>,
     /// Whether it is still part of the cluster.
     pub state: RegionState,
+    /// The sets that are to replace `sets`, or none. Their nodes follow the groups that they will hold
+    /// as learners, and nobody reads from them yet.
+    #[serde(default)]
+    pub next_sets: Vec<Vec<NodeId>>,
 }
 
 /// How far a region is on its way out of the cluster.
@@ -56,7 +60,7 @@ pub enum RegionState {
 impl Region {
     /// An active region.
     pub fn new(name: impl Into<String>, sets: Vec<Vec<NodeId>>) -> Region {
-        Region { name: name.into(), sets, state: RegionState::Active }
+        Region { name: name.into(), sets, state: RegionState::Active, next_sets: Vec::new() }
     }
 }
 
@@ -139,12 +143,15 @@ impl ClusterMap {
         self.sets(region).get(self.set_of(group, region)).map_or(&[], Vec::as_slice)
     }
 
+    /// The nodes of `region` that will hold `group` once its [`Region::next_sets`] have taken over.
+    pub fn next_replicas(&self, group: GroupId, region: RegionId) -> &[NodeId] {
+        let sets = self.regions.get(usize::from(region.0)).map_or(&[][..], |it| &it.next_sets);
+        sets.get(set_among(sets, group)).map_or(&[], Vec::as_slice)
+    }
+
     /// Which of the sets of `region` holds `group`.
     pub fn set_of(&self, group: GroupId, region: RegionId) -> usize {
-        match group {
-            GroupId::Shard(shard) => usize::from(shard.0) % self.sets(region).len().max(1),
-            GroupId::Coordinator | GroupId::Registry => 0,
-        }
+        set_among(self.sets(region), group)
     }
 
     /// The nodes of one kind in `region`.
@@ -183,8 +190,16 @@ impl ClusterMap {
     }
 
     fn validate_sets(&self, id: RegionId) -> Result<(), String> {
-        let Region { name, sets, state } = &self.regions[usize::from(id.0)];
-        if (sets.is_empty() && *state != RegionState::Retired) || sets.iter().any(Vec::is_empty) {
+        let Region { name, sets, state, next_sets } = &self.regions[usize::from(id.0)];
+        if sets.is_empty() && *state != RegionState::Retired {
+            return Err(format!("region {name} needs metadata nodes in each replica set"));
+        }
+        self.validate_members(id, sets).and_then(|()| self.validate_members(id, next_sets))
+    }
+
+    fn validate_members(&self, id: RegionId, sets: &[Vec<NodeId>]) -> Result<(), String> {
+        let name = self.region_name(id);
+        if sets.iter().any(Vec::is_empty) {
             return Err(format!("region {name} needs metadata nodes in each replica set"));
         }
         if sets.len() > self.shards.all().len() {
@@ -198,5 +213,12 @@ impl ClusterMap {
             unplaced.swap_remove(position);
         }
         Ok(())
+    }
+}
+
+fn set_among(sets: &[Vec<NodeId>], group: GroupId) -> usize {
+    match group {
+        GroupId::Shard(shard) => usize::from(shard.0) % sets.len().max(1),
+        GroupId::Coordinator | GroupId::Registry => 0,
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! These change only the map. The leader of each group then moves toward it one member at a time, and
 //! makes a node a voter only once it has caught up, so no command here can cost a group its majority.
+//! Readers go by the map at once, so new nodes first catch up as a region's *next* sets.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -198,7 +199,13 @@ impl Cluster<'_> {
         if !sets.iter().all(has_majority) {
             bail!(Exit::no("most of a replica set would be nodes that do not answer"));
         }
-        map.regions[usize::from(region.0)].sets = sets;
+        let index = usize::from(region.0);
+        map.regions[index].next_sets = sets;
+        if map.shards.groups().any(|group| newcomers(&map, group, region).next().is_some()) {
+            self.set_map(map.clone()).await?;
+            map = self.until_next_sets_are_ready(map, region).await?;
+        }
+        map.regions[index].sets = std::mem::take(&mut map.regions[index].next_sets);
         self.set_map(map).await?;
         wait(async || {
             let status = self.client.status().await?;
@@ -207,6 +214,32 @@ impl Cluster<'_> {
             Ok((moving > 0).then(|| format!("{moving} groups are left to move")))
         })
         .await
+    }
+
+    /// Waits until the next sets that `map` gives to `region` have caught up, and returns the map to change next.
+    async fn until_next_sets_are_ready(
+        &self,
+        map: ClusterMap,
+        region: RegionId,
+    ) -> Result<ClusterMap> {
+        let require_same = |newer: &ClusterMap| {
+            let [now, before] = [newer, &map].map(|it| &it.regions[usize::from(region.0)]);
+            let overtaken = || Exit::no("another command has placed this region's nodes meanwhile");
+            (now == before).then_some(()).ok_or_else(overtaken)
+        };
+        let mut earlier = self.client.status().await?;
+        wait(async || {
+            let status = self.client.status().await?;
+            require_same(&status.map)?;
+            let is_ready = |&group: &GroupId| is_ready_to_move(&earlier, &status, group, region);
+            let copying = map.shards.groups().filter(|group| !is_ready(group)).count();
+            earlier = status;
+            Ok((copying > 0).then(|| format!("{copying} groups are left to copy")))
+        })
+        .await?;
+        let next = self.next_map().await?;
+        require_same(&next)?;
+        Ok(next)
     }
 
     pub(super) fn update_files(&self, map: &ClusterMap) -> Result<()> {
@@ -247,7 +280,12 @@ impl Cluster<'_> {
                 let is_placed = map.sets(region).concat().contains(&id);
                 let is_leaving =
                     !map.shards.groups().all(|group| has_moved(&status, group, region));
-                (is_placed || is_leaving).then_some("may hold replicas; replace it instead")
+                if map.regions[usize::from(region.0)].next_sets.concat().contains(&id) && !is_placed
+                {
+                    Some("is being given replicas; run `admin place` without it first")
+                } else {
+                    (is_placed || is_leaving).then_some("may hold replicas; replace it instead")
+                }
             }
         };
         if let Some(reason) = in_use {
@@ -260,6 +298,34 @@ impl Cluster<'_> {
             "{name} is no longer part of the cluster, and can be switched off."
         )])
     }
+}
+
+/// The nodes that the next sets of `region` add to `group`.
+fn newcomers(map: &ClusterMap, group: GroupId, region: RegionId) -> impl Iterator<Item = &NodeId> {
+    let present = map.replicas(group, region);
+    map.next_replicas(group, region).iter().filter(|node| !present.contains(node))
+}
+
+/// Whether most of the next replicas of `group` answer, and those of them that are new have applied all
+/// that the voters had `earlier`.
+fn is_ready_to_move(
+    earlier: &ClusterStatus,
+    status: &ClusterStatus,
+    group: GroupId,
+    region: RegionId,
+) -> bool {
+    let applied = |status: &ClusterStatus, node: &NodeId| {
+        let replica = status.nodes.get(node)?.replicas.iter().find(|it| it.group == group)?;
+        (replica.leader.is_some() && !replica.diverged).then_some(replica.log.applied.1)
+    };
+    let (map, answers) = (&status.map, |node: &&NodeId| status.nodes.contains_key(node));
+    let voters = map.replicas(group, RegionId::PRIMARY);
+    let Some(goal) = voters.iter().filter_map(|voter| applied(earlier, voter)).max() else {
+        return false;
+    };
+    let next = map.next_replicas(group, region);
+    next.iter().filter(answers).count() > next.len() / 2
+        && newcomers(map, group, region).filter(answers).all(|it| applied(status, it) >= Some(goal))
 }
 
 /// Whether `group` is held in `region` by whom the map says, and they have caught up, as far as they

@@ -97,6 +97,7 @@ impl Cluster<'_> {
         map.regions[usize::from(region.0)].state = state;
         if state == RegionState::Retired {
             map.regions[usize::from(region.0)].sets.clear();
+            map.regions[usize::from(region.0)].next_sets.clear();
             map.nodes.retain(|_, node| node.region != region);
         }
         let version = map.version;

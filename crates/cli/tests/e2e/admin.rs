@@ -234,6 +234,27 @@ fn change_map_and_die(cluster: &Cluster, change: impl FnOnce(&mut ClusterMap)) {
 }
 
 #[test]
+fn an_interrupted_move_can_be_called_off_or_finished() {
+    let cluster = Cluster::small();
+    let interrupt_replacing_with = |name: &str| {
+        add_meta(&cluster, name);
+        change_map_and_die(&cluster, |map| {
+            let mut next = map.regions[0].sets.clone();
+            next[0][0] = *map.nodes.iter().find(|(_, node)| node.name == name).unwrap().0;
+            map.regions[0].next_sets = next;
+        });
+    };
+    interrupt_replacing_with("spare");
+    cluster.ok("admin place east-meta-1,east-meta-2,east-meta-3");
+    cluster.ok("admin remove spare");
+    cluster.kill("spare");
+
+    interrupt_replacing_with("new");
+    cluster.ok("admin replace east-meta-1 new");
+    cluster.put("/f", "kept");
+}
+
+#[test]
 fn a_command_that_was_killed_can_be_run_again_at_once() {
     let cluster = Cluster::small();
     for hours in 1..=4 {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 use tidewater_lab::check::Violation;
-use tidewater_lab::cluster::{Caller, Cluster, Node, PATIENCE, REFUSALS_END, Shape};
+use tidewater_lab::cluster::{Caller, Cluster, Node, PATIENCE, REFUSALS_END, Shape, add_node};
 use tidewater_lab::faults::{Fault, Nemesis};
 use tidewater_lab::history::{Listing, Outcome};
 use tidewater_lab::sim::{Death, Detail, Report, Route, Side, Trouble, World};
+use tidewater_protocol::node::Status;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{Method, NodeKind, RegionId, ShardId};
 use tokio::time::sleep;
@@ -251,6 +252,46 @@ fn one_learner_that_remembers_keeps_two_with_old_disks_from_showing_an_old_tree(
         cluster.world.mend(cut);
         sleep(Duration::from_secs(3)).await;
         Ok(())
+    });
+}
+
+/// The steps of `admin place`.
+#[test]
+fn a_region_that_is_cut_off_while_it_moves_to_other_nodes_goes_on_reading() {
+    check(0..24, three_regions(), async |cluster| {
+        plant(cluster).await?;
+        let (world, west, mut map) = (&cluster.world, cluster.caller(WEST).await?, cluster.map());
+        let new: Vec<_> = (0..3).map(|_| add_node(&mut map, WEST, NodeKind::Meta)).collect();
+        map.regions[usize::from(WEST.0)].next_sets = vec![new.clone()];
+        cluster.set_map(map).await?;
+        let switch = async || {
+            let mut map = cluster.map();
+            for node in &new {
+                let has_all = async || {
+                    let status = cluster.observer.call(&map.nodes[node].address, &Status).await;
+                    let held = status.map_or(0, |status| status.replicas.len());
+                    (held == map.shards.groups().count()).then_some(()).ok_or("copying".into())
+                };
+                world.until(PATIENCE, has_all).await?;
+            }
+            sleep(Duration::from_millis(500)).await;
+            let region = &mut map.regions[usize::from(WEST.0)];
+            region.sets = std::mem::take(&mut region.next_sets);
+            cluster.set_map(map).await
+        };
+        let is_cut_early = world.chance(0.3);
+        if !is_cut_early {
+            switch().await?;
+        }
+        sleep(world.draw_ms(0..2_000)).await;
+        let cut = world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        for _ in 0..10 {
+            west.script(&["get /fixed", "ls -R /"]).await?;
+            cluster.caller(WEST).await?.must("get /fixed").await?;
+            sleep(Duration::from_millis(300)).await;
+        }
+        world.mend(cut);
+        if is_cut_early { switch().await } else { Ok(()) }
     });
 }
 
