@@ -109,7 +109,7 @@ pub fn read(path: &Path) -> Result<(Header, impl Iterator<Item = Line> + Send + 
 /// Something that was done to the cluster.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Fault {
-    /// Any words. Only [`Fault::CUT`] has a meaning.
+    /// Any words. Only [`Fault::CUT`] and [`Fault::ALONE`] have a meaning.
     pub kind: String,
     /// The node or region.
     pub target: String,
@@ -122,6 +122,9 @@ pub struct Fault {
 impl Fault {
     /// The target is a region that can reach no other.
     pub const CUT: &str = "cut";
+
+    /// Starts a kind whose target is the only node in trouble, so that every call must be answered.
+    pub const ALONE: &str = "alone: ";
 
     pub fn load_all(path: &Path) -> Result<Vec<Fault>> {
         let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;

@@ -48,6 +48,9 @@ pub struct Run {
     /// Only kill and pause leaders, one at a time, to measure the waits that this causes
     #[arg(long)]
     leaders_only: bool,
+    /// Only trouble one node at a time, for long, and require every call to be answered meanwhile
+    #[arg(long, conflicts_with_all = ["leaders_only", "accidents"])]
+    one_node: bool,
     /// Only cause these accidents, in turn. Each takes a minute or two of the duration
     #[arg(long, value_enum, value_delimiter = ',', conflicts_with = "leaders_only")]
     accidents: Vec<Accident>,
@@ -133,6 +136,9 @@ impl Run {
         let end = Instant::now() + duration;
         match self.leaders_only {
             true => tokio::try_join!(loading, nemesis.strike_leaders_until(end))?,
+            false if self.one_node => {
+                tokio::try_join!(loading, nemesis.strike_one_node_until(end))?
+            }
             false if self.accidents.is_empty() => {
                 tokio::try_join!(loading, nemesis.strike_until(end))?
             }

@@ -6,6 +6,7 @@
 
 mod accidents;
 mod disks;
+mod lone;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -24,6 +24,8 @@ const AFTERMATH_S: f64 = 2.0;
 pub struct Circumstances {
     troubled: Vec<Range<Duration>>,
     cuts: Vec<Cut>,
+    /// When only one node was in trouble, and how.
+    alone: Vec<(Range<Duration>, String)>,
 }
 
 struct Cut {
@@ -56,7 +58,10 @@ impl Circumstances {
         let troubled =
             faults.iter().map(|it| at(it.began_unix_s)..at(it.ended_unix_s + AFTERMATH_S));
         let cuts = faults.iter().filter(|fault| fault.kind == Fault::CUT).map(cut);
-        Circumstances { troubled: troubled.collect(), cuts: cuts.collect() }
+        let alone = faults.iter().filter(|fault| fault.kind.starts_with(Fault::ALONE)).map(|it| {
+            (at(it.began_unix_s)..at(it.ended_unix_s), format!("{} {}", it.target, it.kind))
+        });
+        Circumstances { troubled: troubled.collect(), cuts: cuts.collect(), alone: alone.collect() }
     }
 }
 
@@ -65,6 +70,12 @@ pub fn check(round: &Round, visits: &[Round], circumstances: &Circumstances) -> 
     let mut findings = Findings { troubled: circumstances.troubled.clone(), ..Findings::default() };
     for cut in &circumstances.cuts {
         check_cut(&round.calls, cut, &mut findings);
+    }
+    for (lasted, trouble) in &circumstances.alone {
+        for call in round.calls.iter().filter(|call| lasted.contains(&call.began)) {
+            let verdict = call.result().map(drop).ok_or_else(|| format!("{trouble}: {call}"));
+            findings.judge(Promise::P6, "calls while one node was in trouble", 1, verdict);
+        }
     }
     match round.game {
         Game::Race => check_race(&round.calls, &mut findings),

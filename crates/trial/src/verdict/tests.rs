@@ -107,7 +107,11 @@ fn broken(records: Vec<Vec<Line>>) -> Vec<Promise> {
         began_unix_s,
         ended_unix_s,
     };
-    let faults = [fault(Fault::CUT, "west", 100.0, 120.0), fault("kill", "a node", 200.0, 210.0)];
+    let faults = [
+        fault(Fault::CUT, "west", 100.0, 120.0),
+        fault("kill", "a node", 200.0, 210.0),
+        fault("alone: Paused", "a node", 213.5, 214.5),
+    ];
     let paths: Vec<_> = records.into_iter().enumerate().map(write).collect();
     judge(&paths, &faults).unwrap().promises.broken()
 }
@@ -230,4 +234,9 @@ fn a_record_without_an_end_and_a_wrong_answer_to_the_main_job_fail() {
         Box::new(tidewater_bench::Report { wrong_answers: 1, audited: true, ..Default::default() });
     let main_job = Line::MainJob { began: Duration::ZERO, report };
     assert_eq!(broken(vec![vec![main_job, Line::End]]), [MainJob]);
+}
+
+#[test]
+fn every_call_is_answered_while_only_one_node_is_in_trouble() {
+    check(Game::Ledger, |it| it.at(214).outcome = Outcome::RetryLater, &[P6]);
 }
