@@ -59,9 +59,8 @@ A client that learns the map only by asking is lost if all the nodes it knows go
 | Keep a long poll open | found | found, at five pings a second | gets one map |
 | **Nodes announce each map on the connections they have** | found | found | finds them in its socket |
 
-Only the last was built. It costs nothing while the map stands, and one map for each connection when it changes. A client is
-still lost if no node that it is connected to lives to see the next map, and it then asks nothing until the rest are gone too.
-The second row would narrow that further.
+The last was built first. It costs nothing while the map stands, and one map for each connection when it changes. A client
+that misses it falls back on [the second row](bugs/613-client-ahead-of-a-restored-primary.md).
 
 An `admin` command that is killed may have sent a map that the nodes have yet to adopt, since they look twice a second. Run
 again at once, it built on the map before, and was told that the map had changed. Asking the registry's leader first would

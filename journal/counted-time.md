@@ -94,5 +94,5 @@ A reading also has the lowest tide mark, so retention is counted from when every
 
 - Only history ages by a shard's uptime. Locks, claims, stored replies and open files age by cluster time, so the outage of one of several sets counts for them.
 - If all of the primary is put back from a backup and no other region is up, its time goes back too. A client that has seen a later time
-  cannot write until it is restarted.
+  [follows it back](bugs/613-client-ahead-of-a-restored-primary.md).
 - Certificates expire by wall clocks, if they were issued to expire.

@@ -1,8 +1,20 @@
-# 613: a client cannot write after the primary is restored (open)
+# 613: a client could not write after the primary was restored, nor find nodes that had all been replaced
 
-**Showed.** In the simulator, a client that had seen a time two minutes after the backup could not write after the `vouch`.
+**Showed.** In the simulator, a client that had seen a time two minutes after the backup could not write after the `vouch`. And one that was not connected while every metadata node of its region was replaced never found the new ones.
 
-**Not fixed.** A write must come after all that its client has seen, and a client's word never moves the cluster's clock. The client would have to forget its time and its caches when it hears of a leap that lost entries. That was not tried.
-Nor was the other half, a client whose known nodes have all been replaced.
+**Cause.** A write must come after all that its client has seen, and a client's word never moves the cluster's clock. And a client asked only the metadata nodes of its own region for a map.
 
-**Test.** `a_client_that_has_seen_a_later_time_writes_after_the_primary_is_restored`, which is expected to fail.
+**Fix.** A client that reads a node's clock more than 2 s behind what it has seen asks for the primary's newest time, as `sync` does. If that is as far behind, it takes it for all that it had seen, empties its cache of paths,
+and makes its waiting calls anew. A mount lowers the times of its inodes. The newest time is after every write that was answered and still stands, and answers that come meanwhile are counted apart, so a wrong suspicion reorders nothing.
+A diverged region cannot answer that question, so its clients keep their time until it is rebuilt.
+
+A client that reaches none of a set's nodes also asks, twice a second and in turn, its region's storage nodes and the metadata nodes of other regions. A storage node gives only addresses: the map must come from a metadata node.
+
+Moving the cluster's clock forward instead was rejected. Only a client or a wall clock knows how far, and neither may age open files and locks.
+
+**Test.** Three scenarios at the end of `simulated/old_regions.rs`, and `mount-cannot-write-after-the-primary-is-restored.py`.
+
+**Cost.** One new call, `FindMetadata`. A write that was under way at the rewind, and whose first attempt got no answer, ends with an unknown outcome.
+
+**Left.** A client needs the new cluster file if no node that it knows of is left at all, or if it starts with a file whose addresses for its region are all gone. A client notices a restore only by the time: if the cluster's
+clock has already passed what it saw, as when another region stayed up, it keeps paths that it had cached from the lost writes.

@@ -60,6 +60,10 @@ impl PathCache {
         }
     }
 
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
     pub fn remove(&self, user: &User, path: &Path, end: usize) {
         self.0.lock().remove(&Wanted(user, path.base, path.prefix(end)));
     }

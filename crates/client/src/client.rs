@@ -51,6 +51,8 @@ pub(crate) struct Shared {
     pub id: ClientId,
     pub sequence: AtomicU64,
     pub requests: AtomicU64,
+    pub rewinds: AtomicU64,
+    pub rewound_at_sequence: AtomicU64,
     pub clock: Clock,
     pub routing: Routing,
     pub spread: Spread,

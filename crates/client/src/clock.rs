@@ -1,5 +1,6 @@
 //! What a client knows of cluster time and the date. Its own wall clock plays no part.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -8,8 +9,13 @@ use tidewater_protocol::node::ClockReading;
 use tidewater_protocol::{DateOffset, Time};
 use tokio::time::Instant;
 
+/// What `seen_anew` is while there is no [`Recount`]. No time is later.
+const NOT_COUNTED: u64 = u64::MAX;
+
 pub(crate) struct Clock {
     seen: AtomicU64,
+    /// The highest time in the answers since a [`Recount`] began.
+    seen_anew: AtomicU64,
     tide_mark: AtomicU64,
     reading: Mutex<Reading>,
 }
@@ -22,10 +28,34 @@ pub(crate) struct Reading {
     pub heard: Instant,
 }
 
+/// Keeps apart the times that are seen from now on, so that the earlier ones can be forgotten.
+pub(crate) struct Recount<'a>(&'a Clock);
+
+impl Recount<'_> {
+    /// Replaces the earlier times with `newest`, which was asked for after the recount began.
+    pub fn finish(self, newest: Time) {
+        let Clock { seen, seen_anew, tide_mark, reading } = self.0;
+        let mut reading = reading.lock();
+        seen.store(newest.0.max(seen_anew.load(SeqCst)), SeqCst);
+        // An answer that came just before that found `seen` too high to raise.
+        seen.fetch_max(seen_anew.load(SeqCst), SeqCst);
+        tide_mark.fetch_min(newest.0, Ordering::Relaxed);
+        (reading.node.time, reading.node.stopped_for) = (newest, Duration::ZERO);
+        reading.heard = Instant::now();
+    }
+}
+
+impl Drop for Recount<'_> {
+    fn drop(&mut self) {
+        self.0.seen_anew.store(NOT_COUNTED, SeqCst);
+    }
+}
+
 impl Clock {
     pub fn new(reading: Reading) -> Clock {
         Clock {
             seen: AtomicU64::new(0),
+            seen_anew: AtomicU64::new(NOT_COUNTED),
             tide_mark: AtomicU64::new(0),
             reading: Mutex::new(reading),
         }
@@ -38,9 +68,16 @@ impl Clock {
 
     pub fn saw(&self, time: Time) {
         // Most answers bring nothing new, and then threads need not take turns at writing.
-        if time > self.seen() {
-            self.seen.fetch_max(time.0, Ordering::AcqRel);
+        for highest in [&self.seen_anew, &self.seen] {
+            if time.0 > highest.load(SeqCst) {
+                highest.fetch_max(time.0, SeqCst);
+            }
         }
+    }
+
+    /// Begins a recount, unless one is under way.
+    pub fn recount(&self) -> Option<Recount<'_>> {
+        self.seen_anew.compare_exchange(NOT_COUNTED, 0, SeqCst, SeqCst).ok().map(|_| Recount(self))
     }
 
     pub fn tide_mark(&self) -> Time {

@@ -7,9 +7,9 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use tidewater_net::{ClusterFile, Env, Peer, Peers};
-use tidewater_protocol::node::{Hello, Welcome};
+use tidewater_protocol::node::{FindMetadata, Hello, Welcome};
 use tidewater_protocol::{
-    ClientId, ClusterMap, Failure, GroupId, NodeId, RegionId, Role, Time, User, codec,
+    ClientId, ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, Role, Time, User, codec,
 };
 use tokio::time::Instant;
 
@@ -23,6 +23,9 @@ use crate::{Client, Error, Result};
 
 /// With a reading of the clock this old, a write waits for a new one.
 const READING_EXPIRES: Duration = Duration::from_secs(120);
+
+/// Enough to connect to a node on another continent and ask it.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What a client needs to know besides its [`Env`].
 #[derive(Debug, Clone)]
@@ -80,6 +83,8 @@ impl Client {
             id: ClientId(env.random()),
             sequence: 0.into(),
             requests: 0.into(),
+            rewinds: 0.into(),
+            rewound_at_sequence: 0.into(),
             clock: Clock::new(reading),
             routing: Routing::new(
                 welcome,
@@ -160,6 +165,28 @@ impl Client {
         }
     }
 
+    /// Looks for a newer map beyond this region's metadata nodes, which may all have been replaced.
+    pub(crate) fn search_aside(&self) {
+        let Some(node) = self.shared.routing.next_outsider() else { return };
+        let client = self.clone();
+        self.env().spawn(async move {
+            // A storage node's word is good only for an address. The map must come from a metadata node.
+            let addresses = match node.kind {
+                NodeKind::Meta => vec![node.address],
+                NodeKind::Storage => {
+                    let asked = client.peers().at(&node.address);
+                    asked.call_within(SEARCH_PATIENCE, &FindMetadata).await.unwrap_or_default()
+                }
+            };
+            let Some(at) = (client.env().random() as usize).checked_rem(addresses.len()) else {
+                return;
+            };
+            let asked = client.peers().metadata_at(&addresses[at]);
+            let welcome = asked.call_within(SEARCH_PATIENCE, &client.hello()).await;
+            welcome.into_iter().flat_map(|it| it.map).for_each(|map| client.take_map(map));
+        });
+    }
+
     /// Asks `peer` for the map and the time, while the caller goes on. If it is the node `shunned`,
     /// this is only a probe, and an answer pardons it.
     pub(crate) fn greet_aside(&self, peer: Peer, shunned: Option<NodeId>) {
@@ -197,6 +224,7 @@ impl Client {
     fn learn(&self, welcome: Welcome, asked: Instant) {
         self.shared.clock.set(Reading { node: welcome.clock, asked, heard: Instant::now() });
         self.shared.clock.saw_tide_mark(welcome.mark);
+        self.doubt_time(welcome.clock, asked);
         self.shared.routing.learn(welcome);
     }
 

@@ -145,6 +145,7 @@ impl Client {
         let is_guarded = self.guards.is_some()
             && !matches!(request.op, Op::Renew(_) | Op::Release(_) | Op::CheckPath { .. });
         loop {
+            let rewinds = self.rewinds();
             let held_until =
                 if is_guarded { self.renew_guards(deadline).await? } else { Time::MAX };
             request.seen = self.fence_abandoned(deadline).await;
@@ -157,6 +158,14 @@ impl Client {
             let outcome = self.call_once(request, deadline).await;
             under_way.end(outcome.as_ref().is_err_and(Error::may_have_applied));
             match outcome {
+                // It was dated by a time that the cluster has lost, and so may its path be.
+                Err(Error::Refused(_))
+                    if self.rewinds() != rewinds && Instant::now() < deadline =>
+                {
+                    if request.dirs_mut().any(|dir| !dir.via.is_empty()) {
+                        return Err(No::StalePath.into());
+                    }
+                }
                 // The cluster's time has leapt away from the client's reckoning. No attempt was
                 // lost, so the request never ran and none is on its way: it can be dated anew.
                 Err(Error::Refused(Failure::Expired)) => {
@@ -184,6 +193,9 @@ impl Client {
     /// Sends the very same message until it has an outcome.
     pub(crate) async fn call_once(&self, request: &Mutate, deadline: Instant) -> Result<Outcome> {
         let group = request.group(self.shared.routing.shards);
+        let redated = (self.is_from_lost_time(request.id) && request.seen > self.seen())
+            .then(|| Box::new(Mutate { seen: self.seen(), ..request.clone() }));
+        let request = redated.as_deref().unwrap_or(request);
         let outcome = self.call(Purpose::Write, group, request, deadline).await?;
         // An invalid request is not logged, and gets its own time back. That may be a fence's, and yet to come.
         if outcome.time != request.seen {

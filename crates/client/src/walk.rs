@@ -274,8 +274,13 @@ impl<'a> Walk<'a> {
     }
 
     pub async fn send<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply> {
+        let rewinds = self.client.rewinds();
         let reply = self.client.call(Purpose::Read, group, call, self.deadline).await;
-        reply.map_err(|error| self.for_purpose(error))
+        let is_outdated = self.client.rewinds() != rewinds && self.client.past.is_none();
+        reply.map_err(|error| match error {
+            Error::RetryLater(_) if is_outdated => No::StalePath.into(),
+            error => self.for_purpose(error),
+        })
     }
 
     fn for_purpose(&self, error: Error) -> Error {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewater_client::{Client, Settings};
 use tidewater_net::{Env, Server, Task, Traffic, serve};
 use tidewater_protocol::generation::IsChecked;
-use tidewater_protocol::node::ListRevoked;
+use tidewater_protocol::node::{FindMetadata, ListRevoked};
 use tidewater_protocol::registry::Summons;
 use tidewater_protocol::vitals::{Duties, NodeVitals, Vitals};
 use tidewater_protocol::{Failure, NodeId, NodeKind, User};
@@ -67,6 +67,12 @@ impl StorageNode {
         });
         router.on(&started, |started, _, IsChecked(disk)| async move {
             Ok(Ok(started.get().is_some_and(|keeper| keeper.progress_of(disk).is_checked())))
+        });
+        router.on(&started, |started, _, FindMetadata| async move {
+            let keeper = started.get().ok_or(Failure::Unreachable)?;
+            let map = keeper.client.map();
+            let placed = map.sets(keeper.region).iter().flatten();
+            Ok(placed.map(|node| map.nodes[node].address.clone()).collect())
         });
         let watched = (env.clone(), router.traffic(), storage.clone(), started.clone());
         router.on(&watched, |(env, traffic, storage, started), _, Vitals| async move {

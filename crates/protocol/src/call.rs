@@ -184,6 +184,7 @@ methods! {
     90 ConfirmBlock: Writer | Storage,
     91 TryReadBlock: Reader | Storage,
     92 BorrowBlock: Reader | Storage,
+    140 FindMetadata: Reader | Storage,
     93 IsRolledBack: Meta | Storage,
     94 IsChecked: Meta | Storage,
 }
@@ -195,7 +196,7 @@ impl Method {
         let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
         is_listing
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
-            || matches!(self, GetTailAt | Pin)
+            || matches!(self, GetTailAt | Pin | FindMetadata)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
     }
 

@@ -31,6 +31,11 @@ pub struct Welcome {
     pub leaders: Vec<(GroupId, NodeId)>,
 }
 
+/// Asks a storage node for the addresses of its region's metadata nodes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindMetadata;
+call!(FindMetadata => Vec<String>);
+
 /// Asks a node for the time and the date.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadClock;

@@ -5,12 +5,12 @@ use std::time::Duration;
 use tidewater_check::Depth;
 use tidewater_consensus::memory::{Image, MemoryDisks};
 use tidewater_lab::check::Violation;
-use tidewater_lab::cluster::{Cluster, Node, Shape};
+use tidewater_lab::cluster::{Cluster, Node, Shape, add_node};
 use tidewater_lab::history::Outcome;
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::node::Vouch;
 use tidewater_protocol::registry::Care;
-use tidewater_protocol::{NodeKind, Role, User};
+use tidewater_protocol::{No, NodeKind, Role, User};
 use tokio::time::sleep;
 
 use crate::{EAST, WEST, check};
@@ -283,9 +283,7 @@ fn nor_if_the_region_is_away_for_long() {
     }
 }
 
-// Bug 613 is open.
 #[test]
-#[should_panic(expected = "the client cannot write")]
 fn a_client_that_has_seen_a_later_time_writes_after_the_primary_is_restored() {
     check(0..1, Shape::default(), async |cluster| {
         let (client, voters) =
@@ -302,4 +300,81 @@ fn a_client_that_has_seen_a_later_time_writes_after_the_primary_is_restored() {
         client.remove("/new").await.unwrap();
         Ok(())
     });
+}
+
+/// The time that is lost is longer than an outcome is kept, and the west is rebuilt as well.
+#[test]
+fn so_do_clients_of_any_region_with_paths_and_unknown_writes_from_the_lost_time() {
+    check(0..4, two_regions(), async |cluster| {
+        let (east, west) = (cluster.caller(EAST).await?.client, cluster.caller(WEST).await?.client);
+        let (voters, learners) =
+            (cluster.nodes(EAST, NodeKind::Meta), cluster.nodes(WEST, NodeKind::Meta));
+        east.make_dir("/old", 0o755).await.unwrap();
+        east.put("/old/kept", "k").await.unwrap();
+        cluster.until_at_rest().await?;
+        let images: Vec<_> = voters.iter().map(|it| cluster.meta_disks(it.id).image()).collect();
+        let lost_s = if cluster.world.seed() == 0 { 700 } else { 60 };
+        sleep(Duration::from_secs(lost_s)).await;
+        west.rename("/old", "/lost").await.unwrap();
+        for client in [&east, &west] {
+            client.stat("/lost/kept").await.unwrap();
+        }
+        voters.iter().for_each(|node| node.machine.set_paused(true));
+        for client in [&east, &west] {
+            let unknown = client.with_timeout(Duration::from_secs(1)).remove("/nothing").await;
+            assert!(unknown.unwrap_err().may_have_applied());
+        }
+        learners.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        roll_back(cluster, images);
+        sleep(A_WHILE).await;
+        vouch(cluster, &voters).await;
+        rebuild_the_west(cluster).await?;
+        sleep(A_WHILE).await;
+
+        for client in [east, west].map(|client| client.with_timeout(2 * A_WHILE)) {
+            assert_eq!(client.get("/old/kept").await.unwrap(), "k");
+            client.make_dir("/new", 0o755).await.unwrap();
+            let moved = client.rename("/lost/kept", "/new/kept").await;
+            assert!(moved.unwrap_err().is(No::NotFound));
+            client.remove_dir("/new").await.unwrap();
+        }
+        let client = cluster.caller(EAST).await?.client;
+        client.remove("/old/kept").await.unwrap();
+        client.remove_dir("/old").await.unwrap();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_client_that_heard_nothing_while_all_its_metadata_nodes_were_replaced_finds_the_new_ones() {
+    let with_storage = Shape { storage_nodes: 3, ..Shape::default() };
+    for (shape, region) in [(with_storage, EAST), (two_regions(), EAST), (two_regions(), WEST)] {
+        check(0..2, shape, async |cluster| {
+            let (caller, old) =
+                (cluster.caller(region).await?, cluster.nodes(region, NodeKind::Meta));
+            caller.must("put /file 1").await?;
+            // Nodes announce a map only to the clients that are connected.
+            old.iter().for_each(|node| node.machine.stop(Death::Kill));
+            sleep(A_WHILE).await;
+            old.iter().for_each(Node::start);
+            cluster.until_caught_up().await?;
+            let mut map = cluster.map();
+            let new = old.iter().map(|_| add_node(&mut map, region, NodeKind::Meta)).collect();
+            map.regions[usize::from(region.0)].sets = vec![new];
+            cluster.set_map(map).await?;
+            cluster.until_caught_up().await?;
+            let mut map = cluster.map();
+            map.nodes.retain(|&id, _| old.iter().all(|node| node.id != id));
+            cluster.set_map(map).await?;
+            sleep(A_WHILE).await;
+            let death = [Death::Kill, Death::PowerCut][cluster.world.seed() as usize];
+            old.iter().for_each(|node| node.machine.stop(death));
+            sleep(A_WHILE).await;
+
+            assert_eq!(caller.client.map().version, 1);
+            let write = caller.call_as(User::ROOT, "mkdir /found".into(), 5 * A_WHILE).await;
+            assert!(write.is_applied(), "{write}");
+            caller.must("get /file").await.map(drop)
+        });
+    }
 }
