@@ -18,3 +18,4 @@ Moving the cluster's clock forward instead was rejected. Only a client or a wall
 
 **Left.** A client needs the new cluster file if no node that it knows of is left at all, or if it starts with a file whose addresses for its region are all gone. A client notices a restore only by the time: if the cluster's
 clock has already passed what it saw, as when another region stayed up, it keeps paths that it had cached from the lost writes.
+A lock that was granted in the lost time is given up with those writes, and no longer guards what its holder writes to other files.

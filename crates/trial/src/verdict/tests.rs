@@ -110,7 +110,7 @@ fn broken(records: Vec<Vec<Line>>) -> Vec<Promise> {
     let faults = [
         fault(Fault::CUT, "west", 100.0, 120.0),
         fault("kill", "a node", 200.0, 210.0),
-        fault("alone: Paused", "a node", 213.5, 214.5),
+        fault("alone: Paused", "a node", 204.0, 206.0),
     ];
     let paths: Vec<_> = records.into_iter().enumerate().map(write).collect();
     judge(&paths, &faults).unwrap().promises.broken()
@@ -192,7 +192,7 @@ fn p5_a_refused_write_takes_effect() {
 #[test]
 fn p6_a_fault_costs_an_answer_or_is_never_got_over() {
     check(Game::Ledger, |it| it.answer(205, Err(No::NotFound)), &[P2, P6, P7]);
-    check(Game::Race, |it| it.at(214).outcome = Outcome::RetryLater, &[P6]);
+    check(Game::Race, |it| it.at(205).outcome = Outcome::RetryLater, &[P6]);
 }
 
 #[test]
@@ -238,5 +238,5 @@ fn a_record_without_an_end_and_a_wrong_answer_to_the_main_job_fail() {
 
 #[test]
 fn every_call_is_answered_while_only_one_node_is_in_trouble() {
-    check(Game::Ledger, |it| it.at(214).outcome = Outcome::RetryLater, &[P6]);
+    check(Game::Ledger, |it| it.at(205).outcome = Outcome::RetryLater, &[P6]);
 }
