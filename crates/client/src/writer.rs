@@ -385,7 +385,7 @@ impl Writer {
     async fn confirm_and_send(
         &mut self,
         contents: &mut NewContents,
-        since: Instant,
+        mut since: Instant,
     ) -> Result<Timed<Option<Made>>> {
         let (client, mut retry) = (self.client.clone(), None);
         if let Some(request) = &self.in_doubt {
@@ -410,7 +410,12 @@ impl Writer {
             let retry = retry
                 .get_or_insert_with(|| client.retry(Purpose::Read, deadline_after(client.timeout)));
             retry.recover(Failure::NoVolume, PROMPT_SAVES).await.map_err(Error::before_write)?;
+            let epochs = self.upload.whereabouts.epochs();
             Box::pin(self.upload.whereabouts.refresh()).await?;
+            // If no site has changed, the node that took the save has missed a block.
+            if self.upload.whereabouts.epochs() == epochs {
+                since = Instant::now();
+            }
         }
     }
 

@@ -24,6 +24,7 @@ mod detached;
 mod fetcher;
 mod founding;
 mod inspect;
+mod layouts;
 mod machine;
 mod map;
 mod node;

@@ -21,6 +21,7 @@ use crate::ancestry::AncestorCache;
 use crate::dates::Dates;
 use crate::detached::DetachedSteps;
 use crate::fetcher::{Admission, Fetcher};
+use crate::layouts::FoundSpans;
 use crate::machine::{Group, Machine};
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
@@ -47,6 +48,7 @@ pub struct Node {
     pub leaders: Leaders,
     pub paths: KnownPaths,
     pub ancestors: AncestorCache,
+    pub found_spans: FoundSpans,
     pub detached_steps: DetachedSteps,
     pub regions: Regions,
     pub dates: Dates,
@@ -92,6 +94,7 @@ impl Node {
             leaders: Leaders::default(),
             paths: KnownPaths::new(config.limits.cache_bytes / 3),
             ancestors: AncestorCache::new(config.limits.cache_bytes / 8),
+            found_spans: FoundSpans::default(),
             detached_steps: DetachedSteps::default(),
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),

@@ -14,7 +14,7 @@ use tidewater_protocol::registry::{
     Succeed, Summons, VolumeChanges,
 };
 use tidewater_protocol::volume::{
-    ChangedSites, Epoch, GetVolumes, Health, OpenVolumes, Probe, ProbedHealth, Site,
+    ChangedSites, Epoch, GetVolumes, Health, OpenVolumes, Probe, ProbedHealth, Site, Volume,
 };
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{
@@ -111,6 +111,16 @@ impl Node {
             doubts.values_mut().for_each(|doubts| doubts.files.clear());
         }
         Ok(doubts)
+    }
+
+    /// Reads a page of volumes from a replica in this region, which may be behind.
+    pub async fn volumes(&self, call: &GetVolumes) -> Result<Vec<Volume>, Failure> {
+        let page = match self.map().replicas(GroupId::Registry, self.region) {
+            replicas if replicas.contains(&self.id) => self.survey(|survey| survey.volumes(call)),
+            replicas => self.call_any(replicas, call).await,
+        };
+        // A failure of the registry's must not pass for one of the caller's group.
+        page.map_err(|_| Failure::Behind)
     }
 
     async fn changed_sites(

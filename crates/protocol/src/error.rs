@@ -59,7 +59,8 @@ pub enum No {
     NeedsCoordinator,
     #[error("the cluster has no second region")]
     OneRegion,
-    /// Only for clients, which look for the blocks on the disks that the volume has now.
+    /// Only for clients, which look for the blocks on the disks that the volume has now. It is also the
+    /// answer to a user whose blocks are not found there.
     #[error("a volume of the file has other disks than its writer knew of")]
     SiteChanged,
     /// Only for clients, which send a new request if their caller still waits.

@@ -1,0 +1,129 @@
+//! Making sure that a user's new file has its blocks, before it is saved.
+//!
+//! A shard saves whatever layout it is sent, and afterwards blocks that were never written look just like
+//! blocks that were lost. One user could then have the cluster report a loss, and keep every other region
+//! waiting for a copy. So the first node that hears a user's save asks the disks of the layout itself.
+//! A host or an admin is trusted to have stored its blocks, as it is trusted with everybody's files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_net::Context;
+use tidewater_protocol::block::{ConfirmBlock, Refusal, SpanId};
+use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes, Site, Volume};
+use tidewater_protocol::write::Op;
+use tidewater_protocol::{
+    Failure, FileId, GroupId, HashSet, Layout, MAX_SPANS, RegionId, VolumeId,
+};
+use tokio::time::{Instant, timeout_at};
+
+use crate::node::Node;
+
+/// How many spans of one file are asked about at once. A guess.
+const LOOKS_AT_ONCE: usize = 16;
+
+/// How long the other disks get, once enough have their blocks to read the span. A guess, well within
+/// what a client waits before it sends the request again.
+const STRAGGLER_PATIENCE: Duration = Duration::from_millis(500);
+
+/// How many found spans are remembered. It is those of a few of the longest files, or some megabytes.
+const MAX_REMEMBERED: usize = 4 * MAX_SPANS;
+
+/// The spans that were lately found in a region. Looking for those of a long file can outlast a request,
+/// and then the next goes on where that one stopped.
+#[derive(Default)]
+pub struct FoundSpans(Mutex<HashSet<(RegionId, SpanId)>>);
+
+impl Node {
+    /// Gives a user's new file an epoch that no site has, unless all of its spans are found. Its group then
+    /// refuses it with [`No::SiteChanged`](tidewater_protocol::No::SiteChanged), or knows it for a repeat.
+    pub async fn confirm_blocks(
+        &self,
+        context: &Context,
+        group: GroupId,
+        op: &mut Op,
+    ) -> Result<(), Failure> {
+        let (Op::Save { file, .. } | Op::Claim { file, .. }) = op else { return Ok(()) };
+        let Some(layout) = file.layout().filter(|_| context.role.user().is_some()) else {
+            return Ok(());
+        };
+        if self.is_primary() {
+            self.require_leader(group)?;
+        }
+        if let Some(volume) = Box::pin(self.volume_that_lacks(file.id, layout)).await? {
+            file.epochs.insert(volume, Epoch::default());
+        }
+        Ok(())
+    }
+
+    /// The volume of a span of the file that is not found, if there is one.
+    async fn volume_that_lacks(
+        &self,
+        file: FileId,
+        layout: &Layout,
+    ) -> Result<Option<VolumeId>, Failure> {
+        let (region, mut volumes) = (layout.origin, BTreeMap::<VolumeId, Volume>::new());
+        for span in &layout.spans {
+            if !volumes.contains_key(&span.volume) {
+                let page = self.volumes(&GetVolumes { region, around: span.volume }).await?;
+                volumes.extend(page.into_iter().map(|volume| (volume.id, volume)));
+            }
+            if volumes.get(&span.volume).is_none_or(|volume| !volume.sites.contains_key(&region)) {
+                return Ok(Some(span.volume));
+            }
+        }
+        let (volumes, slow) = (&volumes, &Mutex::default());
+        let look = |number: usize| async move {
+            let volume = &volumes[&layout.spans[number].volume];
+            let span = SpanId::new(file, number, layout.spans[number], volume.geometry);
+            let is_known = self.found_spans.0.lock().contains(&(region, span));
+            if !is_known && !self.is_stored(span, &volume.sites[&region], slow).await {
+                return Some(volume.id);
+            }
+            let mut found = self.found_spans.0.lock();
+            if found.len() == MAX_REMEMBERED {
+                found.clear();
+            }
+            found.insert((region, span));
+            None
+        };
+        let looks = stream::iter(0..layout.spans.len()).map(look).buffer_unordered(LOOKS_AT_ONCE);
+        Ok(looks.filter_map(ready).next().await)
+    }
+
+    /// Whether the span can be read, and no disk says that it lacks its block, unless its place has a
+    /// successor. A disk that has kept this waiting is added to the `slow` ones, which get no patience.
+    async fn is_stored(&self, span: SpanId, site: &Site, slow: &Mutex<BTreeSet<DiskAt>>) -> bool {
+        let ask = |(index, at): (usize, DiskAt)| async move {
+            let call = ConfirmBlock { disk: at.disk, epoch: Epoch::ANY, block: span.block(index) };
+            (index, at, self.call_node(at.node, &call).await)
+        };
+        let mut calls: FuturesUnordered<_> = site.holders().map(ask).collect();
+        let mut unheard: BTreeSet<_> = site.holders().map(|(_, at)| at).collect();
+        let (mut found, mut deadline) = (BTreeSet::new(), None);
+        while let Some((index, at, answer)) = match deadline {
+            Some(_) if unheard.is_subset(&slow.lock()) => None,
+            Some(deadline) => timeout_at(deadline, calls.next()).await.unwrap_or(None),
+            None => calls.next().await,
+        } {
+            match answer {
+                Ok(Ok(())) => _ = found.insert(index),
+                Ok(Err(Refusal::Missing | Refusal::Full)) if site.successor(index).is_none() => {
+                    return false;
+                }
+                Ok(Err(_)) => {}
+                Err(_) => _ = slow.lock().insert(at),
+            }
+            unheard.remove(&at);
+            if found.len() >= span.geometry.data() {
+                deadline.get_or_insert(Instant::now() + STRAGGLER_PATIENCE);
+            }
+        }
+        slow.lock().extend(unheard);
+        found.len() >= span.geometry.data()
+    }
+}
