@@ -173,9 +173,17 @@ impl Doctor<'_> {
             "{name} has {backlog} to copy, and the oldest file has waited for {}. Until they are copied, files may exist in one region only.",
             in_words(age)
         );
-        let remedy = format!(
-            "See first to any trouble with disks. If the backlog does not shrink, check that the storage nodes of {name} can reach those of the other regions."
-        );
+        let volumes = |it: RegionId| Some(self.status.storage.get(usize::from(it.0))?.volumes);
+        let most = self.status.map.region_ids().filter_map(volumes).max();
+        let remedy = match volumes(region).zip(most) {
+            Some((own, most)) if own < most => format!(
+                "{name} has no disks for {}. Add storage nodes with room: it needs 3 for copies, 6 for files coded 4+2, and 14 for 10+4.",
+                count((most - own) as usize, "volume")
+            ),
+            _ => format!(
+                "See first to any trouble with disks. If the backlog does not shrink, check that the storage nodes of {name} can reach those of the other regions."
+            ),
+        };
         self.note(Degraded, "another-region-is-lost", what, remedy);
     }
 

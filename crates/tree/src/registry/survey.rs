@@ -60,7 +60,12 @@ impl Survey<'_> {
             !nodes.contains(&at.node) && !disks.contains(&at.disk) && self.is_in_service(*at)
         };
         let colocated: BTreeSet<_> = self.catalog.colocated(call.region).collect();
-        let sample = |geometry| {
+        let sample = |geometry: Geometry| {
+            // A region that has come to hold files may still be unable to hold those of this geometry.
+            let machines = Geometry::Copies.width()..geometry.width();
+            let regions = self.map.region_ids();
+            let too_small: Vec<_> =
+                regions.filter(|&it| machines.contains(&self.machines(it))).collect();
             let all = self.catalog.volumes_of(geometry);
             let (before, after) = all.split_at(random as usize % all.len().max(1));
             let mut met_full = false;
@@ -72,6 +77,7 @@ impl Survey<'_> {
             };
             let open: Vec<_> = (after.iter().chain(before).take(MAX_SCANNED))
                 .filter(|id| !colocated.contains(id))
+                .filter(|&&id| too_small.iter().all(|&it| self.catalog.site(id, it).is_some()))
                 .filter(|&&id| self.catalog.site(id, call.region).is_some_and(&mut is_open))
                 .filter_map(|&id| self.seen_from(call.region, id))
                 .take(OpenVolumes::SAMPLE)

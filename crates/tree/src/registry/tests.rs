@@ -217,6 +217,17 @@ fn the_code_is_the_widest_that_every_region_with_storage_can_hold() {
 }
 
 #[test]
+fn a_code_is_not_offered_while_a_region_that_began_later_is_too_small_for_it() {
+    let mut world = World::started(&[16, 0]);
+    for (more, code) in [(2, Some(Geometry::Wide)), (1, None), (3, Some(Geometry::Narrow))] {
+        (0..more).for_each(|_| _ = world.add_node(WEST, 2));
+        world.run(5);
+        assert_eq!(world.opening(EAST, &[]).coded.first().map(|volume| volume.geometry), code);
+        assert!(!world.opening(EAST, &[]).copies.is_empty());
+    }
+}
+
+#[test]
 fn any_two_of_eight_machines_can_die_before_and_after_a_repair() {
     for seed in 0..20 {
         let mut world = World::new(&[8], 1);
