@@ -9,8 +9,8 @@ use tidewater_protocol::{Date, Failure, Role};
 /// The largest encoded call or reply.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
-/// The largest raw payload: a block of 16 MiB, and room for its checksums.
-pub const MAX_PAYLOAD_BYTES: usize = 17 << 20;
+/// The largest raw payload: a block of 40 MiB, and room for its checksums.
+pub const MAX_PAYLOAD_BYTES: usize = 41 << 20;
 
 /// Tasks, wall time, randomness and connections. Monotonic time is `tokio::time`.
 ///

@@ -19,8 +19,9 @@ pub const PAGE_BYTES: usize = 4096;
 /// The longest span.
 pub const MAX_SPAN_BYTES: usize = 64_000_000;
 
-/// The longest block.
-pub const MAX_BLOCK_BYTES: usize = 16 << 20;
+/// The longest block. It is a whole span as writers cut it for 10+4, which has to be kept as copies if too
+/// many machines fail before it is stored.
+pub const MAX_BLOCK_BYTES: usize = 40 << 20;
 
 /// One span of one file, as coded in one volume. It says all that is needed to read, check and
 /// rebuild the span, so repair needs nothing but the listings of disks, even for an unsaved file.

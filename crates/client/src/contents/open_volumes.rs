@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_protocol::block::{MAX_BLOCK_BYTES, Refusal};
+use tidewater_protocol::block::Refusal;
 use tidewater_protocol::volume::{DiskAt, Geometry, OpenVolumes, Opening, Site, Volume};
 use tidewater_protocol::{DiskId, GroupId, No, NodeId, VolumeId};
 use tokio::time::Instant;
@@ -134,9 +134,7 @@ impl State {
             Some(coded) => Some(coded),
             // Copies take twice the room, which is no answer to having too little.
             None if self.sample.full && !is_small => None,
-            None => {
-                pick(&self.sample.copies).filter(|_| len.is_none_or(|len| len <= MAX_BLOCK_BYTES))
-            }
+            None => pick(&self.sample.copies),
         }
     }
 

@@ -8,7 +8,8 @@ use crc_fast::{CrcAlgorithm, Digest};
 use futures::FutureExt;
 use tidewater_blocks::crc32c_extend;
 use tidewater_net::Task;
-use tidewater_protocol::block::WriteKey;
+use tidewater_protocol::block::{MAX_BLOCK_BYTES, WriteKey};
+use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Failure, FileId, Layout, MAX_INLINE_BYTES, MAX_SPANS, No};
 use tokio::time::Instant;
@@ -21,6 +22,9 @@ use crate::{Client, Error, Result};
 /// The length of each block of a full span. It takes a spinning disk several times as long to move
 /// as to seek to, and is short enough that a failure or a hedge wastes little.
 const FULL_BLOCK_BYTES: usize = 4 << 20;
+
+// A span cannot be cut again, since later ones have their numbers. So any volume must be able to take it.
+const _: () = assert!(Geometry::Wide.data() * FULL_BLOCK_BYTES <= MAX_BLOCK_BYTES);
 
 /// A file has one more span on its way for each that is stored promptly, and half as many for each
 /// that is slow. Otherwise a slow cluster would be sent so much at once that all of it timed out.
