@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{FetchBlock, Refusal, SpanId};
-use tidewater_protocol::fetch::{CopySpan, MAX_STRANDED_COURIERS, couriers, is_short};
+use tidewater_protocol::fetch::{CopySpan, couriers, is_short};
 use tidewater_protocol::{Failure, HashMap, RegionId};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -123,18 +123,12 @@ impl Keeper {
     pub async fn send_for(&self, span: SpanId, origin: RegionId) -> Result<(), Setback> {
         // A courier is tried even if the registry thinks it silent. Keepers hear that at different
         // times, and would choose different couriers.
-        let mut stranded = 0;
         for node in couriers(&self.client.map(), self.region, span) {
             loop {
                 match self.ask_anyway(node, CopySpan { span, origin }).await {
                     Err(Setback::Disk(Refusal::Pending)) => {}
                     Err(Setback::Node(Failure::Unreachable | Failure::Lost)) => break,
-                    Err(Setback::Disk(Refusal::OutOfReach))
-                        if stranded + 1 < MAX_STRANDED_COURIERS =>
-                    {
-                        stranded += 1;
-                        break;
-                    }
+                    Err(Setback::Disk(Refusal::OutOfReach)) => break,
                     answer => return answer,
                 }
             }

@@ -24,9 +24,6 @@ pub struct CopySpan {
 }
 call!(CopySpan => Result<(), Refusal>);
 
-/// Once this many couriers have said [`Refusal::OutOfReach`], the fault is taken not to be theirs. A guess.
-pub const MAX_STRANDED_COURIERS: usize = 3;
-
 /// Whether asking for a span costs more than moving its bytes.
 pub fn is_short(span: SpanId) -> bool {
     span.len <= 256 << 10

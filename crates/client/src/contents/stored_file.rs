@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewater_blocks::{Piece, pieces};
 use tidewater_protocol::block::{Refusal, SpanId};
-use tidewater_protocol::fetch::{MAX_STRANDED_COURIERS, couriers};
+use tidewater_protocol::fetch::couriers;
 use tidewater_protocol::volume::Volume;
 use tidewater_protocol::{Failure, FileId, Layout, NodeId};
 use tokio::time::{Instant, sleep_until};
@@ -111,7 +111,7 @@ impl StoredFile {
         span: SpanId,
         range: Range<usize>,
     ) -> Result<Vec<Bytes>, Miss> {
-        let mut stranded = 0;
+        let mut miss = Miss::OutOfReach;
         for courier in couriers(&self.client.map(), self.client.region(), span) {
             let fetching =
                 pieces(span, range.clone()).map(|piece| self.fetch_piece(io, courier, span, piece));
@@ -119,19 +119,14 @@ impl StoredFile {
                 Ok(stretches) => {
                     return io.assemble(span, range, || stretches).await.ok_or(Miss::Lost);
                 }
-                Err(BlockError::Refused(Refusal::OutOfReach))
-                    if stranded + 1 < MAX_STRANDED_COURIERS =>
-                {
-                    stranded += 1;
-                }
-                Err(BlockError::Refused(Refusal::Missing | Refusal::OutOfReach)) => {
-                    return Err(Miss::Lost);
-                }
-                Err(BlockError::Failed(Failure::Busy)) => break,
+                Err(BlockError::Refused(Refusal::Missing)) => return Err(Miss::Lost),
+                Err(BlockError::Failed(Failure::Busy)) => return Err(Miss::OutOfReach),
+                // If no courier can reach the disks, those are taken to have failed.
+                Err(BlockError::Refused(Refusal::OutOfReach)) => miss = Miss::Lost,
                 Err(_) => {}
             }
         }
-        Err(Miss::OutOfReach)
+        Err(miss)
     }
 
     /// The caller's deadline bounds this.

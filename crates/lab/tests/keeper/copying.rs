@@ -224,7 +224,7 @@ fn a_reader_does_not_wait_for_a_node_abroad_that_paused_during_the_copy() {
 
 #[test]
 fn a_courier_without_a_route_abroad_leaves_its_spans_to_the_next() {
-    for is_origin_gone in [false, true] {
+    for (is_origin_gone, without_route) in [(false, 2), (true, 2), (false, 5)] {
         check(0..1, shape(3, 6), async |shelf| {
             let hold = hold_copying(shelf).await;
             shelf.add(EAST, 30).await?;
@@ -236,7 +236,7 @@ fn a_courier_without_a_route_abroad_leaves_its_spans_to_the_next() {
             }
             let (west, abroad) = (shelf.nodes(WEST), [EAST, NORTH].map(|it| shelf.nodes(it)));
             let abroad = Side::of(abroad.iter().flatten().map(|node| &node.machine));
-            let stranded = Side::of(west[..2].iter().map(|node| &node.machine));
+            let stranded = Side::of(west[..without_route].iter().map(|node| &node.machine));
             let cut = shelf.world.afflict(Route::between(stranded, abroad), Trouble::Cut);
             shelf.world.mend(hold);
             shelf.until_copied(WEST).await?;
