@@ -64,8 +64,8 @@ impl Disk {
         let id = identity::establish(&*files, cluster, fresh)?;
         let epochs = Epochs::open(files.clone())?;
         let generation = GenerationFile::open(files.clone())?;
-        let (store, used_bytes) = Store::open(files.clone(), MAX_PACKED_BLOCKS)?;
-        let space = Space::new(cap_bytes, used_bytes);
+        let space = Space::new(cap_bytes);
+        let store = Store::open(files.clone(), MAX_PACKED_BLOCKS, &space)?;
         let locks = (0..LOCKS).map(|_| Mutex::default()).collect();
         Ok(Disk {
             cluster,
@@ -163,7 +163,7 @@ impl Disk {
             Some(&other) => Ok(other.clone()),
             None if self.attempt(|| self.store.contains(id))? => self.read_block(id),
             None => {
-                self.space.take(cost_bytes(id), |usage| usage.room_bytes)?;
+                self.space.take(id, |usage| usage.room_bytes)?;
                 new.push(block);
                 return Ok(());
             }
@@ -184,7 +184,7 @@ impl Disk {
         } else {
             self.attempt(|| self.measure())?;
             let slack = |usage: Usage| usage.capacity_bytes.saturating_sub(usage.used_bytes);
-            self.space.take(cost_bytes(id), slack)?;
+            self.space.take(id, slack)?;
             self.add(&[block])?;
         }
         self.acknowledge(id, epoch)
@@ -217,7 +217,7 @@ impl Disk {
         self.attempt(|| self.store.put(blocks)).inspect_err(|_| {
             let is_unstored = |id: &BlockId| !self.store.contains(*id).unwrap_or(false);
             let unstored = blocks.iter().map(|block| block.id()).filter(is_unstored);
-            self.space.give_back(unstored.map(cost_bytes).sum());
+            unstored.for_each(|id| self.space.give_back(id));
         })
     }
 
@@ -265,7 +265,7 @@ impl Disk {
         blocks.sort_by_key(|block| block.span.file);
         for some in blocks.chunks(ERASED_AT_ONCE) {
             let _turns = self.lock(some.iter().copied());
-            let gone = |block| self.space.give_back(cost_bytes(block));
+            let gone = |block| self.space.give_back(block);
             self.attempt(|| self.store.remove(some, gone))?;
         }
         volumes.into_iter().try_for_each(|volume| self.attempt(|| self.store.sync_volume(volume)))

@@ -3,7 +3,10 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewater_protocol::block::Refusal;
+use tidewater_protocol::block::{BlockId, Refusal};
+use tidewater_protocol::volume::Geometry;
+
+use crate::store::cost_bytes;
 
 /// One part in this many of a disk is slack, which only repair may use.
 const SLACK_DIVISOR: u64 = 20;
@@ -18,6 +21,8 @@ pub struct Usage {
     pub capacity_bytes: u64,
     /// What its blocks take.
     pub used_bytes: u64,
+    /// How much of that is in volumes of copies.
+    pub copies_bytes: u64,
     /// What writers may still add. Repair may go on beyond that, up to the capacity.
     pub room_bytes: u64,
 }
@@ -26,13 +31,20 @@ pub struct Usage {
 pub(crate) struct Space {
     cap_bytes: u64,
     used_bytes: AtomicU64,
+    copies_bytes: AtomicU64,
     /// What the device had available when it was last asked.
     device_bytes: AtomicU64,
 }
 
 impl Space {
-    pub fn new(cap_bytes: u64, used_bytes: u64) -> Space {
-        Space { cap_bytes, used_bytes: used_bytes.into(), device_bytes: 0.into() }
+    pub fn new(cap_bytes: u64) -> Space {
+        Space { cap_bytes, used_bytes: 0.into(), copies_bytes: 0.into(), device_bytes: 0.into() }
+    }
+
+    /// Counts a block that is there already.
+    pub fn count(&self, block: BlockId) {
+        self.used_bytes.fetch_add(cost_bytes(block), Relaxed);
+        self.copies_bytes.fetch_add(cost_as_copy(block), Relaxed);
     }
 
     pub fn note_device(&self, available_bytes: u64) {
@@ -49,17 +61,26 @@ impl Space {
         let under_cap = (self.cap_bytes - slack).saturating_sub(used_bytes);
         let on_device = device_bytes.saturating_sub(slack.min(MAX_DEVICE_SLACK_BYTES));
         let capacity_bytes = self.cap_bytes.min(used_bytes.saturating_add(device_bytes));
-        Usage { capacity_bytes, used_bytes, room_bytes: under_cap.min(on_device) }
+        let copies_bytes = self.copies_bytes.load(Relaxed).min(used_bytes);
+        Usage { capacity_bytes, used_bytes, copies_bytes, room_bytes: under_cap.min(on_device) }
     }
 
-    /// Counts `bytes` as used, if what `allowance` makes of the usage has room for them.
-    pub fn take(&self, bytes: u64, allowance: fn(Usage) -> u64) -> Result<(), Refusal> {
+    /// Counts a new block, if what `allowance` makes of the usage has room for it.
+    pub fn take(&self, block: BlockId, allowance: fn(Usage) -> u64) -> Result<(), Refusal> {
+        let bytes = cost_bytes(block);
         let add = |used| (bytes <= allowance(self.usage_at(used))).then(|| used + bytes);
-        self.used_bytes.fetch_update(Relaxed, Relaxed, add).map(drop).map_err(|_| Refusal::Full)
+        self.used_bytes.fetch_update(Relaxed, Relaxed, add).map_err(|_| Refusal::Full)?;
+        self.copies_bytes.fetch_add(cost_as_copy(block), Relaxed);
+        Ok(())
     }
 
-    pub fn give_back(&self, bytes: u64) {
+    pub fn give_back(&self, block: BlockId) {
         // A file that somebody put there behind our back was never counted.
-        self.used_bytes.update(Relaxed, Relaxed, |used| used.saturating_sub(bytes));
+        self.used_bytes.update(Relaxed, Relaxed, |used| used.saturating_sub(cost_bytes(block)));
+        self.copies_bytes.update(Relaxed, Relaxed, |used| used.saturating_sub(cost_as_copy(block)));
     }
+}
+
+fn cost_as_copy(block: BlockId) -> u64 {
+    if block.span.geometry == Geometry::Copies { cost_bytes(block) } else { 0 }
 }

@@ -17,6 +17,7 @@ use crate::block_files::BlockFiles;
 use crate::file_system::forgive;
 use crate::packs::Packs;
 use crate::pages::Extent;
+use crate::space::Space;
 use crate::{Block, FileSystem, Wait};
 
 /// The longest block that is packed.
@@ -52,13 +53,17 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    /// Returns the store, and what its blocks cost.
-    pub fn open(files: Arc<dyn FileSystem>, max_packed_blocks: usize) -> io::Result<(Store, u64)> {
+    /// Opens the store, and counts its blocks in `space`.
+    pub fn open(
+        files: Arc<dyn FileSystem>,
+        max_packed_blocks: usize,
+        space: &Space,
+    ) -> io::Result<Store> {
         let (packs, files) = (Packs::open(files.clone())?, BlockFiles::open(files)?);
-        let (mut used_bytes, mut has_overflowed) = (0, false);
+        let mut has_overflowed = false;
         let mut latest_birth_at_start = Time::ZERO;
         let mut count = |block: BlockId| {
-            used_bytes += cost_bytes(block);
+            space.count(block);
             latest_birth_at_start = latest_birth_at_start.max(block.span.file.born());
         };
         for volume in packs.volumes() {
@@ -71,10 +76,7 @@ impl Store {
             }
         }
         let has_overflowed = has_overflowed.into();
-        Ok((
-            Store { packs, files, max_packed_blocks, has_overflowed, latest_birth_at_start },
-            used_bytes,
-        ))
+        Ok(Store { packs, files, max_packed_blocks, has_overflowed, latest_birth_at_start })
     }
 
     fn may_have_file(&self, block: BlockId) -> bool {
@@ -165,7 +167,11 @@ fn short_blocks_get_files_while_the_index_is_full_and_are_never_in_both() {
     use tidewater_protocol::{FileId, volume::Geometry};
 
     let (dir, volume) = (tempfile::tempdir().unwrap(), VolumeId(0));
-    let open = || Store::open(Arc::new(crate::LocalDirectory::lock(dir.path()).unwrap()), 2);
+    let open = || {
+        let (files, space) =
+            (crate::LocalDirectory::lock(dir.path()).unwrap(), Space::new(1 << 20));
+        Store::open(Arc::new(files), 2, &space).map(|store| (store, space.usage().used_bytes))
+    };
     let blocks = [0, 1, 2].map(|number| {
         let bytes = [Bytes::from("short")];
         let span = crate::CodedSpan::new(volume, Geometry::Copies, FileId([1; 16]), number, &bytes);

@@ -225,11 +225,12 @@ pub async fn disk_reports(storage: &Storage, keeper: Option<&Keeper>) -> Vec<Dis
         let (checked, generation) = (progress.is_checked(), storage.generation(id));
         let since = |(keeper, oldest): (&Keeper, Time)| keeper.client.now().since(oldest);
         let scrub_age = keeper.zip(oldest_scrub).map_or(Duration::ZERO, since);
-        let Usage { capacity_bytes, used_bytes, room_bytes } = usage;
+        let Usage { capacity_bytes, used_bytes, copies_bytes, room_bytes } = usage;
         DiskReport {
             id,
             capacity_bytes,
             used_bytes,
+            copies_bytes,
             room_bytes,
             checked,
             generation,

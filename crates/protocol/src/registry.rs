@@ -80,6 +80,8 @@ pub struct DiskReport {
     pub capacity_bytes: u64,
     /// How much of that is used.
     pub used_bytes: u64,
+    /// How much of what is used is in volumes of copies.
+    pub copies_bytes: u64,
     /// How much writers may still add. The rest is kept for repair.
     pub room_bytes: u64,
     /// Whether it has compared its blocks with its peers' since it booted, or was rolled back.
@@ -102,6 +104,7 @@ impl DiskReport {
             id,
             capacity_bytes,
             used_bytes: 0,
+            copies_bytes: 0,
             room_bytes: capacity_bytes,
             checked: false,
             generation: Generation::default(),

@@ -7,6 +7,7 @@
 
 mod catalog;
 mod census;
+mod drains;
 mod losses;
 mod plan;
 mod pool;

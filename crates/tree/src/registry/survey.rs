@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::generation::{Generation, Generations, ListGenerations};
 use tidewater_protocol::losses::{Doubts, Losses};
-use tidewater_protocol::registry::{
-    Changes, DiskReport, DiskStatus, Drain, Heartbeat, VolumeChanges,
-};
+use tidewater_protocol::registry::{Changes, DiskReport, DiskStatus, Heartbeat, VolumeChanges};
 use tidewater_protocol::volume::{
     ChangedSites, DiskAt, Epoch, Geometry, GetVolumes, OpenVolumes, Opening, Probe, RegionHealth,
     Site, Volume,
@@ -296,31 +294,6 @@ impl Survey<'_> {
             self.machines(region) < geometry.width() || self.catalog.sites(region, geometry) > 0
         };
         self.census.contact(region).all && self.geometries().all(placed)
-    }
-
-    /// Says why the disks that answer now could not take over from those that `call` would drain.
-    pub fn check_drain(&self, call: &Drain) -> Result<(), String> {
-        let drained = call.disks.iter().filter(|_| call.draining);
-        let regions = drained.filter_map(|&id| Some(self.catalog.disk(id)?.region));
-        for region in regions.collect::<BTreeSet<_>>() {
-            let kept =
-                |disk: &Disk| !call.disks.contains(&disk.at.disk) && self.is_in_service(disk.at);
-            self.catalog.check_machines(region, kept)?;
-            let (kept, left): (Vec<_>, Vec<_>) =
-                self.catalog.disks_in(region).partition(|disk| kept(disk));
-            let moved = left
-                .into_iter()
-                .map(|disk| self.report(disk).used_bytes)
-                .fold(0, u64::saturating_add);
-            let room = kept
-                .into_iter()
-                .map(|disk| self.report(disk).room_bytes)
-                .fold(0, u64::saturating_add);
-            if moved > room {
-                return Err(format!("{moved} bytes would have to fit in {room}"));
-            }
-        }
-        Ok(())
     }
 
     /// The geometries that new volumes get.

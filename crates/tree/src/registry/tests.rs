@@ -517,6 +517,23 @@ fn a_drain_that_leaves_too_few_machines_or_too_little_room_is_refused() {
 }
 
 #[test]
+fn a_drain_counts_only_the_room_of_machines_that_may_take_its_blocks() {
+    let may_drain = |machines, percent, are_copies: bool| {
+        let mut world = World::started(&[machines]);
+        for disk in world.nodes.values_mut().flatten() {
+            fill(disk, percent);
+            disk.copies_bytes = if are_copies { disk.used_bytes } else { 0 };
+        }
+        world.tick();
+        let disks = vec![world.nodes[&NodeId(1)][0].id];
+        world.survey().check_drain(&Drain { disks, draining: true }).is_ok()
+    };
+    // With six machines, a block of 4+2 can go only to the other disk of its own.
+    assert!(may_drain(6, 45, false) && !may_drain(6, 55, false));
+    assert!(may_drain(6, 80, true) && may_drain(8, 80, false));
+}
+
+#[test]
 fn writers_can_tell_full_disks_from_dead_ones() {
     let mut world = World::started(&[8]);
     world.silence(1..=3);
