@@ -9,6 +9,7 @@ use bytes::Bytes;
 use rustix::fs::{AtFlags, Dir, FallocateFlags, Mode, OFlags, ResolveFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
 use tidewater_buffers::Spares;
+use tidewater_protocol::block::MAX_BLOCK_BYTES;
 
 /// The most that a real directory keeps of the buffers that it has read into.
 const MAX_SPARE_BYTES: usize = 32 << 20;
@@ -178,7 +179,10 @@ impl FileSystem for LocalDirectory {
 
     fn available_bytes(&self) -> io::Result<u64> {
         let device = rustix::fs::fstatvfs(&self.locked)?;
-        Ok(device.f_bavail.saturating_mul(device.f_frsize))
+        // A long block takes an inode. A file system that makes them as needed says that it has none.
+        let inodes = if device.f_files == 0 { u64::MAX } else { device.f_favail };
+        let bytes = device.f_bavail.saturating_mul(device.f_frsize);
+        Ok(bytes.min(inodes.saturating_mul(MAX_BLOCK_BYTES as u64)))
     }
 }
 

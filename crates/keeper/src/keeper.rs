@@ -18,7 +18,7 @@ use tidewater_protocol::vitals::Mending;
 use tidewater_protocol::witness::Testimony;
 use tidewater_protocol::{DiskId, Failure, GroupId, NodeId, RegionId, Time, VolumeId};
 use tidewater_storage::{Storage, Urgency};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::ages::Postdated;
 use crate::courier::Courier;
@@ -74,6 +74,8 @@ pub struct DiskProgress {
     pub checked: Option<Occasion>,
     /// When the volume that has waited longest for its scrub had its last one.
     pub oldest_scrub: Option<Time>,
+    /// Until when it is reported as [stalled](DiskReport::is_stalled).
+    pub stalled_until: Option<Instant>,
 }
 
 impl DiskProgress {
@@ -233,6 +235,7 @@ pub async fn disk_reports(storage: &Storage, keeper: Option<&Keeper>) -> Vec<Dis
             copies_bytes,
             room_bytes,
             checked,
+            is_stalled: progress.stalled_until > Some(Instant::now()),
             generation,
             scrub_age,
             owed_blocks,

@@ -30,6 +30,14 @@ const JOBS: usize = 8;
 const MIN_PAUSE: Duration = Duration::from_millis(500);
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 
+/// A successor whose job has failed this often, over this long, is stalled, and the registry looks for another.
+/// The cause may be a quota, or a missing route. The time is a guess, longer than a node takes to restart.
+const STALLED_AFTER_FAILURES: u32 = 3;
+const STALLED_AFTER: Duration = Duration::from_secs(30);
+
+/// For how long its disk is then chosen last. A guess.
+const STALLED_FOR: Duration = Duration::from_secs(5 * 60);
+
 /// Work on one place, or one disk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
@@ -56,6 +64,8 @@ struct Ledger {
     running: BTreeMap<Job, AbortHandle>,
     /// When each job that failed may be tried again, and how long it last waited.
     resting: BTreeMap<Job, (Instant, Duration)>,
+    /// When each job first failed, and how often it has, other than for want of the metadata nodes.
+    failing: BTreeMap<Job, (Instant, u32)>,
     done: BTreeSet<Job>,
     /// The mirror's count of setbacks. What was done before the last one went by other sites.
     setbacks: u64,
@@ -85,7 +95,15 @@ impl Keeper {
             }
             tokio::select! {
                 biased;
-                Some(Ok((job, result))) = jobs.next() => ledger.finish(job, result),
+                Some(Ok((job, result))) = jobs.next() => {
+                    if let (Job::Succeed(place, _), Err(setback)) = (job, &result)
+                        && ledger.count_failure(job, setback)
+                    {
+                        let until = Some(Instant::now() + STALLED_FOR);
+                        self.progress.lock().entry(place.disk).or_default().stalled_until = until;
+                    }
+                    ledger.finish(job, result);
+                }
                 () = sleep(POLL_PERIOD) => {}
             }
         }
@@ -282,6 +300,7 @@ impl Ledger {
         let overtaken = self.running.extract_if(.., |job, _| !wanted.contains_key(job));
         overtaken.for_each(|(_, handle)| handle.abort());
         self.resting.retain(|job, _| wanted.contains_key(job));
+        self.failing.retain(|job, _| wanted.contains_key(job));
         self.done.retain(|job| wanted.contains_key(job));
     }
 
@@ -294,6 +313,16 @@ impl Ledger {
     fn is_due(&self, job: &Job) -> bool {
         let has_rested = self.resting.get(job).is_none_or(|&(until, _)| until <= Instant::now());
         has_rested && !self.running.contains_key(job) && !self.done.contains(job)
+    }
+
+    /// Returns whether the job is now stalled.
+    fn count_failure(&mut self, job: Job, setback: &Setback) -> bool {
+        if matches!(setback, Setback::Metadata(_)) {
+            return false;
+        }
+        let (first, count) = self.failing.entry(job).or_insert((Instant::now(), 0));
+        *count += 1;
+        *count >= STALLED_AFTER_FAILURES && first.elapsed() >= STALLED_AFTER
     }
 
     fn finish(&mut self, job: Job, result: Result<(), Setback>) {

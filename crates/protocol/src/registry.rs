@@ -86,6 +86,8 @@ pub struct DiskReport {
     pub room_bytes: u64,
     /// Whether it has compared its blocks with its peers' since it booted, or was rolled back.
     pub checked: bool,
+    /// Whether it has lately failed again and again to be filled as a successor.
+    pub is_stalled: bool,
     /// Its generation, which is durable.
     pub generation: Generation,
     /// The longest that any of its volumes has gone without a scrub.
@@ -107,6 +109,7 @@ impl DiskReport {
             copies_bytes: 0,
             room_bytes: capacity_bytes,
             checked: false,
+            is_stalled: false,
             generation: Generation::default(),
             scrub_age: Duration::ZERO,
             owed_blocks: None,

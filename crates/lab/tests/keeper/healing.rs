@@ -5,12 +5,12 @@ use std::time::Duration;
 use futures::future::try_join;
 use tidewater_blocks::CodedSpan;
 use tidewater_client::contents::BlockIo;
-use tidewater_lab::cluster::{Node, Shape, add_node};
+use tidewater_lab::cluster::{Node, PATIENCE, Shape, add_node};
 use tidewater_lab::sim::{Death, Harm, Route, Side, Trouble};
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::registry::{Care, Drain, ListDisks};
 use tidewater_protocol::volume::GetVolumes;
-use tidewater_protocol::{Contents, Entry, GroupId, Method, NodeKind, Role};
+use tidewater_protocol::{Contents, Entry, GroupId, Method, NodeKind, Role, VolumeId};
 
 use crate::shelf::{contents, violation};
 use crate::{EAST, WEST, check, pass_s, shape};
@@ -199,21 +199,47 @@ fn scrub_replaces_a_block_that_matches_its_checksums_but_not_its_span() {
     }
 }
 
+/// The volume and the index of the block at `path`.
+fn place_of(path: &str) -> (VolumeId, usize) {
+    let (volume, index) = (path.split('/').nth(1).unwrap(), path.rsplit('.').next().unwrap());
+    (VolumeId(volume.parse().unwrap()), index.parse().unwrap())
+}
+
 #[test]
 fn a_new_node_takes_its_share_and_a_drained_one_can_be_switched_off() {
     check(0..3, shape(1, 7), async |shelf| {
         shelf.add(EAST, 150).await?;
+        let old_blocks = shelf.blocks(EAST);
         let admin = shelf.cluster.caller_as(EAST, Role::Admin).await?.client;
         let changes = async {
             let mut map = shelf.cluster.map();
-            let new = add_node(&mut map, EAST, NodeKind::Storage);
-            let old_blocks = shelf.blocks(EAST);
+            let id = add_node(&mut map, EAST, NodeKind::Storage);
+            let call = GetVolumes { region: EAST, around: VolumeId(0) };
+            let volumes = || admin.call_replica(GroupId::Registry, &call);
+            let old_volumes = volumes().await.map_err(violation)?.len();
             shelf.cluster.set_map(map).await?;
-            let new = shelf.disk(&shelf.cluster.node(new));
-            let taken = || new.blocks().iter().filter(|path| old_blocks.contains(path)).count();
-            shelf
-                .until("it has two thirds of a share", || taken() >= old_blocks.len() / 12)
-                .await?;
+            let new = shelf.disk(&shelf.cluster.node(id));
+            let has_its_share = async || {
+                let volumes = volumes().await.map_err(|it| it.to_string())?;
+                let sites = || volumes[..old_volumes].iter().map(|it| (it.id, &it.sites[&EAST]));
+                let share = sites().map(|(_, site)| site.disks.len()).sum::<usize>() / 8;
+                let places = sites().filter_map(|(volume, site)| {
+                    Some((volume, site.disks.iter().position(|at| at.node == id)?))
+                });
+                let places: Vec<_> = places.collect();
+                // The rest of its share is in new volumes: up to one for each pair of the old machines, so
+                // that any two can die.
+                if places.len() * 5 < share * 4 {
+                    return Err(format!("it has {} places of {share}", places.len()));
+                }
+                // How many blocks those places have is a matter of chance, but it must have all.
+                let (held, is_due) =
+                    (new.blocks(), |path: &&String| places.contains(&place_of(path)));
+                let due: Vec<_> = old_blocks.iter().filter(is_due).collect();
+                assert!(!due.is_empty() && due.iter().all(|path| held.contains(path)));
+                Ok(())
+            };
+            shelf.world.until(PATIENCE, has_its_share).await?;
 
             let old = &shelf.nodes(EAST)[0];
             let disks =
@@ -229,6 +255,29 @@ fn a_new_node_takes_its_share_and_a_drained_one_can_be_switched_off() {
             shelf.read_all(EAST).await
         };
         shelf.adding(EAST, changes).await
+    });
+}
+
+#[test]
+fn a_repair_that_its_disk_cannot_do_is_given_to_another() {
+    check(0..2, shape(1, 8), async |shelf| {
+        shelf.add(EAST, 30).await?;
+        let nodes = shelf.nodes(EAST);
+        // The registry still hears this node, and takes its disk for as good as any.
+        let others = Side::of(nodes[2..].iter().map(|node| &node.machine));
+        let route = Route::between(Side::of([&nodes[1].machine]), others);
+        let cut = shelf.world.afflict(route, Trouble::Cut);
+        shelf.destroy(&nodes[0]);
+        let admin = shelf.cluster.caller_as(EAST, Role::Admin).await?.client;
+        let is_replaced = async || {
+            let disks = admin.call_replica(GroupId::Registry, &ListDisks(EAST)).await;
+            let disks = disks.map_err(|it| it.to_string())?;
+            let dead = disks.iter().find(|it| it.at.node == nodes[0].id);
+            dead.map_or(Ok(()), |dead| Err(format!("{} volumes list the dead disk", dead.volumes)))
+        };
+        shelf.world.until(Duration::from_secs(300), is_replaced).await?;
+        shelf.world.mend(cut);
+        Ok(())
     });
 }
 

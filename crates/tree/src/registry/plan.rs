@@ -153,7 +153,8 @@ impl<'a> Plan<'a> {
         self.amendments.extend(gone.chain(proven).take(room));
     }
 
-    /// Appoints successors to dead disks, and dismisses those that are dead, draining or full.
+    /// Appoints successors to dead disks, and dismisses those that are dead, draining or full. One that
+    /// is stalled is replaced if there is a better one. Otherwise it goes on trying, and keeps what it has.
     fn rebuild(&mut self, pool: &mut Pool) {
         let survey = self.survey;
         let Survey { map, catalog, census } = survey;
@@ -174,6 +175,19 @@ impl<'a> Plan<'a> {
             });
             for successor in &mut next.successors {
                 successor.rebuilds = is_dead(site.disks[usize::from(successor.index)]);
+            }
+            for position in 0..next.successors.len() {
+                let Successor { index, at, rebuilds, .. } = next.successors[position];
+                let is_better = |new: &Member| {
+                    !new.is_stalled
+                        && (rebuilds || new.has_room)
+                        && fits(&next, index.into(), new.at)
+                };
+                if census.heard(at).report.is_some_and(|report| report.is_stalled)
+                    && let Some(at) = pool.successor(geometry, is_better)
+                {
+                    next.successors[position] = successor(site, index.into(), at, rebuilds);
+                }
             }
             for (index, &at) in site.disks.iter().enumerate() {
                 if is_dead(at)
@@ -257,7 +271,7 @@ impl<'a> Plan<'a> {
         let is_short = pool.is_short(geometry);
         for position in 0..pool.members.len() {
             let to = pool.members[position];
-            let short = is_short(&to);
+            let short = is_short(&to) && !to.is_stalled;
             if !short || to.fullness > CROWDED - CROWDED_MARGIN || to.incoming >= MAX_INCOMING {
                 continue;
             }

@@ -28,6 +28,7 @@ pub(super) struct Member {
     pub has_room: bool,
     /// Whether repair can.
     pub has_slack: bool,
+    pub is_stalled: bool,
     /// This and `incoming` are as in its [`Load`](super::catalog::Load), plus what the plan adds.
     pub places: [u32; Geometry::ALL.len()],
     pub incoming: u32,
@@ -68,6 +69,7 @@ impl Pool {
                     fullness: report.used_bytes as f64 / capacity_bytes as f64,
                     has_room: survey.has_room(disk.at),
                     has_slack: survey.has_slack(disk.at),
+                    is_stalled: report.is_stalled,
                     places: load.places,
                     incoming: load.incoming,
                 }
@@ -105,14 +107,15 @@ impl Pool {
     }
 
     /// A successor among the disks that `fit`. The one with the least to fill already is taken, and
-    /// not the emptiest, so that the whole region shares a repair.
+    /// not the emptiest, so that the whole region shares a repair. One that is stalled comes last.
     pub fn successor(
         &mut self,
         geometry: Geometry,
         fits: impl Fn(&Member) -> bool,
     ) -> Option<DiskAt> {
         let fits = |member: &Member| member.has_slack && fits(member);
-        let member = self.best(fits, |member| (member.incoming, member.density(geometry, 1)))?;
+        let load = |member: &Member| if member.is_stalled { u32::MAX } else { member.incoming };
+        let member = self.best(fits, |member| (load(member), member.density(geometry, 1)))?;
         member.places[geometry as usize] += 1;
         member.incoming += 1;
         Some(member.at)

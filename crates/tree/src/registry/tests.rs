@@ -472,6 +472,23 @@ fn a_dead_successor_is_replaced_and_cannot_succeed() {
 }
 
 #[test]
+fn a_stalled_successor_is_replaced_unless_all_are_stalled() {
+    for stalled in [2..=2, 2..=8] {
+        let mut world = World::started(&[8]);
+        world.silence([1]);
+        world.wait(11);
+        let (disk, count) = (world.nodes[&NodeId(2)][0].id, world.successors(EAST).len());
+        assert!(world.rebuilders(EAST).contains(&disk));
+        for node in stalled.clone().map(NodeId) {
+            world.nodes.get_mut(&node).unwrap().iter_mut().for_each(|it| it.is_stalled = true);
+        }
+        world.wait(1);
+        assert_eq!(world.rebuilders(EAST).contains(&disk), stalled.count() > 1);
+        assert_eq!((world.successors(EAST).len(), world.wait(5)), (count, 0));
+    }
+}
+
+#[test]
 fn a_new_node_takes_its_share_of_the_old_volumes_and_then_all_is_still() {
     let mut world = World::started(&[8]);
     let old = world.catalog.next_id();
