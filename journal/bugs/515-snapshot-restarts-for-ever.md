@@ -8,7 +8,6 @@
 
 **Test.** `a_snapshot_is_not_limited_to_one_chunk_a_round_trip` and `a_follower_that_the_log_outruns_still_gets_each_snapshot_whole`. The older scenarios of slow snapshots set `chunks_per_pull: 1`, which keeps their pace.
 
-**Cost.** A chunk says whether another follows. The two other causes of 515 are not mended by this.
+**Cost.** A chunk says whether another follows. The two other causes of 515 are [mended apart](515-a-lost-read-and-a-disk-left-out.md).
 
-**The three seeds** that first showed 515 are now tests, and pass, which proves little: any change deals other cards. The third cause, a disk that fails while its node starts and is never tried again,
-has a scenario of its own, `a_disk_that_fails_while_its_node_starts_serves_again_once_it_works`, which is expected to fail.
+**The three seeds** that first showed 515 are now tests, and pass, which proves little: any change deals other cards. Each cause has a scenario of its own.

@@ -109,7 +109,7 @@ pub struct Keeper {
     pub progress: Mutex<BTreeMap<DiskId, DiskProgress>>,
     pub visits: Visits,
     /// Held while a disk's standing or generation changes.
-    pub advancing: BTreeMap<DiskId, tokio::sync::Mutex<()>>,
+    pub advancing: Mutex<BTreeMap<DiskId, Arc<tokio::sync::Mutex<()>>>>,
     pub mending: Mutex<Mending>,
     volume_locks: Vec<tokio::sync::Mutex<()>>,
 }
@@ -125,12 +125,12 @@ impl Keeper {
             mirror: Mirror::new(node),
             courier: Courier::new(),
             lending: Lending::new(),
-            pace: Pace::new(&storage.disks()),
+            pace: Pace::new(storage.disks().len()),
             postdated: Postdated::default(),
             working: Mutex::default(),
             progress: Mutex::default(),
             visits: Visits::default(),
-            advancing: storage.disks().into_iter().map(|it| (it, Default::default())).collect(),
+            advancing: Mutex::default(),
             mending: Mutex::default(),
             volume_locks: (0..VOLUME_LOCKS).map(|_| Default::default()).collect(),
             client,

@@ -7,6 +7,7 @@
 //! The allowances are for each disk, since a node of a hundred disks has a hundred times as much to mend.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -39,17 +40,16 @@ const MAX_REST: Duration = Duration::from_secs(1);
 
 pub struct Pace {
     memory: Semaphore,
-    yielding: BTreeMap<DiskId, Semaphore>,
+    yielding: Mutex<BTreeMap<DiskId, Arc<Semaphore>>>,
     /// How many calls users have made, and when that count last rose.
     users: Mutex<(u64, Option<Instant>)>,
 }
 
 impl Pace {
-    pub fn new(disks: &[DiskId]) -> Pace {
-        let allowance = |&disk: &DiskId| (disk, Semaphore::new(YIELDING_BYTES as usize));
+    pub fn new(disks: usize) -> Pace {
         Pace {
-            memory: Semaphore::new(MEMORY_BYTES as usize * disks.len().clamp(1, MAX_MEMORIES)),
-            yielding: disks.iter().map(allowance).collect(),
+            memory: Semaphore::new(MEMORY_BYTES as usize * disks.clamp(1, MAX_MEMORIES)),
+            yielding: Mutex::default(),
             users: Mutex::default(),
         }
     }
@@ -79,7 +79,8 @@ impl Pace {
         span: SpanId,
         work: impl Future<Output = T>,
     ) -> T {
-        let Some(allowance) = self.yielding.get(&disk) else { return work.await };
+        let new = || Arc::new(Semaphore::new(YIELDING_BYTES as usize));
+        let allowance = self.yielding.lock().entry(disk).or_insert_with(new).clone();
         let turn = allowance.acquire_many(span.len.clamp(MIN_COST_BYTES, YIELDING_BYTES)).await;
         if !self.has_users() {
             drop(turn);

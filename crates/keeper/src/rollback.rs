@@ -97,7 +97,8 @@ impl Keeper {
     fn start_advancing(self: &Arc<Self>, disk: DiskId, highest: Option<Generation>) {
         let keeper = self.clone();
         self.client.env().spawn(async move {
-            let Ok(_alone) = keeper.advancing[&disk].try_lock() else { return };
+            let advancing = keeper.advancing.lock().entry(disk).or_default().clone();
+            let Ok(_alone) = advancing.try_lock() else { return };
             if let Err(setback) = keeper.advance(disk, highest).await {
                 tracing::debug!(%disk, %setback, "a generation was not advanced");
             }

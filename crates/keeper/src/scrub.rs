@@ -33,8 +33,7 @@ impl Keeper {
     /// work is spread out. A node that was down at that moment makes up for it when it starts.
     pub async fn scrub(self: Arc<Self>) {
         self.mirror.caught_up().await;
-        let mut schedules: BTreeMap<_, _> =
-            self.storage.disks().into_iter().map(|disk| (disk, Schedule::default())).collect();
+        let mut schedules = BTreeMap::<DiskId, Schedule>::new();
         loop {
             let mut listed = BTreeMap::<DiskId, Vec<Place>>::new();
             for (place, volume) in self.mirror.places() {
@@ -44,6 +43,7 @@ impl Keeper {
                 }
             }
             let working = self.disks();
+            working.iter().for_each(|&disk| _ = schedules.entry(disk).or_default());
             let disks = schedules.iter_mut().filter(|(disk, _)| working.contains(disk));
             let scrubs = disks.map(|(&disk, schedule)| {
                 self.scrub_disk(disk, listed.remove(&disk).unwrap_or_default(), schedule)

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::block::{BlockId, Refusal, SpanId};
@@ -92,7 +92,17 @@ impl Keeper {
     /// Hands back or erases the strays of every disk, for good.
     pub async fn settle_strays(self: Arc<Self>) {
         self.mirror.caught_up().await;
-        join_all(self.storage.disks().into_iter().map(|disk| self.settle_disk(disk))).await;
+        let (mut known, mut settling) = (BTreeSet::new(), FuturesUnordered::new());
+        loop {
+            // A disk that was left out at the start may have been opened since.
+            let new = self.storage.disks().into_iter().filter(|&disk| known.insert(disk));
+            settling.extend(new.map(|disk| self.settle_disk(disk)));
+            tokio::select! {
+                biased;
+                Some(()) = settling.next() => {}
+                () = sleep(TICK) => {}
+            }
+        }
     }
 
     /// How many strays a disk has been unable to hand back, unless it has yet to look or to look again.

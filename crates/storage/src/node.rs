@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -16,7 +16,7 @@ use tidewater_protocol::block::{BlockId, Refusal};
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::{ClusterId, DiskId, RegionId, Time, VolumeId};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::batches::Batches;
 use crate::crowds::Crowds;
@@ -29,6 +29,9 @@ pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A disk that takes longer than this to say how full it is counts as failed, for now.
 const USAGE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The pause between two attempts to open a disk that fails. A guess.
+const REOPEN_PAUSE: Duration = Duration::from_secs(10);
 
 /// Whom work is for. Each kind has its own turns at a disk, so that none queues behind another, and
 /// a disk that hangs holds only so many threads and buffers.
@@ -69,6 +72,11 @@ impl DiskConfig {
             Err(error) => Err(StartError::Unusable(name, error.into())),
         }
     }
+
+    async fn open(&self, env: &Env, cluster: ClusterId) -> Result<Disk, OpenError> {
+        let (files, fresh, cap_bytes) = (self.files.clone(), DiskId(env.random()), self.cap_bytes);
+        env.blocking(move || Disk::open(files, cluster, fresh, cap_bytes)).await
+    }
 }
 
 /// A mistake in a node's list of disks.
@@ -87,7 +95,10 @@ pub enum StartError {
 pub struct Storage {
     env: Env,
     pub(crate) region: RegionId,
-    drives: BTreeMap<DiskId, Drive>,
+    /// A slot for each configured disk, which is filled once that has been opened.
+    drives: Vec<OnceLock<Drive>>,
+    /// Held while a slot is filled, so that no two get the same disk.
+    admitting: Mutex<()>,
     pub(crate) suspects: Suspects,
     pub(crate) leftovers: Mutex<Leftovers>,
     pub(crate) crowds: Mutex<Crowds>,
@@ -103,45 +114,67 @@ pub(crate) struct Drive {
 }
 
 impl Storage {
-    /// Opens the disks. One that fails to be read is left out, so that the others still serve.
+    /// Opens the disks. One that fails to be read is left out until it works, so that the others still serve.
     pub async fn open(
         env: &Env,
         cluster: ClusterId,
         region: RegionId,
         disks: Vec<DiskConfig>,
     ) -> Result<Arc<Storage>, StartError> {
-        let opening = disks.into_iter().map(|DiskConfig { name, files, cap_bytes }| {
-            let fresh = DiskId(env.random());
-            env.blocking(move || (name, Disk::open(files, cluster, fresh, cap_bytes)))
-        });
-        let mut drives = BTreeMap::new();
-        for (name, opened) in join_all(opening).await {
-            match opened {
-                Ok(disk) => {
-                    let turns = Urgency::TURNS.map(|turns| Arc::new(Semaphore::new(turns)));
-                    let disk = Arc::new(disk);
-                    let batches = Batches::start(env, disk.clone());
-                    if drives
-                        .insert(disk.id(), Drive { disk, batches, probes: Probes::new(), turns })
-                        .is_some()
-                    {
-                        return Err(StartError::Duplicate(name));
-                    }
-                }
-                Err(OpenError::Io(error)) => tracing::error!(name, %error, "left out a disk"),
-                Err(mistake) => return Err(StartError::Unusable(name, mistake)),
-            }
-        }
-        Ok(Arc::new(Storage {
+        let storage = Arc::new(Storage {
             env: env.clone(),
             region,
-            drives,
+            drives: disks.iter().map(|_| OnceLock::new()).collect(),
+            admitting: Mutex::default(),
             suspects: Suspects::default(),
             leftovers: Mutex::default(),
             crowds: Mutex::default(),
             user_calls: 0.into(),
             damaged_blocks: 0.into(),
-        }))
+        });
+        let opened = join_all(disks.iter().map(|config| config.open(env, cluster))).await;
+        for (slot, (config, opened)) in disks.into_iter().zip(opened).enumerate() {
+            match storage.admit(slot, &config, opened) {
+                Err(StartError::Unusable(name, OpenError::Io(error))) => {
+                    tracing::error!(name, %error, "left out a disk");
+                    env.spawn(reopen(Arc::downgrade(&storage), cluster, slot, config));
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok(storage)
+    }
+
+    /// Puts a disk to work, if it has been opened.
+    fn admit(
+        &self,
+        slot: usize,
+        DiskConfig { name, .. }: &DiskConfig,
+        opened: Result<Disk, OpenError>,
+    ) -> Result<(), StartError> {
+        let disk = Arc::new(opened.map_err(|error| StartError::Unusable(name.clone(), error))?);
+        let _alone = self.admitting.lock();
+        if self.find(disk.id()).is_some() {
+            return Err(StartError::Duplicate(name.clone()));
+        }
+        let turns = Urgency::TURNS.map(|turns| Arc::new(Semaphore::new(turns)));
+        let batches = Batches::start(&self.env, disk.clone());
+        let is_new = self.drives[slot].set(Drive { disk, batches, probes: Probes::new(), turns });
+        assert!(is_new.is_ok(), "a disk is admitted once");
+        Ok(())
+    }
+
+    fn drives(&self) -> impl Iterator<Item = &Drive> {
+        self.drives.iter().filter_map(OnceLock::get)
+    }
+
+    fn find(&self, disk: DiskId) -> Option<&Drive> {
+        self.drives().find(|drive| drive.disk.id() == disk)
+    }
+
+    /// One of [`Storage::disks`].
+    fn disk(&self, disk: DiskId) -> &Disk {
+        &self.find(disk).expect("a disk that was opened stays").disk
     }
 
     /// Runs `work` on a disk when its turn comes, on a thread that may block.
@@ -170,7 +203,7 @@ impl Storage {
         if matches!(urgency, Urgency::Read | Urgency::Write) {
             self.user_calls.fetch_add(1, Relaxed);
         }
-        let drive = self.drives.get(&disk).ok_or(Refusal::NoSuchDisk)?;
+        let drive = self.find(disk).ok_or(Refusal::NoSuchDisk)?;
         // A reader may yet be served from memory, and asks other disks if this one is slow.
         if urgency != Urgency::Read && drive.probes.hangs() {
             Err(Refusal::Broken)
@@ -179,29 +212,31 @@ impl Storage {
         }
     }
 
-    /// Every disk that was opened, working or not.
+    /// Every disk that has been opened so far, working or not, in order.
     pub fn disks(&self) -> Vec<DiskId> {
-        self.drives.keys().copied().collect()
+        let mut disks: Vec<_> = self.drives().map(|drive| drive.disk.id()).collect();
+        disks.sort_unstable();
+        disks
     }
 
     /// The generation of one of [`Storage::disks`].
     pub fn generation(&self, disk: DiskId) -> Generation {
-        self.drives[&disk].disk.generation()
+        self.disk(disk).generation()
     }
 
     /// The [latest birth](Disk::latest_birth_at_start) on one of [`Storage::disks`].
     pub fn latest_birth_at_start(&self, disk: DiskId) -> Time {
-        self.drives[&disk].disk.latest_birth_at_start()
+        self.disk(disk).latest_birth_at_start()
     }
 
     /// Whether one of [`Storage::disks`] has acknowledged a block since its generation last advanced.
     pub fn is_written(&self, disk: DiskId) -> bool {
-        self.drives[&disk].disk.is_written()
+        self.disk(disk).is_written()
     }
 
     /// What one of [`Storage::disks`] has [acknowledged](Disk::acknowledged).
     pub fn acknowledged(&self, disk: DiskId) -> BTreeMap<VolumeId, u64> {
-        self.drives[&disk].disk.acknowledged()
+        self.disk(disk).acknowledged()
     }
 
     /// How many reads and writes users have asked for. Background work slows down while it rises.
@@ -211,8 +246,8 @@ impl Storage {
 
     /// How full each disk is. Those that have failed or hang are left out.
     pub async fn usage(&self) -> Vec<(DiskId, Usage)> {
-        self.drives.values().for_each(|drive| drive.probes.start_if_due(&self.env, &drive.disk));
-        let asking = self.drives.keys().map(|&id| async move {
+        self.drives().for_each(|drive| drive.probes.start_if_due(&self.env, &drive.disk));
+        let asking = self.disks().into_iter().map(|id| async move {
             let usage = timeout(USAGE_PATIENCE, self.on_disk(id, Urgency::Health, Disk::usage));
             Some((id, usage.await.ok()?.ok()?))
         });
@@ -248,5 +283,19 @@ impl Storage {
     /// The blocks that have come to look left over since the last call. Their files are all closed.
     pub fn take_leftovers(&self) -> BTreeSet<(DiskId, BlockId)> {
         self.leftovers.lock().take()
+    }
+}
+
+/// Tries a disk that was left out until it opens, or turns out to be a mistake, or the node stops.
+async fn reopen(storage: Weak<Storage>, cluster: ClusterId, slot: usize, config: DiskConfig) {
+    loop {
+        sleep(REOPEN_PAUSE).await;
+        let Some(storage) = storage.upgrade() else { return };
+        let opened = config.open(&storage.env, cluster).await;
+        match storage.admit(slot, &config, opened) {
+            Err(StartError::Unusable(_, OpenError::Io(_))) => {}
+            Err(error) => return tracing::error!(%error, "left out a disk for good"),
+            Ok(()) => return tracing::info!(config.name, "a disk that was left out works"),
+        }
     }
 }

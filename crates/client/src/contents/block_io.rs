@@ -32,6 +32,13 @@ const HEAVY_BYTES: usize = 4 << 20;
 /// How often a call that waits looks whether its bytes are moving.
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Bytes are on their way if they, or those ahead of them, have moved within this long.
+pub(super) const MAX_LULL: Duration = Duration::from_secs(1);
+
+/// A call is given up once nothing has been on its way for this long in all. It is twice what a node
+/// gives its disk. Otherwise a few other replies, now and then, would keep a lost call waiting.
+const MAX_IDLE: Duration = Duration::from_secs(60);
+
 /// Why a call about a block did not succeed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum BlockError {
@@ -278,7 +285,8 @@ impl BlockIo {
         self.requests.fetch_add(1, Relaxed);
         let mut answer = pin!(peer.call_with(call, payload));
         let (turn, mut still_since) = (peer.turn(), Instant::now());
-        while still_since.elapsed() < self.patience.call {
+        let mut idle = Duration::ZERO;
+        while still_since.elapsed() < self.patience.call && idle < MAX_IDLE {
             if let Ok(answer) = timeout(LOOK_INTERVAL, &mut answer).await {
                 let (reply, payload) = answer?;
                 return Ok((reply?, payload));
@@ -286,6 +294,9 @@ impl BlockIo {
             if let Some(moved) = turn.moved() {
                 still_since = still_since.max(moved);
                 self.watchers.iter().for_each(|progress| progress.note(moved));
+            }
+            if still_since.elapsed() >= MAX_LULL {
+                idle += LOOK_INTERVAL;
             }
         }
         Err(Failure::Lost.into())

@@ -1,7 +1,6 @@
 //! Reads part of a span from one region's disks, by sending what a [`Gather`] asks for.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -13,12 +12,9 @@ use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{ClusterMap, Failure, NodeId};
 use tokio::time::{Instant, timeout_at};
 
-use super::block_io::LOOK_INTERVAL;
+use super::block_io::{LOOK_INTERVAL, MAX_LULL};
 use super::gather::{Gather, State};
 use super::{BlockError, BlockIo};
-
-/// A read is on its way if its bytes, or those ahead of it, have moved within this long.
-const MAX_LULL: Duration = Duration::from_secs(1);
 
 /// A span that could not be read, and what was wrong with the blocks that were tried.
 #[derive(Debug, Clone, Default, PartialEq, Eq, thiserror::Error)]

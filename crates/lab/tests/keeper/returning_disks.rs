@@ -161,9 +161,7 @@ fn disks_serve_from_their_neighbours_machines() {
     });
 }
 
-// Bug 515 is open.
 #[test]
-#[should_panic(expected = "the disk is still left out")]
 fn a_disk_that_fails_while_its_node_starts_serves_again_once_it_works() {
     check(0..1, shape(1, 6), async |shelf| {
         shelf.add(EAST, 6).await?;

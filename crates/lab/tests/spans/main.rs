@@ -7,13 +7,13 @@ use std::time::Duration;
 use rack::{Fault, Rack, VOLUME};
 use tidewater_blocks::Block;
 use tidewater_client::contents::BlockError;
-use tidewater_lab::sim::{Death, Harm};
+use tidewater_lab::sim::{Death, Harm, Route, Trouble};
 use tidewater_protocol::block::{
     EnforceEpoch, EraseBlocks, ListBlocks, ReadBlock, Refusal, ReplaceBlock, ReportDamage, SpanId,
     WriteBlock,
 };
 use tidewater_protocol::volume::{Epoch, Geometry};
-use tidewater_protocol::{DiskId, Failure, NodeId, RegionId, Role, User};
+use tidewater_protocol::{DiskId, Failure, Method, NodeId, RegionId, Role, User};
 use tokio::time::{Instant, sleep, timeout};
 
 /// Reads a span whole and in parts, after those blocks have met those faults.
@@ -306,5 +306,27 @@ fn nonsense_is_refused() {
         let read = |disk, pages| peer.call(&ReadBlock { disk, block: id.block(0), pages });
         assert_eq!(read(disk, 1..u32::MAX).await, Ok(Err(Refusal::Invalid)));
         assert_eq!(read(DiskId(0), 0..1).await, Ok(Err(Refusal::NoSuchDisk)));
+    });
+}
+
+#[test]
+fn a_read_that_is_never_answered_is_given_up_though_others_come_now_and_then() {
+    Rack::run(0, Geometry::Copies, async |rack| {
+        let ((span, _), io) = (rack.stored_span().await, rack.io.clone().unhurried());
+        let read = || io.read_block(&rack.map, rack.site.disks[0], span.id().block(0));
+        let loss = rack.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ReadBlock));
+        let others = async {
+            sleep(Duration::from_secs(1)).await;
+            rack.world.mend(loss);
+            for _ in 0..6 {
+                read().await.unwrap();
+                sleep(Duration::from_secs(15)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            lost = read() => assert_eq!(lost, Err(BlockError::Failed(Failure::Lost))),
+            () = others => panic!("it still waits after a minute and a half"),
+        }
     });
 }
