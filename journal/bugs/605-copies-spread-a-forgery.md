@@ -8,4 +8,4 @@
 
 **Test.** `a_forged_block_with_the_right_crc_is_not_copied`.
 
-**Cost.** Every span that is copied or rebuilt is hashed once more. That was not measured. Readers still check only CRCs, so in its own region a forgery is read until the scrub replaces it.
+**Cost.** Every span that is copied or rebuilt is hashed once more. That was not measured. For readers, see [860](860-a-forgery-reached-readers.md).

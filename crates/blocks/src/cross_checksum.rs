@@ -11,8 +11,8 @@
 //!   is linear too, so a parity block's fingerprint must be the parity of those fingerprints. The function
 //!   is drawn from the hashes, and so the writer learns it only after it has chosen every block.
 //!
-//! All blocks that nodes accept under one span id therefore decode to the same bytes, and readers need
-//! check no more than CRCs. journal/one-text-for-a-span.md has the alternatives and the cost.
+//! All blocks that nodes accept under one span id therefore decode to the same bytes, even for a reader
+//! that checks only CRCs. journal/one-text-for-a-span.md has the alternatives and the cost.
 
 use bytes::Bytes;
 use tidewater_protocol::block::{BlockId, CrossChecksum, Refusal};

@@ -79,6 +79,12 @@ impl CodedSpan {
         measure(stretches) == Some((id.len, id.crc))
     }
 
+    /// Whether they also have its digest, which unlike the CRC cannot be forged. This codes them again.
+    pub fn is_genuine(id: SpanId, stretches: &[Bytes]) -> bool {
+        CodedSpan::matches(id, stretches)
+            && encode(id, stretches).is_ok_and(|it| has_digest(id, &it))
+    }
+
     fn seal(id: SpanId, blocks: Vec<Bytes>, cross_checksum: Option<CrossChecksum>) -> CodedSpan {
         let seal = |(index, data)| Block::seal(id.block(index), data);
         CodedSpan { id, blocks: blocks.into_iter().enumerate().map(seal).collect(), cross_checksum }
@@ -87,8 +93,7 @@ impl CodedSpan {
     /// Whether its blocks are those that the digest in its id names. This costs far more than a CRC.
     pub fn matches_digest(&self) -> bool {
         let blocks: Vec<_> = self.blocks.iter().map(|block| block.data().clone()).collect();
-        let cross_checksum = cross_checksum::compute(self.id.geometry, &blocks);
-        cross_checksum::digest(&cross_checksum) == self.id.digest
+        has_digest(self.id, &blocks)
     }
 
     /// What a writer must send with each block, if the span is [new](CodedSpan::new).
@@ -105,6 +110,10 @@ impl CodedSpan {
     pub fn blocks(&self) -> &[Block] {
         &self.blocks
     }
+}
+
+fn has_digest(id: SpanId, blocks: &[Bytes]) -> bool {
+    cross_checksum::digest(&cross_checksum::compute(id.geometry, blocks)) == id.digest
 }
 
 /// The bytes of every block of span `id`.

@@ -271,14 +271,18 @@ async fn forge(shelf: &Shelf<'_>, forger: &Client) -> Result<Vec<(DiskAt, Block)
     Ok(originals)
 }
 
-// Bug 895 is open.
 #[test]
-#[should_panic(expected = "is wrong")]
 fn a_forged_block_with_the_right_crc_is_not_read() {
     check(0..1, shape(1, 6), async |shelf| {
         shelf.add(EAST, 10).await?;
-        forge(shelf, &shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client).await?;
-        shelf.read_all(EAST).await
+        let forger = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
+        let (io, map) = (BlockIo::new(forger.env().clone(), forger.peers().clone()), forger.map());
+        let originals = forge(shelf, &forger).await?;
+        shelf.read_all(EAST).await?;
+        for (at, block) in originals {
+            io.replace_block(&map, at, Epoch::ANY, &block).await.map_err(violation)?;
+        }
+        Ok(())
     });
 }
 

@@ -5,7 +5,7 @@ mod rack;
 use std::time::Duration;
 
 use rack::{Fault, Rack, VOLUME};
-use tidewater_blocks::Block;
+use tidewater_blocks::{Block, CodedSpan};
 use tidewater_client::contents::BlockError;
 use tidewater_lab::sim::{Death, Harm, Route, Trouble};
 use tidewater_protocol::block::{
@@ -329,4 +329,40 @@ fn a_read_that_is_never_answered_is_given_up_though_others_come_now_and_then() {
             () = others => panic!("it still waits after a minute and a half"),
         }
     });
+}
+
+/// Has a storage node replace the first block, and any copy of it, by other bytes with the same CRC.
+async fn forge(rack: &Rack, span: &CodedSpan) {
+    /// The polynomial of CRC32C, so adding it to any bytes leaves their checksum as it was.
+    const UNSEEN: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+    let forger = rack.io_as(Role::Storage(NodeId(1), RegionId::PRIMARY));
+    let forged = if rack.geometry == Geometry::Copies { 3 } else { 1 };
+    for (block, &at) in span.blocks().iter().zip(&rack.site.disks).take(forged) {
+        let mut bytes = block.data().to_vec();
+        bytes.iter_mut().zip(UNSEEN).for_each(|(byte, bits)| *byte ^= bits);
+        let block = Block::seal(block.id(), bytes.into());
+        forger.replace_block(&rack.map, at, Epoch::ANY, &block).await.unwrap();
+    }
+}
+
+fn check_forged_read(geometry: Geometry, bytes_left_out: usize) {
+    Rack::run(0, geometry, async |rack| {
+        let (span, bytes) = rack.stored_span().await;
+        forge(&rack, &span).await;
+        let range = 0..bytes.len() - bytes_left_out;
+        let read = rack.read(&span, range.clone()).await;
+        assert!(read.is_err() || read.unwrap() == bytes[range], "the reader got a forgery");
+    });
+}
+
+#[test]
+fn a_forgery_with_the_right_crc_does_not_reach_a_reader_of_the_whole_span() {
+    Geometry::ALL.into_iter().for_each(|geometry| check_forged_read(geometry, 0));
+}
+
+// Bug 895 is open.
+#[test]
+#[should_panic(expected = "the reader got a forgery")]
+fn a_forgery_with_the_right_crc_does_not_reach_a_reader_of_part_of_the_span() {
+    check_forged_read(Geometry::Narrow, 1);
 }

@@ -117,6 +117,12 @@ impl Rack {
         Peers::new(env).at(self.shelves[0].machine.name())
     }
 
+    /// A reader and writer with that credential.
+    pub fn io_as(&self, role: Role) -> BlockIo {
+        let env = self.world.add_machine(&format!("{role}"), RegionId::PRIMARY).boot(role, drop);
+        BlockIo::new(env.clone(), Peers::new(env))
+    }
+
     pub async fn reboot(&mut self, index: usize) {
         let Shelf { machine, files, .. } = &self.shelves[index];
         let node = self.site.disks[index].node;
