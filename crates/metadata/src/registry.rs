@@ -32,11 +32,14 @@ const PLAN_PERIOD: Duration = Duration::from_millis(250);
 /// How often a silent storage node is told where the metadata nodes are.
 const SUMMONS_PERIOD: Duration = Duration::from_secs(2);
 
+/// How long a drain waits to hear how full the disks are. It is less than a client waits before it asks again.
+const HEARTBEAT_PATIENCE: Duration = Heartbeat::PERIOD.saturating_mul(2);
+
 /// When each storage node's last heartbeat came. The census counts only in ticks.
 type HeardAt = Mutex<BTreeMap<NodeId, Instant>>;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, Node::set_map).on(node, Node::drain);
+    router.on(node, Node::set_map);
     router.on(node, |node, _, ConfirmMap| async move { node.confirmed_map_version().await });
     router.on(node, Node::succeed).on(node, Node::confirm_site).on(node, Node::pass_epoch);
     router.on(node, Node::accept_disks).on(node, Node::report_losses);
@@ -70,6 +73,9 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     let (node, heard_at) = (node.clone(), Arc::<HeardAt>::default());
     router.on(&(node.clone(), heard_at.clone()), async |(node, heard_at), context, call| {
         node.list_doubts(&heard_at, &context, call).await
+    });
+    router.on(&(node.clone(), heard_at.clone()), async |(node, heard_at), _, call| {
+        node.drain(&heard_at, call).await
     });
     router.on_notice(move |context, heartbeat: Heartbeat| {
         if context.role.node() == Some(heartbeat.node) {
@@ -215,15 +221,28 @@ impl Node {
         }
     }
 
-    async fn drain(
-        self: Arc<Self>,
-        _: Context,
-        call: Drain,
-    ) -> Result<Result<(), String>, Failure> {
+    /// Waits for a new heartbeat of each storage node that is not silent, but not for long.
+    async fn until_heard_anew(&self, heard_at: &HeardAt) {
+        let asked = Instant::now();
+        let is_any_due = || {
+            let (map, silent) = (self.map(), self.census.read().silent_nodes());
+            let is_due = |id: &NodeId| map.nodes.contains_key(id) && !silent.contains(id);
+            heard_at.lock().iter().any(|(id, &at)| at < asked && is_due(id))
+        };
+        while is_any_due() && asked.elapsed() < HEARTBEAT_PATIENCE {
+            sleep(HEARTBEAT_PATIENCE / 20).await;
+        }
+    }
+
+    async fn drain(&self, heard_at: &HeardAt, call: Drain) -> Result<Result<(), String>, Failure> {
         if !self.is_primary() {
             return self.forward(GroupId::Registry, &call).await;
         }
         self.require_leader(GroupId::Registry)?;
+        if call.draining {
+            // What was written just before the call counts too.
+            self.until_heard_anew(heard_at).await;
+        }
         if let Err(objection) = self.survey(|survey| survey.check_drain(&call))? {
             return Ok(Err(objection));
         }
