@@ -18,7 +18,7 @@ that disagrees with the data gives a reader other bytes whenever a disk is slow,
 
 Only the last was built. The target reads fifty times as many bytes as it writes, so the cost belongs with the writer. It is the fingerprinted cross-checksum
 of Hendricks, Ganger and Reiter (PODC 2007), and `blocks/src/cross_checksum.rs` explains it. Nothing is stored but 16 bytes in each span's id. Nodes trust
-the nodes of their own region, so copying and repair check only CRCs. The scrub's audit and `check --contents` check the digest.
+the nodes of their own region. So copying, repair, the scrub's audit, `check --contents` and [readers of whole spans](bugs/860-a-forgery-reached-readers.md) check the digest.
 
 The paper evaluates polynomials in an extension field. Ours multiplies by random matrices, in rounds, because the erasure code's library does that with vector instructions.
 A separate program in Python, written from the description, gives the same digests, and the golden vectors are its output.
