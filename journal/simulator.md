@@ -129,7 +129,7 @@ With the bug planted, 24 of seeds 0 to 299 fail, where none of 2,000 had. The sc
 ## Is a seed the same on a busy machine?
 
 A few seeds had each failed once, on builds in the middle of a merge, so we asked. We ran 95 seeds of all four families twice each, in separate processes, eight at a time on six busy cores, with every frame in the trace. Each gave the same trace both times.
-By reading, one thing depends on the machine: porcupine's search gives up after 30 s of wall time. A failure for that reason says "no order was found". Any other failure repeats with the same code, and may vanish with any change to it.
+By reading, one thing depends on the machine: porcupine's search gives up after 30 s of wall time. The longest of 380 searches took 1.6 s, on a machine with several times more work than cores. A failure for that reason says "no order was found". Any other failure repeats with the same code, and may vanish with any change to it.
 
 ## What it does not see
 

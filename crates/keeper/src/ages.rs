@@ -2,7 +2,8 @@
 //!
 //! A file's id says when it was born, by its writer's word. A file that is said to be born in the
 //! future cannot be reaped at once, since an honest writer's reckoning is ahead after an outage. It
-//! counts as born when this node first finds it.
+//! counts as born when this node first finds it, for as long as its birth stays in the future. The clock
+//! that was asked may have been behind, and leap, so this node's own time must have passed as well.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::node::{ClockReading, ReadClock};
 use tidewater_protocol::{FileId, GroupId, Time};
+use tokio::time::Instant;
 
 use crate::keeper::{Keeper, Setback};
 
@@ -25,7 +27,35 @@ const REMEMBERED_FOR: u32 = 4;
 
 /// The files that are said to be born in the future, and when each was first found.
 #[derive(Default)]
-pub struct Postdated(Mutex<BTreeMap<FileId, Time>>);
+pub struct Postdated(Mutex<BTreeMap<FileId, Found>>);
+
+#[derive(Clone, Copy)]
+struct Found {
+    time: Time,
+    at: Instant,
+}
+
+/// What follows from one reading of the cluster's clock.
+struct Ages {
+    latest_birth: Time,
+    abandoned_before: Time,
+    abandon_after: Duration,
+    now: Instant,
+}
+
+impl Ages {
+    fn is_old(&self, file: FileId, postdated: &mut BTreeMap<FileId, Found>) -> bool {
+        if file.born() <= self.latest_birth {
+            return file.born() < self.abandoned_before;
+        }
+        if postdated.len() < MAX_POSTDATED {
+            postdated.entry(file).or_insert(Found { time: self.latest_birth, at: self.now });
+        }
+        postdated.get(&file).is_some_and(|found| {
+            found.time < self.abandoned_before && self.now - found.at >= self.abandon_after
+        })
+    }
+}
 
 impl Keeper {
     /// Files born before this have been open for too long. Even if it were wrong, a writer would be
@@ -40,18 +70,17 @@ impl Keeper {
             return Ok(spans);
         }
         let clock = self.read_clock().await?;
-        let (latest_birth, abandoned_before) =
-            (clock.time + clock.stopped_for, self.abandoned_by(clock));
-        let remembered_for = self.client.map().care.abandon_after.saturating_mul(REMEMBERED_FOR);
+        let abandon_after = self.client.map().care.abandon_after;
+        let ages = Ages {
+            latest_birth: clock.time + clock.stopped_for,
+            abandoned_before: self.abandoned_by(clock),
+            abandon_after,
+            now: Instant::now(),
+        };
         let mut postdated = self.postdated.0.lock();
-        postdated.retain(|_, found| abandoned_before.since(*found) < remembered_for);
-        spans.retain(|&SpanId { file, .. }| {
-            if file.born() > latest_birth && postdated.len() < MAX_POSTDATED {
-                postdated.entry(file).or_insert(latest_birth);
-            }
-            postdated.get(&file).map_or(file.born(), |&found| found.min(file.born()))
-                < abandoned_before
-        });
+        let remembered_for = abandon_after.saturating_mul(REMEMBERED_FOR);
+        postdated.retain(|_, found| ages.abandoned_before.since(found.time) < remembered_for);
+        spans.retain(|span| ages.is_old(span.file, &mut postdated));
         Ok(spans)
     }
 
@@ -63,4 +92,23 @@ impl Keeper {
     async fn read_clock(&self) -> Result<ClockReading, Setback> {
         Ok(self.client.call_replica(GroupId::Coordinator, &ReadClock).await?)
     }
+}
+
+#[test]
+fn a_leap_of_the_clock_ages_no_file_that_seemed_to_be_from_the_future() {
+    let (start, seconds) = (Instant::now(), Duration::from_secs);
+    let is_old = |born_s: u64, readings: &[(u64, u64)]| {
+        let born = Time::ZERO + seconds(born_s);
+        let file = FileId::new(tidewater_protocol::ShardId(0), born, 1);
+        let mut postdated = BTreeMap::new();
+        readings.iter().any(|&(clock_s, real_s)| {
+            let (latest_birth, abandon_after) = (Time::ZERO + seconds(clock_s), seconds(12));
+            let (abandoned_before, now) = (latest_birth - abandon_after, start + seconds(real_s));
+            Ages { latest_birth, abandoned_before, abandon_after, now }.is_old(file, &mut postdated)
+        })
+    };
+    assert!(!is_old(34, &[(14, 0), (29, 0), (35, 0)]));
+    assert!(!is_old(34, &[(14, 0), (35, 60)]), "nor after an outage");
+    assert!(is_old(34, &[(14, 0), (47, 13)]));
+    assert!(is_old(1000, &[(14, 0), (27, 13)]), "a false birth gains nothing");
 }
