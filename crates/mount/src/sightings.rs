@@ -14,8 +14,8 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tidewater_client::Name;
 
-use crate::caller::Caller;
 use crate::inodes::{Ino, Place};
 use crate::procfs::Pid;
 
@@ -37,8 +37,8 @@ pub struct Sighting {
     at: (Ino, Place),
     /// The number of the entry that the last of them gave the kernel.
     ino: Option<Ino>,
-    /// What the name before this one led to. In a rename, that is the source.
-    source: Option<Ino>,
+    /// The name before this one, and what it led to. In a rename, that is the source.
+    source: Option<(Name, Ino)>,
     lookups: u8,
     seen_at: Instant,
 }
@@ -50,24 +50,28 @@ impl Sightings {
     }
 
     /// Whether a thread may be told what was `found` `at` a place, after its `last` lookup. Every
-    /// lookup must come here, even one that failed, or the source would be forgotten.
-    pub fn admit(
+    /// lookup must come here, even one that failed, or the source would be forgotten. `may_rename` says whether
+    /// the thread may be renaming the one name to the other: the first may be left from an earlier call.
+    pub async fn admit(
         &self,
-        caller: &Caller,
+        thread: Pid,
         last: Option<&Sighting>,
         at: (Ino, Place),
         found: Option<Ino>,
+        may_rename: impl AsyncFnOnce(Name, Name) -> bool,
     ) -> bool {
         let (source, lookups) = match last {
-            Some(last) if last.at == at => (last.source, last.lookups.saturating_add(1)),
-            _ => (last.and_then(|last| last.ino), 1),
+            Some(last) if last.at == at => (last.source.clone(), last.lookups.saturating_add(1)),
+            _ => (last.and_then(|last| Some((last.at.1.name.clone(), last.ino?))), 1),
         };
-        let is_source = found.is_some() && found == source;
-        let is_refused = is_source
-            && lookups <= MAX_LOOKUPS_PER_NAME
-            && caller.window().is_none_or(|it| it.may_be_renaming());
+        let is_refused = match &source {
+            Some((name, source)) if found == Some(*source) && lookups <= MAX_LOOKUPS_PER_NAME => {
+                may_rename(name.clone(), at.1.name.clone()).await
+            }
+            _ => false,
+        };
         let (ino, seen_at) = (found.filter(|_| !is_refused), Instant::now());
-        self.0.lock().insert(caller.thread, Sighting { at, ino, source, lookups, seen_at });
+        self.0.lock().insert(thread, Sighting { at, ino, source, lookups, seen_at });
         !is_refused
     }
 

@@ -141,6 +141,9 @@ impl FileSystem {
             let may_move = |it: &Arc<Open>| {
                 readers.iter().any(|own| Arc::ptr_eq(own, it)) || is_between_locks(it)
             };
+            // A draft that has lost its name looks for no version, but its file's last one can still be found.
+            let last = if newest.is_none() { self.newest(readers[0]).await? } else { None };
+            let newest = newest.or(last.as_ref().map(|it| &it.found));
             let is_current = self.refresh_inode(readers[0].ino, newest, may_move).await?;
             readers
                 .iter()

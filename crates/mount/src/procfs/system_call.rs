@@ -196,7 +196,7 @@ impl Window {
     }
 
     /// Nothing if the mount may not trace the thread, and no registers if it does not fall asleep.
-    async fn once_asleep(&self) -> Option<String> {
+    pub async fn once_asleep(&self) -> Option<String> {
         for _ in 0..MAX_SLEEP_PAUSES {
             if let Some(registers) = self.registers() {
                 return Some(registers);
