@@ -4,7 +4,7 @@
 Instead `rmdir`, a rename over the directory and `tidewater rm -r` succeeded, and the file could not be saved.
 """
 import errno, os, subprocess, sys
-from rig import Cluster, promise
+from rig import Cluster, promise, within
 
 WRITER = """import os, sys
 fd = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | int(sys.argv[2])); os.write(fd, b"result"); print(flush=True); input(); os.close(fd)"""
@@ -47,5 +47,6 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8, "--rtt", 20) a
 
     killed = begin(west / "killed" / "out", os.O_TRUNC)
     killed.kill(), killed.wait()
-    promise(not is_refused(os.rmdir, east / "killed"), "a killed writer's file keeps its directory")
+    # The kernel tells the mount of the last close only afterwards.
+    promise(within(20, lambda: not is_refused(os.rmdir, east / "killed")) and not (east / "killed").exists(), "a killed writer's file keeps its directory")
     print("ok")
