@@ -105,6 +105,12 @@ impl Lines {
         own.for_each(|run| run.fate = Fate::Refused);
     }
 
+    fn reopen_refused(&mut self, handle: Handle, mut is_own: impl FnMut(Pid) -> bool) {
+        let is_refused = |run: &&mut Run| (run.fate, run.handle) == (Fate::Refused, handle);
+        let own = self.runs.iter_mut().filter(is_refused).filter(|run| is_own(run.thread));
+        own.for_each(|run| run.fate = Fate::Open);
+    }
+
     fn close_failed(
         &mut self,
         handle: Handle,
@@ -155,6 +161,14 @@ impl Lines {
 }
 
 impl Draft {
+    /// A writer that appends after a refused `fsync` has not given its earlier lines up. To save only the later ones
+    /// would leave a hole in its log.
+    pub(super) fn note_going_on(&self, work: &mut Work, thread: Pid, handle: Handle) {
+        if work.last_failure.is_some() {
+            work.lines.reopen_refused(handle, self.of_same_process(thread));
+        }
+    }
+
     pub(super) async fn note_failed_sync(&self, work: &mut Work, thread: Pid) {
         work.lines.sync_failed(self.of_same_process(thread));
         self.keep_pending(work).await;
