@@ -15,4 +15,8 @@ compactions go on beside ours, and a compaction of one chosen range cannot be wr
 
 We did not try dropping the old states first, or a store that was set aside: either may be the last copy. A keyspace for each state would give room back at once, and is what to try next.
 
+That has not been built, and reading shows a danger in it. A keyspace, like fjall's `drop_range`, is dropped outside the journal. A store that [loses its journal](108-a-store-without-its-journal.md) goes on from its tables as an older store,
+whose checkpoint would then name a state that is gone, and rows would be missing without any error. So the new checkpoint must be in a table before the old state goes, and the numbers that show a missing write must cover every keyspace.
+A few fixed keyspaces, each with a share of the groups, need no dropping: each can be compacted whole, in that share of the room.
+
 **Test.** `voter-with-a-disk-over-half-full-never-catches-up.py`, which is expected to fail.

@@ -23,6 +23,9 @@ const STALL_MS: std::ops::Range<u64> = 200..5_000;
 /// Connections take turns on a narrow link with this much each. A batch that is no longer slips through.
 const STRETCH_BYTES: usize = 8 << 10;
 
+/// What a dial costs a crowded machine: the packets that TCP and TLS send it.
+const DIAL_BATCHES: usize = 5;
+
 /// Where a listening process is dialed: the dialer, and how to hand it its end.
 pub type Port = mpsc::UnboundedSender<Dial>;
 type Dial = (Arc<Process>, oneshot::Sender<Connection>);
@@ -37,6 +40,12 @@ pub async fn connect(dialer: Arc<Process>, address: &str) -> Result<Connection, 
     let there = machines.iter().find(|it| &**it.name() == address).ok_or(Failure::Unreachable)?;
     let (handshake, accepted) = oneshot::channel();
     travel(here, there).await;
+    for _ in 0..DIAL_BATCHES {
+        let queued = here.world().network().queue_for(here, there).await;
+        if !queued.is_zero() {
+            sleep(queued).await;
+        }
+    }
     // Without a port the handshake is dropped, which is how the dialer learns that it is refused.
     let dial = (dialer.clone(), handshake);
     drop(there.process().and_then(|process| process.port()).map(|port| port.send(dial)));
@@ -123,7 +132,8 @@ impl FrameSender for Sending {
             if bytes > STRETCH_BYTES {
                 self.squeeze_through(bytes).await;
             }
-            let mut arrival = Instant::now() + Network::latency(from, &self.to);
+            let queued = world.network().queue_for(from, &self.to).await;
+            let mut arrival = Instant::now() + queued + Network::latency(from, &self.to);
             let mut result = Ok(());
             for trouble in world.network().troubles(from, &self.to) {
                 match trouble {
@@ -144,7 +154,7 @@ impl FrameSender for Sending {
                         result = Err(io::ErrorKind::ConnectionReset.into());
                     }
                     Trouble::Cut | Trouble::Stall(_) | Trouble::Reset(_) => {}
-                    Trouble::Narrow { .. } | Trouble::Starvation(_) => {}
+                    Trouble::Narrow { .. } | Trouble::Starvation(_) | Trouble::Crowded { .. } => {}
                 }
             }
             if !frames.is_empty() {

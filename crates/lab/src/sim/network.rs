@@ -7,12 +7,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_protocol::{Method, RegionId};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::machine::Machine;
 
 /// Round trips between the first three regions: 0 and 1, 0 and 2, 1 and 2.
 const ROUND_TRIPS_MS: [u64; 3] = [60, 100, 150];
+
+/// The queue of a crowded machine is that of `scripts/bench-crowd`. A batch that is dropped waits as on Linux.
+const LONGEST_QUEUE: Duration = Duration::from_millis(250);
+const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
 
 /// The region of a machine that is near to all others, and that no trouble reaches.
 pub const ABOVE_IT_ALL: RegionId = RegionId(u8::MAX);
@@ -25,6 +29,8 @@ pub struct Network {
     troubles: Mutex<BTreeMap<TroubleId, (Route, Trouble)>>,
     /// Until when each machine's narrow link is taken, by the machine's index.
     taken_until: Mutex<BTreeMap<usize, Instant>>,
+    /// Until when each machine is busy with its queue, if it is crowded.
+    queued_until: Mutex<BTreeMap<usize, Instant>>,
     changed: Notify,
 }
 
@@ -60,6 +66,12 @@ pub enum Trouble {
     Narrow {
         /// The rate.
         bytes_per_s: u32,
+    },
+    /// Each machine takes in only this many batches, from one short queue. One that finds the queue full
+    /// is sent again later, as by TCP. A dial counts as several.
+    Crowded {
+        /// The rate.
+        batches_per_s: u32,
     },
     /// Each long batch waits this long before it sets out, and its connection with it.
     Starvation(Duration),
@@ -104,6 +116,31 @@ impl Network {
         let until = taken_until.entry(from.index()).or_insert(now);
         *until = now.max(*until) + time;
         *until
+    }
+
+    /// Waits until a batch has found room in the queue of a crowded machine, and says how long it is in it.
+    pub(super) async fn queue_for(&self, from: &Machine, to: &Machine) -> Duration {
+        let rate = self.troubles(from, to).into_iter().find_map(|trouble| match trouble {
+            Trouble::Crowded { batches_per_s } => Some(batches_per_s),
+            _ => None,
+        });
+        let Some(rate) = rate else { return Duration::ZERO };
+        let try_to_queue = || {
+            let (mut queued_until, now) = (self.queued_until.lock(), Instant::now());
+            let until = queued_until.entry(to.index()).or_insert(now);
+            (*until < now + LONGEST_QUEUE).then(|| {
+                *until = now.max(*until) + Duration::from_secs(1) / rate;
+                *until - now
+            })
+        };
+        let mut pause = FIRST_RETRANSMISSION;
+        loop {
+            if let Some(wait) = try_to_queue() {
+                return wait;
+            }
+            sleep(pause).await;
+            pause *= 2;
+        }
     }
 
     pub(super) fn troubles(&self, from: &Machine, to: &Machine) -> Vec<Trouble> {

@@ -1,0 +1,101 @@
+//! A leader dies under a crowd of quiet clients, on machines that can take in only so many packets.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidewater_client::{Client, Result};
+use tidewater_lab::check::Violation;
+use tidewater_lab::cluster::{Cluster, Shape};
+use tidewater_lab::sim::{Death, Detail, Route, Trouble, World};
+use tidewater_protocol::GroupId;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::EAST;
+
+const BATCHES_PER_S: u32 = 2000;
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The seconds of the load in which the leader is dead, and the last ones.
+const DEAD: Range<usize> = 5..8;
+const LAST: Range<usize> = 20..25;
+
+/// One call in twenty is a save and a move, and the rest are lookups.
+async fn call(client: &Client, number: usize) -> Result<()> {
+    if !number.is_multiple_of(20) {
+        return client.stat("/a/file").await.map(drop);
+    }
+    client.put(format!("/a/{number}").as_str(), "x").await?;
+    client.rename(format!("/a/{number}").as_str(), format!("/b/{number}").as_str()).await.map(drop)
+}
+
+/// The percentage of the calls that were due in each second and succeeded.
+async fn served(
+    world: World,
+    count: usize,
+    rate: usize,
+    dies: bool,
+) -> Result<Vec<usize>, Violation> {
+    let shape = Shape { limits: Default::default(), shards: 8, ..Shape::default() };
+    let cluster = Cluster::found(world, shape).await?;
+    cluster.caller(EAST).await?.script(&["mkdir /a", "mkdir /b", "put /a/file 1"]).await?;
+    let mut clients = Vec::new();
+    for _ in 0..count {
+        let client = cluster.caller(EAST).await?.client.with_timeout(CALL_TIMEOUT);
+        client.connect_ahead().await.unwrap();
+        clients.push(client);
+    }
+    let leader = cluster.leader(GroupId::Coordinator).await?;
+    cluster.world.afflict(Route::everywhere(), Trouble::Crowded { batches_per_s: BATCHES_PER_S });
+
+    let (began, counts) = (Instant::now(), RefCell::new(vec![0; LAST.end]));
+    let calls = (0..rate * LAST.end).map(async |number| {
+        sleep_until(began + Duration::from_secs(number as u64) / rate as u32).await;
+        if call(&clients[cluster.world.draw(0..count)], number).await.is_ok() {
+            counts.borrow_mut()[number / rate] += 1;
+        }
+    });
+    let fault = async {
+        sleep(Duration::from_secs(DEAD.start as u64)).await;
+        if dies {
+            leader.machine.stop(Death::PowerCut);
+            sleep(Duration::from_secs(DEAD.len() as u64)).await;
+            leader.start();
+        }
+    };
+    tokio::join!(FuturesUnordered::from_iter(calls).collect::<()>(), fault);
+    Ok(counts.take().into_iter().map(|count| 100 * count / rate).collect())
+}
+
+/// Where the environment has `CROWD_SEED`, that is the seed. `--nocapture` shows each second.
+fn check(clients: usize, rate: usize, dies: bool) {
+    let seed = std::env::var("CROWD_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let mut percents = Vec::new();
+    let report = World::run(seed, Detail::from_environment(), async |world| {
+        percents = served(world, clients, rate, dies).await?;
+        Ok(())
+    });
+    report.assert_passed();
+    println!("percent served in each second: {percents:?}");
+    let mean = percents[LAST].iter().sum::<usize>() / LAST.len();
+    assert!(mean >= 90, "it stays overloaded, and serves {mean}% in the end");
+}
+
+#[test]
+fn a_thousand_clients_get_over_a_leaders_death() {
+    check(1000, 1500, true);
+}
+
+#[test]
+fn four_thousand_quieter_ones_are_served_while_no_node_dies() {
+    check(4000, 1000, false);
+}
+
+// Bug 615 is open.
+#[test]
+#[should_panic(expected = "it stays overloaded")]
+fn four_thousand_quieter_ones_get_over_a_leaders_death() {
+    check(4000, 1000, true);
+}
