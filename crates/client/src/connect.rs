@@ -175,7 +175,11 @@ impl Client {
                 NodeKind::Meta => vec![node.address],
                 NodeKind::Storage => {
                     let asked = client.peers().at(&node.address);
-                    asked.call_within(SEARCH_PATIENCE, &FindMetadata).await.unwrap_or_default()
+                    let told = asked.call_within(SEARCH_PATIENCE, &FindMetadata).await;
+                    // Nodes that are only overloaded must not be dialled once more.
+                    let map = client.map();
+                    let is_new = |it: &String| map.nodes.values().all(|node| node.address != *it);
+                    told.into_iter().flatten().filter(is_new).collect()
                 }
             };
             let Some(at) = (client.env().random() as usize).checked_rem(addresses.len()) else {
