@@ -340,9 +340,7 @@ fn sqlite_stays_whole_under_processes_and_threads_on_three_mounts() {
                         db.execute("update accounts set money = money + ? where id = ?", (change, random.randrange(20)))
                 db.execute("commit")
             except sqlite3.OperationalError as error:
-                # SQLite takes a journal that is removed while it looks for a hot one, on any file system.
-                has_raced = journal == "delete" and begin == "read" and "readonly" in str(error)
-                assert "locked" in str(error) or has_raced, error
+                assert "locked" in str(error), error
                 return db.rollback()
             with commits.get_lock():
                 commits[which] += begin != "read"
@@ -365,7 +363,7 @@ fn sqlite_stays_whole_under_processes_and_threads_on_three_mounts() {
                 db.executescript("create table counter as select 0 as n; create table log (n primary key); create table accounts (id primary key, money, filler)")
                 db.execute("begin"), db.executemany("insert into accounts values (?, 0, zeroblob(900))", [(n,) for n in range(20)]), db.execute("commit")
         tidewater("--region", "west", "sync")
-        end = time.monotonic() + 20
+        end = time.monotonic() + 30
         programs = [fork(lambda: family(mount)) for mount in "abc"] + [fork(lambda: work(mount, "ro")) for mount in "abc"]
         [join(it) for it in programs]
         for mount in "abc":
