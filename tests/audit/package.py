@@ -1,11 +1,23 @@
 """What an actor does with the Python package. Paths are whole."""
-import contextlib, errno, gc, sys
+import contextlib, errno, gc, os, pickle, sys
 
 import fsspec
 
 import pieces
 
 fs = fsspec.filesystem("tidewater", auto_mkdir=False)
+kept = []
+
+
+def meddle(file):
+    """A child writes to its parent's file, and closes it."""
+    child = os.fork()
+    if child == 0:
+        for act in lambda: file.write(b"child"), file.close:
+            with contextlib.suppress(Exception):
+                act()
+        os._exit(0)
+    os.waitpid(child, 0)
 
 
 def save(path, piece, mode, how):
@@ -15,6 +27,15 @@ def save(path, piece, mode, how):
     elif how == "close":
         file = fs.open(path, mode)
         file.write(data[:20]), file.write(data[20:]), file.close()
+    elif how == "pickled":
+        pickled = pickle.dumps(fs)
+        assert b"PRIVATE KEY" not in pickled
+        pickle.loads(pickled).pipe_file(path, data)
+    elif how == "forked":
+        with fs.open(path, mode) as file:
+            file.write(data[:20])
+            meddle(file)
+            file.write(data[20:])
     else:
         with fs.transaction if how == "transaction" else contextlib.suppress(SystemExit), fs.open(path, mode) as file:
             file.write(data)
@@ -51,6 +72,19 @@ def rename(path, to):
 def read(path):
     with fs.open(path) as file:
         return pieces.decode(file.read(20) + file.read())
+
+
+def keep(path):
+    kept.append(fs.open(path))
+
+
+def read_kept():
+    with kept.pop() as file:
+        return pieces.decode(file.read())
+
+
+def sync(_):
+    fs.sync()
 
 
 def exists(path):

@@ -20,16 +20,21 @@ def cure_all(cluster):
         infect(switch, "well")
 
 
+def library(n, name):
+    built = n.cluster.root / f"{name}.so"
+    if not built.exists():
+        given(subprocess.run(["cc", "-shared", "-fPIC", "-o", built, Path(__file__).with_name(f"{name}.c")]).returncode == 0, "no C compiler")
+    return built
+
+
 @contextlib.contextmanager
 def sick(n, ailment, *names):
     """These nodes' disks have the ailment meanwhile. A node may stop for it, and is then started again every second, as systemd would."""
-    library, switch, over = n.cluster.root / "sick_disk.so", n.cluster.root / f"sick-{next(n.record.numbers)}", threading.Event()
-    if not library.exists():
-        given(subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("sick_disk.c")]).returncode == 0, "no C compiler")
+    preload, switch, over = library(n, "sick_disk"), n.cluster.root / f"sick-{next(n.record.numbers)}", threading.Event()
     switch.write_bytes(bytes(8))
 
     def start(name):
-        env = dict(n.cluster.env(), LD_PRELOAD=str(library), SICK_DISK=str(switch))
+        env = dict(n.cluster.env(), LD_PRELOAD=str(preload), SICK_DISK=str(switch))
         subprocess.run([BINARY, "dev", "start", n.cluster.dir, name], env=env, capture_output=True)
 
     def supervise(name):
@@ -130,4 +135,9 @@ def lose_route(n):
             time.sleep(0 if ends[-1] == "ok" else 1)
         tag = f"writes-fail-without-one-{'voter' if region == 'east' else 'learner'}s-route"
         n.record.duty("P6b", tag, ends[-15:] == ["ok"] * 15, f"{victim}: {ends[-15:]}")
+        if ends[-15:] == ["ok"] * 15:
+            n.serves(tag="no-service-without-one-route")
+            for other in REGIONS:
+                done = n.cluster.attempt("sync", "--timeout", f"{PATIENCE}s", region=other)
+                n.record.duty("P6b", "no-updates-without-one-route", done.returncode == 0, f"{victim}, {other}: {done.stderr.decode()[-200:]}")
     restart_with(texts.get)

@@ -63,9 +63,9 @@ def python(r):
         path, other = r.random.sample(names, 2)
         moves = [lambda: client.rename(path, other), lambda: client.read(path)] * 2 + [lambda: client.remove(path), lambda: client.list(path[0])]
         if isinstance(client, Python):
-            moves += [lambda: client.replace(path, r.piece(), r.random.choice(["with", "close", "pipe", "exit", "transaction"]))] * 3
+            moves += [lambda: client.replace(path, r.piece(), r.random.choice(["with", "close", "pipe", "exit", "transaction", "pickled", "forked"]))] * 3
             moves += [lambda: client.abandon(path, r.piece(), r.random.choice(["raises", "never closed", "transaction"]))]
-            moves += [lambda: client.create(path, r.piece()), lambda: client.exists(path), client.tree]
+            moves += [lambda: client.create(path, r.piece()), lambda: client.exists(path), client.tree, client.sync]
         call = r.random.choice(moves)()
         return None if call["end"] == "killed" else call
 

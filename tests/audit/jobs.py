@@ -1,0 +1,151 @@
+"""Rounds of jobs that are killed, interrupted, slow, or in each other's way."""
+import os, re, signal, subprocess, sys, threading, time
+from fcntl import LOCK_EX, LOCK_UN
+from pathlib import Path
+
+import pieces
+from clients import Process, now
+from rig import BINARY, within
+from rounds import GivenUp, arrived, need, story
+
+WORKER = "import os, sys, pieces; os.write(1, pieces.encode(sys.argv[1])); os.write(2, b'wrote'); os.kill(os.getpid(), int(sys.argv[2]))"
+SHELLS = ['"$@" > "$0"', '"$@" > "$0"; true', '("$@"; true) > "$0"', '{ "$@"; true; } > "$0"', 'exec > "$0"; "$@"; exit 0']
+
+
+def salvaged(writer, path):
+    """What the mount's log says that it has kept of an unsaved file."""
+    pattern, log = rf'path="{re.escape(writer.full(path))}" .* kept=(\S+)', Path(f"{writer.point}.log")
+    if within(60, lambda: re.search(pattern, log.read_text(errors="replace"))):
+        return pieces.decode(Path(re.search(pattern, log.read_text(errors="replace"))[1]).read_bytes())
+
+
+@story
+def killed(r):
+    """A writer dies: alone, under a shell that goes on, or after an unlock. Only what it wrote under that lock is saved."""
+    witness = r.set_up(files=["f", "lock"])
+    (writer,), piece, how = r.processes(1), r.piece(60_000), r.random.choice(["alone", "shell", "shell", "unlock", "under-lock"])
+    arrived(writer, "lock")
+    with writer.call("replace", "f", pieces=[piece], how=how, end="killed") as call:
+        if how == "shell":
+            call["how"], death = r.random.choice(SHELLS), r.random.choice([signal.SIGKILL, signal.SIGSEGV])
+            command = ["bash", "-c", f"ulimit -c 0; {call['how']}", writer.local("f"), sys.executable, "-SBc", WORKER, piece, str(int(death))]
+            if not subprocess.run(command, cwd=Path(__file__).parent, capture_output=True).stderr.startswith(b"wrote"):
+                call.update(pieces=[], end="maybe")  # the shell's truncation is all that there is
+        else:
+            lock = writer.open("lock", os.O_RDWR)
+            if how == "under-lock":
+                writer.sys("flock", lock, LOCK_EX)
+            writer.put(writer.open("f", os.O_WRONLY | os.O_TRUNC), [piece])
+            if how == "under-lock":
+                call.update(t0=now(), end="ok")
+                writer.sys("flock", lock, LOCK_UN)
+            elif how == "unlock":
+                writer.attempt("flock", lock, LOCK_EX), writer.attempt("flock", lock, LOCK_UN)
+    writer.leave()
+    witness.read("f")
+    if how == "alone" and call["end"] == "killed":
+        with writer.call("salvage", "f", due=[piece]) as call:
+            call["value"] = salvaged(writer, "f")
+
+
+@story
+def rotated(r):
+    """Three mounts append to a log without pause, while a fourth empties it or writes it anew."""
+    witness, done = r.set_up(files=["f"]), threading.Event()
+    truncator, *appenders = r.processes(4)
+    for client in truncator, *appenders:
+        arrived(client, "f")
+
+    def step(client):
+        if client is not truncator:
+            return {"end": "given up"} if done.is_set() else client.append("f", r.piece(200))
+        time.sleep(0.4)
+        with client.call("replace", "f", pieces=r.random.choice([[], [r.piece(60_000)]])) as call:
+            fd = client.open("f", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+            call["truncated"] = now()
+            client.put(fd, call["pieces"])
+            time.sleep(r.random.choice([0, 0.3]))
+            call["opened"], call["t0"] = call["t0"], now()
+            client.sys("close", fd)
+        done.set()
+        return {"end": "given up"}
+
+    r.together([truncator, *appenders], step, 60, 0)
+    witness.read("f")
+
+
+@story
+def occupied(r):
+    """A directory's only file is unsaved when another client removes the directory, or moves another onto it."""
+    witness = r.set_up(["d", "e"], ["ready"])
+    (writer,), evictor = r.processes(1), r.random.choice([r.process(r.mounts[0]), r.process(r.mounts[1]), *r.commands(None)])
+    arrived(writer, "ready"), arrived(evictor, "ready")
+    with writer.call("create", "d/f", pieces=[r.piece()]) as call:
+        fd = writer.open("d/f", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        writer.put(fd, call["pieces"])
+        time.sleep(r.random.choice([0, 0, 3]))
+        evictor.marks = {"occupied_since": call["t0"], "occupant": writer.name}
+        evictor.rename("e", "d") if isinstance(evictor, Process) and r.random.random() < 0.4 else evictor.rmdir("d")
+        call["t0"] = now()
+        writer.sys("close", fd)
+    witness.read("d/f")
+
+
+@story
+def resumed(r):
+    """`rm -r` is killed halfway, and later run again, as a command or on a mount. `restore` brings back what both runs took."""
+    directories = ["d" + "/d" * depth for depth in range(5)]
+    files = [f"{directory}/{name}" for directory in directories for name in "az"]
+    witness = r.set_up(directories, files)
+    (looker,), (restorer,) = r.commands("east"), r.commands(None)
+    need(looker.tree())
+
+    def start_removal(mount):
+        (command,) = r.commands(mount.region)
+        need(command.sync())
+        words = r.random.choice([[BINARY, "rm", "-r", command.full("d")], ["rm", "-r", r.process(mount).local("d")]])
+        return subprocess.Popen(words, env=r.cluster.env(mount.region), stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+    with looker.call("sweep", "d", end="killed"):
+        first = start_removal(next(mount for mount in r.mounts if mount.region != "east"))
+        try:
+            while first.poll() is None and all(witness.attempt("describe", witness.local(path)) == "ok" for path in (files[0], files[-1])):
+                time.sleep(0.01)
+        finally:
+            first.kill(), first.wait()
+    time.sleep(r.random.choice([1, 35]))
+    with looker.call("sweep", "d") as call:
+        call["end"] = "ok" if start_removal(r.mounts[-1]).wait() == 0 else "maybe"
+    if witness.stat("d")["end"] != "ENOENT":
+        raise GivenUp
+    need(restorer.sync()), need(restorer.restore("d"))
+    looker.tree()
+
+
+@story
+def outlasted(r):
+    """Mounts and Python keep a file open, unread, for several retention periods after it has been replaced or removed."""
+    witness = r.set_up()
+    need(witness.replace("f", f"p{next(r.record.numbers)}:{r.random.choice([5000, 200_000, 3_000_000])}"))
+    readers = r.processes(3) + r.pythons(None)
+    opened = threading.Barrier(len(readers) + 1)
+
+    def step(client):
+        if client is witness:
+            opened.wait()
+            return client.replace("f", r.piece()) if r.random.random() < 0.5 else client.remove("f")
+        with client.call("read", "f") as call:
+            try:
+                fd = client.open("f", os.O_RDONLY) if isinstance(client, Process) else client.sys("python", "keep", client.full("f"))
+            finally:
+                call["t1"] = now()
+                opened.wait()
+            time.sleep(4 * r.world.retention + 5)
+            call["read_from"] = now()
+            try:
+                call["value"] = client.sys("slurp", fd) if isinstance(client, Process) else client.sys("python", "read_kept")
+            finally:
+                call["read_until"] = now()
+
+    time.sleep(0.5)
+    r.together([witness, *readers], step, 1)
