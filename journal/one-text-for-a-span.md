@@ -16,12 +16,12 @@ that disagrees with the data gives a reader other bytes whenever a disk is slow,
 | A hash of each block in the span's id, which nodes check | mended | mended | no | none |
 | The same, with homomorphic fingerprints (chosen) | mended | mended | mended | none |
 
-Only the last was built. The target reads fifty times as many bytes as it writes, so the cost belongs with the writer. It is the fingerprinted cross-checksum
+Only the last was built at first; the hash tree [came later](bugs/895-forged-block-is-read.md), against storage nodes that forge. The target reads fifty times as many bytes as it writes, so the cost belongs with the writer. It is the fingerprinted cross-checksum
 of Hendricks, Ganger and Reiter (PODC 2007), and `blocks/src/cross_checksum.rs` explains it. Nothing is stored but 16 bytes in each span's id. Nodes trust
 the nodes of their own region. So copying, repair, the scrub's audit, `check --contents` and [readers of whole spans](bugs/860-a-forgery-reached-readers.md) check the digest.
 
 The paper evaluates polynomials in an extension field. Ours multiplies by random matrices, in rounds, because the erasure code's library does that with vector instructions.
-A separate program in Python, written from the description, gives the same digests, and the golden vectors are its output.
+A separate program in Python, written from the description, gave the same digests, until the hash tree changed them.
 
 Padding needed care. A writer could withhold the last data block and have parity that implies padding other than zeros. Repair would rebuild the block with zeros, and the
 stored parity would then disagree with it. Such a span now counts as damaged.

@@ -11,4 +11,4 @@ reader asks a courier, which outvotes the block.
 
 **Cost.** A reader of whole spans now computes what [a writer does](../one-text-for-a-span.md): in a debug build, `cat` of 256 MiB at 4+2 took 0.45 s of user time, up from 0.12 s. A release build was not measured.
 
-Reads of part of a span are [still open](895-forged-block-is-read.md) to this.
+This left reads of part of a span open. The fix of [895](895-forged-block-is-read.md) covers both, and has taken the place of this one.

@@ -11,47 +11,69 @@
 //!   is linear too, so a parity block's fingerprint must be the parity of those fingerprints. The function
 //!   is drawn from the hashes, and so the writer learns it only after it has chosen every block.
 //!
-//! All blocks that nodes accept under one span id therefore decode to the same bytes, even for a reader
-//! that checks only CRCs. journal/one-text-for-a-span.md has the alternatives and the cost.
+//! All blocks that nodes accept under one span id therefore decode to the same bytes.
+//! journal/one-text-for-a-span.md has the alternatives and the cost.
+//!
+//! A storage node may be hostile too. So a block's hash is the root of a tree over its pages, and a disk keeps
+//! that tree with a *summary* of the cross-checksum, which lead a reader from any page to the digest.
 
 use bytes::Bytes;
 use tidewater_protocol::block::{BlockId, CrossChecksum, Refusal};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{SpanDigest, codec};
 
-use crate::code;
 use crate::fingerprint::{FINGERPRINT_BYTES, fingerprints};
+use crate::hash_tree::{self, HashTree, root};
+use crate::{Block, code};
 
-/// The cross-checksum of all the blocks of a span.
-pub(crate) fn compute(geometry: Geometry, blocks: &[Bytes]) -> CrossChecksum {
-    if geometry == Geometry::Copies {
-        return CrossChecksum { hashes: vec![hash(&blocks[0])], fingerprints: Vec::new() };
-    }
-    let hashes: Vec<_> = blocks.iter().map(|block| hash(block)).collect();
-    let fingerprints = fingerprints(hashes.as_flattened(), &blocks[..geometry.data()]);
-    CrossChecksum { hashes, fingerprints }
+/// How many hashes of blocks a cross-checksum has. Copies have one between them.
+pub(crate) fn hash_count(geometry: Geometry) -> usize {
+    if geometry == Geometry::Copies { 1 } else { geometry.width() }
+}
+
+/// The cross-checksum of all the blocks of a span, and the tree under each of its hashes.
+pub(crate) fn compute(geometry: Geometry, blocks: &[Bytes]) -> (CrossChecksum, Vec<HashTree>) {
+    let trees: Vec<_> = blocks[..hash_count(geometry)].iter().map(|it| HashTree::of(it)).collect();
+    let hashes: Vec<_> = trees.iter().map(|tree| root(&tree.groups)).collect();
+    let fingerprints = match geometry {
+        Geometry::Copies => Vec::new(),
+        _ => fingerprints(hashes.as_flattened(), &blocks[..geometry.data()]),
+    };
+    (CrossChecksum { hashes, fingerprints }, trees)
+}
+
+/// The hashes of the blocks, and then one of all the fingerprints, which readers have no use for.
+pub(crate) fn summary(cross_checksum: &CrossChecksum) -> Vec<u8> {
+    let fingerprints = blake3::hash(&codec::encode(&cross_checksum.fingerprints));
+    [cross_checksum.hashes.as_flattened(), fingerprints.as_bytes()].concat()
 }
 
 /// What a span's id keeps of its cross-checksum.
 pub fn digest(cross_checksum: &CrossChecksum) -> SpanDigest {
-    SpanDigest(*hash(&codec::encode(cross_checksum)).first_chunk().expect("a hash is longer"))
+    SpanDigest(hash_tree::hash(&summary(cross_checksum)))
 }
 
-/// Accepts `data` only if it is the one text that the id of `block` allows.
-pub fn verify(block: BlockId, data: &Bytes, claimed: &CrossChecksum) -> Result<(), Refusal> {
+/// Accepts `data` only if it is the one text that the id of `block` allows, and returns it as it is to be stored.
+pub fn verify(block: BlockId, data: &Bytes, claimed: &CrossChecksum) -> Result<Block, Refusal> {
     let (geometry, index) = (block.span.geometry, usize::from(block.index));
-    let hashes = &claimed.hashes;
+    let (hashes, tree) = (&claimed.hashes, HashTree::of(data));
     let is_on_the_code = || {
         let own = fingerprints(hashes.as_flattened(), std::slice::from_ref(data));
         coded(geometry, &claimed.fingerprints).is_some_and(|all| all[index] == own[0])
     };
     let is_sound = block.is_valid()
+        && data.len() == block.span.block_bytes()
         && digest(claimed) == block.span.digest
+        && hashes.len() == hash_count(geometry)
+        && hashes[index % hashes.len()] == root(&tree.groups)
         && match geometry {
-            Geometry::Copies => *hashes == [hash(data)],
-            _ => hashes.get(index) == Some(&hash(data)) && is_on_the_code(),
+            Geometry::Copies => claimed.fingerprints.is_empty(),
+            _ => is_on_the_code(),
         };
-    if is_sound { Ok(()) } else { Err(Refusal::Damaged) }
+    if !is_sound {
+        return Err(Refusal::Damaged);
+    }
+    Ok(Block::with_proof(block, data.clone(), &tree, &summary(claimed)))
 }
 
 /// The fingerprints of all blocks, from those of the data blocks, if they are well formed.
@@ -59,10 +81,6 @@ fn coded(geometry: Geometry, of_data: &[Bytes]) -> Option<Vec<Bytes>> {
     let is_well_formed =
         of_data.len() == geometry.data() && of_data.iter().all(|it| it.len() == FINGERPRINT_BYTES);
     is_well_formed.then(|| [of_data, &code::parity(geometry, of_data)].concat())
-}
-
-fn hash(bytes: &[u8]) -> [u8; 32] {
-    blake3::hash(bytes).into()
 }
 
 #[cfg(test)]
@@ -79,7 +97,7 @@ proptest::proptest! {
         let text = [(0..len).map(|at| (at * at / 7) as u8).collect()];
         let span = crate::CodedSpan::new(VolumeId(0), geometry, FileId([1; 16]), 0, &text).unwrap();
         let refused = |blocks: &[Bytes]| -> Vec<usize> {
-            let claimed = compute(geometry, blocks);
+            let (claimed, _) = compute(geometry, blocks);
             let id = SpanId { digest: digest(&claimed), ..span.id() };
             (0..blocks.len()).filter(|&it| verify(id.block(it), &blocks[it], &claimed).is_err()).collect()
         };

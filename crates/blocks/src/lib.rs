@@ -2,7 +2,7 @@
 //!
 //! * A [`CodedSpan`] is a span cut into [`Block`]s, and [`rebuild`] gets lost ones back.
 //! * A [cross-checksum](cross_checksum) holds a writer to one text for each span.
-//! * [`Pages`] are bytes of a block that are known to match their checksums.
+//! * [`Pages`] are bytes of a block that are known to match their checksums. A reader also [authenticates](Pages::authenticate) them.
 //! * A [`Disk`] keeps blocks within its cap, and enforces epochs. It packs the short ones into
 //!   [segments](segment), and touches nothing except through a [`FileSystem`].
 
@@ -16,6 +16,7 @@ mod fingerprint;
 #[cfg(test)]
 mod formats;
 mod generation;
+mod hash_tree;
 mod identity;
 pub mod name;
 mod packs;

@@ -2,6 +2,11 @@
 //!
 //! A page's checksum is its CRC32C, xored with a number that comes from the block's id and the
 //! page's place. So a good page from the wrong file, span, block or offset is as bad as a garbled one.
+//!
+//! CRCs stop accidents, but anybody can forge them. So a block's *sums* also prove its pages against the span's
+//! digest. They are a *row* for each page, with its checksum and its hash, and then a *footer*: the hashes of the
+//! groups of pages, the summary of the cross-checksum, and a CRC32C of those. A read of some pages gets the
+//! rows of their groups, and the footer.
 
 use std::io;
 use std::ops::{Deref, Range};
@@ -11,10 +16,15 @@ use crc_fast::CrcAlgorithm;
 use tidewater_protocol::Span;
 use tidewater_protocol::block::{BlockId, PAGE_BYTES, Refusal};
 
+use crate::cross_checksum::hash_count;
+use crate::hash_tree::{self, GROUP_PAGES, Hash, HashTree};
 use crate::{OpenFile, name};
 
 /// The length of one page's checksum.
 const SUM_BYTES: usize = 4;
+
+/// A page's checksum, and then its hash.
+const ROW_BYTES: usize = SUM_BYTES + size_of::<Hash>();
 
 /// The CRC32C of `bytes`.
 pub fn crc32c(bytes: &[u8]) -> u32 {
@@ -31,16 +41,49 @@ pub fn crc32c_extend(head: u32, tail: Span) -> u32 {
     crc_fast::checksum_combine(algorithm, head.into(), tail.crc.into(), tail.len.into()) as u32
 }
 
-fn sums_of(block: BlockId, first_page: u32, data: &[u8]) -> impl Iterator<Item = [u8; SUM_BYTES]> {
+/// The checksums of the pages in `data`. Each covers the page's hash too, so that damage to that is noticed without hashing.
+fn sums_of(
+    block: BlockId,
+    first_page: u32,
+    data: &[u8],
+    hashes: impl Iterator<Item = Hash>,
+) -> impl Iterator<Item = [u8; SUM_BYTES]> {
     let binding = crc32c(name::of(block).as_bytes());
-    let pages = data.chunks(PAGE_BYTES).zip(first_page..);
-    pages.map(move |(page, number)| (crc32c(page) ^ binding.wrapping_add(number)).to_le_bytes())
+    let pages = data.chunks(PAGE_BYTES).zip(hashes).zip(first_page..);
+    pages.map(move |((page, hash), number)| {
+        (crc32c(page) ^ crc32c(&hash) ^ binding.wrapping_add(number)).to_le_bytes()
+    })
 }
 
-/// Where some pages are among a block's bytes, and among its checksums.
+fn group_count(block: BlockId) -> usize {
+    block.span.pages().len().div_ceil(GROUP_PAGES)
+}
+
+fn summary_bytes(block: BlockId) -> usize {
+    (hash_count(block.span.geometry) + 1) * blake3::OUT_LEN
+}
+
+fn footer_bytes(block: BlockId) -> usize {
+    group_count(block) * size_of::<Hash>() + summary_bytes(block) + SUM_BYTES
+}
+
+fn hash_in(row: &[u8; ROW_BYTES]) -> Hash {
+    *row.last_chunk().expect("a row ends in a hash")
+}
+
+/// Some rows of `sums`, by their offsets in it, and its footer.
+fn cut_sums(block: BlockId, sums: &Bytes, rows: Range<usize>) -> Bytes {
+    let footer = sums.len() - footer_bytes(block);
+    if rows.end == footer {
+        return sums.slice(rows.start..);
+    }
+    [&sums[rows], &sums[footer..]].concat().into()
+}
+
+/// Where some pages are among a block's bytes, and where the rows of their groups are among its sums.
 pub(crate) struct Extent {
     pub data: Range<usize>,
-    pub sums: Range<usize>,
+    pub rows: Range<usize>,
 }
 
 impl Extent {
@@ -49,9 +92,10 @@ impl Extent {
             return Err(Refusal::Invalid);
         }
         let (start, end) = (pages.start as usize, pages.end as usize);
+        let end_row = end.next_multiple_of(GROUP_PAGES).min(block.span.pages().len());
         Ok(Extent {
             data: start * PAGE_BYTES..block.span.block_bytes().min(end * PAGE_BYTES),
-            sums: start * SUM_BYTES..end * SUM_BYTES,
+            rows: (start - start % GROUP_PAGES) * ROW_BYTES..end_row * ROW_BYTES,
         })
     }
 
@@ -63,19 +107,19 @@ impl Extent {
         file: &dyn OpenFile,
         start: usize,
     ) -> io::Result<(Bytes, Bytes)> {
-        let Extent { data, sums } = Extent::of(block, pages).map_err(io::Error::other)?;
-        let read = |from, part: Range<usize>| file.read(from + part.start..from + part.end);
-        let len = block.span.block_bytes();
+        let Extent { data, rows } = Extent::of(block, pages).map_err(io::Error::other)?;
+        let read = |part: Range<usize>| file.read(start + part.start..start + part.end);
+        let (len, end) = (block.span.block_bytes(), Extent::stored_bytes(block));
         if data.len() == len {
-            let mut all = read(start, 0..len + sums.end)?;
+            let mut all = read(0..end)?;
             return Ok((all.split_off(len), all));
         }
-        Ok((read(start + len, sums)?, read(start, data)?))
+        Ok((cut_sums(block, &read(len + rows.start..end)?, 0..rows.len()), read(data)?))
     }
 
-    /// The length of a whole block with its checksums.
+    /// The length of a whole block with its sums.
     pub fn stored_bytes(block: BlockId) -> usize {
-        block.span.block_bytes() + block.span.pages().len() * SUM_BYTES
+        block.span.block_bytes() + block.span.pages().len() * ROW_BYTES + footer_bytes(block)
     }
 }
 
@@ -97,11 +141,46 @@ impl Pages {
         data: Bytes,
     ) -> Result<Pages, Refusal> {
         let extent = Extent::of(id, &range)?;
-        let is_whole = data.len() == extent.data.len() && sums.len() == extent.sums.len();
-        if !is_whole || !sums_of(id, range.start, &data).eq(sums.as_chunks().0.iter().copied()) {
+        if data.len() != extent.data.len() || sums.len() != extent.rows.len() + footer_bytes(id) {
             return Err(Refusal::Damaged);
         }
-        Ok(Pages { id, range, sums, data })
+        let pages = Pages { id, range, sums, data };
+        if pages.match_checksums() { Ok(pages) } else { Err(Refusal::Damaged) }
+    }
+
+    /// Accepts them only if they are what the span's writer wrote, by the digest in the span's id.
+    pub fn authenticate(self) -> Result<Pages, Refusal> {
+        let (rows, footer, _) = self.split_sums();
+        let (groups, summary) = footer.split_at(group_count(self.id) * size_of::<Hash>());
+        let (groups, roots) = (groups.as_chunks().0, summary.as_chunks::<{ blake3::OUT_LEN }>().0);
+        let index = usize::from(self.id.index) % hash_count(self.id.span.geometry);
+        let (hashes, first): (Vec<_>, _) =
+            (rows.iter().map(hash_in).collect(), self.range.start as usize);
+        let pages = self.data.chunks(PAGE_BYTES).map(hash_tree::hash);
+        let is_authentic = hash_tree::hash(summary) == self.id.span.digest.0
+            && hash_tree::root(groups) == roots[index]
+            && hash_tree::groups(&hashes).zip(&groups[first / GROUP_PAGES..]).all(|(a, b)| a == *b)
+            && pages.eq(self.own_rows().map(hash_in));
+        if is_authentic { Ok(self) } else { Err(Refusal::Damaged) }
+    }
+
+    fn match_checksums(&self) -> bool {
+        let (_, footer, crc) = self.split_sums();
+        let sums = sums_of(self.id, self.range.start, &self.data, self.own_rows().map(hash_in));
+        crc == crc32c(footer).to_le_bytes()
+            && self.own_rows().zip(sums).all(|(row, sum)| row.starts_with(&sum))
+    }
+
+    /// The rows, the footer without its CRC, and that.
+    fn split_sums(&self) -> (&[[u8; ROW_BYTES]], &[u8], &[u8]) {
+        let (rows, footer) = self.sums.split_at(self.sums.len() - footer_bytes(self.id));
+        let (footer, crc) = footer.split_at(footer.len() - SUM_BYTES);
+        (rows.as_chunks().0, footer, crc)
+    }
+
+    /// The rows of these pages, without the rest of their groups.
+    fn own_rows(&self) -> impl Iterator<Item = &[u8; ROW_BYTES]> {
+        self.split_sums().0[self.range.start as usize % GROUP_PAGES..][..self.range.len()].iter()
     }
 
     /// The block that they are from.
@@ -109,7 +188,7 @@ impl Pages {
         self.id
     }
 
-    /// Their checksums.
+    /// Their checksums, and their proof.
     pub fn sums(&self) -> &Bytes {
         &self.sums
     }
@@ -119,7 +198,7 @@ impl Pages {
         &self.data
     }
 
-    /// Some of them, by their numbers in the block. Nothing is copied.
+    /// Some of them, by their numbers in the block. Their bytes are not copied.
     pub fn slice(&self, range: Range<u32>) -> Result<Pages, Refusal> {
         if range.start < self.range.start || range.end > self.range.end {
             return Err(Refusal::Invalid);
@@ -127,7 +206,7 @@ impl Pages {
         let (all, part) = (Extent::of(self.id, &self.range)?, Extent::of(self.id, &range)?);
         let within =
             |part: Range<usize>, all: Range<usize>| part.start - all.start..part.end - all.start;
-        let sums = self.sums.slice(within(part.sums, all.sums));
+        let sums = cut_sums(self.id, &self.sums, within(part.rows, all.rows));
         Ok(Pages { id: self.id, range, sums, data: self.data.slice(within(part.data, all.data)) })
     }
 }
@@ -137,10 +216,23 @@ impl Pages {
 pub struct Block(Pages);
 
 impl Block {
-    /// Computes the checksums of a block that was just coded.
+    /// Gives any bytes the checksums of block `id`, as a forger would. No reader accepts them.
     pub fn seal(id: BlockId, data: Bytes) -> Block {
+        let tree = HashTree::of(&data);
+        Block::with_proof(id, data, &tree, &vec![0; summary_bytes(id)])
+    }
+
+    /// Computes the sums of a block that has this `tree`, in a span whose cross-checksum has this `summary`.
+    pub(crate) fn with_proof(id: BlockId, data: Bytes, tree: &HashTree, summary: &[u8]) -> Block {
         assert!(id.is_valid() && data.len() == id.span.block_bytes());
-        let sums = sums_of(id, 0, &data).collect::<Vec<_>>().into_flattened().into();
+        let mut sums = Vec::with_capacity(Extent::stored_bytes(id) - data.len());
+        for (sum, hash) in sums_of(id, 0, &data, tree.pages.iter().copied()).zip(&tree.pages) {
+            sums.extend(sum.iter().chain(hash));
+        }
+        let footer = [tree.groups.as_flattened(), summary].concat();
+        sums.extend(footer.iter().chain(&crc32c(&footer).to_le_bytes()));
+        assert_eq!(data.len() + sums.len(), Extent::stored_bytes(id));
+        let sums = sums.into();
         Block(Pages { id, range: id.span.pages(), sums, data })
     }
 

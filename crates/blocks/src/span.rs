@@ -18,8 +18,8 @@ use crate::{Block, code, cross_checksum};
 pub struct CodedSpan {
     id: SpanId,
     blocks: Vec<Block>,
-    /// Only a writer needs this, so it is computed only for a new span.
-    cross_checksum: Option<CrossChecksum>,
+    cross_checksum: CrossChecksum,
+    is_new: bool,
 }
 
 impl CodedSpan {
@@ -33,11 +33,8 @@ impl CodedSpan {
     ) -> Result<CodedSpan, Refusal> {
         let (len, crc) = measure(stretches).ok_or(Refusal::Invalid)?;
         let digest = SpanDigest::default();
-        let mut id = SpanId { volume, file, number, geometry, len, crc, digest };
-        let blocks = encode(id, stretches)?;
-        let cross_checksum = cross_checksum::compute(geometry, &blocks);
-        id.digest = cross_checksum::digest(&cross_checksum);
-        Ok(CodedSpan::seal(id, blocks, Some(cross_checksum)))
+        let id = SpanId { volume, file, number, geometry, len, crc, digest };
+        Ok(CodedSpan::seal(id, encode(id, stretches)?, true))
     }
 
     /// Codes span `id` again from its bytes, in any stretches, if they match its CRC.
@@ -45,7 +42,7 @@ impl CodedSpan {
         if !CodedSpan::matches(id, stretches) {
             return Err(Refusal::Damaged);
         }
-        Ok(CodedSpan::seal(id, encode(id, stretches)?, None))
+        Ok(CodedSpan::seal(id, encode(id, stretches)?, false))
     }
 
     /// Like [`CodedSpan::again`], from its data blocks. Padding that is not zeros is damage: coded
@@ -70,7 +67,7 @@ impl CodedSpan {
         if !id.is_valid() || data.len() != id.geometry.data() || !data.iter().all(is_block) {
             return Err(Refusal::Invalid);
         }
-        let span = CodedSpan::seal(id, [data, &code::parity(id.geometry, data)].concat(), None);
+        let span = CodedSpan::seal(id, [data, &code::parity(id.geometry, data)].concat(), false);
         if span.matches_digest() { Ok(span) } else { Err(Refusal::Damaged) }
     }
 
@@ -79,26 +76,26 @@ impl CodedSpan {
         measure(stretches) == Some((id.len, id.crc))
     }
 
-    /// Whether they also have its digest, which unlike the CRC cannot be forged. This codes them again.
-    pub fn is_genuine(id: SpanId, stretches: &[Bytes]) -> bool {
-        CodedSpan::matches(id, stretches)
-            && encode(id, stretches).is_ok_and(|it| has_digest(id, &it))
+    /// A span that `is_new` gets its digest here.
+    fn seal(mut id: SpanId, blocks: Vec<Bytes>, is_new: bool) -> CodedSpan {
+        let (cross_checksum, trees) = cross_checksum::compute(id.geometry, &blocks);
+        if is_new {
+            id.digest = cross_checksum::digest(&cross_checksum);
+        }
+        let summary = cross_checksum::summary(&cross_checksum);
+        let seal = |(index, (data, tree))| Block::with_proof(id.block(index), data, tree, &summary);
+        let blocks = blocks.into_iter().zip(trees.iter().cycle()).enumerate().map(seal).collect();
+        CodedSpan { id, blocks, cross_checksum, is_new }
     }
 
-    fn seal(id: SpanId, blocks: Vec<Bytes>, cross_checksum: Option<CrossChecksum>) -> CodedSpan {
-        let seal = |(index, data)| Block::seal(id.block(index), data);
-        CodedSpan { id, blocks: blocks.into_iter().enumerate().map(seal).collect(), cross_checksum }
-    }
-
-    /// Whether its blocks are those that the digest in its id names. This costs far more than a CRC.
+    /// Whether its blocks are those that the digest in its id names.
     pub fn matches_digest(&self) -> bool {
-        let blocks: Vec<_> = self.blocks.iter().map(|block| block.data().clone()).collect();
-        has_digest(self.id, &blocks)
+        cross_checksum::digest(&self.cross_checksum) == self.id.digest
     }
 
     /// What a writer must send with each block, if the span is [new](CodedSpan::new).
     pub fn cross_checksum(&self) -> Option<&CrossChecksum> {
-        self.cross_checksum.as_ref()
+        self.is_new.then_some(&self.cross_checksum)
     }
 
     /// Which span it is.
@@ -110,10 +107,6 @@ impl CodedSpan {
     pub fn blocks(&self) -> &[Block] {
         &self.blocks
     }
-}
-
-fn has_digest(id: SpanId, blocks: &[Bytes]) -> bool {
-    cross_checksum::digest(&cross_checksum::compute(id.geometry, blocks)) == id.digest
 }
 
 /// The bytes of every block of span `id`.

@@ -39,7 +39,7 @@ mod reference {
     }
 }
 
-/// The CRC32C of each parity block and of its checksums, as a separate program computed them. The
+/// The CRC32C of each parity block, as a separate program computed it, and that of its sums. The
 /// checksums are bound to the span's id, so they pin its digest and the fingerprints too.
 #[test]
 fn golden_vectors() {
@@ -51,15 +51,15 @@ fn golden_vectors() {
         assert_eq!(parity, expected, "{parity:#010x?}");
     };
     assert_eq!(crc32c(b"123456789"), 0xe306_9283);
-    check(Geometry::Copies, &[(0x597f1404, 0x226f881f), (0x597f1404, 0x2db666bd)]);
-    check(Geometry::Narrow, &[(0x380415fa, 0xd1faae34), (0xe1eda00e, 0xea48a791)]);
+    check(Geometry::Copies, &[(0x597f1404, 0x2ecb777c), (0x597f1404, 0x653ee80b)]);
+    check(Geometry::Narrow, &[(0x380415fa, 0xfbcffe0c), (0xe1eda00e, 0x281d418a)]);
     check(
         Geometry::Wide,
         &[
-            (0xf6bb0e45, 0xef785270),
-            (0xdd574718, 0x2da98977),
-            (0xa04050b7, 0xf2f0e560),
-            (0xca8d100a, 0xf50c780f),
+            (0xf6bb0e45, 0xc2d4460d),
+            (0xdd574718, 0x5bb3430e),
+            (0xa04050b7, 0xb3611d77),
+            (0xca8d100a, 0xbb9b4ceb),
         ],
     );
 }
@@ -91,7 +91,11 @@ fn a_good_page_from_the_wrong_place_is_damage() {
     let check =
         |id: BlockId, pages| Pages::check(id, pages, page.sums().clone(), page.data().clone());
     assert_eq!(check(id.block(0), 0..1), Ok(page.clone()));
-    assert_eq!(check(id.block(0), 1..2), Err(Refusal::Damaged));
+    // The sums have a row of 20 bytes for each page of the group.
+    let mut swapped = page.sums().to_vec();
+    swapped[..40].rotate_left(20);
+    let moved = Pages::check(id.block(0), 1..2, swapped.into(), page.data().clone());
+    assert_eq!(moved, Err(Refusal::Damaged));
     assert_eq!(check(id.block(0), 0..2), Err(Refusal::Damaged));
     assert_eq!(check(id.block(1), 0..1), Err(Refusal::Damaged));
     for other in [
@@ -102,6 +106,41 @@ fn a_good_page_from_the_wrong_place_is_damage() {
     ] {
         assert_eq!(check(other.block(0), 0..1), Err(Refusal::Damaged));
     }
+}
+
+/// The forger changes one page, and then as much of the proof as each level takes, with the right CRCs.
+#[test]
+fn a_forged_page_is_not_authentic_however_much_of_its_proof_is_forged_too() {
+    const PAGES: usize = 150;
+    for geometry in Geometry::ALL {
+        let text = pattern(geometry.data() * (PAGES * PAGE_BYTES - 7));
+        let real = code(geometry, &text).blocks()[0].clone();
+        for pages in [0..1, 63..65, 70..71, 149..150, 0..150] {
+            assert!(real.slice(pages).unwrap().authenticate().is_ok());
+        }
+        let mut other = text.to_vec();
+        // The polynomial of CRC32C, so the page's checksum stays as it is.
+        let unseen = [0xf1, 0x76, 0xec, 0x05, 0x01];
+        other[70 * PAGE_BYTES..].iter_mut().zip(unseen).for_each(|(byte, bits)| *byte ^= bits);
+        let other = code(geometry, &other.into()).blocks()[0].clone();
+        let (forged, rows) = (Block::seal(real.id(), other.data().clone()), PAGES * 20);
+        let (summary, end) = (rows + 3 * 16, real.sums().len() - 4);
+        let lies = [&forged.sums()[..summary], &other.sums()[summary..]].concat();
+        for forged_bytes in [0, rows, summary, end] {
+            let mut sums = [&lies[..forged_bytes], &real.sums()[forged_bytes..end]].concat();
+            sums.extend(crc32c(&sums[rows..]).to_le_bytes());
+            let block = Block::check(real.id(), sums.into(), other.data().clone()).unwrap();
+            for pages in [70..71, 60..130, 0..150] {
+                assert_eq!(block.slice(pages).unwrap().authenticate(), Err(Refusal::Damaged));
+            }
+        }
+    }
+}
+
+#[test]
+fn the_proof_of_a_short_read_is_shorter_than_a_page() {
+    let span = code(Geometry::Copies, &vec![0; 16 << 20].into());
+    assert!(span.blocks()[0].slice(63..65).unwrap().sums().len() < PAGE_BYTES);
 }
 
 #[test]

@@ -22,7 +22,7 @@ const SHORT: usize = 10_000;
 const LONG: usize = 270_000;
 
 /// Both, each with the room that it takes.
-const KINDS: [(usize, u64); 2] = [(SHORT, 12_288), (LONG, 270_336)];
+const KINDS: [(usize, u64); 2] = [(SHORT, 12_288), (LONG, 274_432)];
 
 fn open_as(dir: &Path, cluster: u64, fresh: u64, cap_bytes: u64) -> Result<Disk, OpenError> {
     Disk::open(Arc::new(LocalDirectory::lock(dir)?), ClusterId(cluster), DiskId(fresh), cap_bytes)
@@ -129,7 +129,7 @@ fn only_repair_overwrites_a_block() {
         let forged = [&[0xf1, 0x76, 0xec, 0x05, 0x01][..], &vec![0; len - 5]].concat();
         let real = block_of(0, len);
         let forged = Block::seal(real.id(), forged.into());
-        assert_eq!(real.sums(), forged.sums());
+        assert_eq!(tidewater_blocks::crc32c(real.data()), tidewater_blocks::crc32c(forged.data()));
 
         let dir = tempdir().unwrap();
         let disk = open(dir.path());

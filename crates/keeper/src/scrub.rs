@@ -146,13 +146,12 @@ impl Keeper {
         let read =
             |(index, &at): (usize, &DiskAt)| self.read_block(at, id.block(index), Lane::Background);
         let blocks = join_all(site.disks.iter().enumerate().map(read)).await;
-        let found: Vec<_> =
-            blocks.into_iter().map(|block| Some(block.ok()?.data().clone())).collect();
+        let found: Vec<_> = blocks.into_iter().map(Result::ok).collect();
         if found.len() != id.geometry.width() || found.iter().flatten().count() < id.geometry.data()
         {
             return Ok(());
         }
-        let known = found.clone();
+        let known: Vec<_> = found.iter().map(|it| Some(it.as_ref()?.data().clone())).collect();
         let decoding = move || decode_despite_errors(id, &known);
         let right = match self.background.compute(id.len as usize, decoding).await {
             Some(right) => right,
@@ -165,7 +164,7 @@ impl Keeper {
             },
         };
         for ((found, right), &at) in found.iter().zip(right.blocks()).zip(&site.disks) {
-            if found.as_ref().is_some_and(|found| found != right.data()) {
+            if found.as_ref().is_some_and(|found| found != right) {
                 self.storage.note_damage(at.disk, right.id());
                 self.replace_block(at, right).await?;
             }

@@ -147,7 +147,7 @@ pub(crate) fn hash(secret: &[u8]) -> u64 {
 /// `tidewater_blocks::cross_checksum` says how.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrossChecksum {
-    /// The BLAKE3 hash of each block. Copies have one hash between them.
+    /// The root of a BLAKE3 tree over the pages of each block. Copies have one hash between them.
     pub hashes: Vec<[u8; 32]>,
     /// The fingerprint of each data block. Copies need none.
     pub fingerprints: Vec<Bytes>,
@@ -174,7 +174,7 @@ pub struct WriteBlock {
     pub epoch: Epoch,
     /// The block.
     pub block: BlockId,
-    /// The checksum of each page, in four little-endian bytes.
+    /// The checksum of each page, and what proves it to a reader. `tidewater_blocks::Pages` reads them.
     pub sums: Bytes,
     /// A node of the disk's region needs none. It passes on only what writers have proved.
     pub proof: Option<WriterProof>,

@@ -81,10 +81,10 @@ impl Storage {
         let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
         let check = move || {
             let checked = Block::check(block, sums, data)?;
-            if let Some(proof) = proof {
-                cross_checksum::verify(block, checked.data(), &proof.cross_checksum)?;
+            match proof {
+                Some(proof) => cross_checksum::verify(block, checked.data(), &proof.cross_checksum),
+                None => Ok(checked),
             }
-            Ok::<_, Refusal>(checked)
         };
         let stored = if existing == Existing::Stays && is_packable(block) {
             let write =

@@ -222,7 +222,20 @@ impl BlockIo {
             }
             answer => answer?,
         };
-        Ok(Pages::check(call.block, call.pages, sums, data)?)
+        self.accept(call.block, call.pages, (sums, data)).await
+    }
+
+    /// Checks pages that are to reach a user. No node is trusted with that, so CRCs will not do.
+    async fn accept(
+        &self,
+        block: BlockId,
+        pages: Range<u32>,
+        (sums, data): (Bytes, Bytes),
+    ) -> Result<Pages, BlockError> {
+        let bytes = data.len();
+        Ok(self
+            .compute(bytes, move || Pages::check(block, pages, sums, data)?.authenticate())
+            .await?)
     }
 
     /// Asks any one of the first `count` lenders of a block that is crowded on `holder`.
@@ -242,7 +255,7 @@ impl BlockIo {
             answer = self.call(&peer, &call, Bytes::new()) => answer.ok()?,
             () = peer.until_silent(self.patience.read_silence) => return None,
         };
-        Pages::check(block, call.pages, sums, data).ok()
+        self.accept(block, call.pages, (sums, data)).await.ok()
     }
 
     /// Has `courier` get pages from another region.
@@ -257,7 +270,7 @@ impl BlockIo {
         let peer = self.peer(map, courier, pages.len() * PAGE_BYTES)?;
         let call = FetchBlock { origin, block, pages };
         let (sums, data) = self.call(&peer, &call, Bytes::new()).await?;
-        Ok(Pages::check(block, call.pages, sums, data)?)
+        self.accept(block, call.pages, (sums, data)).await
     }
 
     /// The connection for a call that moves that many bytes.

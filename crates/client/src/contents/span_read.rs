@@ -21,7 +21,7 @@ use super::{BlockError, BlockIo};
 #[error("too few blocks can be read: {errors:?}")]
 pub struct Unreadable {
     /// Each with its block's index. There are none if the blocks were sound, but did not add up to
-    /// the span's checksum or digest.
+    /// the span's checksum.
     pub errors: Vec<(usize, BlockError)>,
 }
 
@@ -37,7 +37,7 @@ struct Sent {
 impl BlockIo {
     /// Reads the bytes of a span in `range`, as a stretch from each data block that they are in.
     /// Blocks that are dead, slow or damaged are rebuilt from the others, and damage is reported.
-    /// A whole span is checked against its own checksum and its digest too.
+    /// A whole span is checked against its own checksum too.
     pub async fn read_span(
         &self,
         map: &ClusterMap,
@@ -71,7 +71,7 @@ impl BlockIo {
     ) -> Option<Vec<Bytes>> {
         let is_whole = range.start == 0 && range.end >= span.len as usize;
         let work =
-            move || Some(assembly()).filter(|all| !is_whole || CodedSpan::is_genuine(span, all));
+            move || Some(assembly()).filter(|all| !is_whole || CodedSpan::matches(span, all));
         self.compute(range.len(), work).await
     }
 

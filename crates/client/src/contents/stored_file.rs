@@ -34,8 +34,6 @@ pub(super) struct StoredFile {
 #[derive(PartialEq, Eq)]
 enum Miss {
     OutOfReach,
-    /// The blocks that were read are each sound, but are not the span. A courier can tell which is wrong.
-    Garbled,
     Lost,
 }
 
@@ -81,8 +79,6 @@ impl StoredFile {
             here = self.read_here(io, &moved, span, range.clone()).await;
         }
         Ok(match here {
-            Err(Miss::Garbled) if span.is_valid() => self.fetch(io, span, range).await,
-            Err(Miss::Garbled) => Err(Miss::Lost),
             Err(miss) if self.client.map().region_ids().count() > 1 && span.is_valid() => {
                 let fetched = self.fetch(io, span, range).await;
                 fetched.map_err(|abroad| if abroad == Miss::Lost { miss } else { abroad })
@@ -102,7 +98,6 @@ impl StoredFile {
         let site = volume.sites.get(&self.client.region()).ok_or(Miss::Lost)?;
         io.read_span(&map, &site.disks, span, range).await.map_err(|unreadable| {
             match unreadable.errors.iter().all(|(_, error)| error.is_loss()) {
-                true if unreadable.errors.is_empty() => Miss::Garbled,
                 true => Miss::Lost,
                 false => Miss::OutOfReach,
             }

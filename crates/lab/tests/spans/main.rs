@@ -360,9 +360,7 @@ fn a_forgery_with_the_right_crc_does_not_reach_a_reader_of_the_whole_span() {
     Geometry::ALL.into_iter().for_each(|geometry| check_forged_read(geometry, 0));
 }
 
-// Bug 895 is open.
 #[test]
-#[should_panic(expected = "the reader got a forgery")]
 fn a_forgery_with_the_right_crc_does_not_reach_a_reader_of_part_of_the_span() {
-    check_forged_read(Geometry::Narrow, 1);
+    Geometry::ALL.into_iter().for_each(|geometry| check_forged_read(geometry, 1));
 }
