@@ -38,6 +38,10 @@ const FREE_UNSENT_BYTES: usize = 64 << 10;
 /// to answer `Busy` in its place would say that the write had not happened.
 const FREE_REPLY_BYTES: usize = 128;
 
+/// A user's message is charged this many times its length, which is what it can take once it is decoded:
+/// a name of one letter has 2 bytes on the wire, and 40 in memory.
+const DECODED_GROWTH: usize = 20;
+
 /// A call this large gets its own task at once, since its handler will take a while.
 const INLINE_BYTES: usize = 64 << 10;
 
@@ -184,12 +188,14 @@ impl Session<'_> {
 
     fn start(&mut self, frame: Frame, arrived: Instant) {
         let arrival = Arrival { id: frame.id, method: frame.method, arrived };
-        let bytes = frame.size_bytes();
+        let growth = if self.role.user().is_some() { DECODED_GROWTH - 1 } else { 0 };
+        let is_long = frame.size_bytes() >= INLINE_BYTES;
+        let bytes = frame.size_bytes() + growth * frame.message.len();
         if !self.budget.has_room(bytes) {
             return self.answer(arrival, Err(Failure::Busy));
         }
         let handling = match self.router.call(&self.role, frame) {
-            Ok(handling) if bytes >= INLINE_BYTES => Box::pin(self.env.spawn_owned(handling)),
+            Ok(handling) if is_long => Box::pin(self.env.spawn_owned(handling)),
             Ok(handling) => match &self.turns {
                 Some(turns)
                     if Method::from_number(arrival.method).is_some_and(Method::is_costly) =>

@@ -24,6 +24,22 @@ async fn a_user_who_fills_a_server_with_calls_leaves_room_for_others() {
     assert_eq!(echo(&fixture.peer(&user(2))).await, Ok(()));
 }
 
+/// A list of short names takes twenty times its bytes once it is decoded, and a user's share is 512 MiB.
+#[tokio::test]
+async fn a_users_messages_are_charged_for_what_they_may_take_when_decoded() {
+    let (fixture, call) = (Fixture::new(), Keep("x".repeat(1 << 20)));
+    let peer = fixture.peer(&user(1));
+    let mut kept = Vec::new();
+    while kept.len() < 26 {
+        let mut answer = Box::pin(peer.lane(kept.len() as u8 % 8).call(&call));
+        tokio::select! {
+            answer = &mut answer => return assert_eq!(answer, Err(Failure::Busy)),
+            () = fixture.until_waits(kept.len() + 1) => kept.push(answer),
+        }
+    }
+    panic!("the server keeps {} of them", kept.len());
+}
+
 #[tokio::test]
 async fn a_user_who_sends_blocks_a_byte_at_a_time_holds_up_nobody_elses() {
     let fixture = Fixture::new();

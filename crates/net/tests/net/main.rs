@@ -61,6 +61,11 @@ test_call! {
     Long(usize) => Bytes, ListRemoved
 }
 
+test_call! {
+    /// Keeps its message until the gate opens.
+    Keep(String) => (), List
+}
+
 /// What the handlers share with the test.
 #[derive(Default)]
 struct Service {
@@ -92,6 +97,9 @@ impl Service {
             .on(self, Service::queue)
             .on(self, async |service: Arc<Self>, context, Long(bytes)| {
                 service.wait(context, Wait(())).await.map(|()| vec![0; bytes].into())
+            })
+            .on(self, async |service: Arc<Self>, context, Keep(_message)| {
+                service.wait(context, Wait(())).await
             })
             .on_with(&(), async |(), context: Context, Echo(text)| {
                 Ok(((text, Role::clone(&context.role)), context.payload))

@@ -23,11 +23,26 @@ const BY_END: Table<(u64, Time, FileId), ()> = Table::in_runs(b'N');
 /// however short the retention is. A guess.
 const LASTS: Duration = Duration::from_secs(5);
 
+/// A pin that is younger than this is not renewed. It is as often as a client tries, and far less than [`LASTS`].
+const SHORTEST_RENEWAL: Duration = Duration::from_secs(1);
+
 #[derive(Serialize, Deserialize)]
 struct Pinned {
     ends: Time,
     /// When the file would have been purged.
     purge_due: Option<Time>,
+}
+
+impl Pinned {
+    fn is_exhausted(&self, now: Time, at_most: Duration) -> bool {
+        self.purge_due.is_some_and(|due| now.since(due) >= at_most)
+    }
+}
+
+/// The ids of the record and the tail of `file`, as far as it has them.
+fn parts(state: &dyn State, file: FileId) -> Result<impl Iterator<Item = FileId> + use<>, Fault> {
+    let whole = RECORDS.get(state, &file)?.map(|_| file);
+    Ok(whole.into_iter().chain(tails::of(state, file)?))
 }
 
 /// Pins the record and the tail of `file`, unless their purge has been put off for `at_most` already.
@@ -37,11 +52,10 @@ pub fn renew(
     file: FileId,
     at_most: Duration,
 ) -> Result<(), Fault> {
-    let whole = RECORDS.get(state, &file)?.map(|_| file);
-    for id in whole.into_iter().chain(tails::of(state, file)?) {
+    for id in parts(state, file)? {
         let old = PINS.get(state, &(ONE_RUN, id))?;
-        let purge_due = old.as_ref().and_then(|old| old.purge_due);
-        if purge_due.is_none_or(|due| now.since(due) < at_most) {
+        if !old.as_ref().is_some_and(|old| old.is_exhausted(now, at_most)) {
+            let purge_due = old.as_ref().and_then(|old| old.purge_due);
             if let Some(old) = old {
                 BY_END.delete(state, &(ONE_RUN, old.ends, id));
             }
@@ -67,6 +81,25 @@ fn ended_by(
 }
 
 impl Files {
+    /// Whether to pin `file` would keep anything for longer. Any reader can ask for pins, and must not fill the log with them.
+    pub fn is_worth_pinning(
+        &self,
+        state: &dyn State,
+        now: Time,
+        file: FileId,
+        at_most: Duration,
+    ) -> Result<bool, Fault> {
+        let is_due = |pin: Pinned| {
+            pin.ends + SHORTEST_RENEWAL <= now + LASTS && !pin.is_exhausted(now, at_most)
+        };
+        for id in parts(state, file)? {
+            if PINS.get(state, &(ONE_RUN, id))?.is_none_or(is_due) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub(crate) fn any_pin_ended_by(&self, state: &dyn State, time: Time) -> Result<bool, Fault> {
         Ok(ended_by(state, time).next().transpose()?.is_some())
     }
