@@ -1,10 +1,16 @@
-# 893: `--at` reads a file that `chmod` has closed since (open)
+# 893: `--at` read a file that `chmod` had closed since
 
-**Showed.** Another user's credential read a file of mode 600, with a time from before the `chmod`.
+**Showed.** Another user's credential read a file of mode 600, with a time from before the `chmod`. So it could below a directory of mode 700, and a user who may write the directory could restore the old version with its old mode.
 
-**Cause.** A read of the past is judged by the permissions of its time alone.
+**Cause.** A read of the past was judged by the permissions of its time alone.
 
-**Not fixed, and not tried.** The node would have to find the file as it is now, through any moves, and check the way to it too. `Locate` can do that for one file, but a listing gives the ids of all of its files.
-Whoever learnt an id while the file was open to them keeps it anyway, since storage nodes know no owners.
+**Fix.** For a credential that is bound to one user, the node also checks the present (`metadata/hindsight.rs`). The user must still be able to reach the directory. A file that is looked up or restored is followed through its rewrites and moves,
+and must still be open to the user where it is. What has been removed is judged as it last was, under the ancestors that are left. A listing of the past gives veiled ids, which no client needs to be real.
+Outside the primary the present is the tide mark, so a cut stops none of it.
 
-**Test.** `past-is-read-with-the-permissions-of-its-time.py`.
+**Test.** `past-is-read-with-the-permissions-of-its-time.py`, and `closing-a-file-or-directory-closes-its-past.py` for moves, removals, ancestors, restores and a cut.
+
+**Cost.** None for a `host` or root. For a user, a read of the past in the primary is confirmed with a quorum as one of the present is, and so is each later page of a listing. A lookup of a file takes one more call within the region, and one for each move since.
+A removed directory takes a call for each removed level. Wire: `GetRemovedDir`.
+
+**Limit.** Whoever learnt a file's id while it was open to them keeps it, as with an open descriptor. Who may still write a file knows its inode, and with a raw `Locate` can get versions that were open to them. A file that a rename has replaced counts as removed, so `chmod` of the new file does not close it.

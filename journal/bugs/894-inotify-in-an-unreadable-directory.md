@@ -4,6 +4,7 @@
 
 **Cause.** That takes no lookup, and the kernel asks a mount for no permission to watch.
 
-**Not fixed, and not tried.** By reading, only `default_permissions` has the kernel check it. That would mend 730 too.
+**Failed attempt.** Only `default_permissions` has the kernel check it. With that option this script and 730's held, but both scripts of 785 failed: `cd /stage && rm f` removed a file that had been published, which is worse.
+The kernel then no longer tells of a `chdir`, and asks for attributes in the middle of each walk ([730](730-one-way-fifo.md)).
 
 **Test.** `inotify-shows-names-in-an-unreadable-directory.py`.

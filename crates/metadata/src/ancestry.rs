@@ -25,15 +25,20 @@ use tidewater_protocol::{
 };
 use tidewater_tree::shard::{Position, Query};
 
+use crate::hindsight::PastRead;
 use crate::node::Node;
 
 /// What the cache takes for one directory, and for each that is above it.
 const ENTRY_BYTES: u64 = 200;
 const ANCESTOR_BYTES: u64 = (size_of::<DirId>() + size_of::<Access>()) as u64;
 
+/// How many directories may be added to the paths of one write. Those of a move take up to two thirds of that. With
+/// no bound, a short call could grow to more than a log entry holds.
+const MAX_BOUND_DIRS: usize = 3 * MAX_DEPTH;
+
 /// The directories from the root down to some directory, with their permissions.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct Chain {
+pub struct Chain {
     ids: Vec<DirId>,
     permissions: Vec<Access>,
     /// From `since` to `time`, these were the directories, and the same users could search each.
@@ -87,19 +92,19 @@ impl AncestorCache {
 
 impl Chain {
     /// Whether `user` could search down to the last directory, and had the `wanted` permissions there.
-    fn allows(&self, user: &User, wanted: u16) -> bool {
+    pub fn allows(&self, user: &User, wanted: u16) -> bool {
         let last = self.permissions.split_last();
         last.is_some_and(|(own, above)| may_search(user, above) && own.allows(user, wanted))
     }
 
-    /// Has `dir` rely on this chain, as well as on whatever its client says that it relied on.
-    fn bind(self, dir: &mut Resolved) {
+    /// `dir`, relying on this chain as well as on whatever its client says that it relied on.
+    fn bind(self, dir: &Resolved) -> Resolved {
         let mut via = self.ids[1..].to_vec();
-        dir.at = if dir.via.is_empty() { self.time } else { self.time.min(dir.at) };
+        let at = if dir.via.is_empty() { self.time } else { self.time.min(dir.at) };
         if !via.ends_with(&dir.via) {
-            via.append(&mut dir.via);
+            via.extend(&dir.via);
         }
-        dir.via = via;
+        Resolved { id: dir.id, via, at }
     }
 }
 
@@ -124,7 +129,7 @@ fn may_search(user: &User, dirs: &[Access]) -> bool {
 }
 
 /// The user whose requests are checked, if the caller's credential is bound to one.
-fn checked_user(context: &Context) -> Option<&User> {
+pub fn checked_user(context: &Context) -> Option<&User> {
     context.role.user().filter(|user| !user.is_root())
 }
 
@@ -137,7 +142,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 
 impl Node {
     /// Answers a read of a directory that the client has named by its id.
-    pub async fn query_by_id<Q: Query>(
+    pub async fn query_by_id<Q: PastRead>(
         self: Arc<Self>,
         context: Context,
         query: Q,
@@ -246,14 +251,18 @@ impl Node {
         if !self.is_primary() {
             self.require_primary()?;
         }
+        let mut added = 0;
         for dir in request.dirs_mut().filter(|dir| dir.id != DirId::ROOT) {
-            match Box::pin(self.open_chain(user, dir.id)).await? {
-                Some(chain) => chain.bind(dir),
+            let bound = Box::pin(self.open_chain(user, dir.id)).await?.map(|it| it.bind(dir));
+            added += bound.as_ref().map_or(0, |it| it.via.len() - dir.via.len());
+            match bound.filter(|_| added <= MAX_BOUND_DIRS) {
+                Some(bound) => *dir = bound,
                 None => dir.id = dir.id.nonexistent_twin(),
             }
         }
         if let Op::Restore { from, .. } = &mut request.op
-            && !self.could_search(user, from.dir, from.until.previous()).await?
+            && (!self.could_search(user, from.dir, from.until.previous()).await?
+                || Box::pin(self.would_reopen(user, from)).await?)
         {
             from.dir = from.dir.nonexistent_twin();
         }
@@ -297,7 +306,21 @@ impl Node {
         Ok(is_good.then_some(cached))
     }
 
-    async fn chain_at(&self, dir: DirId, time: Time) -> Result<Result<Chain, No>, Failure> {
+    /// In the primary, the chain down to `dir` as of this call, if this node has its shard and no change to it is under way.
+    pub async fn steady_chain(&self, dir: DirId) -> Result<Option<Chain>, Failure> {
+        let shard = self.shards.of(dir);
+        if !self.holds(shard) {
+            return Ok(None);
+        }
+        self.host.confirm(shard.into()).await?;
+        let now = self.read(shard, |_, _, now| Ok(now))?;
+        match self.chain_at(dir, now).await? {
+            Ok(chain) if !self.is_changing(&chain)? => Ok(Some(chain)),
+            _ => Ok(None),
+        }
+    }
+
+    pub async fn chain_at(&self, dir: DirId, time: Time) -> Result<Result<Chain, No>, Failure> {
         let call = GetChain { dir, time, may_be_earlier: true, depth: 0 };
         match self.climb(call).await? {
             Ok(chain) if chain.time == time => Ok(Ok(chain)),

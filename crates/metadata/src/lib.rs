@@ -10,7 +10,8 @@
 //! 2. `writes`. One that touches several shards goes on to `transactions`, whose batches `steps`
 //!    takes to the shards, at the pace of a `window`. `routing` finds their leaders.
 //! 3. `reads`, and `paths` for a client that lacks the directory's id. `fetcher` waits for the
-//!    disk, and `detached` for slow scans. `ancestry` checks the directories above one that a user names by its id.
+//!    disk, and `detached` for slow scans. `ancestry` checks the directories above one that a user names by its id,
+//!    and `hindsight` closes the past of what has been closed since.
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
 //! 5. In the background: `pruning`, which waits for `replication`, the `upkeep` of blocks, the
@@ -23,6 +24,7 @@ mod dates;
 mod detached;
 mod fetcher;
 mod founding;
+mod hindsight;
 mod inspect;
 mod layouts;
 mod machine;
@@ -114,6 +116,7 @@ impl MetadataServer {
             reads::routes,
             paths::routes,
             ancestry::routes,
+            hindsight::routes,
             present::routes,
             inspect::routes,
             primary::routes,

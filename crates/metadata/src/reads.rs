@@ -18,6 +18,8 @@ use tidewater_store::{Fault, State};
 use tidewater_tree::shard::{Files, Polled, Query, Reading};
 use tokio::time::Instant;
 
+use crate::ancestry::checked_user;
+use crate::hindsight::PastRead;
 use crate::node::{Node, authorize};
 
 /// How long a read in the primary waits for a leader or an intent. It outlasts an election.
@@ -52,7 +54,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 impl Node {
     /// Brings this replica far enough for the read, and then reads as soon as no intent is in the
     /// way.
-    pub async fn query<Q: Query>(
+    pub async fn query<Q: PastRead>(
         &self,
         context: &Context,
         query: &Q,
@@ -77,6 +79,9 @@ impl Node {
             // Few reads go on from here, and the others should not have to carry a timer around.
             polled => Box::pin(self.finish_read(query, when, reading, polled)).await?,
         };
+        if let Some(user) = checked_user(context).filter(|_| query.is_of_the_past()) {
+            Box::pin(self.close_since(user, query, &mut answer)).await?;
+        }
         if let (Some(user), Ok(value)) = (context.role.user(), &mut answer.value) {
             value.veil(user);
         }

@@ -122,6 +122,7 @@ methods! {
     24 RegionMark: Meta,
     25 PassSteps: Meta,
     27 GetChain: Meta,
+    150 GetRemovedDir: Meta,
     29 Wave: Meta,
     39 ConfirmMap: Meta,
 

@@ -69,7 +69,7 @@ pub use map::{ClusterMap, Node, NodeKind, Region, RegionState};
 pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};
 pub use role::Role;
 pub use time::{Time, Timed};
-pub use veil::Veil;
+pub use veil::{Veil, is_closed_to};
 pub use version::{Extent, Inode, InodeNumber, Tail, Version};
 pub use xattrs::{MAX_XATTR_BYTES, XattrChange, Xattrs};
 

@@ -38,8 +38,8 @@ pub trait Veil {
     fn veil(&mut self, user: &User);
 }
 
-/// An owner could change the permissions, and a file that is run has to be read.
-fn is_closed_to(user: &User, kind: Kind, access: Access) -> bool {
+/// Whether a file is veiled. An owner could change the permissions, and a file that is run has to be read.
+pub fn is_closed_to(user: &User, kind: Kind, access: Access) -> bool {
     kind == Kind::File
         && !access.is_owned_by(user)
         && !access.allows(user, Access::READ)

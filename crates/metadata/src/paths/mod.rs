@@ -17,8 +17,8 @@ use tidewater_protocol::{
     DirId, Failure, GroupId, MAX_DEPTH, Name, No, Resolved, Time, Timed, call,
 };
 use tidewater_tree::coordinator;
-use tidewater_tree::shard::Query;
 
+use crate::hindsight::PastRead;
 use crate::machine::TheCoordinator;
 use crate::node::{Node, authorize};
 pub use known::KnownPaths;
@@ -74,7 +74,7 @@ impl Node {
         })
     }
 
-    async fn by_path<R: PathRead + Query<Value = R::Found>>(
+    async fn by_path<R: PathRead + PastRead<Value = R::Found>>(
         self: Arc<Self>,
         context: Context,
         ByPath { names, read }: ByPath<R>,
@@ -100,7 +100,7 @@ impl Node {
         self.read_at_end(&context, &names, dirs, &read).await
     }
 
-    async fn read_at_end<R: PathRead + Query<Value = R::Found>>(
+    async fn read_at_end<R: PathRead + PastRead<Value = R::Found>>(
         self: &Arc<Self>,
         context: &Context,
         names: &[Name],

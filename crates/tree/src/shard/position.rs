@@ -33,6 +33,16 @@ impl Shard {
         Ok(parent.zip(access).map(|(parent, access)| Position { parent, access }))
     }
 
+    /// The last parent and permissions of `dir`, if it has been removed and that has not been pruned.
+    pub fn last_position(
+        &self,
+        state: &dyn State,
+        dir: DirId,
+    ) -> Result<Option<(DirId, Access)>, Fault> {
+        let last = history::removed_dir(state, dir)?.map(|it| it.value);
+        Ok(last.map(|last| (last.parent.value, last.version.value.access)))
+    }
+
     /// Whether an open transaction may turn out to have changed the position of `dir` by `time`.
     pub fn may_yet_change(&self, dir: DirId, time: Time) -> bool {
         let locks = self.intents.locks();

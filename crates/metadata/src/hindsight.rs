@@ -1,0 +1,216 @@
+//! A user reads the past only as far as the present permissions allow too.
+//!
+//! Otherwise `chmod` would close nothing until the retention period had passed. So once a read of an earlier time has
+//! its answer, the node checks the way to the directory as it is now, and follows a file through its moves to
+//! where it is now. What has been removed is judged as it last was, under what is left of its ancestors.
+//!
+//! "Now" is what a read of the present would see in this region, so a cut stops none of this. As in
+//! [`ancestry`](crate::ancestry), only a credential that is bound to one user is checked.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_net::Router;
+use tidewater_protocol::read::{
+    Answer, Found, List, ListRemoved, Listed, Locate, Lookup, Page, Scope, StatDir, When,
+    Whereabouts,
+};
+use tidewater_protocol::write::Removed;
+use tidewater_protocol::{
+    Access, Call, DirId, Entry, Failure, MAX_DEPTH, Name, No, Resolved, Time, Timed, User, call,
+    is_closed_to,
+};
+use tidewater_tree::shard::Query;
+
+use crate::node::Node;
+
+/// A file that has moved more often than this since the time that is read counts as closed. A guess.
+const MAX_MOVES: usize = 1024;
+
+/// Asks a replica of a directory's shard for its last parent and permissions, if it was removed by `time`.
+#[derive(Serialize, Deserialize)]
+struct GetRemovedDir {
+    dir: DirId,
+    time: Time,
+}
+call!(GetRemovedDir => Option<(DirId, Access)>);
+
+/// What a kind of read can give away of the past.
+pub trait PastRead: Query {
+    /// Whether it shows the past.
+    fn is_of_the_past(&self) -> bool {
+        matches!(self.scope().when, When::At(_))
+    }
+
+    /// The one file that its `value` opens, and its name.
+    fn opens<'a>(&'a self, _value: &'a Self::Value) -> Option<(&'a Name, &'a Found)> {
+        None
+    }
+
+    /// Takes out what opens any other file.
+    fn veil_others(_value: &mut Self::Value) {}
+}
+
+impl PastRead for StatDir {}
+
+impl PastRead for Lookup {
+    fn opens<'a>(&'a self, found: &'a Found) -> Option<(&'a Name, &'a Found)> {
+        Some((&self.name, found))
+    }
+}
+
+impl PastRead for Locate {
+    fn opens<'a>(&'a self, value: &'a Whereabouts) -> Option<(&'a Name, &'a Found)> {
+        match value {
+            Whereabouts::Here(found) | Whereabouts::Ended(found, _) => Some((&self.name, found)),
+            Whereabouts::Moved(..) => None,
+        }
+    }
+}
+
+/// A file is opened by a lookup, so nobody needs its id from a listing.
+impl PastRead for List {
+    fn veil_others(page: &mut Page) {
+        for (_, listed) in &mut page.entries {
+            if let Listed::File(file) = listed {
+                file.id = file.id.veiled();
+            }
+        }
+    }
+}
+
+impl PastRead for ListRemoved {
+    fn is_of_the_past(&self) -> bool {
+        true
+    }
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, |node, _, GetRemovedDir { dir, time }| async move {
+        let shard = node.shards.of(dir);
+        node.bring_to(shard, time).await?;
+        node.read_until(shard, node.patience(shard, When::At(time)), |it, state, now| {
+            let is_known = now >= time && !it.may_yet_change(dir, time);
+            is_known.then(|| it.last_position(state, dir)).transpose()
+        })
+        .await
+    });
+}
+
+impl Node {
+    /// Takes out of the `answer` to a read of the past whatever has been closed to `user` since.
+    pub async fn close_since<Q: PastRead>(
+        &self,
+        user: &User,
+        query: &Q,
+        answer: &mut Answer<Q::Value>,
+    ) -> Result<(), Failure> {
+        let (dir, time) = (query.scope().dir.id, answer.time);
+        if !matches!(answer.value, Ok(_) | Err(No::NotFound)) {
+            return Ok(());
+        }
+        match (self.require_still_open(user, dir, Q::NEEDS, time).await?, &mut answer.value) {
+            (Ok(()), Ok(value)) => {
+                Q::veil_others(value);
+                if let Some((name, found)) = query.opens(value)
+                    && self.is_closed_since(user, (dir, name), found, time).await?
+                {
+                    answer.value = Err(No::AccessDenied);
+                }
+            }
+            (Err(no @ No::AccessDenied), _) | (Err(no), Ok(_)) => answer.value = Err(no),
+            (_, Err(_)) => {}
+        }
+        Ok(())
+    }
+
+    /// Whether a restore would let `user` read a version of a file that has been closed to them since.
+    pub async fn would_reopen(&self, user: &User, from: &Removed) -> Result<bool, Failure> {
+        let time = from.until.previous();
+        let lookup = Lookup { scope: as_root(from.dir, When::At(time)), name: from.name.clone() };
+        match self.ask_shard_of(from.dir, &lookup).await?.value {
+            Ok(found) => self.is_closed_since(user, (from.dir, &from.name), &found, time).await,
+            Err(_) => Ok(false),
+        }
+    }
+
+    /// Checks that `user` can reach `dir` now, and has the `wanted` permissions there.
+    async fn require_still_open(
+        &self,
+        user: &User,
+        mut dir: DirId,
+        mut wanted: u16,
+        seen: Time,
+    ) -> Result<Result<(), No>, Failure> {
+        let verdict = |is_open: bool| Ok(if is_open { Ok(()) } else { Err(No::AccessDenied) });
+        let time = match self.in_region(When::Latest { seen })? {
+            When::At(mark) => mark,
+            // Most paths are not changing, and then no other shard need be asked for its time.
+            When::Latest { .. } => match self.steady_chain(dir).await? {
+                Some(chain) => return verdict(chain.allows(user, wanted)),
+                None => self.newest_time().await?,
+            },
+        };
+        for _ in 0..=MAX_DEPTH {
+            match self.chain_at(dir, time).await? {
+                Ok(chain) => return verdict(chain.allows(user, wanted)),
+                Err(No::NotFound) => {}
+                Err(_) => return Err(Failure::Behind),
+            }
+            let last = self.ask_shard_of(dir, &GetRemovedDir { dir, time }).await?;
+            let Some((parent, access)) = last else { return Ok(Err(No::Pruned)) };
+            // Its owner can no longer open it.
+            if !access.is_owned_by(user) && !access.allows(user, wanted) {
+                return verdict(false);
+            }
+            (dir, wanted) = (parent, Access::SEARCH);
+        }
+        Ok(Err(No::NameTooLong))
+    }
+
+    /// Whether `user` could read the file that was `found` at `time`, and has since lost that right, or the way to the file.
+    async fn is_closed_since(
+        &self,
+        user: &User,
+        (dir, name): (DirId, &Name),
+        found: &Found,
+        time: Time,
+    ) -> Result<bool, Failure> {
+        let is_closed = |found: &Found| match &found.entry {
+            Entry::File(file) => is_closed_to(user, file.contents.kind(), file.access),
+            Entry::Directory(_) => false,
+        };
+        let inode = match &found.entry {
+            Entry::File(file) if !is_closed(found) => file.inode(),
+            _ => return Ok(false),
+        };
+        let (scope, since) = (as_root(dir, When::Latest { seen: time }), found.since.next());
+        let mut call = Locate { scope, name: name.clone(), since, inode, only: None };
+        for _ in 0..MAX_MOVES {
+            let at = call.scope.dir.id;
+            let Timed { time, value } = self.ask_shard_of(at, &call).await?;
+            let last = match value {
+                Ok(Whereabouts::Moved(to, name, moved)) => {
+                    let scope = as_root(to, When::Latest { seen: time });
+                    call = Locate { scope, name, since: moved.next(), ..call };
+                    continue;
+                }
+                Ok(Whereabouts::Here(last) | Whereabouts::Ended(last, _)) => last,
+                // The version is held beyond its retention, and nothing is known of later ones.
+                Err(_) => return Ok(false),
+            };
+            return Ok(is_closed(&last)
+                || at != dir
+                    && self.require_still_open(user, at, Access::SEARCH, time).await?.is_err());
+        }
+        Ok(true)
+    }
+
+    async fn ask_shard_of<C: Call>(&self, dir: DirId, call: &C) -> Result<C::Reply, Failure> {
+        self.call_any(self.map().replicas(self.shards.of(dir).into(), self.region), call).await
+    }
+}
+
+fn as_root(dir: DirId, when: When) -> Scope {
+    Scope { user: User::ROOT, when, dir: Resolved::handle(dir) }
+}
