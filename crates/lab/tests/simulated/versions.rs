@@ -228,10 +228,11 @@ fn what_is_appended_after_a_file_was_closed_to_a_user_stays_closed() {
         save(east, "/a/log", Onto::Append(None), "open").await?;
         save(east, "/a/log", Onto::Append(None), " to all").await?;
         let (alice, while_open) = (alice.as_user(ALICE), east.snapshot().await?.seen());
+        let earlier = file_of(&alice.at(while_open)).await?.tail.unwrap();
         east.chmod("/a/log", 0o600).await?;
         save(east, "/a/log", Onto::Append(None), ", and a secret").await?;
 
-        let earlier = file_of(&alice.at(while_open)).await?.tail.unwrap();
+        assert_no(file_of(&alice.at(while_open)).await, No::AccessDenied);
         let veiled = file_of(&alice).await?.tail.unwrap();
         let ends = async |tail: Tail| {
             let call = GetExtents { tail, offset: 0, seen: alice.seen() };
