@@ -71,8 +71,8 @@ def lost_spans(n):
     succeeds(n, "O3", "check-after-refetching", "check", "--contents", region=region)
 
     used = lambda: [space["used_bytes"] for space in n.cluster.json("df")]
-    n.cluster.run("admin", "set", "--retention", "2s")
-    n.cluster.run("rm", "-r", TOP, *files)
+    n.cluster.run("admin", "set", "--retention", "2s", "--abandon-after", "10s")  # what killed writers have sent is no file's
+    n.cluster.run("rm", "-r", TOP, "/bench", *files)
     n.record.duty("H5", "room-not-freed", within(2 * PATIENCE, lambda: max(used()) < 24_000_000 or time.sleep(2)), str(used()))
 
 
