@@ -7,4 +7,7 @@
 **Failed attempt.** Only `default_permissions` has the kernel check it. With that option this script and 730's held, but both scripts of 785 failed: `cd /stage && rm f` removed a file that had been published, which is worse.
 The kernel then no longer tells of a `chdir`, and asks for attributes in the middle of each walk ([730](730-one-way-fifo.md)).
 
+**Second attempt.** We let a directory's attributes not end a walk, and checked a `chdir` at its last lookup. The scripts of 894, 730 and 785 then held. But two of 204 failed, with writes into a directory that had been
+published: the kernel asks for a file's attributes before it opens it too. If no such request ends a walk, the mount cannot tell where a `stat` ends, and what it has fetched ahead for one call could answer the next. That was not tried.
+
 **Test.** `inotify-shows-names-in-an-unreadable-directory.py`.

@@ -12,9 +12,9 @@ use tidewater_protocol::{ClusterId, DiskId, FileId, VolumeId};
 
 const VOLUME: VolumeId = VolumeId(1);
 
-/// The length of a block that is packed, and of one that has a file.
+/// The length of a block that is packed, and of one that has a file. Each has room for its sums in its last page.
 const SHORT: usize = 9;
-const LONG: usize = 270_000;
+const LONG: usize = 268_000;
 
 /// Runs each of these tests on blocks of both kinds.
 macro_rules! for_both_lengths {
