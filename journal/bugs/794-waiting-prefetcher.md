@@ -9,4 +9,4 @@ kernel held back, and one for each of the mount's other threads. This needs noth
 
 **Test.** The script, and `only_reads_that_their_thread_has_gone_past_are_given_up`.
 
-**Cost.** A thread that `/proc` does not show asleep elsewhere, and that makes no direct read, keeps its last five requests. About forty such threads can still take all the slots: see [835](835-many-prefetchers.md).
+**Cost.** A thread that `/proc` does not show asleep elsewhere, and that makes no direct read, keeps its last five requests. About forty such threads could still take all the slots: see [835](835-many-prefetchers.md).

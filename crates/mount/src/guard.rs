@@ -5,14 +5,13 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 
-use rustix::fs::{Mode, OFlags, open, openat};
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 use rustix::process::{Signal, set_parent_process_death_signal};
+
+use crate::fusectl;
 
 /// The child ends, and aborts nothing, when this is dropped.
 pub struct Guard {
@@ -22,7 +21,7 @@ pub struct Guard {
 impl Guard {
     /// Guards the mount of `device`, which is `major:minor`.
     pub fn start(device: &str) -> io::Result<Guard> {
-        let abort = open_abort(device)?;
+        let abort = fusectl::open(device, "abort")?;
         let (_stop, stopped) = mpsc::channel();
         // The child is signalled when the thread that started it ends, even if other threads cannot.
         std::thread::Builder::new().name("guard".into()).spawn(move || match spawn(abort) {
@@ -34,19 +33,6 @@ impl Guard {
         })?;
         Ok(Guard { _stop })
     }
-}
-
-/// The file of `fusectl` that aborts the connection. Root does not need that to be mounted.
-fn open_abort(device: &str) -> io::Result<File> {
-    let path = format!("{}/abort", device.trim_start_matches("0:"));
-    let within = |top: OwnedFd| openat(top, &path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
-    let mounted = open("/sys/fs/fuse/connections", OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-    let abort = mounted.and_then(within).or_else(|_| {
-        let control = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        fsconfig_create(&control)?;
-        within(fsmount(control, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
-    });
-    Ok(abort?.into())
 }
 
 #[allow(unsafe_code, reason = "only the child can ask to hear of its parent's death")]

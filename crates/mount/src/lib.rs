@@ -18,6 +18,7 @@ mod emptying;
 mod error;
 mod fs;
 mod fuse;
+mod fusectl;
 mod guard;
 mod inodes;
 mod linger;

@@ -6,10 +6,11 @@
 //!
 //! The kernel's read-ahead is the exception. All files share a few slots for it, and every cached read needs one, so
 //! read-ahead that stalls may keep only some of them. Nobody sees the rest fail: the kernel asks again for a page that is needed.
+//! A read that stalls and that somebody may be waiting for cannot be failed, so the kernel is given another slot in its place.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Result};
 use crate::fuse::MAX_BACKGROUND_REQUESTS;
+use crate::fusectl::BackgroundLimit;
 use crate::mount::THREADS;
 use crate::procfs::{Pid, Processes};
 use crate::stats::Counters;
@@ -39,6 +41,8 @@ pub struct Outages {
     is_cut_off: AtomicBool,
     /// The slots that stalled read-ahead may keep.
     stalled: Semaphore,
+    /// Nothing if the mount may not change it.
+    pub background_limit: OnceLock<BackgroundLimit>,
     readers: Arc<Mutex<HashMap<Pid, Reader>>>,
 }
 
@@ -75,6 +79,7 @@ impl Outages {
             stats,
             is_cut_off: AtomicBool::new(false),
             stalled,
+            background_limit: OnceLock::new(),
             readers: Arc::default(),
         }
     }
@@ -121,6 +126,8 @@ impl Outages {
         };
         let watch = async {
             let (began, mut is_read_ahead, mut slot) = (Instant::now(), false, None);
+            // Nothing bounds the read-ahead of callers outside the pid namespace but the limit itself.
+            let (limit, mut extra) = (self.background_limit.get().filter(|_| thread != 0), None);
             sleep(PAUSE).await;
             while !self.is_cut_off() && !self.processes.is_doomed(thread) {
                 // Nothing in a request marks it as read-ahead, but the thread of any other waits for the answer.
@@ -130,6 +137,9 @@ impl Outages {
                 if is_read_ahead && slot.is_none() && began.elapsed() >= STALLED_AFTER {
                     let Ok(kept) = self.stalled.try_acquire() else { break };
                     slot = Some(kept);
+                }
+                if extra.is_none() && began.elapsed() >= STALLED_AFTER {
+                    extra = limit.map(BackgroundLimit::raise);
                 }
                 sleep(PAUSE).await;
             }

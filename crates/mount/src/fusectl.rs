@@ -1,0 +1,61 @@
+//! The files by which the kernel's side of a connection is controlled.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::OwnedFd;
+
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags, openat};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
+
+use crate::fuse::MAX_BACKGROUND_REQUESTS;
+
+/// Opens a file of the mount of `device`, which is `major:minor`. Root does not need `fusectl` to be mounted.
+pub fn open(device: &str, name: &str) -> io::Result<File> {
+    let path = format!("{}/{name}", device.trim_start_matches("0:"));
+    let within = |top: OwnedFd| openat(top, &path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
+    let flags = OFlags::PATH | OFlags::CLOEXEC;
+    let mounted = rustix::fs::open("/sys/fs/fuse/connections", flags, Mode::empty());
+    let file = mounted.and_then(within).or_else(|_| {
+        let control = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        fsconfig_create(&control)?;
+        within(fsmount(control, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
+    });
+    Ok(file?.into())
+}
+
+/// The kernel's limit on the background requests that are under way. Every cached read is such a request.
+pub struct BackgroundLimit {
+    file: File,
+    limit: Mutex<u32>,
+}
+
+/// The limit is higher by one until this is dropped.
+pub struct ExtraSlot<'a>(&'a BackgroundLimit);
+
+impl BackgroundLimit {
+    pub fn of(device: &str) -> io::Result<BackgroundLimit> {
+        let limit = Mutex::new(MAX_BACKGROUND_REQUESTS.into());
+        Ok(BackgroundLimit { file: open(device, "max_background")?, limit })
+    }
+
+    pub fn raise(&self) -> ExtraSlot<'_> {
+        self.change(1);
+        ExtraSlot(self)
+    }
+
+    fn change(&self, by: i32) {
+        let mut limit = self.limit.lock();
+        *limit = limit.checked_add_signed(by).expect("only what was added is taken away");
+        let text = (*limit).min(u16::MAX.into()).to_string();
+        if let Err(error) = (&self.file).write_all(text.as_bytes()) {
+            tracing::debug!(%error, "the limit on background requests stays as it is");
+        }
+    }
+}
+
+impl Drop for ExtraSlot<'_> {
+    fn drop(&mut self) {
+        self.0.change(-1);
+    }
+}
