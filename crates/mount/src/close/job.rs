@@ -4,7 +4,9 @@
 //! wrote, cannot have sent it. That is so for a shell that waits for its step.
 //! Wherever this cannot be proved, the job is taken to have sent it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use tokio::time::Instant;
 
 use crate::procfs::{Activity, Pid, Processes};
 

@@ -109,7 +109,8 @@ struct Writer {
 
 /// Who may still declare a draft whole, after a death.
 enum Unfinished {
-    /// The dead had only inherited the file, as a job's workers do. The job may have ended them when they were done.
+    /// The dead had only inherited the file, as a job's workers do. The job may have ended them when they were done,
+    /// unless the output of each that `had_written` is known to be cut short.
     ByWorkers { common_ancestors: Vec<Pid>, had_written: bool, was_cut_short: bool },
     /// Nobody. The dead had opened the file itself, or somebody has been told that it is not saved.
     ForGood,
@@ -304,8 +305,11 @@ impl Writers {
         }) = &self.unfinished
         {
             common_ancestors.retain(|it| of_others.contains(it));
-            (had_written, was_cut_short) =
-                (had_written || *others_had, was_cut_short || *others_were);
+            // One worker's crash must not cost the output of those that the job has ended.
+            if *others_had {
+                was_cut_short = *others_were && (was_cut_short || !had_written);
+            }
+            had_written |= others_had;
         }
         let is_for_good = writer.has_opened || matches!(self.unfinished, Some(Unfinished::ForGood));
         self.unfinished = Some(match is_for_good {

@@ -22,6 +22,8 @@ struct Process {
     fatal_signal: Option<i32>,
     /// Set while it sleeps: how many steps it had taken by then.
     asleep_after: Option<u64>,
+    /// How many more looks find it awake before that, and how much processor time it uses between two.
+    awake: (u32, Duration),
     has_siblings: bool,
     is_unreadable: bool,
     /// Nothing if they cannot be seen.
@@ -34,6 +36,7 @@ const NEW: Process = Process {
     has_succeeded: false,
     fatal_signal: None,
     asleep_after: None,
+    awake: (0, Duration::ZERO),
     has_siblings: false,
     is_unreadable: false,
     descriptors: Some(0),
@@ -86,8 +89,11 @@ impl Processes for Table {
     }
 
     fn activity(&self, process: Pid) -> Option<Activity> {
-        let steps = self.0.lock()[&process].asleep_after?;
-        Some(Activity { is_asleep: true, processor_time: Duration::from_secs(steps) })
+        let mut table = self.0.lock();
+        let Process { asleep_after, awake: (looks, each), .. } = table.get_mut(&process)?;
+        let processor_time = Duration::from_secs((*asleep_after)?) - *each * *looks;
+        let is_asleep = std::mem::replace(looks, looks.saturating_sub(1)) == 0;
+        Some(Activity { is_asleep, processor_time })
     }
 
     fn fate(&self, _: Pid) -> Option<Box<dyn Fate>> {
@@ -260,6 +266,35 @@ fn a_job_does_not_answer_for_a_step_that_it_cannot_have_ended() {
     check(
         "s opens, s sleeps, a sleeps, w writes, s sleeps, w gets SIGKILL, w is killed, a exits = Save",
     );
+}
+
+#[test]
+fn one_crash_does_not_cost_the_output_of_the_workers_that_the_job_has_ended() {
+    let (crashes, is_ended) = ("a gets SIGSEGV, a is killed", "b gets SIGTERM, b is killed");
+    check(&format!("s opens, a writes, b writes, {crashes}, {is_ended}, s exits = Save"));
+    check(&format!("s opens, a writes, b writes, {is_ended}, {crashes}, s exits = Save"));
+    check(&format!("s opens, a writes, {crashes}, {is_ended}, s exits = Cancel"));
+    check(&format!("s opens, a writes, {is_ended}, {crashes}, s exits = Cancel"));
+    check(&format!(
+        "s opens, a writes, b writes, {crashes}, b gets SIGSEGV, b is killed, s exits = Cancel"
+    ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_that_writes_early_waits_for_its_job_to_fall_asleep() {
+    let is_proved_asleep = async |awake, life| {
+        let (table, step) = (Table::default(), Pid::from(b'a'));
+        let shell = Process { asleep_after: Some(1), awake, ..NEW };
+        table.0.lock().extend([(SHELL, shell), (step, Process { life, ..NEW })]);
+        let job = Job::of(&table, step, vec![SHELL]).unwrap();
+        job.once_asleep(&table).await.is_some_and(|job| job.has_slept_since(&table))
+    };
+    let millisecond = Duration::from_millis(1);
+    assert!(is_proved_asleep((5, millisecond), Life::Running).await);
+    assert!(is_proved_asleep((500, Duration::ZERO), Life::Running).await, "it waits for a core");
+    assert!(!is_proved_asleep((500, millisecond), Life::Running).await, "it has other work");
+    assert!(!is_proved_asleep((u32::MAX, Duration::ZERO), Life::Running).await);
+    assert!(!is_proved_asleep((5, millisecond), Life::Doomed).await, "it has sent the signal");
 }
 
 #[test]
