@@ -8,7 +8,9 @@
 or got `SIGKILL` while all its ancestors up to the opener had been asleep since its first unsaved write (`close/job.rs`). Their processor time shows that.
 
 **Where the promises collide**, confirmed data wins, and the old version can be restored. A file that is written to under a lock makes the same calls whether or not the lock stands for it, so it is saved.
-Nothing shows who sent a signal, so a worker's output is saved if the signal is a request to end, such as `SIGTERM`, or if the job has run meanwhile or has other threads or processes.
+Nothing shows who sent a signal, so a worker's output is saved if the signal is a request to end, such as `SIGTERM`, or if the job has run meanwhile or has other threads or processes. That is [981](981-half-under-a-lock-or-a-job.md).
+
+**A hole in the first fix.** One worker's crash also dropped the output of all that the job had ended, though it exited with 0, which is bug 304 again. Now the exit saves unless every dead worker that wrote was cut short.
 
 **Test.** `killed-writers-half-is-saved.py`, `only-what-a-lock-or-a-job-stands-for-is-saved.py`, the table in `close/tests.rs`, and the model.
 
