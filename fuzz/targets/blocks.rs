@@ -82,7 +82,10 @@ fn genuine(id: BlockId) -> Option<Block> {
 fn read(disk: &Disk, id: BlockId, pages: Range<u32>) {
     let read = disk.read(id, pages.clone());
     if let Ok(checked) = read.and_then(|(sums, data)| Pages::check(id, pages.clone(), sums, data)) {
-        assert_eq!(Ok(checked), genuine(id).unwrap().slice(pages));
+        let genuine = genuine(id).unwrap().slice(pages.clone()).unwrap();
+        assert_eq!(checked.data(), genuine.data());
+        // A part of a block comes with its neighbours' checksums, which nothing has checked.
+        assert!(pages != id.span.pages() || checked == genuine);
     }
 }
 

@@ -10,7 +10,7 @@ A node computes the proof itself from what a writer sends, and the scrub's audit
 
 **Test.** `a_forgery_with_the_right_crc_does_not_reach_a_reader_of_part_of_the_span`, and `a_forged_page_is_not_authentic_however_much_of_its_proof_is_forged_too`.
 Three tests of `blocks` follow the format: the room of a long block, where a page's checksum is, and the golden sums. The last are now this code's own output. The golden parity has not changed.
-The long block of `disk_crashes.rs` is 2,000 bytes shorter, so that it takes the same room as before.
+The long block of `disk_crashes.rs` is 2,000 bytes shorter, so that it takes the same room as before. The fuzz target compares the sums only of whole blocks, and the bytes of every read.
 
 **Cost.** Disk and wire formats, and span digests. A block's sums take 20 bytes a page where they took 4, which is 0.5% of it, and 84 bytes or more besides. A short read of a 4 MiB block fetches about 2 KiB more.
 A reader hashes all that it reads with BLAKE3, which was not measured.
