@@ -10,3 +10,6 @@ A create tries again by itself, and with `O_RDONLY` it opens the file of whoever
 **Test.** `an_open_succeeds_whatever_another_mount_does_to_the_file_meanwhile`.
 
 **Cost.** None.
+
+**Hole.** The test failed in 2 runs of 14: an open with `O_RDONLY | O_CREAT` gave `ENOENT`. Its lookup had found a draft, which was saved and then moved away by the other mount before the open fetched its entry.
+That now has the kernel walk again, as when the name has another file. In a loop of the same calls, 5 opens in 12,938 failed before, and none in 64,503 after.

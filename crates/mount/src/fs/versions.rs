@@ -43,7 +43,12 @@ impl FileSystem {
         if let Some(file) = inode.file {
             return Ok(file);
         }
-        let found = caller.client().lookup(inode.place.as_ref().ok_or(Error::WALK_AGAIN)?).await?;
+        let place = inode.place.as_ref().ok_or(Error::WALK_AGAIN)?;
+        let found = match caller.client().lookup(place).await {
+            // It is for the kernel's walk to find the name free, since an open may then create the file.
+            Err(error) if error.is(No::NotFound) => return Err(Error::WALK_AGAIN),
+            found => found?,
+        };
         let stat = stat_of_found(&found);
         match found.value.entry {
             Entry::File(file) if inode.is(&stat, Some(&file)) => {
