@@ -14,3 +14,5 @@
 it was given (`Client::without_links_in_last`): `put-r-follows-a-link-that-comes-later.py`. Python's `put` and `copy` went through links below their target too, and now refuse one that is there when they come
 to it: `test_a_copy_follows_no_link_below_its_target`. They, and `rm` with a `maxdepth` or a pattern, now write through the same
 view, and so follow none that comes later either: `test_a_link_that_takes_a_directorys_place_during_a_call_is_not_followed`.
+That compared each path with every path that the caller had named, which took 10 s for a list of 5,000 and grew with the square. It now looks up a path's ancestors:
+`test_a_call_with_many_paths_does_not_compare_each_with_all_the_others`.

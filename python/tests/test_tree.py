@@ -5,6 +5,8 @@ import errno
 import fsspec
 import pytest
 
+from tidewater._copying import copying, depth_below_target
+
 
 @pytest.fixture
 def tree(fs, home):
@@ -110,6 +112,15 @@ def test_a_link_that_takes_a_directorys_place_during_a_call_is_not_followed(
             top, call = (tree, fs.copy) if how == "copy" else (tmp_path, fs.put)
             call(f"{top}/new/", f"{tree}/prices", recursive=True)
     assert fs.cat(f"{tree}/dir/a") == b"dir/a"
+
+
+def test_a_call_with_many_paths_does_not_compare_each_with_all_the_others():
+    # That would take hours.
+    paths = [f"/table/part-{number}" for number in range(200_000)]
+    with copying([*paths, "/table/", "/other/deep"]):
+        assert not any(map(depth_below_target, paths))
+        others = "/table/part-1/a/b", "/table/new", "/table", "/other", "/other/deeper/a"
+        assert list(map(depth_below_target, others)) == [2, 1, 0, 0, 0]
 
 
 def test_get_closes_the_file_that_gets_private_bytes(fs, tree, tmp_path):

@@ -7,13 +7,16 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 
+Names = tuple[str, ...]
+
 # The targets that the caller named, and the source of each file that has been written.
-_call: ContextVar[tuple[list[str], dict[str, str]] | None] = ContextVar("copy", default=None)
+_call: ContextVar[tuple[set[Names], dict[str, str]] | None] = ContextVar("copy", default=None)
 
 
 @contextmanager
 def copying(targets: str | list[str]) -> Iterator[None]:
-    before = _call.set((targets if isinstance(targets, list) else [targets], {}))
+    paths = targets if isinstance(targets, list) else [targets]
+    before = _call.set((set(map(_names, paths)), {}))
     try:
         yield
     finally:
@@ -28,7 +31,11 @@ def take_target(source: str, target: str) -> None:
 
 def depth_below_target(path: str) -> int:
     """How many names at the end of `path` the call came to by itself. None of them may be a link."""
-    targets = call[0] if (call := _call.get()) else []
-    tops = [top.rstrip("/") + "/" for top in targets]
-    rests = [f"{path}/".removeprefix(top) for top in tops if f"{path}/".startswith(top)]
-    return min((len(list(filter(None, rest.split("/")))) for rest in rests), default=0)
+    targets, names = call[0] if (call := _call.get()) else set(), _names(path)
+    # A call may name a million targets, so this looks up the path's few ancestors.
+    depths = range(len(names) + 1)
+    return next((depth for depth in depths if names[: len(names) - depth] in targets), 0)
+
+
+def _names(path: str) -> Names:
+    return tuple(filter(None, path.split("/")))
