@@ -17,4 +17,9 @@ up to a retention period and 5 s more. That goes for a lost file too, so a read 
 **Limit.** A client that is stopped, or cannot reach its region, for seven eighths of the retention cannot be told from a dead one. And a pin puts a purge off for no longer than `region_grace`, or any user who may read could fill the cluster for good.
 There is no limit on how many files one user pins, since a file has one pin however many ask, and a limit would break the promise for the next file.
 
+A client hears of a shorter retention at once if it is connected. If its node has just restarted that can take a minute, in which a file that is past the new retention is purged.
+
+**Hole.** A client keeps to one metadata node while that answers. If that node alone had no route to the leader, no pin was logged, while the others moved the tide mark on, and the file was purged.
+The client now asks the other replicas too: `open_files_are_kept_while_one_metadata_node_has_no_route_to_the_primary`.
+
 **Failed attempt.** Having the benchmark take "no such file" for "retry" only hid the bug, and was undone.

@@ -14,6 +14,7 @@ use tidewater_protocol::{FileId, ShardId, Time, read};
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
+use crate::retry::deadline_after;
 
 /// How often a client with open files looks for pins that are due. It asks nobody for that. A guess
 /// that suits a retention of a second or two.
@@ -95,7 +96,9 @@ impl Client {
         for batch in pins.chunks(read::Pin::MAX_FILES) {
             let call = read::Pin { shard, files: batch.iter().map(|it| it.file).collect() };
             let sent = Instant::now();
-            is_logged = is_logged && self.call_replica(shard.into(), &call).await == Ok(true);
+            let send =
+                self.call_replicas(shard.into(), &call, deadline_after(self.timeout), |&it| it);
+            is_logged = is_logged && send.await == Ok(true);
             let retry_at = Instant::now() + LONGEST_PAUSE.min(period / TRIES_IN_PERIOD);
             for mut state in batch.iter().map(|it| it.state.lock()) {
                 if is_logged {

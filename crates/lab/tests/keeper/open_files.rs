@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_client::Reader;
 use tidewater_lab::cluster::Shape;
-use tidewater_lab::sim::Death;
+use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::{ClusterMap, NodeKind, RegionId};
 
 use crate::absent_regions::until_empty;
@@ -107,5 +107,22 @@ fn a_client_that_has_gone_keeps_nothing() {
         assert!(!shelf.blocks(EAST).is_empty());
         caller.machine.stop(Death::Kill);
         until_empty(shelf, EAST).await
+    });
+}
+
+/// Whichever node the reader keeps to is cut off in its turn. That node still answers, and the others move the tide mark on.
+#[test]
+fn open_files_are_kept_while_one_metadata_node_has_no_route_to_the_primary() {
+    check(0..2, Shape { retention: RETENTION, learners: 3, ..shape(2, 6) }, async |shelf| {
+        for learner in shelf.cluster.nodes(WEST, NodeKind::Meta) {
+            let open = open_three(shelf, WEST).await;
+            take_names(shelf).await;
+            let route = Route::between(Side::of([&learner.machine]), Side::Region(EAST));
+            let cut = shelf.world.afflict(route, Trouble::Cut);
+            pass_s(40).await;
+            shelf.world.mend(cut);
+            read_and_close(shelf, open).await?;
+        }
+        Ok(())
     });
 }
