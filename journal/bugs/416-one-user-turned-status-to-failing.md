@@ -12,5 +12,5 @@ Signed receipts that are checked only when a span is missed would cost less at a
 **Test.** `attacks::false_crc`, and `hostile_writers.rs`: `a_file_whose_writer_left_blocks_out_is_no_loss_of_the_clusters` and the three after it. The bad spans of `last_copies.rs` had only a wrong CRC, which is now no loss.
 They have a wrong digest too, and the tests expect the same of them. The tests of `hostile_writers.rs` that need a saved layout without blocks now save it as a host.
 
-**Cost.** With a `user` credential, a save of over 1 KiB takes one more round trip within its region, and one more call for each block. It is refused while the metadata node cannot reach enough of a span's disks.
+**Cost.** With a `user` credential, a save of over 1 KiB takes one more round trip within its region, and one more call for each block. It is refused while [no metadata node](940-a-node-without-a-route-to-the-disks.md) of its replica set can reach enough of a span's disks.
 A `host` or an `admin` is not checked, and pays nothing. See also [605](605-copies-spread-a-forgery.md).

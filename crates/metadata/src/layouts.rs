@@ -6,14 +6,16 @@
 //! A host or an admin is trusted to have stored its blocks, as it is trusted with everybody's files.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::ready;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_net::Context;
+use tidewater_net::{Context, Router};
 use tidewater_protocol::block::{ConfirmBlock, Refusal, SpanId};
+use tidewater_protocol::upkeep::FindBlocks;
 use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes, Site, Volume};
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{
@@ -38,6 +40,12 @@ const MAX_REMEMBERED: usize = 4 * MAX_SPANS;
 #[derive(Default)]
 pub struct FoundSpans(Mutex<HashSet<(RegionId, SpanId)>>);
 
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, |node, _, FindBlocks { file, layout }| async move {
+        node.volume_that_lacks(file, &layout).await
+    });
+}
+
 impl Node {
     /// Gives a user's new file an epoch that no site has, unless all of its spans are found. Its group then
     /// refuses it with [`No::SiteChanged`](tidewater_protocol::No::SiteChanged), or knows it for a repeat.
@@ -54,10 +62,20 @@ impl Node {
         if self.is_primary() {
             self.require_leader(group)?;
         }
-        if let Some(volume) = Box::pin(self.volume_that_lacks(file.id, layout)).await? {
+        if let Some(volume) = Box::pin(self.volume_that_lacks(file.id, layout)).await?
+            && !Box::pin(self.does_another_find(group, file.id, layout)).await
+        {
             file.epochs.insert(volume, Epoch::default());
         }
         Ok(())
+    }
+
+    /// This node may be the only one without a route to the disks, and a save cannot always go to another.
+    async fn does_another_find(&self, group: GroupId, file: FileId, layout: &Layout) -> bool {
+        let (map, call) = (self.map(), FindBlocks { file, layout: layout.clone() });
+        let others = map.replicas(group, self.region).iter().filter(|&&node| node != self.id);
+        let answers: FuturesUnordered<_> = others.map(|&it| self.call_node(it, &call)).collect();
+        answers.any(|answer| ready(answer == Ok(None))).await
     }
 
     /// The volume of a span of the file that is not found, if there is one.

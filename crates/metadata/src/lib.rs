@@ -121,6 +121,7 @@ impl MetadataServer {
             inspect::routes,
             primary::routes,
             writes::routes,
+            layouts::routes,
             steps::routes,
             upkeep::routes,
             replication::routes,

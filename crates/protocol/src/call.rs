@@ -125,6 +125,7 @@ methods! {
     150 GetRemovedDir: Meta,
     29 Wave: Meta,
     39 ConfirmMap: Meta,
+    147 FindBlocks: Meta,
 
     // The time, from any metadata node.
     28 ReadClock: Reader | Storage,

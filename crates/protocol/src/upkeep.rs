@@ -152,6 +152,17 @@ pub struct AreKept {
 }
 call!(AreKept => Vec<bool>);
 
+/// Has another metadata node look for the blocks of a user's new file, which the caller did not find.
+/// The reply is the volume of a span that is not found, if there is one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindBlocks {
+    /// The file.
+    pub file: FileId,
+    /// Where its writer says that they are.
+    pub layout: Layout,
+}
+call!(FindBlocks => Option<crate::VolumeId>);
+
 impl AreReplicated {
     /// The most files in one call. A guess: the node may have to read each record from its disk.
     pub const MAX_FILES: usize = 256;

@@ -14,7 +14,6 @@ use tidewater_protocol::{DiskId, GroupId, No, NodeId, VolumeId};
 use tokio::time::Instant;
 
 use super::{BlockError, Unwritten};
-use crate::retry::Purpose;
 use crate::{Client, Result};
 
 /// A span is kept as copies if its blocks would be shorter than this. Then no read of this length
@@ -77,7 +76,10 @@ impl Client {
         if open.state.lock().samples == seen {
             let (avoid_nodes, avoid_disks) = open.state.lock().avoided();
             let call = OpenVolumes { region: self.region(), avoid_nodes, avoid_disks };
-            let sample = self.call(Purpose::Read, GroupId::Registry, &call, deadline).await?;
+            // A replica offers only the disks that it hears itself.
+            let hears_enough = |it: &Opening| it.full || !it.copies.is_empty();
+            let sample =
+                self.call_replicas(GroupId::Registry, &call, deadline, hears_enough).await?;
             self.learn_of_nodes(&sample.copies, deadline).await?;
             self.learn_of_nodes(&sample.coded, deadline).await?;
             open.state.lock().take_in(sample);
