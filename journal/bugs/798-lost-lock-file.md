@@ -16,4 +16,5 @@ A truncation whose save has failed under a lock follows exactly the version that
 A holder's writes also wait for the lease's shard once that has been down for over 20 s.
 
 **Limits.** A late write is never logged after the next holder's. But a read in the primary does not wait for a write that is logged and not yet committed. If that takes over 5 s, the next holder may miss it; the writer then
-finds its lease lost and reports an unknown outcome. Appends that have waited out an outage, or share a draft with another writer's, are saved whoever has the lock. Only a process's first 64 open claims count.
+finds its lease lost and reports an unknown outcome. Appends that have waited out an outage, or share a draft with another writer ([970](970-lost-lock-ended-anothers-log.md)), are saved whoever has the lock. A lease is dropped after an hour's silence even if nobody
+wanted it, and then counts as lost. Only a process's first 64 open claims count.

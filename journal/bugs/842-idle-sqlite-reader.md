@@ -1,11 +1,14 @@
-# 842: an idle read-only SQLite connection fails another's queries
-
-**Open.**
+# 842: an idle read-only SQLite connection failed another's queries
 
 **Showed.** Two processes on one mount had connections with `mode=ro`, and one had made no query. After a commit the other got "disk I/O error".
 
-**Cause.** They share the old version's kernel inode. A grant moves that only if each other reader is between two `fcntl` locks. One that has never locked cannot be told from `cp`, which must keep its version.
+**Cause.** They shared the old version's kernel inode. A grant moves that only if each other reader is between two `fcntl` locks. One that has never locked cannot be told from `cp`, which must keep its version.
 
-**Left to try.** Give each process an inode of its own for a file that has been updated in place. Its readers would then share no cache.
+**Fix.** An open to read sees the file's first bytes. If they are SQLite's header and another process has the inode open, the open takes a detour to an inode of its own.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script, and `processes_that_open_a_database_at_once_each_see_its_commits_and_a_copy_keeps_its_version`.
+
+**Cost.** Such an open walks its path twice, and each process fetches and caches the database for itself. `/proc` calls the earlier opener's file deleted, as it does after any commit. A database whose mode
+lets nobody write is shared as before.
+
+**Limits.** The inode is still shared if the file was empty at the open, or is opened by a path that cannot lead to another inode, such as `/proc/PID/fd` or a bind mount of the file.

@@ -35,12 +35,14 @@ struct Tenure {
     /// Nobody else has had the lease before this time. [`Time::MAX`] once it has ended without being lost.
     until: Mutex<Time>,
     is_given_up: AtomicBool,
+    /// Whether its shard has been found not to have it after its term.
+    is_missing: AtomicBool,
 }
 
 impl Guard {
     pub(crate) fn new(lease: Lease, unlisted: Option<Inode>) -> Guard {
-        let (until, is_given_up) = Default::default();
-        Guard(Arc::new(Tenure { lease, unlisted, until, is_given_up }))
+        let (until, is_given_up, is_missing) = Default::default();
+        Guard(Arc::new(Tenure { lease, unlisted, until, is_given_up, is_missing }))
     }
 
     /// Tells it from other guards.
@@ -51,6 +53,11 @@ impl Guard {
     /// Whether the lease has ended without being lost, so that this refuses nothing any more.
     pub fn is_lifted(&self) -> bool {
         *self.0.until.lock() == Time::MAX
+    }
+
+    /// Whether a renewal has found the lease gone. [`Client::require_guards`] then tells whether it was lost.
+    pub fn may_be_lost(&self) -> bool {
+        self.0.is_missing.load(Relaxed) && !self.is_lifted()
     }
 
     /// Whether its holder has let go of the lease, lost or not.
@@ -73,6 +80,7 @@ impl Guard {
             Ok(time) => *until = (time + TERM).max(*until),
             // It had not run out, so it was released, or it was a claim and its name has got an entry.
             Err(Error::No(No::LeaseLost, time)) if time < *until => *until = Time::MAX,
+            Err(Error::No(No::LeaseLost, _)) => self.0.is_missing.store(true, Relaxed),
             Err(_) => {}
         }
     }

@@ -397,6 +397,12 @@ impl Writers {
         self.processes.has_open(thread, self.file, &WRITING) == Some(true)
     }
 
+    /// The writers that may still have the draft open, and have nothing unsaved in it.
+    pub fn idle(&self) -> Vec<Pid> {
+        let saved = self.by_process.iter().filter(|(_, it)| !it.has_unsaved_writes).map(|it| *it.0);
+        saved.filter(|&it| !self.processes.has_ended(it) && self.may_still_write(it)).collect()
+    }
+
     /// Whether an unlock has to save the draft for the process. A lock does not stand for a file that was left
     /// alone while it was held, and that may be half written.
     pub fn has_changes_of(&self, process: Pid, locked_at: Instant) -> bool {

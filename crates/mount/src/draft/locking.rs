@@ -6,7 +6,7 @@ use tidewater_client::{Found, Guard, Inode, InodeNumber, Located, No, Onto, Time
 use tidewater_protocol::{Access, Entry};
 
 use super::{Base, Draft, Origin, Work};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::inodes::{Place, number_of, stat_of_found};
 use crate::locks::Guards;
 use crate::procfs::Pid;
@@ -63,17 +63,37 @@ impl Draft {
         }
     }
 
-    /// Comes before each change, whose save then depends on the thread's locks. Those do not stand for its standard
-    /// error, where it may have to say that it has lost one.
+    /// Comes before each change, whose save then depends on the thread's locks.
     pub(super) fn guard_change(&self, work: &mut Work, thread: Pid) {
+        let guards = self.guards_of(work, thread);
+        work.guards.add(guards);
+    }
+
+    /// The same for an append. One whose lock is known to be lost is refused at once, since a shell hears of that
+    /// and not of a save, and the log stays sound for its other writers.
+    pub(super) async fn guard_append(&self, work: &mut Work, thread: Pid) -> Result<()> {
+        let guards = self.guards_of(work, thread);
+        let doubtful: Vec<_> = guards.iter().filter(|it| it.may_be_lost()).cloned().collect();
+        if !doubtful.is_empty() {
+            let client = self.outline.lock().client.guarded_by(doubtful);
+            if client.require_guards().await.is_err_and(|error| error.is(No::LeaseLost)) {
+                return Err(Error::CONFLICT);
+            }
+        }
+        work.guards.add(guards);
+        Ok(())
+    }
+
+    /// The thread's locks. Those do not stand for its standard error, where it may have to say that it has lost one.
+    fn guards_of(&self, work: &mut Work, thread: Pid) -> Vec<Guard> {
         if !self.is_dirty() {
             work.guards = Guards::default();
         }
         let (locks, processes) = (&self.desk.locks, &*self.desk.processes);
-        work.guards.add(locks, thread, || {
+        work.guards.of(locks, thread, || {
             let (guards, file) = (locks.guards_of(processes, thread), self.writers.lock().file);
             if guards.is_empty() || processes.is_stderr(thread, file) { Vec::new() } else { guards }
-        });
+        })
     }
 
     /// What a save depends on. An append undoes nothing, so a lost lock does not cost a log the lines of other writers,
@@ -81,6 +101,18 @@ impl Draft {
     pub(super) fn guards(&self, work: &Work, onto: Onto) -> Vec<Guard> {
         let is_spared = onto.appends() && (work.guards.has_bystanders || self.is_pending(work));
         if is_spared { Vec::new() } else { work.guards.all() }
+    }
+
+    /// An append has been refused for a lost lock. That would end the log for all who have it open, so this spares it
+    /// if one of them has no part in that lock. Returns whether to try again.
+    pub(super) fn spare_for_bystander(&self, work: &mut Work) -> bool {
+        let (locks, processes) = (&self.desk.locks, &*self.desk.processes);
+        let has_lost = |it: &Guard| it.may_be_lost() && work.guards.include(it);
+        let is_bystander = |&it: &Pid| !locks.guards_of(processes, it).iter().any(has_lost);
+        let is_news =
+            !work.guards.has_bystanders && self.writers.lock().idle().iter().any(is_bystander);
+        work.guards.has_bystanders |= is_news;
+        is_news
     }
 
     /// A save has failed. The lock may end before the next, which must not then overwrite the next holder's work.

@@ -285,7 +285,10 @@ impl Draft {
         job.into_iter().for_each(|job| self.writers.lock().note_sleeping(job));
         let (size, appends) = (self.size(), offset.is_none());
         self.writers.lock().note_message(thread, len);
-        self.guard_change(&mut work, thread);
+        match appends {
+            true => self.guard_append(&mut work, thread).await?,
+            false => self.guard_change(&mut work, thread),
+        }
         let admitted = self.writers.lock().written_by(thread, appends);
         let is_log = || self.writers.lock().is_log();
         let offset = offset.map_or(size, |it| self.outline.lock().locate(it, len, is_log));

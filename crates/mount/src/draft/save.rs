@@ -236,6 +236,8 @@ impl Draft {
                 ClientError::No(No::Fenced, _) | ClientError::Refused(Failure::Unreadable)
                     if was_streamed => {}
                 ClientError::No(No::LeaseLost, _) if fence.is_some_and(|it| it.is_lifted()) => {}
+                ClientError::No(No::LeaseLost, _)
+                    if onto.appends() && self.spare_for_bystander(work) => {}
                 ClientError::No(No::Outdated, _) if may_overwrite_claim => {
                     self.outline.lock().give_up_claim();
                     work.claim = None;

@@ -4,7 +4,9 @@
 //! locked often only stands for others. A grant brings the new holder's descriptors of the locked file to its
 //! newest version, and has the reads fail of those that cannot follow.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use tidewater_client::{Found, InodeNumber, Located, Timed};
@@ -156,13 +158,24 @@ impl FileSystem {
                 if is_own && newest.is_some() {
                     return Err(Error::CONFLICT);
                 }
-                // Another's read would bring the old pages back, and the kernel serves those unasked.
-                let (processes, holder, ino) =
-                    (self.desk.processes.clone(), wanted.process, readers[0].ino);
-                self.client.env().blocking(move || processes.bypass_cache(holder, ino)).await;
+                self.keep_out_old_pages(readers[0].ino, wanted.process).await?;
             }
         }
         Ok(true)
+    }
+
+    /// Another's read would bring an outdated inode's pages back, and the kernel serves those unasked. So the `holder`'s
+    /// reads bypass the cache. Its mappings cannot, so the others' reads do too.
+    async fn keep_out_old_pages(&self, ino: Ino, holder: Pid) -> Result<()> {
+        let mut readers = BTreeSet::from([holder]);
+        if self.inode(ino)?.stat.size > 0 {
+            let is_news = |it: &Arc<Open>| it.ino == ino && !it.is_uncached.swap(true, SeqCst);
+            readers.extend(self.files.all().into_iter().filter(is_news).map(|it| it.process));
+        }
+        let processes = self.desk.processes.clone();
+        let bypass = move || readers.into_iter().for_each(|it| processes.bypass_cache(it, ino));
+        self.client.env().blocking(bypass).await;
+        self.drop_pages(ino, 0).await
     }
 
     /// Brings a saved version's inode to the `newest`. All who have it open share its pages, so it follows a rewrite

@@ -36,6 +36,9 @@ const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
 /// many times, half a second or more apart, with no read in between. A guess at what no reader of the old version does.
 const MAX_IDLE_LOOKS: u8 = 3;
 
+/// The bits of a mode that let somebody write.
+const ANY_WRITE: u16 = 0o222;
+
 impl FileSystem {
     /// The entry that a file's inode stands for. A lookup brought that, unless the inode came from a draft.
     pub(super) async fn saved_file(&self, caller: &Caller, ino: Ino) -> Result<Arc<File>> {
@@ -64,6 +67,34 @@ impl FileSystem {
         let reading =
             async { Reading::new(caller.client().clone(), reader?, inode.is_cached).await };
         Ok(Box::new(reading.await.map_err(tidewater_client::Error::after_lookup)?))
+    }
+
+    /// Keeps a database's inode for the caller's process. False if another has it, and the caller needs its own.
+    ///
+    /// A grant can move an inode to the next commit only with all who have it open, and an SQLite connection that has
+    /// not locked yet looks like `cp`, which must keep its version. So processes share no database that can be written.
+    pub(super) fn take_tenancy(
+        &self,
+        caller: &Caller,
+        ino: Ino,
+        reading: &mut Reading,
+    ) -> Result<bool> {
+        {
+            let mut inodes = self.desk.inodes.lock();
+            let Inode { tenant, stat, .. } = inodes.get(ino)?;
+            if stat.access.mode & ANY_WRITE == 0
+                || (tenant.is_none() && !reading.has_database_header())
+            {
+                return Ok(true);
+            }
+        }
+        let Some(thread) = self.desk.processes.thread(caller.thread) else { return Ok(true) };
+        let mut inodes = self.desk.inodes.lock();
+        let tenant = inodes.get(ino)?.tenant.get_or_insert_default();
+        let process = tenant.upgrade().unwrap_or_else(|| Arc::new(thread.process));
+        *tenant = Arc::downgrade(&process);
+        reading.tenancy = Some(process).filter(|it| **it == thread.process);
+        Ok(reading.tenancy.is_some())
     }
 
     pub(super) async fn read_saved(

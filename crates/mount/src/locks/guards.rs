@@ -88,22 +88,38 @@ fn is_held_by(lock: &Lock, lineage: &[Pid], processes: &dyn Processes) -> bool {
 #[derive(Default)]
 pub struct Guards {
     by_id: HashMap<LeaseId, Guard>,
-    /// The count of grants at each thread's last change. It saves reading `/proc` for each write.
-    known_threads: HashMap<Pid, u64>,
-    /// Whether some of the changes were made under none.
+    /// The count of grants at each thread's last change, and its leases then. It saves reading `/proc` for each write.
+    known_threads: HashMap<Pid, (u64, Vec<Guard>)>,
+    /// Whether some of the changes were made under none, or another writer has the file open to go on.
     pub has_bystanders: bool,
 }
 
 impl Guards {
-    /// Notes a change by `thread`, whose leases are found by `look`.
-    pub fn add(&mut self, locks: &Locks, thread: Pid, look: impl FnOnce() -> Vec<Guard>) {
+    /// The leases of `thread`. They are found by `look`, unless none has been granted or given up since it last was.
+    pub fn of(
+        &mut self,
+        locks: &Locks,
+        thread: Pid,
+        look: impl FnOnce() -> Vec<Guard>,
+    ) -> Vec<Guard> {
         let grants = locks.grants.load(SeqCst);
-        if self.known_threads.insert(thread, grants) != Some(grants) {
-            let guards = look();
-            self.has_bystanders |= guards.is_empty();
-            self.by_id.retain(|_, it| !it.is_lifted());
-            self.by_id.extend(guards.into_iter().map(|it| (it.id(), it)));
+        let is_current =
+            |(at, own): &(u64, Vec<Guard>)| *at == grants && !own.iter().any(Guard::is_given_up);
+        if !self.known_threads.get(&thread).is_some_and(is_current) {
+            self.known_threads.insert(thread, (grants, look()));
         }
+        self.known_threads[&thread].1.clone()
+    }
+
+    /// Notes a change that is made under `guards`.
+    pub fn add(&mut self, guards: Vec<Guard>) {
+        self.has_bystanders |= guards.is_empty();
+        self.by_id.retain(|_, it| !it.is_lifted());
+        self.by_id.extend(guards.into_iter().map(|it| (it.id(), it)));
+    }
+
+    pub fn include(&self, guard: &Guard) -> bool {
+        self.by_id.contains_key(&guard.id())
     }
 
     pub fn all(&self) -> Vec<Guard> {

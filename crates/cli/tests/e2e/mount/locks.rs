@@ -242,6 +242,59 @@ fn a_lost_lock_file_stops_every_write_of_its_holders_and_of_nobody_else() {
 }
 
 #[test]
+fn a_lost_lock_file_does_not_end_a_log_for_its_other_writers() {
+    let machine = Machine::new();
+    let mount = machine.mounts[0].process.id();
+    let script = r#"
+        write("a/lock", b"")
+        holder, daemon = Process(), Process()
+        daemon("log = create('a/log', os.O_APPEND); os.write(log, b'first '); os.fsync(log)")
+        holder("lock = os.open('a/lock', os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX); log = create('a/log', os.O_APPEND)")
+        holder("os.write(log, b'held ')")  # It is as a rule still unsaved when the mount stops.
+        os.kill(mount, signal.SIGSTOP)
+        try:
+            with open("b/lock") as lock:
+                fcntl.flock(lock, fcntl.LOCK_EX)
+        finally:
+            os.kill(mount, signal.SIGCONT)
+        daemon("os.fsync(log)")
+
+        with raises(errno.ESTALE):
+            holder("os.mkdir('a/new')")
+        with raises(errno.ESTALE):
+            holder("os.write(log, b'late ')")
+        daemon("os.write(log, b'second '); os.fsync(log)")
+        holder("fcntl.flock(lock, fcntl.LOCK_UN); os.write(log, b'free'); os.close(log)")
+        assert read("b/log") == b"first held second free"
+        "#;
+    machine.python(&format!("\n        mount = {mount}{script}"));
+}
+
+#[test]
+fn processes_that_open_a_database_at_once_each_see_its_commits_and_a_copy_keeps_its_version() {
+    Machine::new().python(
+        r#"
+        import sqlite3
+        copier, *readers = [Process() for _ in range(7)]
+        writer = sqlite3.connect("b/db", isolation_level=None)
+        writer.execute("create table t as select 0 as n")
+        first = read("b/db")
+        connect = "db = sqlite3.connect('file:a/db?mode=ro', uri=True)"
+        together(lambda: copier("fd = os.open('a/db', os.O_RDONLY)"), *[lambda it=it: it(connect) for it in readers])
+        for n, reader in enumerate(readers, 1):
+            writer.execute("update t set n = ?", (n,))
+            assert reader("db.execute('select n from t').fetchall()") == [(n,)]
+        assert copier("os.read(fd, 1 << 20)") == first
+
+        # A path that always leads to the same inode.
+        holder = Process()
+        held = holder("os.open('a/db', os.O_RDONLY)")
+        assert read(f"/proc/{holder.pid}/fd/{held}") == read("b/db")
+        "#,
+    );
+}
+
+#[test]
 fn what_an_unlock_failed_to_save_does_not_overwrite_the_next_holders_work() {
     Machine::up("--regions 2 --storage-nodes 0 --shards 8", &["a", "b --region west"]).python(
         r#"
