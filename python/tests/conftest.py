@@ -24,6 +24,9 @@ class Cluster:
         line = [BINARY, "dev", command, self.directory, *arguments]
         return subprocess.run(line, check=True, stdout=subprocess.PIPE).stdout
 
+    def run(self, *arguments):
+        subprocess.run([BINARY, "--cluster", self.file, *arguments], check=True)
+
     def issue(self, role):
         """A cluster file with a credential for `role`."""
         file = self.directory / f"{role}.toml"

@@ -114,6 +114,18 @@ def test_a_link_that_takes_a_directorys_place_during_a_call_is_not_followed(
     assert fs.cat(f"{tree}/dir/a") == b"dir/a"
 
 
+@pytest.mark.parametrize("how", ["pattern", "list"])
+def test_one_rm_of_a_directory_and_its_entries_is_one_removal_to_restore(fs, cluster, tree, how):
+    fs.symlink("..", f"{tree}/dir/up")
+    listed = fs.find(f"{tree}/dir", withdirs=True, follow_links=False)
+    # What is named through a link is not in the tree, and goes too.
+    paths = f"{tree}/dir/**" if how == "pattern" else [*listed, f"{tree}/dir/up/file"]
+    fs.rm(paths, recursive=True)
+    assert below(tree, fs.ls(tree, detail=False)) == (["file"] if how == "pattern" else [])
+    cluster.run("restore", f"{tree}/dir")
+    assert fs.find(f"{tree}/dir", withdirs=True, follow_links=False) == listed
+
+
 def test_a_call_with_many_paths_does_not_compare_each_with_all_the_others():
     # That would take hours.
     paths = [f"/table/part-{number}" for number in range(200_000)]

@@ -435,6 +435,8 @@ class TidewaterFileSystem(AbstractFileSystem):
         """Removes links, and never what they lead to. A pattern does not go through them either."""
         with before_write():
             paths = self.expand_path(path, False, maxdepth, follow_links=False) if path != [] else []
+            if recursive and maxdepth is None:
+                paths = self._tops(paths)
         named = self._strip_protocol(path if isinstance(path, list) else [path])
         with copying([_before_pattern(each) for each in named]):
             for each in reversed(paths):
@@ -444,6 +446,12 @@ class TidewaterFileSystem(AbstractFileSystem):
                     if not recursive:
                         raise
                     self._remove_tree(each, maxdepth)
+
+    def _tops(self, paths: list[str]) -> list[str]:
+        """Leaves out what goes with another of these. A restore of that one then brings it back."""
+        parents = {posixpath.dirname(each) for each in paths}.intersection(paths)
+        trees = {each for each in parents if self._type(each, follow=False) == "directory"}
+        return [each for each in paths if each == "/" or posixpath.dirname(each) not in trees]
 
     def _remove_tree(self, top: str, maxdepth: int | None) -> None:
         if maxdepth is None:

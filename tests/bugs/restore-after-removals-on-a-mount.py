@@ -41,6 +41,8 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 8) as c:
         check(top, f"some single removals and `{remove}`")
     for top, remove in ("star", "rm -r star/*; rmdir star"), ("both", "rm -r both/* both"):
         make(top, FILES), shell(remove), check(top, f"`{remove}`")
+    make("named", FILES), c.run("rm", "-r", "/named/1", "/named/a/1", "/named/a", "/named/")
+    check("named", "`tidewater rm -r` of some entries and then their directory")
 
     time.sleep(max(0, interrupted + 32 - time.monotonic()))  # The pause is what is tested.
     shell("rm -r twice"), check("twice", "two runs of `rm -r`")

@@ -1,10 +1,11 @@
 //! The commands that change the tree without moving contents.
 
+use std::collections::HashSet;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use tidewater_client::{Change, Client, No, SetTime, umask};
+use tidewater_client::{Bulk, Change, Client, No, SetTime, umask};
 
 use crate::options::Options;
 use crate::paths::{self, Refusals, destination, destinations, sources_and_target};
@@ -107,9 +108,12 @@ pub struct Rm {
 
 impl Rm {
     pub async fn run(self, options: &Options) -> Result<()> {
+        let named: HashSet<_> = self.paths.iter().map(PathBuf::as_path).collect();
         for_each(options, &self.paths, async |client, path| {
+            // If its directory goes too, a restore of that must bring it back.
+            let bulk = path.parent().filter(|it| named.contains(it)).map(|_| Bulk::Surely);
             let removed = match self.recursive {
-                true => client.remove_all(path).await,
+                true => client.in_bulk(bulk).remove_all(path).await,
                 false => client.remove(path).await,
             };
             unless(self.force.then_some(No::NotFound), removed)

@@ -1,0 +1,13 @@
+# 941: after one `rm` of a directory and its entries, `restore` brought back an empty directory
+
+**Showed.** Python's `fs.rm("dir/**", recursive=True)`, or of the list that `find` gives, and then `restore dir`, which exited with 0. Likewise `tidewater rm -r /d/a /d`.
+
+**Cause.** It came with [206](206-restored-directory-has-too-much.md). The entries were removed first, and so counted as gone before the directory's removal began.
+
+**Fix.** Python leaves out a path whose parent is a directory that it removes too. The command marks the removal of such a path as part of its parent's ([781](781-restore-after-two-removals.md)).
+
+**Test.** `test_one_rm_of_a_directory_and_its_entries_is_one_removal_to_restore`, and a case of `restore-after-removals-on-a-mount.py`.
+
+**Cost.** In Python, a listed path that does not exist is no error if its directory is listed too.
+
+**Limit.** A path is not known to be part of a removal if only a directory further above it is named.
