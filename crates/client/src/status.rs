@@ -23,10 +23,13 @@ use crate::{Client, Error, Result};
 /// Enough to connect to a node on another continent and ask it.
 const PATIENCE: Duration = Duration::from_millis(1500);
 
+/// For how long the nodes are asked again while none of them answers in that time. A guess.
+const TOTAL_PATIENCE: Duration = Duration::from_secs(6);
+
 /// A file is usually copied within a second or two. This is a guess at what no passing load explains.
 pub const OVERDUE_COPY: Duration = Duration::from_secs(60);
 
-const COPY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A wait for contents lasts at least until every disk that works has sent a heartbeat.
 pub(crate) const ALL_DISKS_HEARD: Duration = Heartbeat::PERIOD.saturating_mul(3);
@@ -55,12 +58,20 @@ impl Client {
     /// Asks every metadata node of every region how it is.
     pub async fn status(&self) -> Result<ClusterStatus> {
         let map = self.map();
-        let metadata = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
-        let asked = self.ask_status(&map, metadata.map(|(&id, _)| id));
-        let (nodes, storage) = tokio::join!(asked, self.ask_health(&map));
-        if nodes.is_empty() {
-            return Err(Error::RetryLater(Failure::Unreachable));
-        }
+        let began = Instant::now();
+        let (nodes, storage) = loop {
+            let metadata = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
+            let asked = self.ask_status(&map, metadata.map(|(&id, _)| id));
+            let (nodes, storage) = tokio::join!(asked, self.ask_health(&map));
+            if !nodes.is_empty() {
+                break (nodes, storage);
+            }
+            // When all are silent at once, it may be the caller that was held up.
+            if began.elapsed() >= TOTAL_PATIENCE.min(self.timeout) {
+                return Err(Error::RetryLater(Failure::Unreachable));
+            }
+            sleep(POLL_INTERVAL).await;
+        };
         let mut diverged = find_diverged(&map, &nodes, &nodes);
         if !diverged.is_empty() {
             // A learner that answered later than the voters may simply have had more time.
@@ -128,7 +139,7 @@ impl Client {
             if progressed.elapsed() > self.timeout {
                 return Err(Error::RetryLater(Failure::Behind));
             }
-            sleep(COPY_POLL_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 
@@ -146,7 +157,7 @@ impl Client {
                 }
                 _ => {}
             }
-            sleep(COPY_POLL_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 }

@@ -11,7 +11,6 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use tidewater_client::ClusterStatus;
 use tidewater_deploy::{Disk, Host};
-use tidewater_protocol::registry::DiskStatus;
 use tidewater_protocol::{ClusterMap, GroupId, Node, NodeId, NodeKind, RegionId, node};
 use tokio::time::{Instant, sleep};
 
@@ -22,8 +21,9 @@ use crate::output;
 /// A node that is added gets this plus the version of the map that adds it, so no id comes twice.
 const FIRST_ADDED_ID: u32 = 100_000;
 
-/// A disk looks at its volumes once a second, and then sends a heartbeat. This is a guess at ample time for both.
-const COUNT_PATIENCE: Duration = Duration::from_secs(10);
+/// How long `remove` waits to learn whether a node is needed. A guess at ample time for an election, or for a
+/// disk to look at its volumes and send a heartbeat.
+const DOUBT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// With fewer voters, a group stops when one is lost.
 const MIN_VOTERS: usize = 3;
@@ -175,6 +175,13 @@ impl Vouch {
     }
 }
 
+/// What keeps a node in the cluster, as the operator is told.
+enum Use {
+    Known(&'static str),
+    /// It may be needed. Any change of a site or a leader makes that so for a moment.
+    Unknown(&'static str),
+}
+
 impl Cluster<'_> {
     async fn place(
         &self,
@@ -246,50 +253,44 @@ impl Cluster<'_> {
         Ok(self.options.deployment().map_or(Ok(()), |deployment| deployment.follow(map))?)
     }
 
-    /// The disks of a node. Whatever changes a site makes them count what they owe anew, so a count that is
-    /// unknown is waited for.
-    async fn counted_disks(&self, node: NodeId) -> Result<Vec<DiskStatus>> {
-        let deadline = Instant::now() + COUNT_PATIENCE.min(self.options.timeout);
-        loop {
+    /// Why a node cannot be removed, if it cannot.
+    async fn use_of(&self, map: &ClusterMap, id: NodeId) -> Result<Option<Use>> {
+        let Node { kind, region, .. } = map.nodes[&id];
+        if kind == NodeKind::Storage {
             let mut disks = self.confirmed_disks().await?;
-            disks.retain(|disk| disk.at.node == node);
-            let is_counting = |disk: &DiskStatus| disk.volumes == 0 && disk.owed_blocks.is_none();
-            if !disks.iter().any(is_counting) || Instant::now() >= deadline {
-                return Ok(disks);
-            }
-            sleep(POLL_PERIOD).await;
+            disks.retain(|disk| disk.at.node == id);
+            let owes = "may have blocks that no other disk has; drain it first, or if it is dead, see to the losses that `status` reports";
+            return Ok(if disks.iter().any(|disk| disk.volumes > 0) {
+                Some(Use::Known("has volumes; drain it first"))
+            } else if disks.iter().any(|disk| disk.owed_blocks > Some(0)) {
+                Some(Use::Known(owes))
+            } else {
+                disks.iter().any(|disk| disk.owed_blocks.is_none()).then_some(Use::Unknown(owes))
+            });
         }
+        let holds = "may hold replicas; replace it instead";
+        Ok(if map.sets(region).concat().contains(&id) {
+            Some(Use::Known(holds))
+        } else if map.regions[usize::from(region.0)].next_sets.concat().contains(&id) {
+            Some(Use::Known("is being given replicas; run `admin place` without it first"))
+        } else {
+            let status = self.client.status().await?;
+            let have_moved = map.shards.groups().all(|group| has_moved(&status, group, region));
+            (!have_moved).then_some(Use::Unknown(holds))
+        })
     }
 
     async fn remove(&self, name: &str) -> Result<()> {
         let mut map = self.next_map().await?;
         let id = node_named(&map, name)?;
-        let in_use = match map.nodes[&id].kind {
-            NodeKind::Storage => {
-                let disks = self.counted_disks(id).await?;
-                if disks.iter().any(|disk| disk.volumes > 0) {
-                    Some("has volumes; drain it first")
-                } else {
-                    disks.iter().any(|disk| disk.owed_blocks != Some(0)).then_some(
-                        "may have blocks that no other disk has; drain it first, or if it is dead, see to the losses that `status` reports",
-                    )
+        let deadline = Instant::now() + DOUBT_PATIENCE.min(self.options.timeout);
+        while let Some(found) = self.use_of(&map, id).await? {
+            match found {
+                Use::Unknown(_) if Instant::now() < deadline => sleep(POLL_PERIOD).await,
+                Use::Known(reason) | Use::Unknown(reason) => {
+                    bail!(Exit::no(format!("{name} {reason}")))
                 }
             }
-            NodeKind::Meta => {
-                let (status, region) = (self.client.status().await?, map.nodes[&id].region);
-                let is_placed = map.sets(region).concat().contains(&id);
-                let is_leaving =
-                    !map.shards.groups().all(|group| has_moved(&status, group, region));
-                if map.regions[usize::from(region.0)].next_sets.concat().contains(&id) && !is_placed
-                {
-                    Some("is being given replicas; run `admin place` without it first")
-                } else {
-                    (is_placed || is_leaving).then_some("may hold replicas; replace it instead")
-                }
-            }
-        };
-        if let Some(reason) = in_use {
-            bail!(Exit::no(format!("{name} {reason}")));
         }
         map.nodes.remove(&id);
         self.set_map(map.clone()).await?;

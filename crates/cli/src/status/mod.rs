@@ -11,6 +11,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use tidewater_client::{Client, ClusterStatus};
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
+use tokio::time::{Instant, sleep};
 
 use self::storage::Storage;
 use self::troubles::{Trouble, Verdict};
@@ -95,8 +96,23 @@ impl Status {
     }
 }
 
+/// A group that is being handed over has no leader for a few round trips, which is no failure. A guess.
+const HAND_OVER_TIME: Duration = Duration::from_secs(1);
+
 /// The cluster's status, with each region's storage nodes asked as well.
 pub async fn ask(client: &Client) -> tidewater_client::Result<(ClusterStatus, Vec<Storage>)> {
+    let began = Instant::now();
+    loop {
+        let (status, storage) = ask_once(client).await?;
+        let are_all_led = status.map.shards.groups().all(|group| status.leader(group).is_some());
+        if are_all_led || began.elapsed() >= HAND_OVER_TIME {
+            return Ok((status, storage));
+        }
+        sleep(HAND_OVER_TIME / 10).await;
+    }
+}
+
+async fn ask_once(client: &Client) -> tidewater_client::Result<(ClusterStatus, Vec<Storage>)> {
     let map = client.map();
     let storage = join_all(map.region_ids().map(|region| Storage::ask(client, region)));
     let (status, storage) = tokio::join!(client.status(), storage);

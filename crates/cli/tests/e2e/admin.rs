@@ -194,6 +194,35 @@ fn what_would_break_a_promise_is_refused() {
 }
 
 #[test]
+fn a_moment_without_a_leader_or_an_answer_fails_no_command() {
+    let cluster = Cluster::small();
+    add(&cluster, "spare", "--data-dir ../data/spare");
+    let client = cluster.client("east");
+    let signal = |numbers: &[u32], signal| {
+        numbers.iter().for_each(|n| cluster.dev.signal(&format!("east-meta-{n}"), signal).unwrap());
+    };
+    // One look waits 1.5 s for a node that is stopped. `remove` takes one for the map, and then another.
+    let resuming = |numbers: &[u32], after_s, work: &dyn Fn()| {
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(std::time::Duration::from_secs(after_s));
+                signal(numbers, Signal::CONT);
+            });
+            work();
+        })
+    };
+    signal(&[1, 2, 3], Signal::STOP);
+    resuming(&[1, 2, 3], 2, &|| drop(cluster.block_on(client.status()).unwrap()));
+
+    signal(&[2, 3], Signal::STOP);
+    eventually("a group has no leader", || {
+        let status = cluster.block_on(client.status()).unwrap();
+        status.map.shards.groups().all(|group| status.leader(group).is_none())
+    });
+    resuming(&[2, 3], 4, &|| drop(cluster.ok("admin remove spare")));
+}
+
+#[test]
 fn a_shorter_retention_ends_what_can_be_restored() {
     let cluster = Cluster::small();
     cluster.put("/f", "once");
