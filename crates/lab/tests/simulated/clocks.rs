@@ -190,32 +190,7 @@ fn a_client_that_met_only_the_set_that_was_behind_gets_over_the_leap() {
     });
 }
 
-#[test]
-fn a_file_that_the_set_removed_before_that_leap_is_kept_for_its_whole_retention() {
-    let shape = Shape { sets: 2, shards: 2, retention: 100 * SECOND, ..Shape::default() };
-    check(0..2, shape, async |cluster| {
-        let [behind, ahead] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
-        behind.iter().for_each(|node| node.machine.stop(Death::Kill));
-        sleep(200 * SECOND).await;
-        ahead.iter().for_each(|node| node.machine.stop(Death::Kill));
-        behind.iter().for_each(Node::start);
-        sleep(2 * SECOND).await;
-        let client = cluster.caller(EAST).await?.client;
-        for path in ["/kept", "/gone"] {
-            client.put(path, "1").await.map_err(violation)?;
-            client.remove(path).await.map_err(violation)?;
-        }
-        ahead.iter().for_each(Node::start);
-        sleep(90 * SECOND).await;
-        client.restore("/kept").await.map_err(violation)?;
-        sleep(20 * SECOND).await;
-        assert!(client.restore("/gone").await.is_err_and(|error| error.is(No::NotFound)));
-        client.remove("/kept").await.map(drop).map_err(violation)
-    });
-}
-
-#[test]
-fn and_also_if_the_set_then_gets_a_leader_that_did_not_see_the_leap() {
+fn check_retention_across_a_leap(restarts_afterwards: bool) {
     let shape = Shape { sets: 2, shards: 2, retention: 100 * SECOND, ..Shape::default() };
     check(0..2, shape, async |cluster| {
         let [behind, ahead] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
@@ -231,14 +206,26 @@ fn and_also_if_the_set_then_gets_a_leader_that_did_not_see_the_leap() {
         }
         ahead.iter().for_each(Node::start);
         sleep(30 * SECOND).await;
-        behind.iter().for_each(|node| node.machine.stop(Death::Kill));
-        behind.iter().for_each(Node::start);
+        if restarts_afterwards {
+            behind.iter().for_each(|node| node.machine.stop(Death::Kill));
+            behind.iter().for_each(Node::start);
+        }
         sleep(60 * SECOND).await;
         client.restore("/kept").await.map_err(violation)?;
         sleep(20 * SECOND).await;
         assert!(client.restore("/gone").await.is_err_and(|error| error.is(No::NotFound)));
         client.remove("/kept").await.map(drop).map_err(violation)
     });
+}
+
+#[test]
+fn a_file_that_the_set_removed_before_that_leap_is_kept_for_its_whole_retention() {
+    check_retention_across_a_leap(false);
+}
+
+#[test]
+fn and_also_if_the_set_then_gets_a_leader_that_did_not_see_the_leap() {
+    check_retention_across_a_leap(true);
 }
 
 #[test]
