@@ -18,4 +18,4 @@ works back to the latest time that each lookup can have had, and repeats it at t
 Test: `rm-r-on-a-lagging-mount-empties-a-published-directory.py`. It costs one more round trip for each directory that is listed and then written by descriptor. And a move by another
 mount that comes within one trip to the primary after the open counts as before it, so the lister gets `ESTALE` where a local disk would let it go on.
 
-**Limit.** A descriptor that was never listed still goes by id: see 785 and 851. For the cut, see 786.
+**Limit.** For a descriptor that was never listed, see 785 and 851. For the cut, see 786.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """P2: after `mv /stage /published` has returned, a descriptor that another region then opens for /stage cannot remove /published/f.
 
-Instead an open of a directory to read it may lag, and a descriptor that was never listed stays with its directory.
+Instead an open of a directory to read it could lag, and a descriptor that was never listed stayed with its directory.
 """
 import contextlib, os
 from rig import Cluster, promise

@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
-"""P2: once /stage has been moved away, no `cd` or O_PATH open on a mount in another region leads to it. If another has its name, they lead there.
-P5: both go on in a cut.
+"""P2: once /stage has been moved away, no `cd`, `tar -C` or O_PATH open on a mount in another region leads to it. If another has its name, they lead there.
+P5: they go on in a cut.
 
 Instead they lagged, and `cp f /stage/d/` then wrote into /published/d.
 """
 import os, subprocess
 from rig import Cluster, promise
 
-WAYS = {"cd": 'cd "$0" && echo new > f', "cp": 'cp /etc/passwd "$0/"', "path": """python3 -Sc 'import os, sys
+WAYS = {"cd": 'cd "$0" && echo new > f', "cp": 'cp /etc/passwd "$0/"', "tar": 'tar -C /etc -c passwd | tar -C "$0" -x', "path": """python3 -Sc 'import os, sys
 fd = os.open(sys.argv[1], os.O_PATH); os.fstat(fd); os.mkdir("f", dir_fd=fd)' "$0" """}
 
 
@@ -38,5 +38,5 @@ with Cluster("--regions", 2, "--meta-nodes", 3, "--storage-nodes", 3, "--shards"
     c.dev("cut", "west")
     read = subprocess.run(["sh", "-c", 'cd "$0" && cat f', west / "kept"], stdout=subprocess.PIPE).stdout
     promise(read == b"result", "`cd` fails in a cut")
-    os.close(os.open(west / "kept", os.O_PATH))
+    os.close(os.open(west / "kept", os.O_PATH)), os.close(os.open(west / "kept", os.O_RDONLY))
     print("ok")

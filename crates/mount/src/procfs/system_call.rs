@@ -176,8 +176,8 @@ impl Window {
         Some(matches!(number(&self.once_asleep().await?), Some(libc::SYS_chdir | libc::SYS_chroot)))
     }
 
-    /// Whether the thread is seen to open with `O_PATH`.
-    pub async fn opens_path_only(&self) -> bool {
+    /// The flags that the thread is seen to open with. The kernel passes on only some.
+    pub async fn open_flags(&self) -> Option<i32> {
         let registers = self.once_asleep().await.unwrap_or_default();
         let flags = match number(&registers) {
             Some(libc::SYS_openat) => argument(&registers, 2),
@@ -185,7 +185,7 @@ impl Window {
             Some(libc::SYS_open) => argument(&registers, 1),
             _ => None,
         };
-        flags.is_some_and(|it| it & libc::O_PATH as usize != 0)
+        flags.map(|it| it as i32)
     }
 
     /// Whether the thread is seen to write with `RWF_NOAPPEND`.
