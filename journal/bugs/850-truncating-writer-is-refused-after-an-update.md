@@ -9,6 +9,9 @@ Unlike appended bytes, B's cannot go after A's: their offsets matter, and both w
 
 **Fix.** None. To save the truncation at the open, as a local disk does, would leave an empty file if the writer is killed (M2), and A's later save would meet B's all the same.
 
+Nor would it do to merge the two by their offsets. A version does not say which of its bytes were written, and where both wrote, one confirmed write would still vanish without an error.
+`earlier-truncation-wipes-out-later-saves.py` requires an error or B's bytes in the file, and M5 forbids both. An update of a file that is *then* moved onto the name is replaced: see 950.
+
 **Test.** `truncating-writer-is-refused-after-an-update.py`, which is expected to fail.
 
 **Cost.** The refused writer's bytes are only in the spool, and a shell does not report a failed close.

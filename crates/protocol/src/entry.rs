@@ -75,9 +75,13 @@ pub struct File {
     pub tail: Option<Tail>,
     /// How many of its last bytes were saved as appends, by writers that did not care where they went.
     pub appended: u64,
-    /// Whether all before those was saved by one writer, who created it exclusively or overwrote what was there. See
+    /// How many bytes have been added at its end, in all its versions.
+    pub ever_appended: u64,
+    /// Whether all before the `appended` bytes was saved by one writer, who created it exclusively or overwrote what was there. See
     /// [`Onto::Truncate`](crate::write::Onto::Truncate).
     pub is_overwrite: bool,
+    /// How long it was when it was last moved, if it has only been appended to since. Otherwise 0.
+    pub moved_size: u64,
     /// How often its permissions have been set.
     pub access_changes: AccessChanges,
     /// Its extended attributes.

@@ -43,11 +43,12 @@ impl Draft {
             found = async { client.sync().await?; client.lookup(&place).await } => found,
             error = self.desk.until_outage(place.dir) => Err(error),
         };
-        self.outline.lock().seen = match found.map(|found| found.value.entry) {
-            Ok(Entry::File(file)) => Some(file.version()),
+        let file = match found.map(|found| found.value.entry) {
+            Ok(Entry::File(file)) => Some(file),
             Ok(Entry::Directory(_)) | Err(tidewater_client::Error::No(..)) => None,
             Err(error) => return Err(error.before_write().into()),
         };
+        self.outline.lock().see(file.as_ref());
         Ok(())
     }
 
@@ -105,7 +106,13 @@ impl Draft {
             Some(len) if len >= appends_from => Some(len),
             // To append comes to the same, and copies nothing.
             _ if is_loose && seen.is_none() && file.appended > 0 => None,
-            _ if file.is_overwrite => Some(appends_from).filter(|_| !is_late),
+            // To move a file onto the name is to overwrite that, however the file was made.
+            _ if !is_loose && seen.is_none() && file.moved_size > 0 => {
+                Some(file.moved_size).filter(|_| !is_late)
+            }
+            _ if file.is_overwrite => {
+                Some(version.size - outline.appended_since_truncation(file)).filter(|_| !is_late)
+            }
             _ if appends_from == 0 => Some(0),
             len => len.filter(|_| is_loose),
         }

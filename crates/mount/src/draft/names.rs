@@ -57,7 +57,7 @@ impl Draft {
             let mut outline = self.outline.lock();
             // A save that was made meanwhile knows better.
             if outline.origin == followed {
-                outline.seen = file.map(File::version);
+                outline.see(file);
                 outline.is_displaced = file.map_or(outline.is_listed(), |it| !outline.is_of(it));
             }
         }

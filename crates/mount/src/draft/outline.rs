@@ -63,6 +63,9 @@ pub struct Outline {
     pub seen: Option<Version>,
     /// What its name held when it was last opened with `O_TRUNC`.
     pub truncated: Option<Version>,
+    /// The last version that a lookup has found there, with its [`File::ever_appended`]. And the same as of that open.
+    pub counted: Option<(Version, u64)>,
+    pub counted_at_truncation: Option<(Version, u64)>,
     /// Whether all of its bytes have been written through it since then.
     pub is_overwrite: bool,
     /// Whether it must not replace even what another has overwritten that with, since its writer has closed it already
@@ -129,6 +132,8 @@ impl Outline {
             origin: Origin::Free,
             seen: None,
             truncated: None,
+            counted: None,
+            counted_at_truncation: None,
             is_overwrite: false,
             truncates_exactly: false,
             own_end: None,
@@ -156,6 +161,23 @@ impl Outline {
         (self.pending, self.has_pending_xattrs, self.is_overwrite) = Default::default();
         self.opened.access_changes = None;
         self.follow(Origin::Saved(file.version()));
+        self.see(Some(file));
+    }
+
+    /// Notes what a lookup has found under its name.
+    pub fn see(&mut self, file: Option<&File>) {
+        self.seen = file.map(File::version);
+        self.counted = file.map(|it| (it.version(), it.ever_appended));
+    }
+
+    /// How many of the last bytes of `file` were appended since its truncation, at most. Another truncation may have
+    /// kept earlier ones.
+    pub fn appended_since_truncation(&self, file: &File) -> u64 {
+        let then = self
+            .counted_at_truncation
+            .filter(|(it, _)| self.truncated == Some(*it) && it.inode == file.inode());
+        let since = then.and_then(|(_, count)| file.ever_appended.checked_sub(count));
+        since.map_or(file.appended, |since| since.min(file.appended))
     }
 
     pub fn follow(&mut self, origin: Origin) {
@@ -214,6 +236,7 @@ impl Outline {
         self.modified(0, 0, false);
         self.unsaved = Some(Unsaved { from: 0, only_appends: false, overwrites: true });
         (self.truncated, self.is_overwrite, self.truncates_exactly) = (self.seen, true, false);
+        self.counted_at_truncation = self.counted;
         (self.own_end, self.is_overtaken) = (Some(0), false);
     }
 

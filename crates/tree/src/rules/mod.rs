@@ -163,11 +163,13 @@ impl Case<'_> {
         // A move, unlike `Remove`, leaves a version that does not own the file, so pruning it
         // purges nothing.
         let (dir, name) = (from.dir.id, from.name.clone());
-        let moved_out = match entry {
-            Entry::Directory(_) => Effect::MoveOut(dir, name),
-            Entry::File(_) => Effect::MoveFile(dir, name, to.dir.id, to.name.clone()),
-        };
-        effects.extend([moved_out, put(to, entry.clone())]);
+        effects.extend(match entry {
+            Entry::Directory(_) => [Effect::MoveOut(dir, name), put(to, entry.clone())],
+            Entry::File(file) => [
+                Effect::MoveFile(dir, name, to.dir.id, to.name.clone()),
+                put(to, Entry::File(File { moved_size: file.size(), ..file.clone() })),
+            ],
+        });
         Ok(effects)
     }
 
@@ -239,11 +241,22 @@ impl Case<'_> {
             return Err(No::NotPermitted);
         }
         // Another version of the file may be listed elsewhere, and two files cannot share an inode.
-        let inode = match self.entry(to) {
-            Some(Entry::File(current)) if current.inode() == file.inode() => file.inode(),
-            _ => Inode::of(FileId::derived(file.id.home(), self.now, &file.id)),
+        let (inode, ever_appended) = match self.entry(to) {
+            Some(Entry::File(current)) if current.inode() == file.inode() => {
+                (file.inode(), current.ever_appended)
+            }
+            _ => (Inode::of(FileId::derived(file.id.home(), self.now, &file.id)), 0),
         };
-        let file = File { inherited: Some(inode), ..file.clone() };
+        // However its bytes were first saved, they now come in one piece.
+        let (appended, is_overwrite, moved_size) = (0, true, 0);
+        let file = File {
+            inherited: Some(inode),
+            appended,
+            ever_appended,
+            is_overwrite,
+            moved_size,
+            ..file.clone()
+        };
         Ok(vec![Effect::Reclaim(from.clone()), put(to, Entry::File(file))])
     }
 

@@ -51,10 +51,12 @@ impl Case<'_> {
                 self.changed_file(file, &left.unwrap_or(new.change))?
             }
         };
+        let added = if onto.appends() { file.size() - old.map_or(0, File::size) } else { 0 };
+        file.ever_appended = file.ever_appended.saturating_add(added);
         if matches!(onto, Onto::Append(_)) {
-            file.appended += file.size() - old.map_or(0, File::size);
+            file.appended += added;
         } else if old.is_none_or(|old| old.version() != file.version()) {
-            file.appended = onto.carried().min(file.size());
+            (file.appended, file.moved_size) = (onto.carried().min(file.size()), 0);
             file.is_overwrite = onto.overwrites() || new.continues_overwrite;
         }
         if let Some(xattrs) = &new.xattrs {
@@ -148,6 +150,8 @@ impl Case<'_> {
             times: times_at(self.date),
             tail: None,
             appended: 0,
+            ever_appended: 0,
+            moved_size: 0,
             is_overwrite: false,
             access_changes: AccessChanges::default(),
             xattrs: Xattrs::default(),

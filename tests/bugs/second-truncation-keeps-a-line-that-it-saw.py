@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""Owed (M5): the first save after O_TRUNC takes away all that the file held at the open, and keeps what was appended after it (P1).
+
+Instead: a line stayed that an earlier truncation, which was saved only after that open, had kept as an append.
+"""
+import subprocess
+from rig import Cluster, given, promise
+
+
+def begin(path, line):
+    writer = subprocess.Popen(["sh", "-c", f"exec 3>&1 > $0; echo >&3; read go; echo {line}", path], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    given(writer.stdout.readline(), "the open failed")
+    return writer
+
+
+with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
+    here, there = c.mount(), c.mount()
+    append = lambda line: subprocess.run(["sh", "-c", f"echo {line} >> $0", there / "f"], check=True)
+    c.run("put", "-", "/f", data=b"old\n")
+    writers = []
+    for number, mount in enumerate([here, there, here]):
+        writers.append(begin(mount / "f", f"writer {number}"))
+        append(number)
+    for writer, due in zip(writers, [b"writer 0\n0\n1\n2\n", b"writer 1\n1\n2\n", b"writer 2\n2\n"]):
+        writer.communicate(b"\n")
+        promise((now := c.run("cat", "/f")) == due, f"the file holds {now}, not {due}")
+    print("ok")
