@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use tempfile::{tempdir, tempdir_in};
 use tidewater_blocks::segment::{SLOT_BYTES, SLOTS, TABLE_BYTES};
-use tidewater_blocks::{Block, CodedSpan, Disk, LocalDirectory, OpenError};
-use tidewater_protocol::block::Refusal;
+use tidewater_blocks::{Block, CodedSpan, Disk, LocalDirectory, OpenError, Pages};
+use tidewater_protocol::block::{MAX_BLOCK_BYTES, PAGE_BYTES, Refusal};
 use tidewater_protocol::volume::{Epoch, Geometry};
 use tidewater_protocol::{ClusterId, DiskId, FileId, VolumeId};
 
@@ -120,6 +120,32 @@ fn a_segment_of_another_format_is_refused_and_kept_even_on_a_disk_without_identi
     let refusal = open_as(dir.path(), 1, 1, 0).err().unwrap().to_string();
     assert!(refusal.contains("segment packs/1.v99 is not of format"), "{refusal}");
     assert!(later.exists() && fs::read_dir(dir.path()).unwrap().count() == 1);
+}
+
+/// A proof covers groups of 64 pages, so these lengths and ranges are at the edges of pages and of groups.
+#[test]
+fn any_pages_of_a_sound_block_come_from_the_disk_with_a_proof_that_holds() {
+    const GROUP: usize = 64 * PAGE_BYTES;
+    let dir = tempdir().unwrap();
+    let disk = open_as(dir.path(), 1, 1, 1 << 30).unwrap();
+    let lengths = [1, PAGE_BYTES, PAGE_BYTES + 1, GROUP - 1, GROUP, GROUP + 1, 2 * GROUP];
+    let shapes = Geometry::ALL.into_iter().flat_map(|it| lengths.map(|len| (it, len)));
+    for (geometry, len) in shapes.chain([(Geometry::Copies, MAX_BLOCK_BYTES)]) {
+        // The last data block is padded.
+        let text = (0..geometry.data() * (len - 1) + 1).map(|at| (at % 251) as u8);
+        let span = span(geometry, 0, text.collect());
+        let block = span.blocks().last().unwrap();
+        disk.write(block, FIRST).unwrap();
+        let last = span.id().pages().end;
+        for start in [0, 1, 63, 64, 65, last - 1] {
+            let ends = [start + 1, 64, 65, last].into_iter();
+            for pages in ends.filter(|&end| start < end && end <= last).map(|end| start..end) {
+                let (sums, data) = disk.read(block.id(), pages.clone()).unwrap();
+                let read = Pages::check(block.id(), pages.clone(), sums, data).unwrap();
+                assert!(read == block.slice(pages).unwrap() && read.authenticate().is_ok());
+            }
+        }
+    }
 }
 
 #[test]
