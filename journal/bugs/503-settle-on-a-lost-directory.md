@@ -9,5 +9,5 @@ A move or `rmdir` of a directory that the coordinator does not have under that n
 
 **Test.** The script, and `tree/tests/tree/lost_writes.rs`.
 
-**Cost.** One more fact on the wire, and a look at the directory's row for each lock. A directory that only its parent's shard knows stays listed, and can be neither moved nor removed ([883](883-a-directory-that-the-coordinator-lost.md)).
+**Cost.** One more fact on the wire, and a look at the directory's row for each lock. A directory that only the shards knew could then be neither moved nor removed ([883](883-a-directory-that-the-coordinator-lost.md)).
 An intent that comes back with a backup waits for the coordinator's next leader, as in "A stuck name" of the runbook.

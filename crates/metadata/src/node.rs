@@ -31,7 +31,8 @@ use crate::tide::Tide;
 use crate::transactions::Requests;
 use crate::uptime::UnloggedUptime;
 use crate::vitals::ShardCounts;
-use crate::{Config, StartError, map};
+use crate::witnesses::Witnesses;
+use crate::{Config, StartError, map, stored_map};
 
 /// How far ahead of this node's clock a client's time may be, and still be waited for.
 const MAX_CLOCK_WAIT: Duration = Duration::from_millis(250);
@@ -55,6 +56,7 @@ pub struct Node {
     pub seals: Seals,
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
+    pub witnesses: Witnesses,
     pub requests: Requests,
     pub reads: ShardCounts,
     /// What it has found out about the cluster's past, for as long as it holds none itself.
@@ -83,6 +85,7 @@ impl Node {
             own.ok_or_else(|| StartError::Config(format!("the map has no metadata node {id}")))?;
 
         let (peers, tide) = (Peers::new(env.clone()), Tide::load(id, env.random(), &disks)?);
+        let witnesses = Witnesses::new(stored_map::load(&*disks.store)?);
         let (founding, fault) = (map.clone(), watch::Sender::new(None));
         let load = move |group, state: &dyn State| Machine::load(group, &founding, state);
         Ok(Node {
@@ -101,6 +104,7 @@ impl Node {
             seals: Seals::default(),
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
+            witnesses,
             requests: Requests::default(),
             reads: ShardCounts::new(map.shards),
             may_bootstrap: watch::Sender::new(false),

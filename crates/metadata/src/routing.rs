@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_consensus::Seat;
+use tidewater_net::Peer;
 use tidewater_protocol::{Call, Failure, GroupId, HashMap, NodeId, RegionId};
 use tokio::time::timeout;
 
@@ -81,7 +82,11 @@ impl Node {
 
     /// Sends `call` once, and gives up on a node that falls silent.
     pub async fn call_node<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply, Failure> {
-        let peer = self.peer(node)?;
+        self.call_peer(self.peer(node)?, call).await
+    }
+
+    /// The same, for a node that need not be in the map.
+    pub async fn call_peer<C: Call>(&self, peer: Peer, call: &C) -> Result<C::Reply, Failure> {
         tokio::select! {
             biased;
             reply = within(MAX_WAIT, Failure::Lost, peer.call(call)) => reply,

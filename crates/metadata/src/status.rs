@@ -75,6 +75,7 @@ impl Node {
                 proven: status.caught_up,
                 diverged: status.diverged,
                 time: status.time,
+                witnesses_ahead: self.witnesses.ahead_of(status.group, status.log.last),
                 log: status.log,
                 pending: pending as u32,
                 oldest_intent,
@@ -93,6 +94,7 @@ impl Node {
             map_version: self.map().version,
             marks,
             serves_reads,
+            lacks_witnesses: self.is_primary() && !self.witnesses.has_quorum(),
             replicas,
             disk,
         })

@@ -1,6 +1,6 @@
 //! The newest map that the node has heard of, kept so that it knows whom to ask after a restart.
 //!
-//! The node does not act on it. A map only ever gives way to a higher version, so if the registry was
+//! The node takes only addresses and its witnesses from it. A map only ever gives way to a higher version, so if the registry was
 //! restored from a backup, a stored map would stand in the way of the real one for good.
 
 use std::sync::Arc;

@@ -91,6 +91,9 @@ pub struct NodeStatus {
     /// Outside the primary, whether it knows the tide mark and all its shards have reached that. A
     /// node of the primary always says yes, since its reads depend on a quorum instead.
     pub serves_reads: bool,
+    /// In the primary, whether it has yet to hear from half of the storage nodes, as
+    /// [witnesses](crate::witness). Until then it relies on no suspension.
+    pub lacks_witnesses: bool,
     /// Its replicas.
     pub replicas: Vec<ReplicaStatus>,
     /// The disk that they are on.
@@ -149,6 +152,8 @@ pub struct ReplicaStatus {
     pub time: Time,
     /// Which entries it has.
     pub log: Outline,
+    /// The [witnesses](crate::witness) that knew of a later entry, when the node started.
+    pub witnesses_ahead: Vec<NodeId>,
     /// A shard's intents, or the coordinator's transactions that are decided and not yet settled.
     pub pending: u32,
     /// When the oldest of a shard's intents was logged.

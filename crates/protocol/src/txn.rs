@@ -93,6 +93,8 @@ pub enum Question {
     ShareAgainst(Inode, Ranges, Option<LeaseId>),
     /// The extended attributes of a directory.
     Xattrs(DirId),
+    /// Where a directory is. Only a coordinator that has lost writes needs to ask.
+    Directory(DirId),
 }
 
 /// What a shard found under a [`Lock`].
@@ -116,6 +118,8 @@ pub enum Fact {
     Xattrs(Xattrs),
     /// An entry that was [`Lock::Passed`] has changed, or the answer to a [`Question`] is no.
     No(No),
+    /// The first directory is in the second, and has these permissions.
+    Directory(DirId, DirId, Access),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, or if a

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_client::ClusterStatus;
-use tidewater_protocol::node::NodeStatus;
+use tidewater_protocol::node::{NodeStatus, ReplicaStatus};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId, RegionState};
 
@@ -260,10 +260,36 @@ impl Doctor<'_> {
                 }
                 _ => format!("They wait to hear from {absent}: start that."),
             };
+            let first = first + &self.advice_on_witnesses(&present, replicas().collect());
             format!(
                 "Their nodes cannot tell that their disks are current. {first} If you cannot, read the page, and then run `tidewater admin vouch {}`.",
                 waiting.join(" ")
             )
+        }
+    }
+
+    /// What the witnesses have to do with the wait of these `replicas`, which the `present` nodes hold.
+    fn advice_on_witnesses(&self, present: &[NodeId], replicas: Vec<&ReplicaStatus>) -> String {
+        let is_ahead_of_all = |group, witness: &NodeId| {
+            let mut of_group = replicas.iter().filter(|it| it.group == group);
+            of_group.all(|it| it.witnesses_ahead.contains(witness))
+        };
+        let ahead = replicas.iter().flat_map(|replica| {
+            replica.witnesses_ahead.iter().filter(|it| is_ahead_of_all(replica.group, it))
+        });
+        let ahead = self.names(BTreeSet::from_iter(ahead.copied()));
+        let misses_suspended =
+            replicas.iter().filter_map(|it| it.suspended).any(|it| !present.contains(&it));
+        if !ahead.is_empty() {
+            format!(" Later writes than any of them has are known to {}.", some_of(&ahead))
+        } else if misses_suspended && present.iter().any(|it| self.status.nodes[it].lacks_witnesses)
+        {
+            let primary = self.name(RegionId::PRIMARY);
+            format!(
+                " Or start half of the storage nodes of {primary}, which they ask in its place."
+            )
+        } else {
+            String::new()
         }
     }
 
@@ -298,7 +324,7 @@ impl Doctor<'_> {
                 "{name} cannot serve reads: its nodes do not know the tide mark, or have not reached it."
             );
             let remedy = format!(
-                "After a reboot that ends once they reach the primary, or all of their set. If it lasts, see the page. Until then, use another region than {name}."
+                "After a reboot that ends once they reach the primary, or all of their set and half of its region's storage nodes. If it lasts, see the page. Until then, use another region than {name}."
             );
             return self.note(Failing, "a-region-that-cannot-read", what, remedy);
         }

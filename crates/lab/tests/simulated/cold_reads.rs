@@ -100,7 +100,8 @@ fn most_of_a_crowd_does_not_wait_for_one_nodes_slow_disk() {
         slow.machine.stop(Death::Kill);
         slow.start();
         cluster.until_at_rest().await?;
-        // New leaders log entries. One that waited for the slow disk would turn the readers away unasked.
+        // It gets its leaderships back after a second. If its disk were slow before the first entry of that
+        // term is applied, it would turn the readers away unasked, and this would test nothing.
         sleep(Duration::from_secs(3)).await;
         readers.lock().clear();
 

@@ -8,8 +8,10 @@ use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Cluster, Node, Shape, add_node};
 use tidewater_lab::history::Outcome;
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
-use tidewater_protocol::node::{Status, Vouch};
-use tidewater_protocol::{GroupId, NodeKind, User};
+use tidewater_net::Peers;
+use tidewater_protocol::node::{NodeStatus, Status, Vouch};
+use tidewater_protocol::witness::{Milestones, TellWitness, Testimony};
+use tidewater_protocol::{GroupId, NodeId, NodeKind, Role, User};
 use tokio::time::sleep;
 
 use crate::{EAST, WEST, check};
@@ -48,12 +50,15 @@ async fn vouch(cluster: &Cluster, nodes: &[Node]) {
     }
 }
 
+async fn status(cluster: &Cluster, node: &Node) -> NodeStatus {
+    cluster.observer.call(node.machine.name(), &Status).await.unwrap()
+}
+
 /// No node of `nodes` takes itself for a leader.
 async fn expect_no_leader(cluster: &Cluster, nodes: &[Node]) -> Result<(), Violation> {
     sleep(A_WHILE).await;
     for node in nodes {
-        let status = cluster.observer.call(node.machine.name(), &Status);
-        if status.await.unwrap().replicas.iter().any(|it| it.leader == Some(node.id)) {
+        if status(cluster, node).await.replicas.iter().any(|it| it.leader == Some(node.id)) {
             return Err(Violation(format!("{} leads without a saved file", node.machine)));
         }
     }
@@ -192,6 +197,64 @@ fn a_set_that_is_rolled_back_and_rebooted_waits_if_another_region_has_more() {
         let learners = cluster.nodes(WEST, NodeKind::Meta);
         reboot_with(cluster, &learners, learners.iter().map(|_| Image::default()));
         Ok(())
+    });
+}
+
+/// A node starts with the map that it was given at first, which has none of these witnesses.
+#[test]
+fn storage_nodes_that_were_added_later_are_asked_too() {
+    check(0..4, shape(1, 0), async |cluster| {
+        let (nodes, mut map) = (voters(cluster), cluster.map());
+        let added = [(); 3].map(|()| add_node(&mut map, EAST, NodeKind::Storage));
+        cluster.set_map(map).await?;
+        sleep(A_WHILE).await;
+        let old = nodes.each_ref().map(|node| image(cluster, node));
+        reboot_with(cluster, &nodes, []);
+        sleep(A_WHILE).await;
+        reboot_with(cluster, &nodes, old);
+        expect_no_leader(cluster, &nodes).await?;
+        for replica in status(cluster, &nodes[0]).await.replicas {
+            assert_eq!(replica.witnesses_ahead, added);
+        }
+        vouch(cluster, &nodes).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn after_a_power_cut_of_everything_a_suspension_is_relied_on_once_storage_nodes_are_up() {
+    check(0..4, shape(1, 3), async |cluster| {
+        let ([a, b, c], storage) = (voters(cluster), cluster.nodes(EAST, NodeKind::Storage));
+        c.machine.stop(Death::Kill);
+        sleep(A_WHILE).await;
+        storage.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        reboot_with(cluster, &[a.clone(), b], []);
+        sleep(A_WHILE).await;
+        assert!(status(cluster, &a).await.lacks_witnesses);
+        storage[1..].iter().for_each(Node::start);
+        cluster.caller(EAST).await?.must("mkdir /a").await?;
+        assert!(!status(cluster, &a).await.lacks_witnesses);
+        [&storage[0], &c].into_iter().for_each(Node::start);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_storage_node_of_another_region_cannot_hold_up_the_primary() {
+    check(0..2, shape(2, 3), async |cluster| {
+        let lie = Milestones { committed: (u64::MAX, 0), ..Milestones::default() };
+        let lie =
+            Testimony { groups: [(GroupId::Coordinator, lie)].into(), ..Testimony::default() };
+        let liar = &cluster.nodes(WEST, NodeKind::Storage)[0];
+        let env = cluster.world.add_machine("teller", WEST).boot(Role::Meta(NodeId(99)), drop);
+        let told = env.spawn_owned({
+            let (peer, lie) = (Peers::new(env.clone()).at(liar.machine.name()), TellWitness(lie));
+            async move { peer.call(&lie).await.unwrap() }
+        });
+        sleep(A_WHILE).await;
+        drop(told);
+        reboot_with(cluster, &voters(cluster), []);
+        cluster.caller(EAST).await?.must("mkdir /a").await.map(drop)
     });
 }
 

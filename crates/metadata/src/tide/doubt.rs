@@ -6,11 +6,10 @@
 //! enough. The region's storage nodes are witnesses too: if one has heard of a later mark than the disks
 //! have reached, those are all old. They store that mark, and half of them must have been asked.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::Time;
+use tidewater_protocol::{NodeKind, Time};
 use tokio::time::{Instant, sleep};
 
 use crate::node::Node;
@@ -73,12 +72,10 @@ impl Node {
 
     /// Asks the storage nodes, whose heartbeats do not begin until the region has a mark.
     pub async fn hear_witnesses_of_tide(self: Arc<Self>) {
-        let mut answered = BTreeSet::new();
+        let is_witness = |region, kind| (region, kind) == (self.region, NodeKind::Storage);
         while self.tide.borrow().mark() == Time::ZERO {
-            self.hear_witness(
-                self.ask_witnesses(self.storage_nodes(), &mut answered).await.tide_mark,
-            );
-            if self.is_quorum_of_witnesses(&answered).await {
+            self.hear_witness(self.ask_witnesses(is_witness).await.tide_mark);
+            if self.has_heard_quorum_of_witnesses().await {
                 return self.tide.send_modify(|tide| tide.mark.doubt.has_heard_witnesses = true);
             }
             sleep(ASK_PERIOD).await;

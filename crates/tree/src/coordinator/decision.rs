@@ -4,14 +4,16 @@
 //! the client and the effects for the shards are stored in the same write, so there is never one
 //! without the other.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::txn::{Effect, Fact, Vote};
 use tidewater_protocol::write::{Mutate, Op};
-use tidewater_protocol::{Date, DateOffset, Entry, No, Time, Timed, TxnId};
+use tidewater_protocol::{Date, DateOffset, DirId, Entry, No, Time, Timed, TxnId};
 use tidewater_store::{Fault, State};
 
 use super::reach::{self, Reach};
-use super::{Coordinator, Reply, Txn, dirs};
+use super::{Coordinator, Reply, Txn, adoption, dirs};
 use crate::rules::{Case, Plan};
 use crate::table::Table;
 
@@ -35,6 +37,9 @@ pub enum Verdict {
     Decided(Reply, Decision),
     /// It moves a directory, and more shards hold something below that than when it was prepared.
     NeedsMoreShards(Box<Txn>),
+    /// The shards' directories differ from the coordinator's. It ends with no effects and no answer, and
+    /// begins again with questions about these.
+    BeginsAgain(Box<Txn>, BTreeSet<DirId>, Decision),
 }
 
 /// What the shards of a transaction must be told.
@@ -68,8 +73,20 @@ impl Coordinator {
             // to end.
             Some(reply) => (reply, Vec::new()),
             None => {
-                let (value, effects) = match judge(state, time, offset.date_of(time), &txn, &vote)?
+                let ruling = judge(state, time, offset.date_of(time), &txn, &vote)?;
+                let is_in_doubt = match ruling {
+                    Err(No::TooLate) => false,
+                    Err(No::NotFound | No::StalePath) => true,
+                    _ => vote.facts.iter().any(|fact| matches!(fact, Fact::Directory(..))),
+                };
+                if is_in_doubt
+                    && let Some(doubted) = adoption::mend(state, time, &txn.request, &vote.facts)?
                 {
+                    let decision = Decision { time, offset, reach, effects: Vec::new() };
+                    self.store(state, vote.txn, &decision);
+                    return Ok(Verdict::BeginsAgain(Box::new(txn), doubted, decision));
+                }
+                let (value, effects) = match ruling {
                     Ok(Plan { effects, made }) => (Ok(made), effects),
                     Err(no) => (Err(no), Vec::new()),
                 };
@@ -83,9 +100,13 @@ impl Coordinator {
             }
         };
         let decision = Decision { time, offset, reach, effects };
-        UNSETTLED.insert(state, &vote.txn, &decision);
-        self.unsettled += 1;
+        self.store(state, vote.txn, &decision);
         Ok(Verdict::Decided(reply, decision))
+    }
+
+    fn store(&mut self, state: &mut dyn State, txn: TxnId, decision: &Decision) {
+        UNSETTLED.insert(state, &txn, decision);
+        self.unsettled += 1;
     }
 }
 
@@ -116,7 +137,7 @@ fn judge(
     for fact in &vote.facts {
         let Fact::Entry(parent, name, Entry::Directory(dir)) = fact else { continue };
         // The locks on a directory were chosen by the coordinator's tree. That and the shard differ only
-        // if one of them has lost writes, and the directory is then neither moved nor removed.
+        // if one of them has lost writes, and the directory is then left alone until they agree (`adoption`).
         if matches!(op, Op::Move { .. } | Op::RemoveDir { .. })
             && dirs::child(state, *parent, name)? != Some(*dir)
         {
@@ -127,7 +148,11 @@ fn judge(
             && (from.dir.id, &from.name) == (*parent, name)
             && from.dir.id != to.dir.id
         {
-            fits_in_tree = dirs::may_move_into(state, *dir, to.dir.id)?;
+            // The path knows of a move that this tree has lost.
+            fits_in_tree = match to.dir.via.contains(dir) {
+                true => Err(No::IntoItself),
+                false => dirs::may_move_into(state, *dir, to.dir.id)?,
+            };
         }
     }
     let (new_dir, fits_in_tree) = (Some(txn.new_dir), Some(fits_in_tree));

@@ -9,7 +9,7 @@ use tidewater_store::{Fault, State};
 
 use crate::Inspection;
 use crate::rules::ROOT_ACCESS;
-use crate::table::Table;
+use crate::table::{Cell, Table};
 
 /// A removed directory leaves `None`, so that its id is not used again.
 const DIRS: Table<DirId, Option<Dir>> = Table::new(b'd');
@@ -17,6 +17,9 @@ const DIRS: Table<DirId, Option<Dir>> = Table::new(b'd');
 /// The directory under each name, with the time at which it got there. Having that time here saves
 /// [`trace`] a read of the last directory's row in [`DIRS`].
 const CHILDREN: Table<(DirId, Name), Timed<DirId>> = Table::in_runs(b'e');
+
+/// Set for good once a shard has known better than this tree, which may then lack more.
+const INCOMPLETE: Cell<bool> = Table::new(b'i');
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Dir {
@@ -50,12 +53,61 @@ pub fn child(state: &dyn State, parent: DirId, name: &Name) -> Result<Option<Dir
     Ok(CHILDREN.get(state, &(parent, name.clone()))?.map(|child| child.value))
 }
 
-/// The first id from `id` on that no directory has ever had.
+/// Whether no directory has ever had this id, as far as this tree knows.
+pub fn is_unused(state: &dyn State, id: DirId) -> Result<bool, Fault> {
+    Ok(id != DirId::ROOT && DIRS.get(state, &id)?.is_none())
+}
+
+/// The first such id from `id` on.
 pub fn unused_id(state: &dyn State, mut id: DirId) -> Result<DirId, Fault> {
-    while id == DirId::ROOT || DIRS.get(state, &id)?.is_some() {
+    while !is_unused(state, id)? {
         id = DirId(id.0.wrapping_add(1));
     }
     Ok(id)
+}
+
+/// Whether the shards are known to have had directories that this tree lacked.
+pub fn may_be_incomplete(state: &dyn State) -> Result<bool, Fault> {
+    Ok(INCOMPLETE.get(state, &())?.is_some())
+}
+
+/// Takes in a directory that only its shard knows, without a name. Says whether it did, which takes a
+/// known parent.
+pub fn adopt(
+    state: &mut dyn State,
+    time: Time,
+    (id, parent, access): (DirId, DirId, Access),
+) -> Result<bool, Fault> {
+    let fits = is_unused(state, id)? && get(state, parent)?.is_some();
+    if fits {
+        DIRS.put(state, &id, &Some(Dir { parent, access, broke: Time::ZERO, changed: time }));
+        INCOMPLETE.put(state, &(), &true);
+    }
+    Ok(fits)
+}
+
+/// Gives a directory the name that the shards have for it, in place of any other. Says whether it did,
+/// which it does not if that would make a cycle.
+pub fn relink(
+    state: &mut dyn State,
+    time: Time,
+    (parent, name): (DirId, &Name),
+    id: DirId,
+) -> Result<bool, Fault> {
+    let Some(dir) = get(state, id)? else { return Ok(false) };
+    if may_move_into(state, id, parent)?.is_err() {
+        return Ok(false);
+    }
+    let is_other =
+        |row: &Result<(_, Timed<DirId>), _>| matches!(row, Ok((_, it)) if it.value != id);
+    let old = CHILDREN.scan(state, &dir.parent, &()).find(|row| !is_other(row)).transpose()?;
+    if let Some((old, _)) = old {
+        CHILDREN.delete(state, &old);
+    }
+    CHILDREN.put(state, &(parent, name.clone()), &Timed { time, value: id });
+    DIRS.put(state, &id, &Some(Dir { parent, changed: time, ..dir }));
+    INCOMPLETE.put(state, &(), &true);
+    Ok(true)
 }
 
 /// Whether the path to `dir` still leads there.
@@ -193,4 +245,4 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
     })
 }
 
-pin_tables!(DIRS, CHILDREN);
+pin_tables!(DIRS, CHILDREN, INCOMPLETE);

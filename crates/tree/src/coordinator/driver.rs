@@ -210,6 +210,11 @@ impl Driver {
                     self.queue.release(&started.locks);
                     self.settle(id, decision);
                 }
+                Verdict::BeginsAgain(txn, doubted, decision) => {
+                    self.queue.release(&started.locks);
+                    self.settle(id, decision);
+                    self.queue.line_up_again(*txn, doubted);
+                }
                 // It keeps its id and its intents. With all shards it cannot fall short a second
                 // time.
                 Verdict::NeedsMoreShards(txn) => {

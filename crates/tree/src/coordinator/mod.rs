@@ -16,7 +16,9 @@
 //! A transaction passes through `queue` (its locks), `reach` (its shards), `outbox` (its prepares),
 //! `decision`, and `outbox` again (its settles). `driver` takes it from each to the next, and
 //! `forecast` keeps its intents from holding back the tide mark for longer than they must.
+//! `adoption` mends the tree of directories after the coordinator has been restored from a backup.
 
+mod adoption;
 mod decision;
 mod dirs;
 mod driver;

@@ -5,10 +5,12 @@
 //! Users take turns (start-time fair queueing). However many requests one user has waiting for a
 //! lock, allowed or not, another's waits for only one or two of them.
 
+use std::collections::BTreeSet;
+
 use tidewater_protocol::permissions::changed_access;
-use tidewater_protocol::txn::Lock;
+use tidewater_protocol::txn::{Lock, Question};
 use tidewater_protocol::write::{Mutate, Op};
-use tidewater_protocol::{Access, HashMap, Place, ShardCount};
+use tidewater_protocol::{Access, DirId, HashMap, Place, ShardCount};
 use tidewater_store::{Fault, State};
 
 use super::{Txn, dirs};
@@ -59,6 +61,13 @@ impl Queue {
         Ok(None)
     }
 
+    /// Has `txn` start at the next move up that finds its locks free, and ask the shards about `doubted`.
+    pub fn line_up_again(&mut self, txn: Txn, doubted: BTreeSet<DirId>) {
+        let locks = doubted.into_iter().map(|dir| Lock::Ask(Question::Directory(dir))).collect();
+        self.wait(self.turn, Claim { txn, locks });
+        self.can_move_up = true;
+    }
+
     /// Frees the locks of a transaction whose decision has been applied.
     pub fn release(&mut self, locks: &[Lock]) {
         self.held.release(locks);
@@ -79,7 +88,8 @@ impl Queue {
         for (turn, mut claim) in std::mem::take(&mut self.waiting) {
             if !self.must_wait(&claim.locks) {
                 // Decisions may have changed which locks it needs.
-                claim.locks = locks_for(state, self.shards, &mut claim.txn)?;
+                claim.locks.retain(|lock| matches!(lock, Lock::Ask(Question::Directory(_))));
+                claim.locks.extend(locks_for(state, self.shards, &mut claim.txn)?);
                 if !self.must_wait(&claim.locks) {
                     self.held.take(&claim.locks, Held::default());
                     self.turn = self.turn.max(turn);
@@ -126,6 +136,9 @@ fn locks_for(state: &dyn State, shards: ShardCount, txn: &mut Txn) -> Result<Vec
                 locks.push(Lock::PathsThrough(moved));
                 locks.extend(dir_at(to)?.map(Lock::Directory));
             }
+        }
+        Op::ChangeDir { dir, .. } if dirs::is_unused(state, dir.id)? => {
+            locks.push(Lock::Ask(Question::Directory(dir.id)));
         }
         Op::ChangeDir { dir, change } => {
             if let Some(old) = dirs::access(state, dir.id)?

@@ -164,6 +164,10 @@ impl Shard {
                 Lock::Ask(Question::Xattrs(dir)) => {
                     dirs::get(state, *dir)?.map(|it| Fact::Xattrs(it.version.value.xattrs))
                 }
+                Lock::Ask(Question::Directory(dir)) => Some(match dirs::get(state, *dir)? {
+                    Some(it) => Fact::Directory(*dir, it.parent.value, it.version.value.access),
+                    None => Fact::NoDirectory(*dir),
+                }),
                 Lock::NewDirectory(_) | Lock::PathsThrough(_) => None,
             });
             if let Lock::Name(dir, name) = lock {

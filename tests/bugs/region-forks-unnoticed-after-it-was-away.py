@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""The primary is put back from a backup and rebooted while west is down, so no witness holds it up. Then west returns.
+
+Owed (P7): west is called DIVERGED and its `sync` fails, or it shows the primary's tree.
+Instead: the restored voters used the terms of the lost writes again, and west took their log for the continuation of its own.
+In region-forks-unnoticed-after-the-primary-is-restored.py west runs, and the primary does not get that far.
+"""
+import os, shutil
+from rig import *
+
+EAST, WEST = ([f"{region}-meta-{n}" for n in (1, 2, 3)] for region in ("east", "west"))
+
+with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 1, "--rtt", 10) as c:
+    cluster, disks = c.json("status")["cluster"], {it["name"]: it["data_dir"] for it in c.nodes(region="east")}
+
+    def reboot(between):
+        c.kill(*EAST)
+        for number, (name, disk) in enumerate(disks.items(), 1):
+            os.remove(f"/dev/shm/tidewater-{cluster}-{number}.mark")
+            between(disk, c.root / name)
+        c.start(*EAST)
+        is_serving = lambda: c.attempt("put", "--replace", "-", "/first", data=b"x").returncode == 0
+        given(within(120, is_serving), "the primary does not serve")
+
+    def syncs():
+        return c.attempt("sync", "--timeout", "5s", region="west").returncode == 0
+
+    def is_reported():
+        return "DIVERGED" in c.attempt("status").stdout.decode()
+
+    reboot(shutil.copytree)
+    for n in range(5):
+        c.run("put", "-", f"/lost-{n}", data=b"x")
+    given(within(120, syncs), "west does not catch up")
+    c.kill(*WEST)
+    reboot(lambda disk, backup: (shutil.rmtree(disk), shutil.copytree(backup, disk)))
+    for n in range(20):
+        c.run("put", "-", f"/saved-{n}", data=b"x")
+    c.start(*WEST)
+
+    tree = lambda region: c.attempt("ls", "--timeout", "5s", "/", region=region).stdout.decode().split()
+    promise(within(60, lambda: (is_reported() and not syncs()) or tree("west") == tree("east") != []),
+            f"west has {tree('west')}, and nothing says that it has diverged")
