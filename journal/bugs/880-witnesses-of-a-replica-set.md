@@ -31,7 +31,7 @@ A later suspension is a later entry, and can be relied on again. In the other th
 
 In the first case, if C went within a moment of the override, it has the best log and does not know of its reinstatement. When it returns, it needs `vouch` once more before it stands for election. Nothing is lost meanwhile.
 
-**Holes that were found later.** A node asked the witnesses of the map that it had been given at first, so a survey could end before it had heard of any that were added since. It now goes by the newest map that it has stored.
+**Holes that were found later.** A node asked the witnesses of the map that it had been given at first, so a set that could not reach the registry never asked those that were added since. It now goes by the newest map that it has stored.
 The primary also believed the storage nodes of other regions, which are told nothing and could only lie. And `status` did not say that a set waits for witnesses, or which of them know of later writes.
 
 **Test.** `old-disk-after-a-vouch-past-a-suspension.py`, and `simulated/witnesses.rs` with each kind of witness alone.

@@ -11,7 +11,7 @@ use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_net::Peers;
 use tidewater_protocol::node::{NodeStatus, Status, Vouch};
 use tidewater_protocol::witness::{Milestones, TellWitness, Testimony};
-use tidewater_protocol::{GroupId, NodeId, NodeKind, Role, User};
+use tidewater_protocol::{GroupId, NodeId, NodeKind, Role, ShardId, User};
 use tokio::time::sleep;
 
 use crate::{EAST, WEST, check};
@@ -200,22 +200,25 @@ fn a_set_that_is_rolled_back_and_rebooted_waits_if_another_region_has_more() {
     });
 }
 
-/// A node starts with the map that it was given at first, which has none of these witnesses.
+/// A node starts with the map that it was given at first, which has none of these witnesses. The second
+/// set has no replica of the registry to get a newer one from.
 #[test]
 fn storage_nodes_that_were_added_later_are_asked_too() {
-    check(0..4, shape(1, 0), async |cluster| {
-        let (nodes, mut map) = (voters(cluster), cluster.map());
+    check(0..4, Shape { sets: 2, ..shape(1, 0) }, async |cluster| {
+        let (nodes, mut map) = (cluster.voters(ShardId(1).into()), cluster.map());
         let added = [(); 3].map(|()| add_node(&mut map, EAST, NodeKind::Storage));
         cluster.set_map(map).await?;
         sleep(A_WHILE).await;
-        let old = nodes.each_ref().map(|node| image(cluster, node));
+        let old = Vec::from_iter(nodes.iter().map(|node| image(cluster, node)));
         reboot_with(cluster, &nodes, []);
         sleep(A_WHILE).await;
+        voters(cluster).iter().for_each(|node| node.machine.stop(Death::Kill));
         reboot_with(cluster, &nodes, old);
         expect_no_leader(cluster, &nodes).await?;
         for replica in status(cluster, &nodes[0]).await.replicas {
             assert_eq!(replica.witnesses_ahead, added);
         }
+        voters(cluster).iter().for_each(Node::start);
         vouch(cluster, &nodes).await;
         Ok(())
     });
