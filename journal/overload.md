@@ -73,7 +73,7 @@ What does that is in `net/src/link/lag.rs`, `link/` and the client's `retry.rs` 
 - *That only connections with many calls mattered.* A lone write that waited for seconds was pinged five times in each, at three packets a ping.
 
 Lag counts as 255 ms at most. An audit paused one node twice within a second, and a mount then waited ten times the pause.
-[Real machines](forty-thousand-clients.md#the-second-attempt) needed more than all this. The constants were chosen, not tuned. A gap that goes on growing for as long as there is any lag would drain the queues, and was not tried: on a network or a machine that is merely
+[Real machines](forty-thousand-clients.md#the-second-attempt) needed more than all this, and so did [a still quieter crowd](bugs/615-overload-after-a-leaders-death.md). The constants were chosen, not tuned. A gap that goes on growing for as long as there is any lag would drain the queues, and was not tried: on a network or a machine that is merely
 slow it would grow without end. Connections to storage nodes measure no lag.
 
 Rejected without trying: Nagle's algorithm, or holding calls back while others are unanswered. A read would then wait for a

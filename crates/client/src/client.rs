@@ -15,6 +15,7 @@ use crate::abandoned::Abandoned;
 use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
+use crate::crowding::Crowding;
 use crate::guard::Guard;
 use crate::pins::Pins;
 use crate::retrace::Hop;
@@ -57,6 +58,7 @@ pub(crate) struct Shared {
     pub routing: Routing,
     pub spread: Spread,
     pub pace: Pace,
+    pub crowding: Crowding,
     pub paths: PathCache,
     pub abandoned: Abandoned,
     pub contents: Contents,

@@ -95,6 +95,7 @@ impl Client {
             )?,
             spread: Spread::new(),
             pace: Pace::default(),
+            crowding: Default::default(),
             abandoned: Default::default(),
             paths: Default::default(),
             pins: Default::default(),

@@ -146,6 +146,16 @@ impl Peer {
         self.link.lag()
     }
 
+    /// When a [near](Peer::near) server last answered a ping, if that took 200 ms or more.
+    pub fn late_pong(&self) -> Option<Instant> {
+        self.link.late_pong()
+    }
+
+    /// Whether a call would go out without a dial.
+    pub fn is_connected(&self) -> bool {
+        self.link.is_connected()
+    }
+
     /// Queues a call at once, and returns a future for its reply. Dropping that frees its slot.
     ///
     /// Besides the server's own failures there are [`Failure::Unreachable`], [`Failure::Busy`] and

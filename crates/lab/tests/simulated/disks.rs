@@ -68,10 +68,8 @@ fn old_disk_while_the_other_holders_are_away(voters: usize, death: Death) {
         forgetful.start();
         cluster.world.mend(cut);
 
-        assert_eq!(
-            caller.call_as(User::ROOT, "get /x".into(), A_WHILE).await.outcome,
-            Outcome::RetryLater
-        );
+        let read = caller.call_as(User::ROOT, "get /x".into(), A_WHILE).await;
+        assert!(read.outcome == Outcome::RetryLater, "{read}");
         away.iter().for_each(Node::start);
         caller.must("get /x").await?;
         // Had there been an election, the replicas might differ, so callers who know none ask too.

@@ -106,3 +106,23 @@ fn files_from_abroad_are_read_whichever_replica_of_the_registry_a_courier_keeps_
         });
     }
 }
+
+// Bug 990 is open.
+#[test]
+#[should_panic(expected = "no write gets through")]
+fn a_leader_that_has_lost_only_its_clients_stops_no_write() {
+    check(0..1, Shape::default(), async |cluster| {
+        let (caller, shard) = (cluster.caller(EAST).await?, ShardId(1));
+        caller.mkdir_on("/d", shard).await?;
+        sleep(NOTICED_WITHIN).await;
+        let leader = cluster.leader(shard.into()).await?;
+        let route = Route::between(Side::of([&leader.machine]), Side::of([&caller.machine]));
+        let cut = cluster.world.afflict(route, Trouble::Cut);
+        sleep(NOTICED_WITHIN).await;
+        caller.must("stat /d").await?;
+        let write = caller.call("put /d/file 1").await;
+        assert!(write.is_applied(), "no write gets through: {write}");
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}

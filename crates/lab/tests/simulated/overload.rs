@@ -18,9 +18,12 @@ use crate::EAST;
 const BATCHES_PER_S: u32 = 2000;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The seconds of the load in which the leader is dead, and the last ones.
+/// The seconds of the load in which the leader is dead.
 const DEAD: Range<usize> = 5..8;
+
+/// The last seconds of the load, in which it must be served. A heavier one takes longer to work off.
 const LAST: Range<usize> = 20..25;
+const LATER: Range<usize> = 50..55;
 
 /// One call in twenty is a save and a move, and the rest are lookups.
 async fn call(client: &Client, number: usize) -> Result<()> {
@@ -37,6 +40,7 @@ async fn served(
     count: usize,
     rate: usize,
     dies: bool,
+    seconds: usize,
 ) -> Result<Vec<usize>, Violation> {
     let shape = Shape { limits: Default::default(), shards: 8, ..Shape::default() };
     let cluster = Cluster::found(world, shape).await?;
@@ -50,8 +54,8 @@ async fn served(
     let leader = cluster.leader(GroupId::Coordinator).await?;
     cluster.world.afflict(Route::everywhere(), Trouble::Crowded { batches_per_s: BATCHES_PER_S });
 
-    let (began, counts) = (Instant::now(), RefCell::new(vec![0; LAST.end]));
-    let calls = (0..rate * LAST.end).map(async |number| {
+    let (began, counts) = (Instant::now(), RefCell::new(vec![0; seconds]));
+    let calls = (0..rate * seconds).map(async |number| {
         sleep_until(began + Duration::from_secs(number as u64) / rate as u32).await;
         if call(&clients[cluster.world.draw(0..count)], number).await.is_ok() {
             counts.borrow_mut()[number / rate] += 1;
@@ -70,32 +74,36 @@ async fn served(
 }
 
 /// Where the environment has `CROWD_SEED`, that is the seed. `--nocapture` shows each second.
-fn check(clients: usize, rate: usize, dies: bool) {
+fn check(clients: usize, rate: usize, dies: bool, last: Range<usize>) {
     let seed = std::env::var("CROWD_SEED").map_or(0, |seed| seed.parse().unwrap());
     let mut percents = Vec::new();
     let report = World::run(seed, Detail::from_environment(), async |world| {
-        percents = served(world, clients, rate, dies).await?;
+        percents = served(world, clients, rate, dies, last.end).await?;
         Ok(())
     });
     report.assert_passed();
     println!("percent served in each second: {percents:?}");
-    let mean = percents[LAST].iter().sum::<usize>() / LAST.len();
+    let mean = percents[last.clone()].iter().sum::<usize>() / last.len();
     assert!(mean >= 90, "it stays overloaded, and serves {mean}% in the end");
 }
 
 #[test]
 fn a_thousand_clients_get_over_a_leaders_death() {
-    check(1000, 1500, true);
+    check(1000, 1500, true, LAST);
 }
 
 #[test]
 fn four_thousand_quieter_ones_are_served_while_no_node_dies() {
-    check(4000, 1000, false);
+    check(4000, 1000, false, LAST);
 }
 
-// Bug 615 is open.
 #[test]
-#[should_panic(expected = "it stays overloaded")]
 fn four_thousand_quieter_ones_get_over_a_leaders_death() {
-    check(4000, 1000, true);
+    check(4000, 1000, true, LAST);
+}
+
+/// With some seeds the load above never brings the voters down, and then no client has to back off.
+#[test]
+fn they_get_over_it_under_a_fifth_more_load() {
+    check(4000, 1200, true, LATER);
 }

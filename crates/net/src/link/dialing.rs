@@ -3,7 +3,7 @@
 //! Calls queue during the first dial. If that fails or takes long the link is *down*, and calls fail
 //! at once. It then dials again only after another call has been turned away, so that a crowd does not
 //! all dial a server in the instant of its return. When nobody has tried it for a while it forgets that
-//! it was down, and rests.
+//! it was down, and rests. Within a region, a hang-up or a slow dial is by itself no reason to dial.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -35,11 +35,24 @@ const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// A link that is down rests once nobody has tried it for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(3);
 
+/// A time after every call that has been turned away so far, even if the clock stands still.
+fn after_now() -> Instant {
+    Instant::now() + Duration::from_nanos(1)
+}
+
 impl Link {
     /// Dials until there is a connection, or nobody wants one any more.
     pub(super) async fn connect(&self) -> Option<Connection> {
+        let (is_near, is_down) = {
+            let state = self.state.lock();
+            (state.is_near, state.down.is_some())
+        };
+        // A crowd that has hung up on an overloaded node must not all come back unasked.
+        if is_near && is_down && !self.is_tried_after(after_now()).await {
+            return None;
+        }
         let mut dials = FuturesUnordered::new();
-        let overlap = if self.state.lock().is_near { NEAR_DIAL_OVERLAP } else { DIAL_OVERLAP };
+        let overlap = if is_near { NEAR_DIAL_OVERLAP } else { DIAL_OVERLAP };
         let mut next_dial = pin!(sleep(overlap));
         let mut patience = pin!(sleep(DIAL_PATIENCE));
         let (mut backoff, mut dialed) = (MIN_BACKOFF, Instant::now());
@@ -61,7 +74,13 @@ impl Link {
                         backoff = MAX_BACKOFF.min(backoff * 2);
                     }
                 },
-                () = &mut patience, if !is_down => self.fail_calls(Some(Failure::Unreachable)),
+                () = &mut patience, if !is_down => {
+                    self.fail_calls(Some(Failure::Unreachable));
+                    // Nor is a slow dial a reason for another, unless a later call asks for one.
+                    if is_near {
+                        dialed = after_now();
+                    }
+                }
                 is_wanted = is_wanted => {
                     if !is_wanted {
                         return None;

@@ -57,7 +57,11 @@ impl Lag {
     /// Pings are spaced like packets of calls. Each is due just before the spacing ends, so that it
     /// shares a packet with the calls that have gathered.
     pub fn is_ping_due(&self, now: Instant) -> bool {
-        self.last_ping.is_none_or(|last| now + PING_INTERVAL >= last + self.spacing(now))
+        self.last_ping.is_none_or(|last| match self.timed {
+            // A ping behind one that is unanswered tells nothing new, so those are ever further apart.
+            Some((_, sent)) => now - last >= MAX_GAP.max(last - sent),
+            None => now + PING_INTERVAL >= last + self.spacing(now),
+        })
     }
 
     /// The pong of a later ping will do, in case one was lost.
@@ -74,6 +78,11 @@ impl Lag {
     pub fn may_have_been_a_stall(&self) -> bool {
         let usual = STALL_IN_LAGS * self.lag.max(MIN_LAG);
         self.timed.is_none() && self.last.is_some_and(|(round_trip, _)| round_trip > usual)
+    }
+
+    /// When the latest pong came, if it took longer than pings are apart.
+    pub fn late_pong(&self) -> Option<Instant> {
+        self.last.filter(|&(round_trip, _)| round_trip >= PING_INTERVAL).map(|(_, ended)| ended)
     }
 
     /// The round trip, if it has been long for a while, or else zero.

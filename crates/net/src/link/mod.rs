@@ -83,6 +83,7 @@ struct State {
     last_id: u64,
     calls: HashMap<u64, oneshot::Sender<Answer>>,
     down: Option<Down>,
+    is_connected: bool,
     /// When the oldest thing was sent that no sign of life has followed.
     silent_since: Option<Instant>,
     /// Counts signs of life.
@@ -173,6 +174,14 @@ impl Link {
         self.state.lock().lag.get(Instant::now())
     }
 
+    pub fn late_pong(&self) -> Option<Instant> {
+        self.state.lock().lag.late_pong()
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.state.lock().is_connected
+    }
+
     pub fn set_near(&self) {
         self.state.lock().is_near = true;
     }
@@ -216,7 +225,7 @@ impl Link {
     async fn converse(&self, connection: Connection) {
         {
             let mut state = self.state.lock();
-            state.down = None;
+            (state.down, state.is_connected) = (None, true);
             state.silent_since = None;
             state.lag = Lag::default();
             state.is_meta = matches!(connection.role, Role::Meta(_));
@@ -241,6 +250,7 @@ impl Link {
     /// Fails every open call. With a failure the link goes down, and without one it rests.
     fn fail_calls(&self, down: Option<Failure>) {
         let mut state = self.state.lock();
+        state.is_connected = false;
         let unsent = down.clone().unwrap_or(Failure::Unreachable);
         for frame in self.outbox.withdraw_all() {
             if let Some(caller) = state.calls.remove(&frame.id) {

@@ -1,0 +1,149 @@
+//! Backing off from a replica set that is overloaded, over all of a client's calls.
+//!
+//! A call that fails costs many times the packets of one that is answered: it goes to each node,
+//! dials, pings, asks for the map and repeats itself. So a load that a set bears with ease can keep it
+//! down for good once it has stumbled. Pauses within a call do not help, since each new call starts afresh.
+//!
+//! This is exponential backoff, like TCP's. It takes one node that answers pings late, and another that is
+//! late or silent. One node in trouble is no crowd, and a set that is dead or cut off does not answer at
+//! all. Any answer to a call ends the backoff, and so does a timely pong from each node that was late.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{HashMap, NodeId};
+use tokio::time::Instant;
+
+/// The pause doubles between these, less up to a half at random. It must be longer than a quiet client
+/// rests anyway, or it takes no load off. Chosen in `simulated/overload.rs`.
+const MIN_PAUSE: Duration = Duration::from_secs(4);
+const MAX_PAUSE: Duration = Duration::from_secs(8);
+
+/// Signs of a crowd count for this long. It outlasts a pause, in which nothing is sent.
+const SIGNS_COUNT_FOR: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(crate) struct Crowding {
+    /// Whether there are any `spells`, so that other times cost no lock.
+    has_spells: AtomicBool,
+    /// By the first node of each replica set.
+    spells: Mutex<HashMap<NodeId, Spell>>,
+}
+
+/// A time in which a set has failed calls and answered none.
+struct Spell {
+    /// When the first of those began.
+    began: Instant,
+    backoff: Option<Backoff>,
+}
+
+#[derive(Clone, Copy)]
+struct Backoff {
+    /// When two nodes were last seen to be slow.
+    crowded_at: Instant,
+    pause: Duration,
+    until: Instant,
+}
+
+/// What a client's connections say of a replica set.
+#[derive(Clone, Copy)]
+pub(crate) struct Signs {
+    /// The set's first node.
+    pub set: NodeId,
+    /// When a node last answered a ping late, if it has not answered one in time since.
+    pub late_pong: Option<Instant>,
+    /// How many nodes are late in that way, or silent.
+    pub slow_nodes: usize,
+}
+
+impl Crowding {
+    pub fn handle_answer(&self, set: NodeId) {
+        if self.has_spells.load(Ordering::Relaxed) {
+            let mut spells = self.spells.lock();
+            spells.remove(&set);
+            self.has_spells.store(!spells.is_empty(), Ordering::Relaxed);
+        }
+    }
+
+    /// Begins, prolongs or ends the backoff, and says whether there is one.
+    pub fn handle_failure(
+        &self,
+        call_began: Instant,
+        attempt_began: Instant,
+        signs: Signs,
+        random: impl FnOnce() -> u64,
+    ) -> bool {
+        let (mut spells, now) = (self.spells.lock(), Instant::now());
+        self.has_spells.store(true, Ordering::Relaxed);
+        let spell = spells.entry(signs.set).or_insert(Spell { began: call_began, backoff: None });
+        let last = spell.backoff(signs);
+        let is_crowded = spell.is_late(signs) && signs.slow_nodes >= 2;
+        let crowded_at = is_crowded.then_some(now).or(last.map(|it| it.crowded_at));
+        spell.backoff = crowded_at.map(|crowded_at| match last {
+            // Attempts that were under way together count once.
+            Some(last) if attempt_began < last.until => Backoff { crowded_at, ..last },
+            _ => {
+                let pause = last.map_or(MIN_PAUSE, |it| MAX_PAUSE.min(2 * it.pause));
+                let until = now + pause - pause * (random() % 256) as u32 / 512;
+                Backoff { crowded_at, pause, until }
+            }
+        });
+        spell.backoff.is_some()
+    }
+
+    /// If the client is backing off, when its next attempt may begin. That may have passed.
+    pub fn resumes_at(&self, signs: impl FnOnce() -> Signs) -> Option<Instant> {
+        let signs = self.has_spells.load(Ordering::Relaxed).then(signs)?;
+        Some(self.spells.lock().get(&signs.set)?.backoff(signs)?.until)
+    }
+}
+
+impl Spell {
+    fn is_late(&self, signs: Signs) -> bool {
+        signs.late_pong.is_some_and(|came| came >= self.began && came.elapsed() < SIGNS_COUNT_FOR)
+    }
+
+    fn backoff(&self, signs: Signs) -> Option<Backoff> {
+        self.backoff.filter(|it| self.is_late(signs) && it.crowded_at.elapsed() < SIGNS_COUNT_FOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    const SET: NodeId = NodeId(1);
+
+    fn signs(is_late: bool, slow_nodes: usize) -> Signs {
+        Signs { set: SET, late_pong: is_late.then(Instant::now), slow_nodes }
+    }
+
+    /// The pause after an attempt that has just failed.
+    fn fail(crowding: &Crowding, signs: Signs) -> Option<Duration> {
+        let now = Instant::now();
+        crowding.handle_failure(now, now, signs, || 0);
+        crowding.resumes_at(|| signs).map(|until| until - now)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_one_slow_node_nor_silence_alone_is_a_crowd() {
+        assert_eq!(fail(&Crowding::default(), signs(true, 1)), None);
+        assert_eq!(fail(&Crowding::default(), signs(false, 3)), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_pause_doubles_until_an_answer_or_a_timely_pong() {
+        let crowding = Crowding::default();
+        for pause in [MIN_PAUSE, MAX_PAUSE, MAX_PAUSE] {
+            assert_eq!([(); 2].map(|()| fail(&crowding, signs(true, 2))), [Some(pause); 2]);
+            advance(pause).await;
+        }
+        assert_eq!(crowding.resumes_at(|| signs(false, 2)), None);
+        assert_eq!(crowding.resumes_at(|| Signs { set: NodeId(4), ..signs(true, 2) }), None);
+        crowding.handle_answer(SET);
+        assert_eq!(crowding.resumes_at(|| signs(true, 2)), None);
+    }
+}
