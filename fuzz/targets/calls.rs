@@ -9,16 +9,20 @@ use tidewater_fuzz::{Dice, Edit, on_cluster};
 use tidewater_lab::cluster::Cluster;
 use tidewater_net::Peers;
 use tidewater_protocol::block::{
-    BorrowBlock, FetchBlock, ReadBlock, ReportDamage, ReportLeftover, TryReadBlock, WriteBlock,
+    BorrowBlock, ConfirmBlock, FetchBlock, ReadBlock, ReportDamage, ReportLeftover, TryReadBlock,
+    WriteBlock,
 };
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::calendar::GetCalendar;
-use tidewater_protocol::node::{CatchUp, Hello, Instant, ReadClock, Status, TakeNumber};
+use tidewater_protocol::losses::ListDoubts;
+use tidewater_protocol::node::{
+    CatchUp, FindMetadata, Hello, Instant, ReadClock, Status, TakeNumber,
+};
 use tidewater_protocol::read::{
-    GetExtents, GetLayout, List, ListRemoved, Locate, Lookup, Resolve, StatDir,
+    GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup, Pin, Resolve, StatDir,
 };
 use tidewater_protocol::upkeep::AreReplicated;
-use tidewater_protocol::volume::{GetVolumes, Health, OpenVolumes, ProbedHealth};
+use tidewater_protocol::volume::{ChangedSites, GetVolumes, Health, OpenVolumes, ProbedHealth};
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{Call, Method, NodeKind, RegionId, Role, codec};
 use tokio::time::{sleep, timeout};
@@ -52,7 +56,9 @@ impl Attacker<'_> {
     async fn strike(&mut self) {
         use NodeKind::{Meta, Storage};
         let allowed: Vec<_> = Method::ALL.iter().filter(|it| it.allows(&Role::Host)).collect();
-        match allowed.get(usize::from(self.dice.byte()) % 32).unwrap_or(&&Method::Mutate) {
+        // The draws beyond the list go to the call that has the most cases.
+        let drawn = usize::from(self.dice.byte()) % (allowed.len() + 4);
+        match allowed.get(drawn).unwrap_or(&&Method::Mutate) {
             Method::Hello => self.call::<Hello>(Meta).await,
             Method::Status => self.call::<Status>(Meta).await,
             Method::Instant => self.call::<Instant>(Meta).await,
@@ -76,6 +82,12 @@ impl Attacker<'_> {
             Method::AreReplicated => self.call::<AreReplicated>(Meta).await,
             Method::GetCalendar => self.call::<GetCalendar>(Meta).await,
             Method::ProbedHealth => self.call::<ProbedHealth>(Meta).await,
+            Method::GetTailAt => self.call::<GetTailAt>(Meta).await,
+            Method::Pin => self.call::<Pin>(Meta).await,
+            Method::ChangedSites => self.call::<ChangedSites>(Meta).await,
+            Method::ListDoubts => self.call::<ListDoubts>(Meta).await,
+            Method::FindMetadata => self.call::<FindMetadata>(Storage).await,
+            Method::ConfirmBlock => self.call::<ConfirmBlock>(Storage).await,
             Method::WriteBlock => self.call::<WriteBlock>(Storage).await,
             Method::ReadBlock => self.call::<ReadBlock>(Storage).await,
             Method::TryReadBlock => self.call::<TryReadBlock>(Storage).await,
