@@ -6,8 +6,8 @@
 
 **Fix.** An entry counts the bytes that have been appended to its file in all versions. A truncation keeps no more than that count has grown by since its open.
 
-**Test.** `second-truncation-keeps-a-line-that-it-saw.py`. The mount's model, which had required the line to stay, allows either outcome, because of the limit below.
+**Test.** `second-truncation-keeps-a-line-that-it-saw.py`. The mount's model, which had required the line to stay, allows either outcome. Its 48 seeds do not reach that case.
 
 **Cost.** A number in each entry, on the wire and on disk.
 
-**Limit.** A writer that truncates a version which its own open file has saved, with no lookup in between, has no count, and keeps the line.
+**A hole.** A writer that truncated a version which its own open file had saved had no count, and kept the line. Such an open now looks the file up. The script has both ways to make it.

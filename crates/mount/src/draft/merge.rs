@@ -35,9 +35,11 @@ struct Kept {
 
 impl Draft {
     /// A truncation takes away all that was saved before its open, which another region's lookups may not show yet.
+    /// It also needs that version's count of appended bytes, which the draft's own saves do not return.
     pub(super) async fn see_newest(&self) -> Result<()> {
         let client = &self.desk.client;
-        let place = self.place().filter(|_| client.region() != RegionId::PRIMARY);
+        let lacks_count = self.outline.lock().lacks_count();
+        let place = self.place().filter(|_| lacks_count || client.region() != RegionId::PRIMARY);
         let Some(place) = place else { return Ok(()) };
         let found = tokio::select! {
             found = async { client.sync().await?; client.lookup(&place).await } => found,

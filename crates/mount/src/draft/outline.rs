@@ -170,6 +170,11 @@ impl Outline {
         self.counted = file.map(|it| (it.version(), it.ever_appended));
     }
 
+    /// Whether it has a version in view that no lookup has shown.
+    pub fn lacks_count(&self) -> bool {
+        self.seen.is_some_and(|seen| self.counted.is_none_or(|(counted, _)| counted != seen))
+    }
+
     /// How many of the last bytes of `file` were appended since its truncation, at most. Another truncation may have
     /// kept earlier ones.
     pub fn appended_since_truncation(&self, file: &File) -> u64 {
