@@ -18,19 +18,21 @@ We also ran its 15 new tests of the mount that need no feature.
 
 ## What the fixes cost
 
-`d27304e` and `ab7f5ba` in turns, three runs each, on 32 otherwise idle cores with tmpfs and thin LTO: `scripts/bench` for 3 to 5 s, and `scripts/bench-mount`.
+`d27304e` and `2e5e380` in turns, three runs each, on 32 otherwise idle cores with tmpfs and thin LTO: `scripts/bench` for 3 to 5 s, and `scripts/bench-mount`.
 
 | A second | Before: median (range) | After | Ratio |
 |---|---|---|---|
-| the main job | 349,680 (334,353 to 369,312) | 357,116 (355,394 to 357,458) | 1.02 |
-| lookups | 736,760 (735,670 to 812,224) | 713,350 (676,839 to 721,541) | 0.97 |
-| empty files saved | 109,020 (103,727 to 112,619) | 104,906 (104,299 to 111,647) | 0.96 |
-| MB written | 2,562 (1,381 to 2,573) | 2,447 (2,408 to 2,472) | 0.96 |
-| publishes of 2 MB on a mount, one process | 88 (81 to 95) | 84 (81 to 91) | 0.95 |
-| the same, 16 | 676 (570 to 682) | 638 (614 to 643) | 0.94 |
-| publishes of 4 KiB, one process | 277 (247 to 287) | 224 (223 to 258) | 0.81 |
-| the same, 16 | 2,860 (2,677 to 2,996) | 2,607 (2,565 to 2,696) | 0.91 |
+| the main job | 366,829 (325,585 to 376,027) | 345,500 (338,723 to 365,873) | 0.94 |
+| lookups | 806,984 (794,253 to 842,728) | 732,736 (719,947 to 822,081) | 0.91 |
+| empty files saved | 111,633 (111,567 to 120,227) | 109,027 (108,768 to 111,327) | 0.98 |
+| MB written | 2,587 (1,487 to 2,901) | 2,265 (2,236 to 2,304) | 0.88 |
+| MB read | 6,627 (6,504 to 6,761) | 5,507 (5,023 to 5,725) | 0.83 |
+| publishes of 2 MB on a mount, one process | 102 (94 to 112) | 87 (86 to 92) | 0.85 |
+| the same, 16 | 714 (686 to 736) | 642 (625 to 650) | 0.90 |
+| publishes of 4 KiB, one process | 319 (263 to 328) | 254 (233 to 266) | 0.80 |
+| the same, 16 | 3,227 (2,952 to 3,323) | 2,388 (2,285 to 2,395) | 0.74 |
 
-Only lookups and the short publishes lie outside the old range. The mounts were in the primary. Elsewhere an open to write takes another round trip, and so does a shared lock. Those were not measured.
+The ranges overlap only for the main job, lookups, MB written and the short publishes of one process. We did not look for the causes. Readers now hash what they read (895), and a create claims its directory (329).
+The mounts were in the primary. Elsewhere an open to write takes another round trip, and so do a shared lock and `cd`. Those were not measured.
 
-The wire is now `tidewater/5`, and a metadata directory's format 11. Neither works with the one before, and there is no conversion.
+The wire is now `tidewater/5`, a metadata directory's format 11 and a disk's 4. None works with the one before, and there is no conversion.
