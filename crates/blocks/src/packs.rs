@@ -24,7 +24,7 @@ use crate::pages::Extent;
 use crate::segment::{self, SLOT_BYTES, SLOTS, Spot, TABLE_BYTES};
 use crate::{Block, FileSystem, Wait, WrittenFile};
 
-/// The directory that holds the segments, each named by its number and its format, as in `12.v4`.
+/// The directory that holds the segments, each named by its number and its format, as in `12.v5`.
 pub(crate) const DIR: &str = "packs";
 
 /// A segment that erasures leave with no more blocks than this is emptied, if they are not too long.

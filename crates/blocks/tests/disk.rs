@@ -103,7 +103,7 @@ fn a_directory_that_is_not_ours_to_use_is_refused() {
     assert!(matches!(refusal(2), OpenError::OtherCluster(_)));
 
     let [mark, later, stray] =
-        ["tidewater-4-0000000000000001-0000000000000001", "tidewater-99-x", "thesis.tex"]
+        ["tidewater-5-0000000000000001-0000000000000001", "tidewater-99-x", "thesis.tex"]
             .map(|name| dir.path().join(name));
     fs::rename(mark, &later).unwrap();
     assert!(matches!(refusal(1), OpenError::OtherFormat(_)));
@@ -262,7 +262,7 @@ fn a_file_of_two_megabytes_costs_little_more_than_its_parity() {
             }
             // A segment's table is shared by a thousand blocks.
             let allocated = |path: &PathBuf| {
-                let table = if path.ends_with("packs/1.v4") { TABLE_BYTES as u64 } else { 0 };
+                let table = if path.ends_with("packs/1.v5") { TABLE_BYTES as u64 } else { 0 };
                 path.metadata().unwrap().size().next_multiple_of(4096) - table
             };
             let used: u64 = block_files(dir.path()).iter().map(allocated).sum();

@@ -270,7 +270,7 @@ fn a_power_cut_while_a_batch_is_written_or_a_segment_is_emptied_loses_nothing() 
             assert_eq!(files.blocks().len(), blocks.len(), "a block that moved is there twice");
             assert_eq!(files.orphaned_bytes(), 0, "room has leaked");
             if !was_stopped {
-                assert_eq!(files.segments(), ["packs/2.v4"]);
+                assert_eq!(files.segments(), ["packs/2.v5"]);
                 break;
             }
         }
@@ -325,7 +325,7 @@ fn damage_anywhere_in_a_segment_costs_one_block_at_most_and_shows() {
     let data = (0..3).flat_map(|number| (0..SHORT + 4).map(move |at| number * 4096 + at));
     for offset in (0..3 * segment::SLOT_BYTES).chain(data.map(|at| segment::TABLE_BYTES + at)) {
         let files = image.copy();
-        files.edit("packs/1.v4").unwrap().write_at(offset, &[&[0xa5]]).unwrap();
+        files.edit("packs/1.v5").unwrap().write_at(offset, &[&[0xa5]]).unwrap();
         let disk = open(&files, 1).unwrap();
         let is_lost = |&&id: &&BlockId| disk.read_block(id) != Ok(block(id.span.number, SHORT));
         let [&lost] = blocks.iter().filter(is_lost).collect::<Vec<_>>()[..] else {
@@ -342,7 +342,7 @@ fn a_segment_that_vanishes_is_damage_and_the_disk_goes_on() {
     let files = Files::new(0);
     let disk = open(&files, 1).unwrap();
     let id = pack(&disk, 0..1).unwrap()[0];
-    files.harm("packs/1.v4", Harm::Lost);
+    files.harm("packs/1.v5", Harm::Lost);
     assert_eq!(disk.read_block(id), Err(Refusal::Damaged));
     assert_eq!(disk.replace(&block(0, SHORT), Epoch(1)), Ok(()));
     assert!(open(&files, 1).unwrap().read_block(id).is_ok());

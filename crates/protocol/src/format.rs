@@ -9,7 +9,7 @@ pub const WIRE: &str = "tidewater/5";
 pub const METADATA_FORMAT: u32 = 11;
 
 /// Everything on a storage node's disk: its names, its checksums and its erasure code.
-pub const DISK_FORMAT: u32 = 4;
+pub const DISK_FORMAT: u32 = 5;
 
 /// A cluster file or a node's file, with the founding map in it.
 pub const CONFIG_FORMAT: u32 = 2;
