@@ -5,8 +5,7 @@
 **Cause.** They were only in a draft.
 
 **Fix.** After each failed save a log's spool gets a name and a note, with the request that is in doubt. The next mount of that cluster, user and spool takes it
-up. The note is removed before each new request, so nothing is saved twice. A mount that is killed during that request leaves the bytes as an unsaved file, and
-so does not save them.
+up. The note was removed before each new request, so that nothing was saved twice. Since [980](980-mount-killed-while-it-saves-a-log.md) it holds that request.
 
 **Test.** `pending-log-dies-with-its-mount.py`, and `a_log_that_waits_for_the_end_of_a_cut_outlives_its_mount`.
 

@@ -8,4 +8,4 @@
 
 **Test.** `pending-log-dies-with-a-killed-mount.py`, with four kinds of outage.
 
-**Cost.** One more request for each try. A mount that is killed during the one request that follows, or during a log's first try, still does not save the bytes: see [980](980-mount-killed-while-it-saves-a-log.md).
+**Cost.** One more request for each try. A mount that is killed during the one request that follows, or during a log's first try, still did not save the bytes, until the fix of [980](980-mount-killed-while-it-saves-a-log.md).

@@ -17,6 +17,7 @@ use crate::clock::Clock;
 use crate::contents::Contents;
 use crate::crowding::Crowding;
 use crate::guard::Guard;
+use crate::mutate::Recorder;
 use crate::pins::Pins;
 use crate::retrace::Hop;
 use crate::retry::Pace;
@@ -40,6 +41,8 @@ pub struct Client {
     pub(crate) hops: Option<Arc<[Hop]>>,
     /// The leases that its writes depend on.
     pub(crate) guards: Option<Arc<[Guard]>>,
+    /// Who must be shown each request that saves a file, before it is sent.
+    pub(crate) recorder: Option<Recorder>,
     /// How many names at the end of a path are not followed if they are links.
     pub(crate) plain_names: usize,
     /// What its removals are marked with.

@@ -108,6 +108,7 @@ impl Client {
             user: Arc::new(user),
             hops: None,
             guards: None,
+            recorder: None,
             plain_names: 0,
             bulk: None,
             past: None,

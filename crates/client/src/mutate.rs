@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidewater_net::Env;
 use tidewater_protocol::write::{Made, Mutate, Op, Outcome, RequestId};
 use tidewater_protocol::{Failure, No, Place, Time, Timed};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use crate::abandoned::UnderWay;
@@ -28,6 +29,15 @@ const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// For how long a request may take effect, unless writes are slow. It outlasts a failover, so that few
 /// need a second request.
 pub(crate) const MIN_LIFETIME: Duration = Duration::from_secs(2);
+
+/// Takes a request, and answers whether it may be sent. See [`Writer::save_recorded`](crate::Writer::save_recorded).
+pub(crate) type Recorder = mpsc::Sender<(Box<Mutate>, oneshot::Sender<bool>)>;
+
+async fn record(recorder: &Recorder, request: &Mutate) -> Result<()> {
+    let (answer, answered) = oneshot::channel();
+    _ = recorder.send((Box::new(request.clone()), answer)).await;
+    if answered.await == Ok(true) { Ok(()) } else { Err(Error::Refused(Failure::Busy)) }
+}
 
 /// How long to pause in a wait that `began` then: a part of the wait so far, with jitter.
 pub(crate) fn pause_since(env: &Env, began: Instant) -> Duration {
@@ -149,6 +159,9 @@ impl Client {
             let held_until =
                 if is_guarded { self.renew_guards(deadline).await? } else { Time::MAX };
             request.seen = self.fence_abandoned(deadline).await;
+            if let (Some(recorder), Op::Save { .. }) = (&self.recorder, &request.op) {
+                Box::pin(record(recorder, request)).await?;
+            }
             let slowest = self.shared.pace.slowest(Purpose::Write).max(began.elapsed());
             let left = deadline.saturating_duration_since(Instant::now());
             request.not_after = self.now().max(request.seen) + left.min(MIN_LIFETIME + 2 * slowest);

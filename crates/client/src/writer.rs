@@ -110,7 +110,8 @@ impl Client {
         })
     }
 
-    /// Takes up a save that another client has left [in doubt](Writer::in_doubt), for [`Writer::ask_again`] alone.
+    /// Takes up a save that another client has left [in doubt](Writer::in_doubt), or has
+    /// [recorded](Writer::save_recorded), for [`Writer::ask_again`] alone. That cancels a request which has not run.
     pub fn resume(&self, request: Mutate) -> Option<Writer> {
         let Op::Save { at, file, onto, lock } = request.op.clone() else { return None };
         Some(Writer {
@@ -127,7 +128,7 @@ impl Client {
             lock,
             upload: Upload::new(self.clone(), file.id, file.key?),
             contents: Some(file.contents),
-            in_doubt: Some(Box::new(request)),
+            in_doubt: Some(Box::new(Mutate { not_after: Time::ZERO, ..request })),
         })
     }
 
@@ -314,6 +315,32 @@ impl Writer {
     pub async fn save(&mut self) -> Result<Timed<Version>> {
         let made = self.commit().await?;
         self.version_of(made, self.upload.len())
+    }
+
+    /// Like [`Writer::save`], for a caller that keeps a write-ahead log. Each new request is sent only if `record` has
+    /// taken it and returned true, and the one before has then done nothing. So if this process dies, [`Client::resume`]
+    /// of the last tells whether the bytes were saved.
+    pub async fn save_recorded<F: Future<Output = bool>>(
+        &mut self,
+        record: impl Fn(Mutate) -> F,
+    ) -> Result<Timed<Version>> {
+        let (recorder, mut requests) = tokio::sync::mpsc::channel(1);
+        self.client.recorder = Some(recorder);
+        let saving = async {
+            let saved = self.save().await;
+            self.client.recorder = None;
+            saved
+        };
+        let mut saving = std::pin::pin!(saving);
+        loop {
+            tokio::select! {
+                biased;
+                saved = &mut saving => return saved,
+                Some((request, answer)) = requests.recv() => {
+                    _ = answer.send(record(*request).await);
+                }
+            }
+        }
     }
 
     /// Asks what became of the save that is in doubt, and never makes a new attempt. After a definite no nothing

@@ -461,6 +461,17 @@ impl Writers {
         }
     }
 
+    /// Whether a process other than the thread's has unsaved writes.
+    pub fn has_writes_besides(&self, thread: Pid) -> bool {
+        let own = self.processes.thread(thread).map(|it| it.process);
+        self.by_process.iter().any(|(&process, it)| it.has_unsaved_writes && Some(process) != own)
+    }
+
+    /// Like [`Writers::is_log`], without a new look.
+    pub fn is_known_log(&self) -> bool {
+        self.is_log
+    }
+
     /// Whether the draft is a log by now. A process may make it its standard error at any time.
     pub fn is_log(&mut self) -> bool {
         let Writers { processes, file, by_process, .. } = self;

@@ -59,6 +59,14 @@ enum Closer {
     ToldOfOne,
 }
 
+/// Who waits for the save of a log, and so would outlive a mount that died now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Waiter {
+    Untold,
+    /// It gets an error, and may write its appends again: those through the file that it closes, or else all.
+    Told(Pid, Option<Handle>),
+}
+
 impl Lines {
     /// Notes an append. The bytes before `in_doubt` are part of a save.
     pub fn add(&mut self, thread: Pid, handle: Handle, bytes: Range<u64>, in_doubt: u64) {
@@ -83,12 +91,6 @@ impl Lines {
     pub fn saved(&mut self, size: u64, are_all: bool) {
         self.runs.retain(|run| run.bytes.end > size);
         self.are_owed &= !are_all;
-    }
-
-    /// The bytes that must not be saved once their writers are gone.
-    pub fn refused(&self) -> Vec<Range<u64>> {
-        let is_refused = |run: &&Run| matches!(run.fate, Fate::Refused | Fate::Withdrawn);
-        self.runs.iter().filter(is_refused).map(|run| run.bytes.clone()).collect()
     }
 
     /// Those that an earlier mount has left.
@@ -129,6 +131,11 @@ impl Lines {
         self.are_owed |= !has_heard || self.runs.iter().any(|run| run.fate == Fate::Owed);
     }
 
+    /// Notes that an open file has gone without a flush, and that its appends could not be saved.
+    pub fn release_failed(&mut self, handle: Handle) {
+        self.close_failed(handle, |_| true, Closer::Untold);
+    }
+
     /// Withdraws what a failed close has left in files that are no longer open. Returns whether such a close is too
     /// recent to tell.
     fn note_releases(&mut self, is_open: impl Fn(Handle) -> bool) -> bool {
@@ -161,6 +168,30 @@ impl Lines {
 }
 
 impl Draft {
+    /// The bytes that must not be saved once the mount is gone.
+    pub(super) fn refused(&self, work: &Work) -> Vec<Range<u64>> {
+        let mut told = match work.waiter {
+            Some(Waiter::Told(thread, handle)) => Some((self.of_same_process(thread), handle)),
+            _ => None,
+        };
+        let is_refused = |run: &&Run| match (run.fate, &mut told) {
+            (Fate::Refused | Fate::Withdrawn, _) => true,
+            (Fate::Owed, _) | (_, None) => false,
+            (_, Some((is_own, handle))) => {
+                handle.is_none_or(|it| it == run.handle) && is_own(run.thread)
+            }
+        };
+        work.lines.runs.iter().filter(is_refused).map(|run| run.bytes.clone()).collect()
+    }
+
+    /// What a thread would know if its call failed now. That is the close of `handle`, or else a sync.
+    pub(super) async fn waiter(&self, thread: Pid, handle: Option<Handle>) -> Waiter {
+        let is_told = thread != 0
+            && self.hears_of_close(thread).await
+            && (handle.is_none() || !self.writers.lock().may_still_write(thread));
+        if is_told { Waiter::Told(thread, handle) } else { Waiter::Untold }
+    }
+
     /// A writer that appends after a refused `fsync` has not given its earlier lines up. To save only the later ones
     /// would leave a hole in its log.
     pub(super) fn note_going_on(&self, work: &mut Work, thread: Pid, handle: Handle) {
@@ -206,7 +237,8 @@ impl Draft {
 
     /// Whether the kernel passes the result of the thread's close on. If that cannot be seen it is taken to.
     async fn hears_of_close(&self, thread: Pid) -> bool {
-        if self.desk.processes.thread(thread).is_some_and(|it| it.life != Life::Running) {
+        let closer = self.desk.processes.thread(thread);
+        if closer.is_some_and(|it| it.life != Life::Running || it.is_in_exec) {
             return false;
         }
         let Some(window) = self.desk.processes.window(thread) else { return true };
@@ -233,35 +265,51 @@ impl Draft {
     }
 
     async fn cut(&self, work: &mut Work, ranges: &[Range<u64>]) -> Result<()> {
-        let pieces = |Range { start, end }: Range<u64>| {
-            (start..end)
-                .step_by(PIECE_BYTES as usize)
-                .map(move |at| (at, PIECE_BYTES.min(end - at)))
-        };
-        work.body.spool.drop_note().await?;
-        let (mut cut, mut cut_len) = (Spool::new(self.desk.room.clone()), 0);
-        let (mut size, mut is_kept) = (ranges[0].start, true);
-        work.upload.touch(size);
-        let ends = ranges.iter().skip(1).map(|next| next.start).chain([self.size()]);
-        for (range, end) in ranges.iter().zip(ends) {
-            for (at, len) in pieces(range.clone()) {
-                is_kept =
-                    is_kept && cut.write(cut_len, work.body.read(at, len).await?).await.is_ok();
-                cut_len += len;
-            }
-            for (at, len) in pieces(range.end..end) {
-                let piece = work.body.read(at, len).await?;
-                work.body.write(size, piece).await?;
-                size += len;
+        let (mut cut, mut cut_len, mut is_kept) = (Spool::new(self.desk.room.clone()), 0, true);
+        for (at, len) in ranges.iter().cloned().flat_map(pieces) {
+            is_kept = is_kept && cut.write(cut_len, work.body.read(at, len).await?).await.is_ok();
+            cut_len += len;
+        }
+        let start = ranges[0].start;
+        work.upload.touch(start);
+        // The mount may die while the others' lines are being moved.
+        if work.body.spool.note_outlives().is_some() {
+            let copied = self.copy_around(work, ranges, self.size()).await;
+            if copied.is_err() || !self.note_copy(work, start, copied?).await {
+                work.body.spool.drop_note().await?;
             }
         }
-        work.body.resize(size).await?;
+        let size = self.copy_around(work, ranges, start).await?;
         self.outline.lock().withdraw_to(size);
+        self.renew_note(work).await?;
+        work.body.resize(size).await?;
         self.readers.lock().settle(false);
         let why = work.last_failure.unwrap_or(Error(libc::EROFS));
-        self.keep_unsaved(Some(&mut cut).filter(|_| is_kept), ranges[0].start, why).await;
+        self.keep_unsaved(Some(&mut cut).filter(|_| is_kept), start, why).await;
         Ok(())
     }
+
+    /// Copies the bytes between and after `ranges` `to` an offset, and returns where they end there.
+    async fn copy_around(
+        &self,
+        work: &mut Work,
+        ranges: &[Range<u64>],
+        mut to: u64,
+    ) -> Result<u64> {
+        let ends = ranges.iter().skip(1).map(|next| next.start).chain([self.size()]);
+        let gaps: Vec<_> = ranges.iter().zip(ends).map(|(range, end)| range.end..end).collect();
+        for (at, len) in gaps.into_iter().flat_map(pieces) {
+            let piece = work.body.read(at, len).await?;
+            work.body.write(to, piece).await?;
+            to += len;
+        }
+        Ok(to)
+    }
+}
+
+/// The offsets and lengths by which a range is copied.
+fn pieces(Range { start, end }: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+    (start..end).step_by(PIECE_BYTES as usize).map(move |at| (at, PIECE_BYTES.min(end - at)))
 }
 
 #[test]

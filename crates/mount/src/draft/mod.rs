@@ -33,7 +33,7 @@ use std::time::Instant;
 pub use body::Base;
 use body::Body;
 use bytes::Bytes;
-use lines::Lines;
+use lines::{Lines, Waiter};
 use long_write::LongWrites;
 pub use names::Frozen;
 pub use outline::{Origin, Outline};
@@ -74,6 +74,8 @@ struct Work {
     claim: Option<Claim>,
     unsettled: Option<Unsettled>,
     lines: Lines,
+    /// Set while the call that holds it saves a log.
+    waiter: Option<Waiter>,
     guards: Guards,
     /// Why the last save failed, if it did.
     last_failure: Option<Error>,
@@ -162,6 +164,7 @@ impl Draft {
             claim,
             unsettled,
             lines,
+            waiter: None,
             guards: Guards::default(),
             last_failure,
             failure,

@@ -98,7 +98,10 @@ impl Draft {
         drafts.dedup_by_key(|draft| draft.ino);
         let mut frozen = Vec::new();
         for draft in &*drafts {
-            frozen.push(Frozen { draft, work: draft.between_writes(0).await });
+            let mut work = draft.between_writes(0).await;
+            // Its writer's exit may have to wait behind this.
+            draft.note_ahead(&mut work).await;
+            frozen.push(Frozen { draft, work });
         }
         frozen.retain(|it| it.work.failure.is_none());
         frozen

@@ -263,6 +263,12 @@ impl Outline {
         self.unsaved.is_some_and(|it| it.overwrites)
     }
 
+    /// Notes that nothing holds it, and that it waits for the end of an outage.
+    pub fn leave(&mut self) {
+        let may_overwrite = self.overwrites() || self.being_saved.is_some_and(|it| it.overwrites);
+        (self.is_left, self.truncates_exactly) = (true, may_overwrite);
+    }
+
     /// Notes that appends have been taken out, which leaves `size` bytes.
     pub fn withdraw_to(&mut self, size: u64) {
         self.stat.size = size;

@@ -1,21 +1,23 @@
 //! A log that cannot be saved for now outlives its writers, and its mount.
 //!
-//! After each failure its spool gets a name, and a note that says where the bytes belong. The next mount with that
-//! spool makes a draft of the two. The note is dropped before any new request is sent, and has the request that is in
-//! doubt, if there is one. So the bytes are saved at most once, wherever a mount dies.
+//! Before each save its spool gets a name, and a note that says where the bytes belong. The next mount with that
+//! spool makes a draft of the two. The note is a write-ahead log: no request is sent until the note has it, and the
+//! next mount first asks what became of that. So the bytes are saved exactly once, wherever a mount dies.
+//!
+//! The note is synced only once a save has failed. Until then a power cut ends the writer too, before its close returns.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_client::{Change, DirId, Name, Opened, User, Version, Writer, Xattrs};
+use tidewater_client::{Change, DirId, Name, Opened, Timed, User, Version, Writer, Xattrs};
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{Access, ClusterId, codec};
 
-use super::lines::Lines;
+use super::lines::{Lines, Waiter};
 use super::outline::Unsaved;
 use super::save::{Attempt, Unsettled};
-use super::spool::Spool;
+use super::spool::{Outlives, Spool};
 use super::{Base, Desk, Draft, Origin, Outline, Work};
 use crate::caller::Caller;
 use crate::error::Error;
@@ -59,11 +61,13 @@ impl Draft {
 
     /// Has its bytes outlive the mount if it is such a log, and someone may still count on them.
     pub(super) async fn keep_pending(&self, work: &mut Work) {
-        let is_wanted = work.lines.are_owed || !self.writers.lock().are_all_gone();
+        let is_wanted = work.lines.are_owed
+            || work.waiter == Some(Waiter::Untold)
+            || !self.writers.lock().are_all_gone();
         let kept = match self.place().filter(|_| is_wanted && self.is_pending(work)) {
             Some(place) => {
                 let note = codec::encode(&self.note(work, place));
-                work.body.spool.keep_note(note).await
+                work.body.spool.keep_note(note, Outlives::APowerCut).await
             }
             None => work.body.spool.drop_note().await,
         };
@@ -72,14 +76,90 @@ impl Draft {
         }
     }
 
-    /// A log without its note dies with the mount. So all that waits in an outage comes before the note is dropped.
+    /// Where a log belongs, if the death of the mount would now cost lines whose writer is not told so.
+    fn place_to_note(&self, work: &Work) -> Option<Place> {
+        let may_be_untold = || match work.waiter {
+            Some(Waiter::Told(thread, _)) => self.writers.lock().has_writes_besides(thread),
+            _ => true,
+        };
+        let is_log = self.writers.lock().is_known_log();
+        let is_wanted = work.body.spool.note_outlives().is_some() || (is_log && may_be_untold());
+        self.place().filter(|_| is_wanted && work.failure.is_none() && self.is_dirty())
+    }
+
+    /// Comes before a wait for the cluster. Without room for a note a log is saved all the same.
+    pub(super) async fn note_ahead(&self, work: &mut Work) {
+        if let Some(note) = self.place_to_note(work).map(|place| self.note(work, place)) {
+            self.try_to_note(work, note).await;
+        }
+    }
+
+    /// Says that the draft's bytes from `start` on have given way to a copy that lies after them, up to `end`.
+    /// Those can then be moved about.
+    pub(super) async fn note_copy(&self, work: &mut Work, start: u64, end: u64) -> bool {
+        let Some(place) = self.place() else { return false };
+        let (mut note, size) = (self.note(work, place), self.size());
+        for range in note.refused.iter_mut().filter(|it| it.start >= start) {
+            *range = range.start + (size - start)..range.end + (size - start);
+        }
+        note.refused.push(start..size);
+        note.refused.sort_by_key(|it| it.start);
+        note.spooled.end = end;
+        self.try_to_note(work, note).await
+    }
+
+    /// Leaves a note of the draft as it is now, or none.
+    pub(super) async fn renew_note(&self, work: &mut Work) -> std::io::Result<()> {
+        let note = self.place_to_note(work).map(|place| self.note(work, place));
+        self.replace_note(work, note).await
+    }
+
+    async fn replace_note(&self, work: &mut Work, note: Option<Note>) -> std::io::Result<()> {
+        if let Some(note) = note
+            && self.try_to_note(work, note).await
+        {
+            return Ok(());
+        }
+        work.body.spool.drop_note().await
+    }
+
+    async fn try_to_note(&self, work: &mut Work, note: Note) -> bool {
+        let kept = work.body.spool.keep_note(codec::encode(&note), Outlives::TheMount).await;
+        if let Err(error) = &kept {
+            tracing::debug!(path = self.path(), %error, "a log would not outlive the mount");
+        }
+        kept.is_ok()
+    }
+
+    /// Has `writer` make the `attempt`. If there is a note, it has each request before that is sent.
+    pub(super) async fn send_noted(
+        &self,
+        work: &mut Work,
+        writer: &mut Writer,
+        attempt: &Attempt,
+    ) -> tidewater_client::Result<Timed<Version>> {
+        if work.body.spool.note_outlives().is_none() {
+            return writer.save().await;
+        }
+        let work = &tokio::sync::Mutex::new(work);
+        let record = |request| async move {
+            let work = &mut **work.lock().await;
+            let changes = self.outline.lock().being_saved.expect("a save has taken its changes");
+            let in_doubt = Some((request, changes, attempt.from..attempt.size));
+            let note = Note { in_doubt, ..self.note(work, attempt.place.clone()) };
+            self.replace_note(work, Some(note)).await.is_ok()
+        };
+        Box::pin(writer.save_recorded(record)).await
+    }
+
+    /// The cluster forgets an answer after a while. So in an outage no new request is put in doubt without need.
     pub(super) async fn get_ready(
         &self,
         work: &Work,
         writer: &mut Writer,
         place: &Place,
     ) -> tidewater_client::Result<()> {
-        if work.body.spool.has_note() {
+        if work.body.spool.note_outlives() == Some(Outlives::APowerCut) {
             writer.finish().await?;
             self.desk.client.require_writes(place.dir).await?;
         }
@@ -87,6 +167,7 @@ impl Draft {
     }
 
     fn note(&self, work: &Work, place: Place) -> Note {
+        let refused = self.refused(work);
         let outline = self.outline.lock();
         let in_doubt = work.unsettled.as_ref().and_then(|Unsettled { writer, attempt }| {
             Some((writer.in_doubt()?.clone(), outline.being_saved?, attempt.from..attempt.size))
@@ -104,7 +185,7 @@ impl Draft {
             saved_len: outline.saved_len,
             unsaved: outline.unsaved,
             in_doubt,
-            refused: work.lines.refused(),
+            refused,
         }
     }
 }

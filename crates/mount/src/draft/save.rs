@@ -46,7 +46,7 @@ impl Draft {
         let mut work = self.between_writes(thread).await;
         let decision = self.writers.lock().flushed_by(thread, mode, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
-        let outcome = self.act_on(decision, &mut work).await;
+        let outcome = self.act_for(thread, Some(handle), decision, &mut work).await;
         let other_opens = self.readers.lock().has_writer_besides(handle);
         let remains = (outcome == Err(Error(libc::EROFS)))
             .then(|| self.writers.lock().remains_of(thread, other_opens));
@@ -69,7 +69,13 @@ impl Draft {
 
     /// Saves the holder's changes for the unlock of another file. That may have waited behind another thread's
     /// close. If the close was refused, the changes are no longer the holder's, and must never be saved.
-    pub async fn sync_for_unlock(&self, holder: &Thread, locked_at: Instant) -> Result<()> {
+    /// A holder that ends its lock by a close or an exit is not told of a failure here.
+    pub async fn sync_for_unlock(
+        &self,
+        holder: &Thread,
+        locked_at: Instant,
+        is_told: bool,
+    ) -> Result<()> {
         let mut work = self.between_writes(holder.id).await;
         if !self.has_changes_of(holder.process, locked_at) {
             return Ok(());
@@ -80,7 +86,10 @@ impl Draft {
         {
             return Err(failure);
         }
-        self.sync_and_note(holder.id, &mut work).await
+        match is_told {
+            true => self.sync_and_note(holder.id, &mut work).await,
+            false => self.sync_with(holder.id, &mut work).await,
+        }
     }
 
     async fn sync_and_note(&self, thread: Pid, work: &mut Work) -> Result<()> {
@@ -108,18 +117,37 @@ impl Draft {
     }
 
     /// An open file has been released by `thread`. If it `has_changes` that no flush has followed they are saved,
-    /// unless it went with the `io_uring` of a process that was killed.
-    pub async fn close_unflushed(&self, thread: Pid, has_changes: bool) {
+    /// unless it went with the `io_uring` of a process that was killed. Nobody is told of a failure.
+    pub async fn close_unflushed(&self, thread: Pid, handle: Handle, has_changes: bool) {
         let mut work = self.work.lock().await;
         self.writers.lock().released_by(thread);
         if has_changes && work.last_failure.is_none() {
             let _ = self.sync_with(0, &mut work).await;
         }
+        if has_changes && work.last_failure.is_some() {
+            work.lines.release_failed(handle);
+        }
     }
 
     pub(super) async fn sync_with(&self, thread: Pid, work: &mut Work) -> Result<()> {
         let decision = self.writers.lock().synced_by(thread);
-        self.act_on(decision, work).await
+        self.act_for(thread, None, decision, work).await
+    }
+
+    /// Acts for a `thread` that closes `handle`, or else syncs.
+    async fn act_for(
+        &self,
+        thread: Pid,
+        handle: Option<Handle>,
+        decision: Decision,
+        work: &mut Work,
+    ) -> Result<()> {
+        if decision == Decision::Save && self.is_dirty() && self.writers.lock().is_known_log() {
+            work.waiter = Some(self.waiter(thread, handle).await);
+        }
+        let outcome = self.act_on(decision, work).await;
+        work.waiter = None;
+        outcome
     }
 
     /// Saves it if it is a log, unless it is being saved already. Nobody is there to be told of a failure.
@@ -176,6 +204,7 @@ impl Draft {
     }
 
     async fn try_to_save(&self, work: &mut Work) -> Result<()> {
+        self.note_ahead(work).await;
         self.settle(work).await?;
         self.withdraw(work).await;
         work.require_sound()?;
@@ -197,9 +226,6 @@ impl Draft {
             };
             let pause = carrying.pause.take();
             let ready = self.get_ready(work, &mut sending.writer, &place).await;
-            if ready.is_ok() {
-                work.body.spool.drop_note().await?;
-            }
             sending.writer.set_guards(self.guards(work, onto));
             let (attempt, fence) = {
                 let mut outline = self.outline.lock();
@@ -208,7 +234,8 @@ impl Draft {
                 outline.being_saved = outline.unsaved.take();
                 (Attempt { place, onto, from, size: outline.stat.size, is_dated }, fence)
             };
-            let error = match future::ready(ready).and_then(|()| sending.writer.save()).await {
+            let saving = self.send_noted(work, &mut sending.writer, &attempt);
+            let error = match future::ready(ready).and_then(|()| saving).await {
                 Ok(version) => {
                     pause.into_iter().for_each(Pause::saved);
                     break self.note_saved(work, attempt, version);
@@ -274,6 +301,9 @@ impl Draft {
     /// Settles a save that is in doubt, ahead of a call that must know whether the file is listed. If that fails
     /// the call has done nothing.
     pub(super) async fn settle_first(&self, work: &mut Work) -> Result<()> {
+        if work.unsettled.is_some() {
+            self.note_ahead(work).await;
+        }
         if self.settle(work).await.is_err() && work.failure.is_none() {
             return Err(Error(libc::EROFS));
         }
@@ -392,15 +422,14 @@ impl Draft {
     /// writer has heard of none is left to wait for the end of the outage.
     pub(super) async fn end(&self, work: &mut Work, decision: Decision) {
         let is_in_use = decision != Decision::Wait || work.last_failure.is_some();
-        if work.last_failure.is_none() && self.act_on(decision, work).await.is_err() {
+        if work.last_failure.is_none() && self.act_for(0, None, decision, work).await.is_err() {
             work.lines.are_owed = true;
         }
         if !self.is_owed(work) {
             return self.finish(work, is_in_use).await;
         }
         self.keep_pending(work).await;
-        let mut outline = self.outline.lock();
-        (outline.is_left, outline.truncates_exactly) = (true, outline.overwrites());
+        self.outline.lock().leave();
     }
 
     async fn finish_if_left(&self, work: &mut Work) {

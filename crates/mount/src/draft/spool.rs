@@ -1,17 +1,17 @@
 //! Where a draft's unsaved bytes are kept. A few that are written in order stay in memory. Any others go
 //! to a local file without a name, which vanishes with the mount. It gets a name only if the draft ends unsaved,
-//! or is a log that has to wait for the end of an outage.
+//! or is a log that is being saved or has to wait for the end of an outage.
 
 use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustix::fs::{AtFlags, CWD, linkat};
+use rustix::fs::{AtFlags, CWD, RenameFlags, linkat, renameat_with};
 use rustix::process::{Resource, getrlimit};
 use tidewater_client::Env;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -39,6 +39,23 @@ pub const KEEP_FOR: Duration = Duration::from_secs(3600);
 const PENDING_PREFIX: &str = "tidewater-pending-";
 const NOTE: &str = "note";
 
+/// How the name of a note begins while it is being written.
+const UNFINISHED_PREFIX: &str = "tidewater-unfinished-";
+
+/// The first line of a note that has been synced. That of any other is the id of the boot in which it was written:
+/// a power cut may bring back a note that had been replaced, or one whose bytes never reached the disk.
+const ANY_BOOT: &[u8] = b"any boot\n";
+static THIS_BOOT: LazyLock<Option<Vec<u8>>> = LazyLock::new(|| {
+    std::fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| id.ends_with(b"\n"))
+});
+
+/// What a note has to outlive.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Outlives {
+    TheMount,
+    APowerCut,
+}
+
 /// What the spools of one mount share.
 pub struct Room {
     env: Env,
@@ -61,9 +78,11 @@ impl Room {
         let remove = move || {
             for entry in directory.read_dir().into_iter().flatten().flatten() {
                 let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-                let is_kept =
-                    entry.file_name().as_encoded_bytes().starts_with(KEPT_PREFIX.as_bytes());
-                if is_kept && age().unwrap_or_default() >= min_age {
+                let is_old = |prefix: &str, min_age| {
+                    entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes())
+                        && age().unwrap_or_default() >= min_age
+                };
+                if is_old(KEPT_PREFIX, min_age) || is_old(UNFINISHED_PREFIX, KEEP_FOR) {
                     // In a shared directory it may be another user's.
                     drop(std::fs::remove_file(entry.path()));
                 }
@@ -85,16 +104,21 @@ impl Room {
             // Its mount may have saved and removed it just before the lock came free.
             let len =
                 file.try_lock().ok().and(file.metadata().ok()).filter(|it| it.nlink() > 0)?.len();
-            let mut note = Vec::new();
-            if !path.with_extension(NOTE).try_exists().ok()? {
-                let kept = room.directory.join(format!("{KEPT_PREFIX}{id}"));
-                std::fs::rename(&path, &kept).ok()?;
-                tracing::warn!(kept = %kept.display(), "a mount died while it tried to save a log");
-                return None;
+            let mut text = Vec::new();
+            if path.with_extension(NOTE).try_exists().ok()? {
+                open_own(&path.with_extension(NOTE))?.read_to_end(&mut text).ok()?;
             }
-            open_own(&path.with_extension(NOTE))?.read_to_end(&mut note).ok()?;
-            let (value, mut spool) = (read(&note, len)?, Spool::new(room.clone()));
-            (spool.file, spool.name) = (Some(file.into()), Some(Name { path, has_note: true }));
+            let of_this_boot = || text.strip_prefix(THIS_BOOT.as_deref()?);
+            let Some(note) = text.strip_prefix(ANY_BOOT).or_else(of_this_boot) else {
+                let kept = room.directory.join(format!("{KEPT_PREFIX}{id}"));
+                drop(std::fs::remove_file(path.with_extension(NOTE)));
+                std::fs::rename(&path, &kept).ok()?;
+                tracing::warn!(kept = %kept.display(), "a mount has left a log without its note");
+                return None;
+            };
+            let (value, mut spool) = (read(note, len)?, Spool::new(room.clone()));
+            let name = Name { path, outlives: Some(Outlives::APowerCut), note: Vec::new() };
+            (spool.file, spool.name) = (Some(file.into()), Some(name));
             Some((value, spool))
         };
         let directory = self.directory.clone();
@@ -115,14 +139,18 @@ pub struct Spool {
     room: Arc<Room>,
     /// The bytes, until there is a file. Each piece comes with its share of the memory.
     held: Vec<(Bytes, OwnedSemaphorePermit)>,
-    file: Option<Arc<File>>,
+    /// It is dropped before the file, whose lock keeps other mounts from it.
     name: Option<Name>,
+    file: Option<Arc<File>>,
 }
 
 /// Where a log that is still to be saved is kept. It is removed along with its spool.
 struct Name {
     path: PathBuf,
-    has_note: bool,
+    /// Nothing if there is certainly no note.
+    outlives: Option<Outlives>,
+    /// Empty unless it is certainly the one in the directory.
+    note: Vec<u8>,
 }
 
 impl Drop for Name {
@@ -192,38 +220,59 @@ impl Spool {
         self.link(&file, KEPT_PREFIX)
     }
 
-    /// Has the bytes outlive this process and a power cut, along with `note`.
-    pub async fn keep_note(&mut self, note: Vec<u8>) -> io::Result<()> {
+    /// Has the bytes outlive this process at least, along with `note`. It replaces the last note atomically, and
+    /// outlives all that that would have.
+    pub async fn keep_note(&mut self, note: Vec<u8>, outlives: Outlives) -> io::Result<()> {
         let file = self.file().await?;
         if self.name.is_none() {
             file.try_lock()?;
-            self.name = Some(Name { path: self.link(&file, PENDING_PREFIX)?, has_note: false });
+            let path = self.link(&file, PENDING_PREFIX)?;
+            self.name = Some(Name { path, outlives: None, note: Vec::new() });
         }
         let name = self.name.as_mut().expect("it has just been named");
+        if outlives == Outlives::TheMount && name.note == note {
+            return Ok(());
+        }
+        let is_brief = name.outlives.max(Some(outlives)) == Some(Outlives::TheMount);
+        let boot = THIS_BOOT.as_deref().filter(|_| is_brief);
+        name.outlives = Some(boot.map_or(Outlives::APowerCut, |_| Outlives::TheMount));
+        name.note.clear();
         let (path, directory) = (name.path.with_extension(NOTE), self.room.directory.clone());
-        name.has_note = true;
+        let text = [boot.unwrap_or(ANY_BOOT), &note].concat();
         let write = move || {
-            let mut new = tempfile::NamedTempFile::new_in(&directory)?;
-            new.write_all(&note).and(file.sync_data()).and(new.as_file().sync_data())?;
+            let mut new = tempfile::NamedTempFile::with_prefix_in(UNFINISHED_PREFIX, &directory)?;
+            new.write_all(&text)?;
+            if boot.is_some() {
+                // A plain rename over a file has ext4 write the new one to its disk.
+                return renameat_with(CWD, new.path(), CWD, &path, RenameFlags::EXCHANGE)
+                    .or_else(|_| Ok(new.persist(path).map(drop)?));
+            }
+            file.sync_data().and(new.as_file().sync_data())?;
             new.persist(path)?;
             File::open(directory)?.sync_all()
         };
-        self.room.env.blocking(write).await
+        self.room.env.blocking(write).await.map(|()| name.note = note)
     }
 
-    pub fn has_note(&self) -> bool {
-        self.name.as_ref().is_some_and(|it| it.has_note)
+    /// Nothing if it has no note.
+    pub fn note_outlives(&self) -> Option<Outlives> {
+        self.name.as_ref()?.outlives
     }
 
     /// Once this has returned, no other mount will save the bytes.
     pub async fn drop_note(&mut self) -> io::Result<()> {
-        let Some(name) = self.name.as_mut().filter(|it| it.has_note) else { return Ok(()) };
+        let Some(name) = self.name.as_mut().filter(|it| it.outlives.is_some()) else {
+            return Ok(());
+        };
+        let is_synced = name.outlives == Some(Outlives::APowerCut);
+        name.note.clear();
         let (path, directory) = (name.path.with_extension(NOTE), self.room.directory.clone());
         let remove = move || match std::fs::remove_file(path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => File::open(directory)?.sync_all(),
+            _ if is_synced => File::open(directory)?.sync_all(),
+            _ => Ok(()),
         };
-        self.room.env.blocking(remove).await.map(|()| name.has_note = false)
+        self.room.env.blocking(remove).await.map(|()| name.outlives = None)
     }
 
     /// The bytes will never have to be saved.
@@ -233,7 +282,9 @@ impl Spool {
 
     /// Leaves the bytes and their note to the next mount. Returns where, unless there is no note.
     pub fn leave(&mut self) -> Option<PathBuf> {
-        let name = self.name.take_if(|it| it.has_note && it.path.with_extension(NOTE).exists())?;
+        let has_note =
+            |it: &mut Name| it.outlives.is_some() && it.path.with_extension(NOTE).exists();
+        let name = self.name.take_if(has_note)?;
         Some(std::mem::take(&mut std::mem::ManuallyDrop::new(name).path))
     }
 

@@ -22,17 +22,17 @@ use crate::procfs::{Life, Pid, Thread};
 
 impl FileSystem {
     /// Saves what the thread's process has written, the draft that the lock was taken through, and the thread's
-    /// others of the same file.
+    /// others of the same file. `is_told` says whether the thread gets the result.
     pub(super) async fn save_before_unlock(
         &self,
-        thread: Pid,
+        (thread, is_told): (Pid, bool),
         open: &Open,
         locked_at: Instant,
     ) -> Result<()> {
         let holder = self.desk.processes.thread(thread);
         let mut saved = Ok(());
         if let Some(holder) = &holder {
-            saved = self.save_other_files(holder, open.file_number(), locked_at).await;
+            saved = self.save_other_files((holder, is_told), open.file_number(), locked_at).await;
         }
         if holder.is_some_and(|holder| is_killed(&holder)) {
             return Ok(());
@@ -48,7 +48,7 @@ impl FileSystem {
     /// The kernel tells of the last close, which ends a `flock`, only after it has returned, and does not say who
     /// made it. So each close through which one is held saves what its process has written.
     pub(super) async fn save_before_close(&self, closer: &Thread, open: &Open, locked_at: Instant) {
-        let _ = self.save_other_files(closer, open.file_number(), locked_at).await;
+        let _ = self.save_other_files((closer, false), open.file_number(), locked_at).await;
         for draft in self.drafts_of_file(open.file_number()) {
             if draft.has_changes_of(closer.process, locked_at) && !is_killed(closer) {
                 let _ = draft.sync_unless_failed(closer.id).await;
@@ -59,7 +59,7 @@ impl FileSystem {
     /// A file that the process has locked too is left to that lock: it may be a database in the middle of a commit.
     async fn save_other_files(
         &self,
-        holder: &Thread,
+        (holder, is_told): (&Thread, bool),
         locked: InodeNumber,
         locked_at: Instant,
     ) -> Result<()> {
@@ -76,7 +76,7 @@ impl FileSystem {
         for draft in drafts {
             match is_killed(holder) {
                 true => draft.save_if_log().await,
-                false => saved = saved.and(draft.sync_for_unlock(holder, locked_at).await),
+                false => saved = saved.and(draft.sync_for_unlock(holder, locked_at, is_told).await),
             }
         }
         saved
