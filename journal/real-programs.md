@@ -72,7 +72,7 @@ A fourth was the mount's (228): a draft whose claim another had listed stayed at
 
 These follow from the rules, and a local disk would do otherwise.
 
-- `program | tee f | head` leaves no `f`, because `tee` dies of `SIGPIPE` (rule 2).
+- `program | sed '/error/w f' | head` leaves no `f`, because `sed` dies of `SIGPIPE` (rule 2). A filter that copies all of its stream, as `tee` does, leaves it.
 - A descriptor that was opened to read a saved version does not show its own process's later writes until they are saved (rule 7). That includes one opened just after an `fsync`.
   Giving it the draft would end that, but a draft cannot be mapped, and `np.load(mmap_mode="r")` after `mkstemp` is the commoner case.
 - A directory's mtime moves when a new file in it is closed, not when it is opened.

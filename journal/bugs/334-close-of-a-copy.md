@@ -8,6 +8,9 @@
 `mkstemp` and a shell's saved stream do. Up to the kill they make the same calls, and look the same in `/proc`, so the mount must treat them alike. The second one's close returned 0, and P1 says that its
 bytes are saved. So the first one's are too. Failing that close would fail every `numpy.save`. Saving where nobody can read is no save.
 
+The proof holds whatever else the mount may learn, by tracing or otherwise: the two programs can be one, which reads only after the close whether it has more to write. Nor can the bytes be held back until the last close or
+dropped at the kill, since a reader that comes in between must see them, and a name never goes back to an older version by itself.
+
 **What was done.** The pages that promised more now say that the first close saves, and advise writing a checkpoint under a temporary name.
 
 **Test.** The script, which is expected to fail.

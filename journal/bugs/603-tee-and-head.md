@@ -2,11 +2,13 @@
 
 **Cause.** SIGPIPE ends `tee`, and death by a signal saves nothing.
 
-**Fix.** A process named `tee` that SIGPIPE ends counts as having exited.
+**Fix.** A process named `tee` that SIGPIPE ends counts as having exited. That left out `tee` under another name, `awk`, `sed` and scripts, which we saw fail for the first of them. So does now any process whose output was
+a pipe and whose input no device when it opened the file, and that has since written as much to the file as elsewhere, within a factor of two (`close/filter.rs`).
 
-**Why only `tee`.** Counting every SIGPIPE as an exit would need no special case. But then `train | head` would replace a whole checkpoint with half of one, if the program printed while it wrote.
-Nothing but the program tells those two apart. So `awk` or `sed` that writes a file in the middle of such a pipeline still saves nothing.
+**Why not every SIGPIPE.** Counting every SIGPIPE as an exit would need no special case. But then `train | head` would replace a whole checkpoint with half of one, if the program printed while it wrote.
+That would break M2, and no call has confirmed those bytes. So a filter that keeps only a selection, or whose input is a terminal, still saves nothing, as M2 says. The name stays as a rule of its own for `tee` with several
+files or a terminal.
 
-**Test.** `tee_leaves_its_file_when_its_reader_has_had_enough`.
+**Test.** `tee_leaves_its_file_when_its_reader_has_had_enough`, and `filter-leaves-no-file-when-its-reader-has-had-enough.py`.
 
-**Cost.** None.
+**Cost.** An open to write looks at its caller's standard streams. Another program in such a pipeline, whose half file happens to be about as long as what it has printed, has it saved.

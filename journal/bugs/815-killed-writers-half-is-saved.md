@@ -14,4 +14,9 @@ Nothing shows who sent a signal, so a worker's output is saved if the signal is 
 
 **Test.** `killed-writers-half-is-saved.py`, `only-what-a-lock-or-a-job-stands-for-is-saved.py`, the table in `close/tests.rs`, and the model.
 
+**Why the scripts wait for their shell to sleep.** Without that they hold only within the two limits below, and neither can go. A shell that is slow to reach its `wait` and a job that runs as long, kills its worker and then waits
+differ only in whether the signal came before the sleep. So the write must wait for the sleep. But a job may spin until its worker has written, or never get a core, so that wait must end.
+
+**Without the kernel's help** (`wchan`, `schedstat` or `children`) the step's output is saved. See [987](987-steps-wait-without-wchan.md).
+
 **Cost.** The first write of a process that only inherited the file looks at its ancestors, and waits for one that is running: for 10 ms of its processor time, and 2 s at most.

@@ -16,5 +16,5 @@ of every writer whose close then fails and who writes them again. For that reaso
 
 **Test.** The script, and `log-is-saved-once-wherever-its-mount-dies.py`. By hand we slowed the mount's calls on the spool and killed it at 38 random moments, 14 of them while a close was being refused. Each log was right.
 
-**Cost.** A log's save writes its bytes and two notes to the spool, unless its only writer waits for the result. A close or `fsync` of a log looks at its caller's system call. Notes begin with a new line, so one
+**Cost.** `echo >> log` took 4.3 ms where it had taken 2.8, in a debug build on a busy machine. A log's save writes its bytes and two notes to the spool, unless its only writer waits for the result. A close or `fsync` of a log looks at its caller's system call. Notes begin with a new line, so one
 that an earlier build has left is kept as an unsaved file.

@@ -9,6 +9,11 @@ The other meant to write more. They make the same calls, so both files are saved
 
 **Why none for a job that ends its workers.** A pool ends workers that are done, and `timeout` ends one that is not. Both send a signal and exit with 0, and the first one's output must stay ([304](304-output-of-ended-workers.md)).
 
-**Left to try.** The proof does not cover a signal from outside the job. `/proc` does not show the sender, and 815 rules the job out only for `SIGKILL` to an only child. Tracing the kernel's signals would show it.
+**Why none for a signal from outside.** Suppose that the mount knew each signal's sender, as tracing the kernel would tell it. Take a job with a worker that writes and then waits for more work. In one run that was its last piece of
+work, and in another it was not. Both have made the same calls. The worker is now killed from outside, and the job exits with 0. Any sender fits both runs. A scheduler or a daemon ends finished workers at the job's request, an operator
+ends a monitor that has run long enough, and the kernel picks an idle worker as readily as a busy one when memory is short. In the first run the exit confirms a whole output (M1, and 304), so it is saved in both.
+Only the job knows which run it is in, and it says so by its exit status. 815 departs from that only where the worker has crashed, or where the job was doing nothing but wait for it.
+
+We considered extending 815's rule for a sleeping job from `SIGKILL` to every signal, and did not build it. A job may send `SIGTERM` and fall asleep, and its worker then write all its output in a handler and raise the signal again. That output would be lost.
 
 **Test.** The script, which is expected to fail.

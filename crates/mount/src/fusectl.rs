@@ -5,23 +5,38 @@ use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 
 use parking_lot::Mutex;
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::fs::{FsWord, Mode, OFlags, fstatfs, openat};
+use rustix::io::Errno;
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
 use crate::fuse::MAX_BACKGROUND_REQUESTS;
+
+/// What `statfs` shows as the type of `fusectl`.
+const FUSECTL_MAGIC: FsWord = 0x6573_5543;
 
 /// Opens a file of the mount of `device`, which is `major:minor`. Root does not need `fusectl` to be mounted.
 pub fn open(device: &str, name: &str) -> io::Result<File> {
     let path = format!("{}/{name}", device.trim_start_matches("0:"));
     let within = |top: OwnedFd| openat(top, &path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
+    Ok(mounted().and_then(within).or_else(|_| within(mount_privately()?))?.into())
+}
+
+/// Whether [`open`] can be expected to work.
+pub fn is_in_reach() -> bool {
+    mounted().or_else(|_| mount_privately()).is_ok()
+}
+
+fn mounted() -> rustix::io::Result<OwnedFd> {
     let flags = OFlags::PATH | OFlags::CLOEXEC;
-    let mounted = rustix::fs::open("/sys/fs/fuse/connections", flags, Mode::empty());
-    let file = mounted.and_then(within).or_else(|_| {
-        let control = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        fsconfig_create(&control)?;
-        within(fsmount(control, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
-    });
-    Ok(file?.into())
+    let top = rustix::fs::open("/sys/fs/fuse/connections", flags, Mode::empty())?;
+    let is_fusectl = fstatfs(&top)?.f_type == FUSECTL_MAGIC;
+    is_fusectl.then_some(top).ok_or(Errno::NOENT)
+}
+
+fn mount_privately() -> rustix::io::Result<OwnedFd> {
+    let control = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    fsconfig_create(&control)?;
+    fsmount(control, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())
 }
 
 /// The kernel's limit on the background requests that are under way. Every cached read is such a request.

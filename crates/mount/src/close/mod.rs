@@ -11,6 +11,7 @@
 //! one: where the mount cannot tell, the close saves or fails. `docs/semantics.md` states the rules for users,
 //! and `tests.rs` as a table.
 
+mod filter;
 mod job;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use filter::Filter;
 use job::Job;
 
 use crate::error::{Error, Result};
@@ -105,6 +107,8 @@ struct Writer {
     opening: Option<Mode>,
     /// Whether it has had two opens with one mode. `/proc` does not show which of them a descriptor is from.
     has_twin_opens: bool,
+    /// Set if it was in the middle of a pipeline at its latest open.
+    filter: Option<Filter>,
 }
 
 /// Who may still declare a draft whole, after a death.
@@ -167,6 +171,7 @@ impl Writers {
         self.watch_if_on_ring(&opener);
         let writer = self.by_process.entry(opener.process).or_default();
         writer.has_opened = true;
+        writer.filter = if self.is_log { None } else { Filter::of(&*self.processes, &opener) };
         writer.has_twin_opens = writer.opening.replace(mode) == Some(mode)
             || writer.has_twin_opens
             || (!is_first && self.processes.has_open(thread, self.file, &[mode]) != Some(false));
@@ -240,6 +245,14 @@ impl Writers {
         }
     }
 
+    /// Notes that a write of `len` bytes has succeeded.
+    pub fn count_bytes(&mut self, thread: Pid, len: u64) {
+        let writer = self.known_threads.get(&thread).and_then(|it| self.by_process.get_mut(it));
+        if let Some(Writer { filter: Some(filter), .. }) = writer {
+            filter.kept_bytes += len;
+        }
+    }
+
     /// Notes a change of attributes that waits for the next save.
     pub fn deferred_by(&mut self, thread: Pid) {
         if let Some(Thread { process, .. }) = self.processes.thread(thread) {
@@ -262,7 +275,7 @@ impl Writers {
     /// Judges the close of one descriptor that was opened with `mode`. `is_dirty` says whether anything is unsaved.
     pub fn flushed_by(&mut self, thread: Pid, mode: Mode, is_dirty: bool) -> Decision {
         self.was_used = true;
-        let Some(closer) = self.processes.thread(thread) else {
+        let Some(mut closer) = self.processes.thread(thread) else {
             return match thread {
                 // A caller outside the pid namespace has not been let change anything.
                 0 => Decision::Wait,
@@ -276,6 +289,9 @@ impl Writers {
         };
         self.by_process.entry(closer.process).and_modify(|it| it.opening = None);
         let writer = self.by_process.get(&closer.process).copied();
+        if writer.and_then(|it| it.filter).is_some_and(|it| it.is_done(&*self.processes, &closer)) {
+            closer.life = Life::Exited;
+        }
         if !matches!(closer.life, Life::Running | Life::Doomed) {
             self.by_process.remove(&closer.process);
             self.known_threads.clear();

@@ -96,6 +96,14 @@ impl Processes for Table {
         Some(Activity { is_asleep, processor_time })
     }
 
+    fn is_filter(&self, _: Pid) -> bool {
+        false
+    }
+
+    fn bytes_written(&self, _: Pid) -> Option<u64> {
+        None
+    }
+
     fn fate(&self, _: Pid) -> Option<Box<dyn Fate>> {
         None
     }

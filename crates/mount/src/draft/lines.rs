@@ -187,7 +187,7 @@ impl Draft {
     /// What a thread would know if its call failed now. That is the close of `handle`, or else a sync.
     pub(super) async fn waiter(&self, thread: Pid, handle: Option<Handle>) -> Waiter {
         let is_told = thread != 0
-            && self.hears_of_close(thread).await
+            && self.hears_of_close(thread).await.unwrap_or(handle.is_none())
             && (handle.is_none() || !self.writers.lock().may_still_write(thread));
         if is_told { Waiter::Told(thread, handle) } else { Waiter::Untold }
     }
@@ -205,14 +205,16 @@ impl Draft {
         self.keep_pending(work).await;
     }
 
-    /// Returns whether its caller hears of it.
+    /// Returns whether its caller hears of it. Nothing if that cannot be seen, and a log's lines are kept in case it does not.
     pub(super) async fn note_failed_close(
         &self,
         work: &mut Work,
         thread: Pid,
         handle: Handle,
-    ) -> bool {
-        let is_told = self.hears_of_close(thread).await;
+    ) -> Option<bool> {
+        let hears = self.hears_of_close(thread).await;
+        let hears = hears.or((!self.is_pending(work)).then_some(true));
+        let is_told = hears == Some(true);
         let closer = match is_told {
             false => Closer::Untold,
             true if self.writers.lock().may_still_write(thread) => Closer::ToldOfOne,
@@ -225,7 +227,7 @@ impl Draft {
             self.desk.note_outdated(place, version);
         }
         self.keep_pending(work).await;
-        is_told
+        hears
     }
 
     /// A thread that is gone was one of a process that lives, since the end of a process is a close.
@@ -235,15 +237,15 @@ impl Draft {
         move |it| *known.entry(it).or_insert_with(|| process(it).is_none_or(|it| Some(it) == own))
     }
 
-    /// Whether the kernel passes the result of the thread's close on. If that cannot be seen it is taken to.
-    async fn hears_of_close(&self, thread: Pid) -> bool {
+    /// Whether the kernel passes the result of the thread's close on. Nothing if that cannot be seen.
+    async fn hears_of_close(&self, thread: Pid) -> Option<bool> {
         let closer = self.desk.processes.thread(thread);
         if closer.is_some_and(|it| it.life != Life::Running || it.is_in_exec) {
-            return false;
+            return Some(false);
         }
-        let Some(window) = self.desk.processes.window(thread) else { return true };
-        let look = self.desk.client.env().blocking(move || !window.closes_in_passing());
-        tokio::time::timeout(EXEC_AFTER, look).await.unwrap_or(false)
+        let window = self.desk.processes.window(thread)?;
+        let look = self.desk.client.env().blocking(move || Some(!window.closes_in_passing()?));
+        tokio::time::timeout(EXEC_AFTER, look).await.unwrap_or(Some(false))
     }
 
     /// Comes before each save.

@@ -310,6 +310,7 @@ impl Draft {
         );
         // Not every program checks its writes, and none wants a file with a piece missing.
         written.map_err(|error| self.fail(&mut work, error))?;
+        self.writers.lock().count_bytes(thread, len);
         self.note_going_on(&mut work, thread, handle);
         let in_doubt = work.in_doubt();
         let Work { upload, body, lines, .. } = &mut *work;

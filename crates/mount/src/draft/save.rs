@@ -54,7 +54,10 @@ impl Draft {
         if outcome.is_ok() || decision != Decision::Save || work.failure.is_some() {
             return outcome;
         }
-        let is_told = self.note_failed_close(&mut work, thread, handle).await;
+        let Some(is_told) = self.note_failed_close(&mut work, thread, handle).await else {
+            // Its lines may yet be saved, so it must not hear that they were refused.
+            return Err(Error(libc::ETIMEDOUT));
+        };
         match remains.flatten().filter(|_| is_told) {
             Some(Remains::GoWithOthers) => Err(Error(libc::ETIMEDOUT)),
             Some(Remains::AreVoid) => Err(self.fail(&mut work, Error(libc::EROFS))),
@@ -167,7 +170,7 @@ impl Draft {
         self.is_ticking.store(false, super::SeqCst);
     }
 
-    pub(super) fn is_dirty(&self) -> bool {
+    pub fn is_dirty(&self) -> bool {
         let outline = self.outline.lock();
         outline.place.is_some() && outline.is_dirty()
     }

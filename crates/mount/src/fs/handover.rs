@@ -211,7 +211,7 @@ impl FileSystem {
         Ok(true)
     }
 
-    fn drafts_of_file(&self, file: InodeNumber) -> Vec<Arc<Draft>> {
+    pub(super) fn drafts_of_file(&self, file: InodeNumber) -> Vec<Arc<Draft>> {
         let mut drafts = self.desk.drafts.lock().all();
         drafts.retain(|draft| draft.file_number() == file);
         drafts

@@ -105,6 +105,12 @@ pub trait Processes: Send + Sync {
     /// Nothing if the process has several threads or several children, or if this cannot be seen.
     fn activity(&self, process: Pid) -> Option<Activity>;
 
+    /// Whether the thread's standard output is a pipe, and its input is no device such as a terminal or `/dev/null`.
+    fn is_filter(&self, thread: Pid) -> bool;
+
+    /// How many bytes the process has written so far, to anything. This waits for a process that is in `exec`.
+    fn bytes_written(&self, process: Pid) -> Option<u64>;
+
     /// Keeps one of the mount's descriptors for as long as it lives.
     fn fate(&self, process: Pid) -> Option<Box<dyn Fate>>;
 

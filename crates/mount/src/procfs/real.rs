@@ -4,7 +4,7 @@
 //! That rules out whatever calls into the mount, and whatever takes the lock that some kernels hold while
 //! `exec` closes descriptors: `maps`, the `stat` of a process that is not exiting, and on some the links in `fd`.
 
-use std::fs::{File, read_dir, read_link};
+use std::fs::{DirEntry, File, read_dir, read_link};
 use std::io::{self, Read};
 use std::path::Path;
 use std::str::FromStr;
@@ -44,6 +44,8 @@ pub struct Procfs {
     pub are_releases_named: AtomicBool,
     /// Whether a look at the descriptors of a process in `exec` has been seen to wait for that.
     does_exec_block: AtomicBool,
+    /// Whether the kernel has been seen to say where a thread sleeps.
+    shows_sleep: AtomicBool,
 }
 
 impl Processes for Procfs {
@@ -129,6 +131,9 @@ impl Processes for Procfs {
         self.thread(process).filter(|it| !it.has_siblings && self.can_trace(process))?;
         // Unlike its state, this shows a function only once the process has left its core.
         let is_asleep = read_text(&format!("/proc/{process}/wchan")).ok()? != "0";
+        if !is_asleep && !self.shows_sleep() {
+            return None;
+        }
         let children = read_text(&format!("/proc/{process}/task/{process}/children")).ok()?;
         if children.split_ascii_whitespace().count() > 1 {
             return None;
@@ -137,6 +142,16 @@ impl Processes for Procfs {
         let nanoseconds =
             times.split(' ').next()?.parse().ok().filter(|&it| it > 0 || !is_asleep)?;
         Some(Activity { is_asleep, processor_time: Duration::from_nanos(nanoseconds) })
+    }
+
+    fn is_filter(&self, thread: Pid) -> bool {
+        let stream = |number| read_link(format!("/proc/{thread}/fd/{number}")).ok();
+        stream(1).is_some_and(|it| it.as_os_str().as_encoded_bytes().starts_with(b"pipe:"))
+            && stream(0).is_some_and(|it| !it.starts_with("/dev"))
+    }
+
+    fn bytes_written(&self, process: Pid) -> Option<u64> {
+        number(&read_text(&format!("/proc/{process}/io")).ok()?, "wchar:")
     }
 
     fn fate(&self, process: Pid) -> Option<Box<dyn Fate>> {
@@ -162,6 +177,18 @@ impl Processes for Procfs {
 }
 
 impl Procfs {
+    /// Some kernels show 0 in every `wchan`. Some of the mount's own threads are asleep at any time.
+    fn shows_sleep(&self) -> bool {
+        let sleeps =
+            |task: DirEntry| std::fs::read(task.path().join("wchan")).is_ok_and(|it| it != b"0");
+        if !self.shows_sleep.load(Relaxed)
+            && read_dir("/proc/self/task").into_iter().flatten().flatten().any(sleeps)
+        {
+            self.shows_sleep.store(true, Relaxed);
+        }
+        self.shows_sleep.load(Relaxed)
+    }
+
     /// An exiting thread lets go of its table of descriptors before it closes them. Its own flags do not tell
     /// why it ends, since a process that exits normally kills its other threads. The exit code does.
     /// This also returns that code, if there is one to be seen.

@@ -129,19 +129,20 @@ impl Window {
         self.may_be_in(OPENING_CALLS)
     }
 
-    /// Whether the thread is seen to close a descriptor by a call that does not say how that went. This blocks
-    /// for as long as the thread is in `exec`.
-    pub fn closes_in_passing(&self) -> bool {
+    /// Whether the thread closes a descriptor by a call that does not say how that went. Nothing if
+    /// its call cannot be seen. This blocks for as long as the thread is in `exec`.
+    pub fn closes_in_passing(&self) -> Option<bool> {
         for _ in 0..MAX_SLEEP_PAUSES / 5 {
             if let Some(registers) = self.registers() {
-                return number(&registers).is_some_and(|it| SILENTLY_CLOSING_CALLS.contains(&it));
+                let call = number(&registers);
+                return Some(call.is_some_and(|it| SILENTLY_CLOSING_CALLS.contains(&it)));
             }
             if self.file.read_at(&mut [0], 0).is_err() {
                 break;
             }
             std::thread::sleep(SLEEP_PAUSE);
         }
-        false
+        None
     }
 
     /// How many bytes the thread has asked to write, if it is seen to be writing.

@@ -5,7 +5,7 @@ The driver keeps all the model's worlds that explain what has been seen so far, 
 A seed fixes the draws, but not when a log is saved or a node fails, so a rare failure may take several runs to repeat.
 """
 
-import errno, itertools, json, marshal, os, random, re, select, signal, socket, subprocess, sys, time
+import errno, itertools, json, marshal, os, random, re, select, signal, socket, subprocess, sys, tempfile, time
 from concurrent.futures import ProcessPoolExecutor
 
 from model import World, outcomes
@@ -68,7 +68,8 @@ class Machines:
         directory = os.path.dirname(self.path(mount))
         os.makedirs(directory, exist_ok=True)
         with open(f"{directory}.log", "a") as log:
-            command = [TIDEWATER, "mount", directory, "--timeout", "120s", "--spool", "unsaved"]
+            # In the model no mount takes up the logs of one that was killed, so each has a spool of its own.
+            command = [TIDEWATER, "mount", directory, "--timeout", "120s", "--spool", tempfile.mkdtemp(dir="unsaved")]
             self.mounts[mount] = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
         assert self.mounts[mount].stdout.readline(), "cannot mount"
 
