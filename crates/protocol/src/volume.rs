@@ -203,7 +203,7 @@ pub struct Opening {
     /// Volumes of the widest code that has any open. With too few machines alive for any code there
     /// are none, and large files go into copies too.
     pub coded: Vec<Volume>,
-    /// Whether a list is empty because disks are full. Otherwise it is worth asking again soon.
+    /// Whether a list is empty because the region is short of room. Otherwise it is worth asking again soon.
     pub full: bool,
 }
 

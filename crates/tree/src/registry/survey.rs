@@ -88,7 +88,23 @@ impl Survey<'_> {
         if coded.is_empty() {
             (narrow_full, coded) = sample(Geometry::Narrow);
         }
-        Opening { full: copies_full || narrow_full || wide_full && coded.is_empty(), copies, coded }
+        let coded_full = narrow_full || wide_full && coded.is_empty();
+        Opening {
+            full: copies_full || coded_full && !self.is_half_empty(call.region),
+            copies,
+            coded,
+        }
+    }
+
+    /// Whether a region can spare the room for copies of long spans, as when the only disk that is full is in
+    /// every coded volume. The half is a guess.
+    fn is_half_empty(&self, region: RegionId) -> bool {
+        let disks = self.catalog.disks_in(region).filter(|disk| self.is_in_service(disk.at));
+        let (room, capacity) =
+            disks.map(|disk| self.report(disk)).fold((0, 0), |(room, capacity), it| {
+                (room + u128::from(it.room_bytes), capacity + u128::from(it.capacity_bytes))
+            });
+        room > capacity / 2
     }
 
     /// Answers [`VolumeChanges`].

@@ -564,6 +564,22 @@ fn writers_can_tell_full_disks_from_dead_ones() {
 }
 
 #[test]
+fn a_few_full_disks_do_not_make_an_empty_region_full() {
+    for (machines, percent, is_full) in [(6, 0, false), (7, 0, false), (6, 70, true), (7, 70, true)]
+    {
+        let mut world = World::started(&[machines]);
+        for (node, disks) in &mut world.nodes {
+            // Five machines are left, which is too few for any code.
+            disks.iter_mut().for_each(|disk| fill(disk, if node.0 > 5 { 100 } else { percent }));
+        }
+        world.wait(1);
+        let opening = world.opening(EAST, &[]);
+        assert!(opening.coded.is_empty() && !opening.copies.is_empty());
+        assert_eq!(opening.full, is_full, "{machines} machines, {percent}% used");
+    }
+}
+
+#[test]
 fn a_crowded_disk_sheds_one_volume_at_a_time() {
     let mut world = World::started(&[8]);
     fill(&mut world.nodes.get_mut(&NodeId(1)).unwrap()[0], 95);
