@@ -51,6 +51,7 @@ impl Client {
         }
         let emptier = self.in_bulk(Some(Bulk::Surely));
         let mut walk = emptier.walk_to_write(&parsed)?;
+        walk.catch_up().await?;
         let (mut begun, first_listed) = (None, FirstListed::default());
         loop {
             let emptied = walk.empty_if_directory(&mut begun, &first_listed).await;

@@ -12,16 +12,18 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
+use tidewater_protocol::node::CatchUp;
 use tidewater_protocol::read::{Answer, Found, Lookup, Resolve, Scope, StatDir};
 use tidewater_protocol::write::{Detour, Mutate};
 use tidewater_protocol::{
-    Access, Call, Contents, DirId, Directory, Entry, Failure, File, GroupId, No, Place, Resolved,
-    Time, Timed,
+    Access, Call, Contents, DirId, Directory, Entry, Failure, File, GroupId, No, Place, RegionId,
+    Resolved, Time, Timed,
 };
 use tokio::time::Instant;
 
 use crate::error::{IsNo, answered};
 use crate::path::{Ending, Path};
+use crate::retrace::without_doubt;
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
 
@@ -56,6 +58,8 @@ pub(crate) struct Walk<'a> {
     pub detours: Vec<Detour>,
     /// Whether a write has done so, and its outcome is therefore that of the whole path.
     pub has_written: bool,
+    /// Whether its reads may miss what the primary had done when it began.
+    may_lag: bool,
 }
 
 /// What a path means.
@@ -81,6 +85,7 @@ impl<'a> Walk<'a> {
             in_doubt: None,
             detours: Vec::new(),
             has_written: false,
+            may_lag: client.region() != RegionId::PRIMARY,
         }
     }
 
@@ -305,6 +310,15 @@ impl<'a> Walk<'a> {
         let stands = match result {
             _ if result.is_no(No::StalePath) => false,
             _ if self.has_written => true,
+            // Only the primary can say no to a write. A caller that gives its hops has walked by itself.
+            Err(Error::No(_, time))
+                if self.purpose == Purpose::Write
+                    && self.may_lag
+                    && self.client.hops.is_none()
+                    && *time != Time::ZERO =>
+            {
+                Box::pin(self.catch_up()).await.map(|()| false)?
+            }
             Ok(_) | Err(Error::No(..)) if !self.detours.is_empty() => {
                 Box::pin(self.detours_are_unchanged()).await?
             }
@@ -314,6 +328,18 @@ impl<'a> Walk<'a> {
             self.start_over()?;
         }
         Ok(stands)
+    }
+
+    /// Waits until the region shows all that the primary has, for a write that goes by what it reads.
+    /// Where a write would be refused, so is this.
+    pub async fn catch_up(&mut self) -> Result<()> {
+        if self.may_lag {
+            let (client, group) = (self.client, GroupId::Coordinator);
+            let time = client.call(Purpose::Write, group, &CatchUp, self.deadline).await;
+            client.shared.clock.saw(time.map_err(without_doubt)?);
+            self.may_lag = false;
+        }
+        Ok(())
     }
 
     /// Looks at each detour again. What was the same before and after the answer was so at its

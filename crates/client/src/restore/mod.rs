@@ -29,6 +29,7 @@ impl Client {
     pub async fn restore(&self, path: impl AsPath) -> Result<Timed<Listed>> {
         let parsed = Path::new(&path)?;
         let mut walk = self.walk_to_write(&parsed)?;
+        walk.catch_up().await?;
         let removed = loop {
             let last = walk.restore_file().await;
             if walk.stands(&last).await? {
