@@ -9,3 +9,6 @@
 **Test.** `get-replaces-a-link-to-its-output.py`, `transfers::a_link_is_replaced_by_put_and_written_through_by_get`.
 
 **Cost.** One local `fsync` for each file.
+
+**A regression.** The sync made `cat` and `get` fail after writing to a file that cannot be synced, such as one of `/proc`. `EINVAL` from it is now accepted: `transfers::output_that_cannot_be_synced_is_no_failure`.
+`get` also no longer follows by itself a link that the kernel refuses to follow (`fs.protected_symlinks`). That has no test.

@@ -16,3 +16,6 @@ to it: `test_a_copy_follows_no_link_below_its_target`. They, and `rm` with a `ma
 view, and so follow none that comes later either: `test_a_link_that_takes_a_directorys_place_during_a_call_is_not_followed`.
 That compared each path with every path that the caller had named, which took 10 s for a list of 5,000 and grew with the square. It now looks up a path's ancestors:
 `test_a_call_with_many_paths_does_not_compare_each_with_all_the_others`.
+
+`get -r /a /b out` wrote through a link `out/a`, and `get /a /b out` put the first file inside a directory `out/a`. Only the target that the user has named is now followed or entered:
+`transfers::get_of_several_paths_stays_in_its_target_and_gives_no_two_one_name`.

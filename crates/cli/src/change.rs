@@ -1,11 +1,12 @@
 //! The commands that change the tree without moving contents.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use tidewater_client::{Bulk, Change, Client, No, SetTime, umask};
+use tidewater_client::{Bulk, Change, Client, Error, No, SetTime, umask};
 
 use crate::options::Options;
 use crate::paths::{self, Refusals, destination, destinations, sources_and_target};
@@ -41,7 +42,7 @@ pub struct Mkdir {
     /// Make those above it too, and accept any that exist
     #[arg(short, long)]
     parents: bool,
-    /// The permission bits, in octal [default: 777, less the umask]
+    /// The permission bits, in octal, but not of those above it [default: 777, less the umask]
     #[arg(short, long, value_parser = octal_mode)]
     mode: Option<u16>,
     #[arg(required = true, value_name = "PATH")]
@@ -50,9 +51,10 @@ pub struct Mkdir {
 
 impl Mkdir {
     pub async fn run(self, options: &Options) -> Result<()> {
-        let mode = self.mode.unwrap_or(0o777 & !umask());
+        let usual = 0o777 & !umask();
+        let mode = self.mode.unwrap_or(usual);
         for_each(options, &self.paths, async |client, path| match self.parents {
-            true => client.make_dir_all(path, mode).await,
+            true => client.make_dir_and_parents(path, mode, usual).await,
             false => client.make_dir(path, mode).await,
         })
         .await
@@ -243,15 +245,31 @@ impl Touch {
             let time =
                 given.transpose().map_err(|_| No::Invalid)?.map_or(SetTime::Now, SetTime::To);
             let change = Change { mtime: Some(time), atime: Some(time), ..Change::default() };
-            match client.change(path, change).await {
-                Err(error) if error.is(No::NotFound) => {
-                    let mut writer = client.create(path).await?;
-                    writer.set_like_cp(None, false).set_change(change);
-                    unless(Some(No::Exists), writer.close().await)
-                }
-                changed => changed.map(drop),
-            }
+            touch(client, path.to_owned(), change).await
         })
         .await
     }
+}
+
+/// Changes what `path` leads to, or makes it. A link that leads nowhere gets its target made.
+async fn touch(client: &Client, mut path: PathBuf, change: Change) -> tidewater_client::Result<()> {
+    for _ in 0..=paths::MAX_LINKS {
+        match client.change(&path, change).await {
+            Err(error) if error.is(No::NotFound) => {}
+            changed => return changed.map(drop),
+        }
+        let mut writer = client.create(&path).await?;
+        writer.set_like_cp(None, false).set_change(change);
+        match writer.close().await {
+            Err(error) if error.is(No::Exists) => {}
+            made => return made.map(drop),
+        }
+        match client.read_link(&path).await {
+            Ok(target) => path.set_file_name(OsStr::from_bytes(&target.value)),
+            // Somebody else has just made it.
+            Err(Error::No(..)) => {}
+            Err(error) => return Err(error.before_write()),
+        }
+    }
+    Err(No::SymlinkLoop.into())
 }

@@ -2,23 +2,26 @@
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
+use rustix::fs::XattrFlags;
+use rustix::io::Errno;
 use tidewater_client::{Client, Kind, Listed, Reader, bits_for_copy, run_steps};
+use tidewater_protocol::Access;
 
 use crate::exit::Exit;
 use crate::options::Options;
-use crate::paths::{self, Refusals, destinations, sources_and_target};
+use crate::paths::{self, MAX_LINKS, Refusals, Taken, destinations, sources_and_target};
 use crate::process::stop_signal;
 use crate::times::When;
-use crate::transfer::{PARALLEL_FILES, in_parallel, local_io, progress_bar};
+use crate::transfer::{AfterError, PARALLEL_FILES, in_parallel, local_io, progress_bar};
 
 /// Copy files or trees out. A local file appears only once all of it has been verified
 #[derive(clap::Args)]
@@ -63,9 +66,12 @@ impl Get {
             2.. if !to_stdout => destinations(sources, target)?,
             count => vec![target.to_owned(); count],
         };
+        let mut taken = (sources.len() > 1).then(Taken::default);
         for (path, local) in sources.iter().zip(locals) {
-            let download = Download { path: path.clone(), local };
+            let is_named = local == target;
+            let mut download = Download { path: path.clone(), local, is_named, taken };
             refusals.note(path, download.run(&client, self.recursive).await)?;
+            taken = download.taken;
         }
         refusals.end()
     }
@@ -99,35 +105,46 @@ fn stdout() -> io::Result<File> {
 struct Download {
     path: PathBuf,
     local: PathBuf,
+    /// Whether the user has named `local` itself, and not the directory that it is in.
+    is_named: bool,
+    /// The local files of the whole command, if it has several sources. Links can lead two of them to one.
+    taken: Option<Taken>,
 }
 
 impl Download {
-    async fn run(&self, client: &Client, recursive: bool) -> Result<()> {
+    async fn run(&mut self, client: &Client, recursive: bool) -> Result<()> {
         if recursive && client.stat(&self.path).await?.kind == Kind::Directory {
             return self.tree(&client.snapshot().await?).await;
         }
         self.single(client.open(&self.path).await?).await
     }
 
-    async fn single(&self, reader: Reader) -> Result<()> {
+    async fn single(&mut self, reader: Reader) -> Result<()> {
         let bar = progress_bar(Some(reader.stat().size))?;
         if self.local == Path::new("-") {
             return stream(reader, stdout()?, &bar).await;
         }
         let local = match self.path.file_name() {
-            Some(name) if self.local.is_dir() => self.local.join(name),
+            Some(name) if self.is_named && self.local.is_dir() => self.local.join(name),
             _ => self.local.clone(),
         };
         let name = || local.display().to_string();
         // A device or a pipe is written to, and must not be replaced.
-        let is_special = local.metadata().is_ok_and(|there| !there.is_file());
+        let is_special = match local.metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+            // The kernel may refuse to follow a stranger's link.
+            there => !there.with_context(name)?.is_file(),
+        };
         match beyond_links(&local).with_context(name)?.filter(|_| !is_special) {
-            Some(file) => save(reader, &file, &bar).await,
+            Some(file) => {
+                self.take(&file, &self.path.clone())?;
+                save(reader, &file, &bar).await
+            }
             None => stream(reader, open_in_place(&local).with_context(name)?, &bar).await,
         }
     }
 
-    async fn tree(&self, snapshot: &Client) -> Result<()> {
+    async fn tree(&mut self, snapshot: &Client) -> Result<()> {
         if self.local == Path::new("-") {
             bail!(Exit::usage("a directory cannot go to stdout"));
         }
@@ -140,7 +157,7 @@ impl Download {
         });
         let modes = HashMap::<_, _>::from_iter(run_steps(dirs.collect(), PARALLEL_FILES).await?);
         let top_mode = snapshot.stat(&self.path).await?.access.mode;
-        if !self.local.is_dir() {
+        if !(self.is_named && self.local.is_dir()) {
             let above = self.local.parent().map_or(Ok(()), fs::create_dir_all);
             let made = above.and_then(|()| make_dir(&self.local, top_mode));
             made.with_context(|| self.local.display().to_string())?;
@@ -150,7 +167,10 @@ impl Download {
             let below = OsStr::from_bytes(&entry.path);
             let (path, local) = (self.path.join(below), self.local.join(below));
             match entry.listed {
-                Listed::File(file) => files.push((file, path, local)),
+                Listed::File(file) => {
+                    self.take(&local, &path)?;
+                    files.push((file, path, local));
+                }
                 Listed::Directory(dir) => {
                     make_dir(&local, modes[&dir]).with_context(|| local.display().to_string())?
                 }
@@ -167,15 +187,19 @@ impl Download {
                 copied.with_context(|| path.display().to_string())
             })
         });
-        in_parallel(snapshot, transfers).await
+        in_parallel(snapshot, transfers, AfterError::Drop).await
+    }
+
+    fn take(&mut self, local: &Path, source: &Path) -> Result<()> {
+        let Some(taken) = &mut self.taken else { return Ok(()) };
+        let real = local.parent().and_then(|dir| dir.canonicalize().ok()).zip(local.file_name());
+        taken.take(&real.map_or(local.to_owned(), |(dir, name)| dir.join(name)), source)
     }
 }
 
 /// The path that `local` leads to through links, which may be free. `None` if it names a descriptor,
 /// as /dev/stdout does: a file that took that name would not be the one that is open.
 fn beyond_links(local: &Path) -> io::Result<Option<PathBuf>> {
-    /// As in Linux.
-    const MAX_LINKS: usize = 40;
     let mut path = std::path::absolute(local)?;
     for _ in 0..MAX_LINKS {
         let (Ok(target), Some(dir)) = (path.read_link(), path.parent()) else {
@@ -186,7 +210,7 @@ fn beyond_links(local: &Path) -> io::Result<Option<PathBuf>> {
         }
         path = dir.join(target);
     }
-    Err(rustix::io::Errno::LOOP.into())
+    Err(Errno::LOOP.into())
 }
 
 /// Opens what cannot be replaced. If that is our own output, the bytes go where its next ones would.
@@ -226,17 +250,41 @@ async fn link(snapshot: &Client, path: &Path, local: &Path) -> Result<()> {
 async fn save(reader: Reader, local: &Path, bar: &ProgressBar) -> Result<()> {
     let cannot_write = || format!("cannot write {}", local.display());
     let (mut builder, dir) = drafts(local);
-    let mode = reader.stat().access.mode & 0o777;
-    // As with `cp`, a file that is there keeps its permissions.
+    let source = reader.stat().access;
     let there = local.symlink_metadata().ok().filter(|there| there.is_file());
-    let kept = there.map(|there| there.mode() & 0o777 & u32::from(bits_for_copy(mode)));
-    builder.permissions(Permissions::from_mode(kept.unwrap_or(mode.into())));
+    let mode = if there.is_some() { 0o600 } else { source.mode & 0o777 };
+    builder.permissions(Permissions::from_mode(mode.into()));
     let (file, draft) = builder.tempfile_in(dir).with_context(cannot_write)?.into_parts();
-    if let Some(kept) = kept {
-        file.set_permissions(Permissions::from_mode(kept)).with_context(cannot_write)?;
+    if let Some(there) = there {
+        keep_access(&file, local, &there, source).with_context(cannot_write)?;
     }
     stream(reader, file, bar).await?;
     draft.persist(local).map_err(io::Error::from).with_context(cannot_write)
+}
+
+/// Gives `draft` the owner, group and permissions of the file that is `there`, as `cp` would leave them.
+/// But it is closed to those who cannot read the `source`.
+fn keep_access(draft: &File, local: &Path, there: &Metadata, source: Access) -> io::Result<()> {
+    const ACL: &str = "system.posix_acl_access";
+    let mut mode = there.mode() & 0o777 & u32::from(bits_for_copy(source.mode));
+    let keeps_group =
+        draft.metadata()?.gid() == there.gid() || fchown(draft, None, Some(there.gid())).is_ok();
+    // With an access control list, the bits of the group are only the most that the list may grant.
+    let mut list = vec![0; 4096];
+    let mut keeps_list = || match rustix::fs::lgetxattr(local, ACL, &mut list) {
+        Ok(len) => rustix::fs::fsetxattr(draft, ACL, &list[..len], XattrFlags::empty()).is_ok(),
+        Err(error) => error != Errno::RANGE,
+    };
+    if !(keeps_group && keeps_list()) {
+        // The group gets no more than all others.
+        mode &= 0o707 | mode << 3;
+    }
+    draft.set_permissions(Permissions::from_mode(mode))?;
+    if source.mode & 0o004 != 0 || source.uid == there.uid() {
+        // Only root can give a file away.
+        _ = fchown(draft, Some(there.uid()), None);
+    }
+    Ok(())
 }
 
 async fn stream(mut reader: Reader, mut to: File, bar: &ProgressBar) -> Result<()> {
@@ -245,5 +293,10 @@ async fn stream(mut reader: Reader, mut to: File, bar: &ProgressBar) -> Result<(
         to = local_io(move || to.write_all(&bytes).map(|()| to)).await?;
     }
     // Dropping a file would hide the error of its close, which on a mount is that of its save.
-    local_io(move || if to.metadata()?.is_file() { to.sync_all() } else { Ok(()) }).await
+    let sync = move || match to.metadata()?.is_file().then(|| to.sync_all()) {
+        // Some files cannot be synced, such as those of /proc.
+        Some(Err(error)) if Errno::from_io_error(&error) != Some(Errno::INVAL) => Err(error),
+        _ => Ok(()),
+    };
+    local_io(sync).await
 }

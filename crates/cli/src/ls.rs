@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_client::{Client, Id, Kind, Listed, No, Stat};
+use tidewater_client::{Client, Error, Id, Kind, Listed, No, Stat};
 
 use crate::options::Options;
 use crate::output::{self, Sizes};
@@ -106,6 +106,16 @@ impl Ls {
             self.within(client, path).await
         };
         let mut section = match within {
+            // A link that leads nowhere is listed itself. What has taken the name since is not.
+            Err(error @ Error::No(No::NotFound | No::SymlinkLoop, time)) => {
+                let found = client.lookup(path).await.ok().filter(|it| it.value.since <= time);
+                match found.map(|it| Listed::from(&it.value)) {
+                    Some(listed @ Listed::File(_)) => {
+                        Section { dir: None, rows: vec![Row { path: top, listed, details: None }] }
+                    }
+                    _ => return Err(error.into()),
+                }
+            }
             Err(error) if error.is(No::NotDirectory) => {
                 let listed = match client.lstat(path).await?.id {
                     Id::Directory(dir) => Listed::Directory(dir),

@@ -8,6 +8,9 @@ use tidewater_client::Error;
 
 use crate::exit::{Exit, complain};
 
+/// The most symbolic links that are followed from one path, as in Linux.
+pub const MAX_LINKS: usize = 40;
+
 /// Goes on past a definite no, as coreutils do, and exits with 1 at the end. Any other error ends the
 /// command at once, since it would come again for each path, and its exit code must not be lost.
 #[derive(Default)]
@@ -69,13 +72,22 @@ pub fn destination(source: &Path, sources: usize, target: &Path) -> PathBuf {
 /// The [`destination`] of each source. Two that share one are refused, since the second would replace the first.
 pub fn destinations(sources: &[PathBuf], target: &Path) -> Result<Vec<PathBuf>> {
     let all: Vec<_> = sources.iter().map(|it| destination(it, sources.len(), target)).collect();
-    let mut taken = HashMap::new();
-    // The same source twice loses nothing.
-    match all.iter().zip(sources).find(|&(to, from)| *taken.entry(to).or_insert(from) != from) {
-        Some((path, _)) => {
-            bail!(Exit::no(format!("two of the sources would be {}", path.display())))
+    let mut taken = Taken::default();
+    all.iter().zip(sources).try_for_each(|(to, from)| taken.take(to, from))?;
+    Ok(all)
+}
+
+/// The places that one command fills, each with its source.
+#[derive(Default)]
+pub struct Taken(HashMap<PathBuf, PathBuf>);
+
+impl Taken {
+    /// Refuses a second source for one place. The same source twice loses nothing.
+    pub fn take(&mut self, place: &Path, source: &Path) -> Result<()> {
+        if self.0.entry(place.to_owned()).or_insert_with(|| source.to_owned()) != source {
+            bail!(Exit::no(format!("two of the sources would be {}", place.display())));
         }
-        None => Ok(all),
+        Ok(())
     }
 }
 

@@ -5,6 +5,9 @@ use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
@@ -12,12 +15,15 @@ use tidewater_client::{Client, Error, No, run_steps, umask};
 use tidewater_protocol::Entry;
 use walkdir::WalkDir;
 
-use crate::exit::Exit;
+use crate::exit::{Exit, complain};
 use crate::options::Options;
-use crate::paths::{destinations, sources_and_target};
-use crate::transfer::{PARALLEL_FILES, in_parallel, local_io, progress_bar};
+use crate::paths::{Taken, destinations, sources_and_target};
+use crate::transfer::{AfterError, PARALLEL_FILES, in_parallel, local_io, progress_bar};
 
 const CHUNK_BYTES: usize = 4 << 20;
+
+/// How long an upload waits to learn whether it is in vain. A guess: several trips to the primary.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Copy files or trees in. Nobody sees a file until all of it is safely stored
 #[derive(clap::Args)]
@@ -31,7 +37,8 @@ pub struct Put {
     recursive: bool,
     /// Atomically replace files that exist, and add to directories that do
     ///
-    /// A file keeps its owner, permissions and lock, but is closed to those who cannot read LOCAL.
+    /// A file keeps its owner, permissions and lock, but is closed to those who cannot read LOCAL. So in a sticky
+    /// directory a stranger's file does not get private bytes: a new file takes its place.
     #[arg(long)]
     replace: bool,
     /// Local files or directories, or - for stdin. Then PATH: the new path or, after several or with a slash at its end, the directory to put them in
@@ -65,6 +72,12 @@ impl Put {
                 items.extend(self.survey(local.clone(), path, depth)?);
             }
         }
+        if sources.len() > 1 {
+            // What is in a source such as `.` goes beside the others.
+            let mut taken = Taken::default();
+            let mut files = items.iter().filter(|item| !item.metadata.is_dir());
+            files.try_for_each(|file| taken.take(&file.path, &file.local))?;
+        }
         options.write(async |client| self.upload(client.clone(), items, target).await).await
     }
 
@@ -79,15 +92,30 @@ impl Put {
             items.into_iter().partition(|item| item.metadata.is_dir());
         dirs.sort_by_key(|dir| dir.depth);
         if self.replace && dirs.first().is_some_and(|dir| dir.depth > 0) {
-            let made = upload.client.make_dir_all(target, dirs[0].mode() & !umask() | 0o700).await;
+            let made = upload.client.make_dir_all(target, 0o777 & !umask() | 0o700).await;
             made.with_context(|| target.display().to_string())?;
         }
         for level in dirs.chunk_by(|a, b| a.depth == b.depth) {
             let making = level.iter().map(|dir| upload.of(dir).make_dir(dir));
             run_steps(making.collect(), PARALLEL_FILES).await?;
         }
-        let transfers = files.into_iter().map(|file| (file.size(), upload.of(&file).file(file)));
-        in_parallel(&upload.client, transfers).await
+        let is_refused = Arc::new(AtomicBool::new(false));
+        let transfers = files.into_iter().map(|file| {
+            let (upload, is_refused) = (upload.of(&file), is_refused.clone());
+            (file.size(), async move {
+                match upload.file(file).await {
+                    Err(error) if is_about_one_file(&error) => complain(&error),
+                    saved => return saved,
+                }
+                is_refused.store(true, Relaxed);
+                Ok(())
+            })
+        });
+        in_parallel(&upload.client, transfers, AfterError::Finish).await?;
+        if is_refused.load(Relaxed) {
+            bail!(Exit::no(""));
+        }
+        Ok(())
     }
 
     fn survey(&self, local: PathBuf, path: PathBuf, depth: usize) -> Result<Vec<Item>> {
@@ -133,7 +161,9 @@ impl Upload {
         // Its owner has yet to fill it.
         let mode = dir.mode() & !umask() | 0o700;
         let made = match (self.replace, dir.depth) {
-            (true, 0) => self.client.make_dir_all(&dir.path, mode).await.map(drop),
+            (true, 0) => {
+                self.client.make_dir_and_parents(&dir.path, mode, 0o777 & !umask()).await.map(drop)
+            }
             (true, _) => self.make_or_find_dir(&dir.path, mode).await,
             (false, _) => self.client.make_dir(&dir.path, mode).await.map(drop),
         };
@@ -167,14 +197,11 @@ impl Upload {
 
     async fn link(&self, target: &Path, path: &Path) -> Result<()> {
         let target = target.as_os_str().as_bytes();
-        match self.client.symlink(target, path).await {
-            Err(error) if self.replace && error.is(No::Exists) => {
-                let draft = path.with_file_name(format!(".link-{:x}", self.client.env().random()));
-                self.client.symlink(target, &draft).await?;
-                Ok(self.client.rename(&draft, path).await.map(drop)?)
-            }
-            made => Ok(made.map(drop)?),
-        }
+        match self.replace {
+            true => self.client.replace_with_symlink(target, path).await?,
+            false => self.client.symlink(target, path).await?,
+        };
+        Ok(())
     }
 
     async fn stream(
@@ -189,6 +216,9 @@ impl Upload {
         // Only the close decides, but nobody wants to wait for a long upload to hear this.
         if !self.replace
             && size > CHUNK_BYTES as u64
+            && self.client.lookup(path).await.is_ok()
+            // A region that lags may show a file that has been removed.
+            && self.client.with_timeout(CATCH_UP_PATIENCE).sync().await.is_ok()
             && let Ok(found) = self.client.lookup(path).await
         {
             bail!(Error::No(No::Exists, found.time));
@@ -206,6 +236,11 @@ impl Upload {
             capacity = CHUNK_BYTES;
         }
     }
+}
+
+/// Whether the other files are still worth trying, as `cp` would.
+fn is_about_one_file(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::No(no, _)) if *no != No::NoSpace)
 }
 
 fn read_chunk<R: Read>(mut from: R, capacity: usize) -> std::io::Result<(R, Vec<u8>)> {

@@ -40,11 +40,19 @@ pub fn progress_bar(total_bytes: Option<u64>) -> Result<ProgressBar> {
         .with_finish(ProgressFinish::AndClear))
 }
 
-/// Runs transfers, each given with its size, on tasks of their own. The first error ends them all.
-/// But after a refused write those under way run to their end, to learn whether anything was changed.
+/// What becomes of the transfers that are under way when one fails.
+#[derive(PartialEq)]
+pub enum AfterError {
+    Drop,
+    /// For writes. One that is dropped has an unknown outcome, and may take effect after the command has ended.
+    Finish,
+}
+
+/// Runs transfers, each given with its size, on tasks of their own. After the first error it begins no more.
 pub async fn in_parallel<F>(
     client: &Client,
     transfers: impl Iterator<Item = (u64, F)>,
+    after_error: AfterError,
 ) -> Result<()>
 where
     F: Future<Output = Result<()>> + Send + 'static,
@@ -60,10 +68,14 @@ where
     });
     let mut ends = running.buffer_unordered(PARALLEL_FILES);
     while let Some(end) = ends.next().await {
-        let Err(error) = end else { continue };
-        if matches!(error.downcast_ref(), Some(Error::Refused(_))) {
-            room.close();
-            ends.for_each(async |_| ()).await;
+        let Err(mut error) = end else { continue };
+        room.close();
+        while after_error == AfterError::Finish
+            && let Some(end) = ends.next().await
+        {
+            let is_unknown =
+                |it: &anyhow::Error| it.downcast_ref().is_some_and(Error::may_have_applied);
+            error = end.err().filter(|it| is_unknown(it) && !is_unknown(&error)).unwrap_or(error);
         }
         return Err(error);
     }

@@ -27,17 +27,27 @@ impl Client {
 
     /// Makes a directory and those above it, as far as they are missing.
     pub async fn make_dir_all(&self, path: impl AsPath, mode: u16) -> Result<Timed<DirId>> {
-        let (base, text) = path.parts();
-        let whole = self.ensure_dir((base, text), mode).await;
+        self.make_dir_and_parents(path, mode, mode).await
+    }
+
+    /// Like [`Client::make_dir_all`], with a mode of their own for those above it.
+    pub async fn make_dir_and_parents(
+        &self,
+        path: impl AsPath,
+        mode: u16,
+        parents_mode: u16,
+    ) -> Result<Timed<DirId>> {
+        let whole = self.ensure_dir(path.parts(), mode).await;
         if !whole.is_no(No::NotFound) {
             return whole;
         }
-        let steps = self.in_steps();
-        for slash in (1..text.len()).filter(|&position| text[position] == b'/') {
-            let made = steps.ensure_dir((base, &text[..slash]), mode | 0o300).await;
-            made.map_err(|error| steps.after_steps(error))?;
+        let (steps, path, mut made) = (self.in_steps(), Path::new(path)?, whole);
+        for component in path.components(0..path.end()) {
+            let mode = if component.end == path.end() { mode } else { parents_mode | 0o300 };
+            let dir = steps.ensure_dir((path.base, path.prefix(component.end - 1)), mode).await;
+            made = Ok(dir.map_err(|error| steps.after_steps(error))?);
         }
-        steps.ensure_dir((base, text), mode).await.map_err(|error| steps.after_steps(error))
+        made
     }
 
     async fn ensure_dir(&self, path: (DirId, &[u8]), mode: u16) -> Result<Timed<DirId>> {

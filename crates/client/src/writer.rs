@@ -170,13 +170,16 @@ impl Client {
         target: impl AsRef<[u8]>,
         path: impl AsPath,
     ) -> Result<Timed<FileId>> {
-        let target = match target.as_ref() {
-            [] => Err(No::NotFound),
-            target if target.len() > MAX_SYMLINK_BYTES => Err(No::NameTooLong),
-            target if target.contains(&0) => Err(No::BadName),
-            target => Ok(Bytes::copy_from_slice(target)),
-        }?;
-        self.make_node(path, NewContents::Symlink(target), SYMLINK_MODE).await
+        self.make_node(path, link_to(target.as_ref())?, SYMLINK_MODE, Onto::Nothing).await
+    }
+
+    /// Like [`Client::symlink`], but atomically replaces a file or link that is there.
+    pub async fn replace_with_symlink(
+        &self,
+        target: impl AsRef<[u8]>,
+        path: impl AsPath,
+    ) -> Result<Timed<FileId>> {
+        self.make_node(path, link_to(target.as_ref())?, SYMLINK_MODE, Onto::Replace).await
     }
 
     /// Makes a pipe, socket or device node.
@@ -186,7 +189,7 @@ impl Client {
         special: Special,
         mode: u16,
     ) -> Result<Timed<FileId>> {
-        self.make_node(path, NewContents::Special(special), mode).await
+        self.make_node(path, NewContents::Special(special), mode, Onto::Nothing).await
     }
 
     async fn make_node(
@@ -194,8 +197,18 @@ impl Client {
         path: impl AsPath,
         contents: NewContents,
         mode: u16,
+        onto: Onto,
     ) -> Result<Timed<FileId>> {
-        Writer { contents: Some(contents), mode, ..self.create(path).await? }.close().await
+        Writer { contents: Some(contents), mode, onto, ..self.create(path).await? }.close().await
+    }
+}
+
+fn link_to(target: &[u8]) -> Result<NewContents, No> {
+    match target {
+        [] => Err(No::NotFound),
+        target if target.len() > MAX_SYMLINK_BYTES => Err(No::NameTooLong),
+        target if target.contains(&0) => Err(No::BadName),
+        target => Ok(NewContents::Symlink(Bytes::copy_from_slice(target))),
     }
 }
 

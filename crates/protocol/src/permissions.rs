@@ -33,6 +33,12 @@ fn settable_mode(mode: u16, gid: u32, user: &User) -> u16 {
     if user.is_root() || user.is_in(gid) { mode & ALL_BITS } else { mode & ALL_BITS & !SET_GID }
 }
 
+/// Whether a stranger may have put `file` in a shared directory to catch what `user` writes to its name. Linux
+/// judges so for `fs.protected_regular`.
+pub fn may_be_planted(dir: Access, file: Access, user: &User) -> bool {
+    dir.mode & STICKY != 0 && ![0, user.uid, dir.uid].contains(&file.uid)
+}
+
 /// In a sticky directory only the entry's owner, or the directory's, may remove an entry.
 pub fn check_sticky(dir: Access, entry: Access, user: &User) -> Result<(), No> {
     permit(dir.mode & STICKY == 0 || dir.is_owned_by(user) || entry.is_owned_by(user))

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidewater_client::{Client, DirId, Error, Id, Kind, Listed, No, Result, Special, User};
+use tidewater_client::{Client, DirId, Error, Id, Kind, Listed, No, Onto, Result, Special, User};
 
 use crate::harness::Cluster;
 
@@ -207,6 +207,30 @@ fn a_listing_of_the_past_finds_its_few_entries_among_thousands_from_later() {
             }
         }
         assert_eq!(removed, 2501);
+        Ok(())
+    });
+}
+
+#[test]
+fn private_bytes_are_not_restored_into_a_file_that_has_been_opened_to_all() {
+    with_two_clients(async |client, _| {
+        let save = async |bytes: &'static str, onto| {
+            let mut writer = client.writer("/file", onto).await?;
+            writer.set_mode(0o600).write(bytes).await?;
+            writer.close().await
+        };
+        save("secret", Onto::Nothing).await?;
+        // A date by the servers' clocks, well apart from both saves.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        client.put("/marker", "").await?;
+        let then = client.stat("/marker").await?.ctime;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        save(" and more", Onto::Append(None)).await?;
+        save("public", Onto::Overwrite).await?;
+        client.chmod("/file", 0o644).await?;
+        client.restore_as_of("/file", then).await?;
+        assert_eq!(client.get("/file").await?, "secret");
+        assert_eq!(client.stat("/file").await?.access.mode, 0o600);
         Ok(())
     });
 }

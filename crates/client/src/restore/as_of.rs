@@ -11,7 +11,7 @@ use crate::error::IsNo;
 use crate::path::Path;
 use crate::retry::Purpose;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Id, Onto, Result};
+use crate::{AsPath, Client, Error, Id, Onto, Result, bits_for_copy};
 
 impl Client {
     /// Gives `path` the file that it had on `date`, in place of the one that is there, and makes the
@@ -46,7 +46,10 @@ impl Client {
                 return Err(Error::No(No::NotFound, self.seen()));
             }
             Some(it) if is_same(it.id, it.size()) => return Ok(self.seen()),
-            Some(it) if it.inode() == file.inode() => Onto::Follow(it.version()),
+            // The next version would keep the present permissions, under which more users may read.
+            Some(it) if it.inode() == file.inode() && !opens_more(it, file) => {
+                Onto::Follow(it.version())
+            }
             Some(_) => Onto::Replace,
             None => self.remake_parents(&path, time).await.map(|()| Onto::Replace)?,
         };
@@ -205,6 +208,11 @@ fn file_of(found: &Timed<Found>) -> Result<&File> {
         Entry::File(file) => Ok(file),
         Entry::Directory(_) => Err(Error::No(No::IsDirectory, found.time)),
     }
+}
+
+/// Whether the group or others may read `now` though they could not read `then`, which has other bytes.
+fn opens_more(now: &File, then: &File) -> bool {
+    now.id != then.id && now.access.mode & 0o044 & !bits_for_copy(then.access.mode) != 0
 }
 
 /// A veiled id does not tell.

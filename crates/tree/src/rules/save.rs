@@ -2,7 +2,9 @@
 
 use std::mem::take;
 
-use tidewater_protocol::permissions::{after_write, in_place_of, of_new_file, widens};
+use tidewater_protocol::permissions::{
+    after_write, in_place_of, may_be_planted, of_new_file, widens,
+};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{AccessChanges, Change, NewContents, NewFile, Onto, Opened};
 use tidewater_protocol::{
@@ -80,7 +82,12 @@ impl Case<'_> {
         };
         let kept = after_write(old.access, self.user).mode & at_most;
         let narrows = old.access.mode & !at_most != 0;
-        if old.access.is_owned_by(self.user) || (!narrows && self.may_write(old).is_ok()) {
+        let may_keep =
+            old.access.is_owned_by(self.user) || (!narrows && self.may_write(old).is_ok());
+        let is_private = at_most & Access::READ == 0;
+        if may_keep
+            && !(is_private && may_be_planted(self.access(at.dir.id)?, old.access, self.user))
+        {
             let change = Change { mode: new.change.mode.or(narrows.then_some(kept)), ..new.change };
             return self.save(at, &NewFile { change, ..new.clone() }, Onto::Overwrite);
         }
