@@ -237,10 +237,12 @@ impl Draft {
         move |it| *known.entry(it).or_insert_with(|| process(it).is_none_or(|it| Some(it) == own))
     }
 
-    /// Whether the kernel passes the result of the thread's close on. Nothing if that cannot be seen.
+    /// Whether the result of the thread's close reaches anybody. Nothing if that cannot be seen.
     async fn hears_of_close(&self, thread: Pid) -> Option<bool> {
         let closer = self.desk.processes.thread(thread);
-        if closer.is_some_and(|it| it.life != Life::Running || it.is_in_exec) {
+        if closer.is_some_and(|it| it.life != Life::Running || it.is_in_exec)
+            || self.desk.processes.ignores_closes(thread)
+        {
             return Some(false);
         }
         let window = self.desk.processes.window(thread)?;

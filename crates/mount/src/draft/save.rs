@@ -50,6 +50,9 @@ impl Draft {
         let other_opens = self.readers.lock().has_writer_besides(handle);
         let remains = (outcome == Err(Error(libc::EROFS)))
             .then(|| self.writers.lock().remains_of(thread, other_opens));
+        // The close of a copy takes no appends back, so it must not say that they were refused.
+        let is_of_copy = outcome == Err(Error(libc::EROFS))
+            && self.writers.lock().has_closed_a_copy(thread, other_opens);
         self.writers.lock().closed_by(thread, outcome.is_err());
         if outcome.is_ok() || decision != Decision::Save || work.failure.is_some() {
             return outcome;
@@ -61,6 +64,7 @@ impl Draft {
         match remains.flatten().filter(|_| is_told) {
             Some(Remains::GoWithOthers) => Err(Error(libc::ETIMEDOUT)),
             Some(Remains::AreVoid) => Err(self.fail(&mut work, Error(libc::EROFS))),
+            None if is_told && self.is_pending(&work) && is_of_copy => Err(Error(libc::ETIMEDOUT)),
             None => outcome,
         }
     }

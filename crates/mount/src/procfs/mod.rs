@@ -122,6 +122,11 @@ pub trait Processes: Send + Sync {
         false
     }
 
+    /// Whether the thread is seen to run a shell that takes back a redirection by `close`, and drops its error.
+    fn ignores_closes(&self, _thread: Pid) -> bool {
+        false
+    }
+
     /// Shows which system call the thread is in, if the mount may trace it.
     fn window(&self, thread: Pid) -> Option<Window>;
 

@@ -32,6 +32,10 @@ const MAX_DESCRIPTORS: usize = 1024;
 /// After this long, a look at a process in `exec` is taken to be waiting for it. A guess, far above a look's time.
 const EXEC_PATIENCE: Duration = Duration::from_secs(5);
 
+/// The shells that `strace` shows to take back a redirection by `close`. Others use `dup2`. Only its name tells such
+/// a shell from a program that checks its close.
+const CLOSING_SHELLS: [&str; 4] = ["fish", "ksh", "ksh93", "tcsh"];
+
 /// Positions in `/proc/PID/stat`, counted from the field after the name.
 const FLAGS_FIELD: usize = 6;
 const EXIT_CODE_FIELD: usize = 49;
@@ -169,6 +173,12 @@ impl Processes for Procfs {
 
     fn is_named(&self, thread: Pid, name: &str) -> bool {
         read_text(&format!("/proc/{thread}/comm")).is_ok_and(|it| it.trim_end() == name)
+    }
+
+    fn ignores_closes(&self, thread: Pid) -> bool {
+        // A script's own name is that of its file.
+        let program = read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
+        program.file_name().is_some_and(|name| CLOSING_SHELLS.iter().any(|it| name == *it))
     }
 
     fn window(&self, thread: Pid) -> Option<Window> {
