@@ -22,6 +22,9 @@ const FULL_PIECE_BYTES: u64 = 255 * 4096;
 /// How long a write is taken to be at most, if its system call cannot be seen. A guess.
 const UNSEEN_BYTES: u64 = 256 << 20;
 
+/// The most that Linux writes in one call, or a little less if its pages are large.
+const MAX_WRITE_BYTES: u64 = (2 << 30) - (64 << 10);
+
 /// A write whose next piece has not come for this long has ended early. A guess.
 const ENDED_AFTER: Duration = Duration::from_secs(5);
 
@@ -53,7 +56,7 @@ impl LongWrites {
             return paused.map(|(it, _)| it);
         }
         let seen = match processes.window(thread) {
-            Some(window) => window.write_len().await,
+            Some(window) => window.write_len().await.map(|it| it.min(MAX_WRITE_BYTES)),
             None => None,
         };
         let left = seen.unwrap_or(if len < FULL_PIECE_BYTES { len } else { UNSEEN_BYTES });
@@ -73,6 +76,15 @@ impl LongWrites {
 }
 
 impl Draft {
+    /// Whether the thread's append is seen to have more pieces to come.
+    pub fn expects_more_of(&self, thread: Pid) -> bool {
+        self.long_writes
+            .paused
+            .lock()
+            .as_ref()
+            .is_some_and(|(it, _)| it.thread == thread && it.is_seen)
+    }
+
     /// Takes `work` for a call by `thread` that may save.
     pub(super) async fn between_writes(&self, thread: Pid) -> MutexGuard<'_, Work> {
         let LongWrites { turn, paused } = &self.long_writes;
