@@ -192,7 +192,7 @@ fn p5_a_refused_write_takes_effect() {
 #[test]
 fn p6_a_fault_costs_an_answer_or_is_never_got_over() {
     check(Game::Ledger, |it| it.answer(205, Err(No::NotFound)), &[P2, P6, P7]);
-    check(Game::Race, |it| it.at(205).outcome = Outcome::RetryLater, &[P6]);
+    check(Game::Race, |it| it.at(214).outcome = Outcome::RetryLater, &[P6]);
 }
 
 #[test]
