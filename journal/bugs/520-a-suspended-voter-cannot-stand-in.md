@@ -2,9 +2,18 @@
 
 **Showed.** `suspended-voter-cannot-stand-in.py`: C is suspended, A dies and C returns. B and C take no write until A is back or an operator vouches.
 
-**Why no witness can do here.** The script's cluster is three voters and nothing else. If B and C went on, then A and B, with an old disk of B's, could not tell that from a reboot ([606](606-vouch-past-a-suspension.md)), and one old disk would lose writes.
+**Why no fix is possible for the script.** Its cluster is three voters and nothing else. Suppose that B and C went on, and compare two runs from the moment *t* at which A dies, when C has been dead for a minute.
 
-**Why we did not do it where there are storage nodes.** They [do witness](880-witnesses-of-a-replica-set.md) an operator's override, and B could tell them of its own. But now their word only adds to the proof. Then P6 would rest on it, with no operator involved:
-of three storage nodes two are told, one of those gets a new disk, and an old disk of B's loses writes. Their number also changes with no regard for quorums. That would weaken the proof to shorten a wait.
+1. C returns, and B and C confirm a write. C goes, A returns, and B reboots with its disk of *t*.
+2. B loses power at *t* too. A and B return with their own disks.
 
-**Test.** The script, which is expected to fail.
+A and B have the same disks in both runs and hear only each other, so they act alike. They must serve in the second, since after a minute with one voter dead the others may reboot. So in the first, one old disk loses a confirmed write.
+This rests on nothing about suspension, and holds for any protocol and any timeouts. Of the three promises, that no write is lost, that a reboot is got over, and this one, any two can be had.
+
+**A failed attempt, for clusters with storage nodes.** They [do witness](880-witnesses-of-a-replica-set.md) an operator's override, so we had B override the suspension by itself once *all* of them had stored that. B and C then wrote.
+But with B's disk and those of two storage nodes rolled back, and the third down, A and B served without the write. That is within P1, and with no operator's word today it loses nothing. With one or two storage nodes, a single one is enough,
+as when a machine that runs both kinds of node is restored.
+
+The flaw cannot be mended. A storage node can no more prove its disk after a reboot than a voter can, and the second run may reboot them all. So their word must be taken unproven, which is sound only while it adds to a proof and does not make one.
+
+**Test.** The script, which is expected to fail. `what_a_suspended_voter_helps_to_confirm_outlasts_an_old_disk_and_two_storage_failures` is the run that the attempt failed.

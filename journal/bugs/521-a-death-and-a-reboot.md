@@ -2,10 +2,17 @@
 
 **Showed.** `majority-waits-after-a-death-and-a-reboot.py`: A dies and B reboots. B and C wait for A, or for an operator.
 
-**Why no witness can do.** B and C must rule out this run: C is cut off, A and B commit a write, A dies, and B comes back with a disk from before the write. C has heard the same as after an innocent reboot. So a witness must have heard something else, *before that write was confirmed*.
-One that is told now and then has not. So either every commit waits for a witness, or it waits for all three voters unless a witness has first been told that one is left out. In the first design the witness is one more voter, and five voters are the way to have that.
-In the second, every write waits for the slowest voter, and P1 rests on the disks of [storage nodes](520-a-suspended-voter-cannot-stand-in.md).
+**Why no witness can do.** Take a moment *t* at which A has not been suspended, and compare two runs.
 
-Suspending sooner would narrow the 40 s, and widen 520 by as much.
+1. From *t*, A and B can reach neither C nor any witness. They are a majority, so they confirm a write (P6). Then A dies, B reboots with its disk of *t*, and the cut ends.
+2. A dies and B loses power at *t*. B returns with its own disk, as late as in the first run.
 
-**Test.** The script, which is expected to fail.
+B, C and every witness have the same disks in both runs, and have heard the same. If B and C serve in the second, one old disk loses the write in the first. So a fix must keep A and B from writing without C or a witness. That is what a suspension
+does, and its price is [520](520-a-suspended-voter-cannot-stand-in.md). In the script B and C have written without A just before the reboot, so they could have suspended it at once. Then a voter that restarts, and a second that dies before the first is back, would stop the set:
+a rolling restart would open that window at every step. The 40 s only choose between the two waits.
+
+To have every commit wait for a third voter *or* most witnesses makes the witnesses voters, and five voters are the way to have that.
+
+**A failed attempt.** A survey left out any silent voter once half of the storage nodes had answered and knew of nothing later. In the first run it denied the write.
+
+**Test.** The script, which is expected to fail. `storage_nodes_cannot_speak_for_a_dead_metadata_node` is the first run.

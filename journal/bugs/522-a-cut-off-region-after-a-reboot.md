@@ -1,9 +1,18 @@
 # 522: a cut-off region with one metadata node dead and another rebooted answers no read (open)
 
-**Showed.** `cut-off-region-stops-reading-after-a-reboot.py`.
+**Showed.** `cut-off-region-stops-reading-after-a-reboot.py`: in a cut, A dies and B reboots. B and C say "retry".
 
-**Why the witness of 113 cannot do.** The node that kept running must rule out this run: it is paused, the other two answer a write, the region is cut off, one of them dies, and the other reboots with an older disk. The storage nodes hear of the tide mark once a second, so they may have missed that write too.
-What they know is a mark that the region *has* reached. That can show that disks are old, and never that they are current. To read on their word would turn this wait into the wrong answer of [881](881-the-last-second-of-a-region.md), and with only one old disk, which P6 forbids.
-A witness that does show it must hear of each write before that is answered, and is then one more replica. A set of five has those.
+**A failed attempt.** Storage nodes now [store the mark before a write is answered](881-the-last-second-of-a-region.md). So we let B take its mark from C and half of the storage nodes. In the first of the runs below, the region then denied a saved file.
 
-**Test.** The script, which is expected to fail.
+**Why no witness can do.** Compare two runs from a moment *t*.
+
+1. C and the storage nodes go down at *t*. A and B are a majority, so they answer a write (P6). Then the region is cut off, A dies, B reboots with its disk of *t*, and C and the storage nodes return.
+2. The region is cut off at *t*, A dies, and B loses power. C and the storage nodes go down and return as in the first run, and B returns with its own disk.
+
+All who run have the same disks and marks in both, and hear the same. If they read in the second run, one old disk gives a wrong answer in the first, which P6 forbids. The same goes if C and the storage nodes keep running, and are only cut off from the rest
+in the first run. So that is the script's case.
+
+A fix must therefore keep A and B from answering while C and the storage nodes are away. That would trade this wait, which takes a cut, a death and a reboot, for one that takes less and does not exist today. It would also rest the answer on storage disks,
+which [cannot prove themselves](520-a-suspended-voter-cannot-stand-in.md). A set of five has no such wait after one death and one reboot.
+
+**Test.** The script, which is expected to fail. `storage_nodes_cannot_speak_for_a_dead_metadata_node` is the first run.

@@ -8,11 +8,12 @@ The same held for two voters that are both rolled back to a suspension, and for 
 **What is left.**
 
 - A primary with no storage nodes, or with most of them down at the `vouch` and until B and C have both gone. `vouch` does not refuse then, since it is the last resort. Other regions still help, if they are in reach and have had the writes.
-- Storage nodes that have lost or been replaced with their disks, so many that all which answer have forgotten. They are told the committed entries again within five minutes.
+- Storage nodes that have lost or been replaced with their disks, so many that all which answer have forgotten. While B or C runs, a node that is new to the map or has missed the news is told within a second or two of its start, and one with new disks within five minutes.
 - In the second and third case, which are beyond P1, a cut between those voters and every witness.
 
 **Why no fix is possible without one.** Take a second run, in which A and B lose power at the moment when A died in the first, and later return with their own disks. B's backup in the first run is its disk of that moment. So both have the same disks in both runs, and
 hear the same from everyone in reach. They must serve in the second run, since after a minute with one node dead the others may reboot. So they serve in the first. Nothing that the vouched node writes can help, since it is what was rolled back.
+If there are storage nodes that missed the `vouch`, let them lose power with A and B in the second run, and the same follows. `vouch` could refuse while they are down, but a set that has lost them for good could then never serve again: they cannot be taken out of the map without it.
 Such a restart [leaps](111-lost-terms-used-again.md), so by reading a node that returns with the lost writes is diverged and keeps them.
 
-**Test.** `nor_does_an_old_disk` in `consensus`, and `nor_in_a_cluster_of_one_replica_set_and_nothing_else` in the simulator, which are expected to fail.
+**Test.** `nor_does_an_old_disk` in `consensus`, and in the simulator `nor_in_a_cluster_of_one_replica_set_and_nothing_else` and the three after it, with storage nodes that are down, rolled back or replaced, which are expected to fail.

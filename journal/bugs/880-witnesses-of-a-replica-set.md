@@ -34,7 +34,10 @@ In the first case, if C went within a moment of the override, it has the best lo
 **Holes that were found later.** A node asked the witnesses of the map that it had been given at first, so a set that could not reach the registry never asked those that were added since. It now goes by the newest map that it has stored.
 The primary also believed the storage nodes of other regions, which are told nothing and could only lie. And `status` did not say that a set waits for witnesses, or which of them know of later writes.
 
+**A storage node that lies** can make its region's rebooted metadata nodes wait for `vouch`. That breaks no promise: it reads and changes nothing of the tree or the map, and no answer is wrong. One voice must be believed, since of the half that are heard
+only one may have been told. The remedy is that of any rogue node: stop it, and vouch.
+
 **Test.** `old-disk-after-a-vouch-past-a-suspension.py`, and `simulated/witnesses.rs` with each kind of witness alone.
 
-**Cost.** Two calls, two small files on each storage disk, and a term in each stored membership. After a reboot, a set with a suspended voter also waits until half of the primary's storage nodes are up, or for `vouch`. After a reboot of most voters it
-waits up to half a second for witnesses that are silent. A storage node that lies can make a rebooted set wait for `vouch`. If a set has run on old disks and then gets the right ones back, the groups that had lost nothing have gone on meanwhile, and need `vouch`.
+**Cost.** Two calls, two small files on each storage disk, and a term in each stored membership. After a reboot, a set with a suspended voter also waits until half of the primary's storage nodes are up, or for `vouch` ([885](885-a-reboot-waits-for-storage-nodes.md)). After a reboot of most voters it
+waits up to half a second for witnesses that are silent. If a set has run on old disks and then gets the right ones back, the groups that had lost nothing have gone on meanwhile, and need `vouch`.
