@@ -344,6 +344,12 @@ impl Disk {
         self.usage().and_then(|_| self.attempt(|| testimony::add(&*self.files, news)))
     }
 
+    /// Durably takes back its testimony to any tide mark after `latest`.
+    pub fn lower_tide_mark(&self, latest: Time) -> Result<(), Refusal> {
+        let _alone = self.testifying.lock();
+        self.usage().and_then(|_| self.attempt(|| testimony::lower(&*self.files, latest)))
+    }
+
     /// Locks are taken in the order of their numbers, so those who take several cannot deadlock.
     fn lock(&self, blocks: impl IntoIterator<Item = BlockId>) -> Vec<MutexGuard<'_, ()>> {
         let spread =

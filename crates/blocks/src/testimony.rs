@@ -5,8 +5,8 @@
 
 use std::io::{self, ErrorKind};
 
-use tidewater_protocol::codec;
 use tidewater_protocol::witness::Testimony;
+use tidewater_protocol::{Time, codec};
 
 use crate::file_system::forgive;
 use crate::{FileSystem, Wait, crc32c};
@@ -24,16 +24,32 @@ pub(crate) fn load(files: &dyn FileSystem) -> io::Result<Testimony> {
     Ok(all)
 }
 
-/// Calls must take turns.
+/// Calls must take turns, also with [`lower`].
 pub(crate) fn add(files: &dyn FileSystem, news: &Testimony) -> io::Result<()> {
-    let (first, mut all) = (read(files, FILES[0])?, load(files)?);
-    let spare = FILES[usize::from(first == all)];
+    let (mut all, [spare, _]) = load_to_change(files)?;
     all.merge(news);
-    let mut file = match files.edit(spare) {
-        Err(error) if error.kind() == ErrorKind::NotFound => files.create(spare)?,
+    write(files, spare, &all)
+}
+
+pub(crate) fn lower(files: &dyn FileSystem, latest: Time) -> io::Result<()> {
+    let (mut all, names) = load_to_change(files)?;
+    all.tide_mark = all.tide_mark.min(latest);
+    names.into_iter().try_for_each(|name| write(files, name, &all))
+}
+
+/// Also returns the files' names, first the one that can be spared.
+fn load_to_change(files: &dyn FileSystem) -> io::Result<(Testimony, [&'static str; 2])> {
+    let (first, all) = (read(files, FILES[0])?, load(files)?);
+    let spare = usize::from(first == all);
+    Ok((all, [FILES[spare], FILES[1 - spare]]))
+}
+
+fn write(files: &dyn FileSystem, name: &str, all: &Testimony) -> io::Result<()> {
+    let mut file = match files.edit(name) {
+        Err(error) if error.kind() == ErrorKind::NotFound => files.create(name)?,
         file => file?,
     };
-    let bytes = codec::encode(&all);
+    let bytes = codec::encode(all);
     let header = [bytes.len() as u32, crc32c(&bytes)].map(u32::to_le_bytes);
     file.write_at(0, &[header.as_flattened(), &bytes])?;
     file.sync()?;

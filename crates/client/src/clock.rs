@@ -34,12 +34,11 @@ pub(crate) struct Recount<'a>(&'a Clock);
 impl Recount<'_> {
     /// Replaces the earlier times with `newest`, which was asked for after the recount began.
     pub fn finish(self, newest: Time) {
-        let Clock { seen, seen_anew, tide_mark, reading } = self.0;
+        let Clock { seen, seen_anew, reading, .. } = self.0;
         let mut reading = reading.lock();
         seen.store(newest.0.max(seen_anew.load(SeqCst)), SeqCst);
         // An answer that came just before that found `seen` too high to raise.
         seen.fetch_max(seen_anew.load(SeqCst), SeqCst);
-        tide_mark.fetch_min(newest.0, Ordering::Relaxed);
         (reading.node.time, reading.node.stopped_for) = (newest, Duration::ZERO);
         reading.heard = Instant::now();
     }
@@ -84,8 +83,11 @@ impl Clock {
         Time(self.tide_mark.load(Ordering::Relaxed))
     }
 
+    /// Not the highest is kept but the last, since a restore of the primary takes the mark back.
     pub fn saw_tide_mark(&self, mark: Time) {
-        self.tide_mark.fetch_max(mark.0, Ordering::Relaxed);
+        if mark > Time::ZERO {
+            self.tide_mark.store(mark.0, Ordering::Relaxed);
+        }
     }
 
     pub fn set(&self, reading: Reading) {

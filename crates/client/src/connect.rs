@@ -218,7 +218,7 @@ impl Client {
         Ok(self.now())
     }
 
-    /// The highest tide mark that a node of this region has told of, when the map was refreshed.
+    /// The last tide mark that a node of this region has told of, when the map was refreshed.
     pub fn tide_mark(&self) -> Time {
         self.shared.clock.tide_mark()
     }

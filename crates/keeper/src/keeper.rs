@@ -15,7 +15,6 @@ use tidewater_net::Peers;
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
 use tidewater_protocol::vitals::Mending;
-use tidewater_protocol::witness::Testimony;
 use tidewater_protocol::{DiskId, Failure, GroupId, NodeId, RegionId, Time, VolumeId};
 use tidewater_storage::{Storage, Urgency};
 use tokio::time::{Instant, sleep};
@@ -144,6 +143,7 @@ impl Keeper {
         let loops = [
             keeper().beat(new_disks).boxed(),
             keeper().store_tide_mark().boxed(),
+            keeper().forget_lost_tide_marks().boxed(),
             keeper().follow_registry().boxed(),
             keeper().follow_generations().boxed(),
             keeper().follow_chores().boxed(),
@@ -174,22 +174,6 @@ impl Keeper {
             self.lending.expire();
             self.pace.observe(self.storage.user_calls());
             sleep(Heartbeat::PERIOD).await;
-        }
-    }
-
-    /// So that the region can tell when its metadata nodes are rolled back, though this node restarts too.
-    async fn store_tide_mark(self: Arc<Self>) {
-        let mut stored = Time::ZERO;
-        loop {
-            sleep(Heartbeat::PERIOD).await;
-            let news = Testimony { tide_mark: self.client.tide_mark(), ..Testimony::default() };
-            for disk in self.disks() {
-                let (news, tide_mark) = (news.clone(), news.tide_mark);
-                let add = move |disk: &Disk| disk.add_testimony(&news);
-                if tide_mark > stored && self.on_disk(disk, add).await.is_ok() {
-                    stored = tide_mark;
-                }
-            }
         }
     }
 

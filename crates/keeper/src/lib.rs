@@ -41,6 +41,7 @@ mod restarts;
 mod rollback;
 mod scrub;
 mod strays;
+mod tide;
 
 pub use node::{NewDisks, StorageNode};
 

@@ -156,6 +156,7 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().follow_tide(high_water)));
             tasks.push(env.spawn_owned(node.clone().dispel_doubt()));
             tasks.push(env.spawn_owned(node.clone().hear_witnesses_of_tide()));
+            tasks.push(env.spawn_owned(node.clone().tell_witnesses_of_tide()));
             tasks.push(env.spawn_owned(node.clone().store_floor(store)));
             tasks.push(env.spawn_owned(node.clone().report_to_primary()));
         }

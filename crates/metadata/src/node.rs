@@ -27,7 +27,7 @@ use crate::paths::KnownPaths;
 use crate::primary::Regions;
 use crate::routing::Leaders;
 use crate::seals::Seals;
-use crate::tide::Tide;
+use crate::tide::{Telling, Tide};
 use crate::transactions::Requests;
 use crate::uptime::UnloggedUptime;
 use crate::vitals::ShardCounts;
@@ -56,6 +56,7 @@ pub struct Node {
     pub seals: Seals,
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
+    pub telling: Telling,
     pub witnesses: Witnesses,
     pub requests: Requests,
     pub reads: ShardCounts,
@@ -104,6 +105,7 @@ impl Node {
             seals: Seals::default(),
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
+            telling: Telling::default(),
             witnesses,
             requests: Requests::default(),
             reads: ShardCounts::new(map.shards),

@@ -38,7 +38,11 @@ impl Node {
     }
 
     async fn catch_up(self: Arc<Self>, _: Context, _: CatchUp) -> Result<Time, Failure> {
-        self.caught_up().await
+        let time = self.caught_up().await?;
+        if !self.is_primary() {
+            self.until_witnessed(time).await;
+        }
+        Ok(time)
     }
 
     /// A time that can be read in this region, and that is after all that has been answered anywhere.

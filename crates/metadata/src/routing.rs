@@ -87,10 +87,20 @@ impl Node {
 
     /// The same, for a node that need not be in the map.
     pub async fn call_peer<C: Call>(&self, peer: Peer, call: &C) -> Result<C::Reply, Failure> {
+        self.call_unless_silent(peer, call, MAX_SILENCE).await
+    }
+
+    /// The same, with another limit on the silence.
+    pub async fn call_unless_silent<C: Call>(
+        &self,
+        peer: Peer,
+        call: &C,
+        silence: Duration,
+    ) -> Result<C::Reply, Failure> {
         tokio::select! {
             biased;
             reply = within(MAX_WAIT, Failure::Lost, peer.call(call)) => reply,
-            () = peer.until_silent(MAX_SILENCE) => Err(Failure::Lost),
+            () = peer.until_silent(silence) => Err(Failure::Lost),
         }
     }
 

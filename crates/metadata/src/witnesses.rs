@@ -116,7 +116,7 @@ impl Node {
         stored.filter(|stored| stored.version > map.version).unwrap_or(map)
     }
 
-    fn storage_nodes(&self) -> Vec<NodeId> {
+    pub fn storage_nodes(&self) -> Vec<NodeId> {
         self.map().nodes_in(self.region, NodeKind::Storage).map(|(id, _)| id).collect()
     }
 

@@ -52,7 +52,7 @@ pub struct Heartbeat {
     pub disks: Vec<DiskReport>,
     /// Whether its operator started it with the word that any new disks of it are to be enrolled.
     pub accepts_new_disks: bool,
-    /// The highest tide mark of its region that this process has heard of. Metadata nodes that have all
+    /// The last tide mark of its region that this process has heard of. Metadata nodes that have all
     /// rebooted can tell by it that their disks are old.
     pub tide_mark: Time,
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GroupId, Time, call};
 
-/// What is known to have happened. Every field only ever rises.
+/// What is known to have happened. Every field only rises, until the primary is restored from a backup.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Testimony {
     /// How far each group has come.

@@ -93,7 +93,7 @@ pub enum StartError {
 
 /// A storage node's disks.
 pub struct Storage {
-    env: Env,
+    pub(crate) env: Env,
     pub(crate) region: RegionId,
     /// A slot for each configured disk, which is filled once that has been opened.
     drives: Vec<OnceLock<Drive>>,

@@ -7,15 +7,18 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_blocks::Disk;
 use tidewater_net::Context;
-use tidewater_protocol::Failure;
 use tidewater_protocol::block::Refusal;
 use tidewater_protocol::witness::{AskWitness, TellWitness, Testimony};
-use tokio::time::sleep;
+use tidewater_protocol::{Failure, Time};
+use tokio::time::{sleep, timeout};
 
 use crate::{Storage, Urgency};
 
 /// How long the other disks are waited for once one has answered. A guess.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long one disk may take over a tide mark before the next is tried too. A guess, above a sync.
+const TURN_PATIENCE: Duration = Duration::from_millis(100);
 
 impl Storage {
     pub(crate) async fn ask_witness(
@@ -23,9 +26,7 @@ impl Storage {
         _: Context,
         _: AskWitness,
     ) -> Result<Testimony, Failure> {
-        let mut all = Testimony::default();
-        self.on_all_disks(Disk::testimony).await?.iter().for_each(|it| all.merge(it));
-        Ok(all)
+        self.testimony().await
     }
 
     pub(crate) async fn tell_witness(
@@ -33,7 +34,39 @@ impl Storage {
         _: Context,
         TellWitness(news): TellWitness,
     ) -> Result<(), Failure> {
+        if news.groups.is_empty() {
+            return self.add_tide_mark(news.tide_mark, Urgency::Write).await;
+        }
         self.on_all_disks(move |disk| disk.add_testimony(&news)).await.map(drop)
+    }
+
+    /// All that the disks can testify to.
+    pub async fn testimony(&self) -> Result<Testimony, Failure> {
+        let mut all = Testimony::default();
+        self.on_all_disks(Disk::testimony).await?.iter().for_each(|it| all.merge(it));
+        Ok(all)
+    }
+
+    /// Stores a tide mark. These come all the time, so each goes to one disk, which is drawn at random.
+    pub async fn add_tide_mark(&self, tide_mark: Time, urgency: Urgency) -> Result<(), Failure> {
+        let add =
+            move |disk: &Disk| disk.add_testimony(&Testimony { tide_mark, ..Testimony::default() });
+        let (mut disks, mut started) = (self.disks(), FuturesUnordered::new());
+        let first = self.env.random() as usize % disks.len().max(1);
+        disks.rotate_left(first);
+        for disk in disks {
+            started.push(self.on_disk(disk, urgency, add));
+            if let Ok(Some(Ok(()))) = timeout(TURN_PATIENCE, started.next()).await {
+                return Ok(());
+            }
+        }
+        let is_stored = started.any(|result| std::future::ready(result.is_ok())).await;
+        is_stored.then_some(()).ok_or(Failure::Busy)
+    }
+
+    /// Takes back every stored tide mark that is later than `latest`.
+    pub async fn lower_tide_mark(&self, latest: Time) -> Result<(), Failure> {
+        self.on_all_disks(move |disk| disk.lower_tide_mark(latest)).await.map(drop)
     }
 
     /// Fails unless one disk at least does the work.

@@ -7,11 +7,11 @@ use tidewater_consensus::memory::Image;
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Cluster, Node, Shape, add_node};
 use tidewater_lab::history::Outcome;
-use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_lab::sim::{Death, Machine, Route, Side, Trouble};
 use tidewater_net::Peers;
 use tidewater_protocol::node::{NodeStatus, Status, Vouch};
 use tidewater_protocol::witness::{Milestones, TellWitness, Testimony};
-use tidewater_protocol::{GroupId, NodeId, NodeKind, Role, ShardId, User};
+use tidewater_protocol::{GroupId, No, NodeId, NodeKind, Role, ShardId, User};
 use tokio::time::sleep;
 
 use crate::{EAST, WEST, check};
@@ -113,6 +113,147 @@ fn an_old_disk_after_a_vouch_past_a_suspension_loses_nothing() {
 #[should_panic(expected = "leads without a saved file")]
 fn nor_in_a_cluster_of_one_replica_set_and_nothing_else() {
     check(0..1, shape(1, 0), an_old_disk_after_a_vouch_past_a_suspension);
+}
+
+async fn the_witnesses_miss_a_vouch(cluster: &Cluster, are_down: bool) -> Result<(), Violation> {
+    let ([a, b, c], storage) = (voters(cluster), cluster.nodes(EAST, NodeKind::Storage));
+    let disks = || storage.iter().flat_map(|node| cluster.storage_disks(node.id));
+    let backups: Vec<_> = disks().map(|disk| disk.copy()).collect();
+    if are_down {
+        storage.iter().for_each(|node| node.machine.stop(Death::Kill));
+    }
+    let before = vouch_past_a_suspension(cluster).await?;
+    storage.iter().chain([&c]).for_each(|node| node.machine.stop(Death::PowerCut));
+    if !are_down {
+        disks().zip(backups).for_each(|(disk, backup)| disk.restore(&backup));
+    }
+    storage.iter().for_each(Node::start);
+    let others = [b, a];
+    reboot_with(cluster, &others, [before]);
+    expect_no_leader(cluster, &others).await
+}
+
+// Bug 606 is open.
+#[test]
+#[should_panic(expected = "leads without a saved file")]
+fn nor_if_the_storage_nodes_were_down_at_the_vouch() {
+    check(0..1, shape(1, 3), async |cluster| the_witnesses_miss_a_vouch(cluster, true).await);
+}
+
+// Bug 606 is open.
+#[test]
+#[should_panic(expected = "leads without a saved file")]
+fn nor_if_they_have_lost_what_they_were_told() {
+    check(0..1, shape(1, 3), async |cluster| the_witnesses_miss_a_vouch(cluster, false).await);
+}
+
+// Bug 606 is open.
+#[test]
+#[should_panic(expected = "leads without a saved file")]
+fn nor_if_new_ones_have_taken_their_place() {
+    check(0..1, shape(1, 3), async |cluster| {
+        let ([a, b, c], mut map) = (voters(cluster), cluster.map());
+        let old = cluster.nodes(EAST, NodeKind::Storage);
+        let new = [(); 3].map(|()| add_node(&mut map, EAST, NodeKind::Storage));
+        cluster.set_map(map).await?;
+        new.iter().for_each(|&node| cluster.node(node).machine.stop(Death::Kill));
+        let before = vouch_past_a_suspension(cluster).await?;
+        old.iter().chain([&c]).for_each(|node| node.machine.stop(Death::Kill));
+        new.iter().for_each(|&node| cluster.node(node).start());
+        reboot_with(cluster, &[b.clone(), a.clone()], [before]);
+        expect_no_leader(cluster, &[a, b]).await
+    });
+}
+
+// Bug 885 is open.
+#[test]
+#[should_panic(expected = "the rebooted voters take no write")]
+fn the_others_reboot_beside_a_suspended_voter_while_most_storage_nodes_are_down() {
+    check(0..1, shape(1, 3), async |cluster| {
+        let ([a, b, c], storage) = (voters(cluster), cluster.nodes(EAST, NodeKind::Storage));
+        let east = cluster.caller(EAST).await?;
+        c.machine.stop(Death::Kill);
+        sleep(A_WHILE).await;
+        storage[1..].iter().for_each(|node| node.machine.stop(Death::Kill));
+        reboot_with(cluster, &[a, b], []);
+        let write = east.call_as(User::ROOT, "mkdir /a".into(), 4 * A_WHILE).await;
+        assert!(write.is_applied(), "the rebooted voters take no write");
+        storage[1..].iter().chain([&c]).for_each(Node::start);
+        Ok(())
+    });
+}
+
+// Bug 885 is open.
+#[test]
+#[should_panic(expected = "the west answers no read")]
+fn so_does_a_cut_off_region() {
+    check(0..1, shape(2, 3), async |cluster| {
+        let (west, storage) = (cluster.caller(WEST).await?, cluster.nodes(WEST, NodeKind::Storage));
+        west.must("mkdir /saved").await?;
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        storage[1..].iter().for_each(|node| node.machine.stop(Death::Kill));
+        reboot_with(cluster, &cluster.nodes(WEST, NodeKind::Meta), []);
+        let read = west.call_as(User::ROOT, "stat /saved".into(), 4 * A_WHILE).await;
+        assert_ne!(read.outcome, Outcome::RetryLater, "the west answers no read");
+        storage[1..].iter().for_each(Node::start);
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+/// Whatever ends the wait of bug 520 must pass this. No operator is involved, so P1 holds with one old
+/// metadata disk and two failed storage nodes. A write that is confirmed must therefore stay.
+#[test]
+fn what_a_suspended_voter_helps_to_confirm_outlasts_an_old_disk_and_two_storage_failures() {
+    check(0..2, shape(1, 3), async |cluster| {
+        let ([a, b, c], storage) = (voters(cluster), cluster.nodes(EAST, NodeKind::Storage));
+        let east = cluster.caller(EAST).await?.client.with_timeout(2 * A_WHILE);
+        c.machine.stop(Death::Kill);
+        sleep(A_WHILE).await;
+        let disks = || storage[..2].iter().flat_map(|node| cluster.storage_disks(node.id));
+        let (old, backups) = (image(cluster, &b), Vec::from_iter(disks().map(|it| it.copy())));
+        a.machine.stop(Death::Kill);
+        c.start();
+        let is_confirmed = east.make_dir("/x", 0o755).await.is_ok();
+
+        storage.iter().chain([&c]).for_each(|node| node.machine.stop(Death::PowerCut));
+        disks().zip(backups).for_each(|(disk, backup)| disk.restore(&backup));
+        storage[..2].iter().for_each(Node::start);
+        reboot_with(cluster, &[b, a], [old]);
+        let is_denied = east.stat("/x").await.is_err_and(|error| error.is(No::NotFound));
+        assert!(!(is_confirmed && is_denied), "a confirmed write is lost");
+        [&c, &storage[2]].into_iter().for_each(Node::start);
+        Ok(())
+    });
+}
+
+/// Two of a set confirm a write while they reach neither the third nor any storage node (P6). Whatever ends
+/// the wait of bug 521 or 522 must not deny that write when one of the two comes back with an old disk.
+#[test]
+fn storage_nodes_cannot_speak_for_a_dead_metadata_node() {
+    for (regions, region) in [(1, EAST), (2, WEST)] {
+        let shape = Shape { limits: Shape::default().limits, ..shape(regions, 3) };
+        check(0..4, shape, async |cluster| {
+            let (nodes, storage) =
+                (cluster.nodes(region, NodeKind::Meta), cluster.nodes(region, NodeKind::Storage));
+            let writer = cluster.caller(region).await?;
+            let old = image(cluster, &nodes[1]);
+            let absent = || storage.iter().chain([&nodes[2]]);
+            absent().for_each(|node| node.machine.stop(Death::Kill));
+            writer.must("mkdir /saved").await?;
+
+            let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+            nodes[..2].iter().for_each(|node| node.machine.stop(Death::PowerCut));
+            absent().for_each(Node::start);
+            reboot_with(cluster, &nodes[1..2], [old]);
+            let reader = cluster.caller(region).await?;
+            let read = reader.call_as(User::ROOT, "stat /saved".into(), A_WHILE).await;
+            assert_eq!(read.outcome, Outcome::RetryLater, "a saved file is denied");
+            nodes[0].start();
+            cluster.world.mend(cut);
+            reader.must("stat /saved").await.map(drop)
+        });
+    }
 }
 
 #[test]
@@ -305,15 +446,27 @@ fn a_set_that_is_restored_passes_the_lost_terms_though_its_clocks_were_set_back(
     }
 }
 
-/// The west saves a file, and `later` all its machines lose power in a cut. Its metadata nodes come back
-/// first, with disks from before the save.
+fn images_of_the_west(cluster: &Cluster) -> Vec<Image> {
+    cluster.nodes(WEST, NodeKind::Meta).iter().map(|node| image(cluster, node)).collect()
+}
+
+/// Returns the disks of the west's metadata nodes from just before the save.
+async fn save_in_the_west(cluster: &Cluster) -> Result<Vec<Image>, Violation> {
+    let (west, images) = (cluster.caller(WEST).await?, images_of_the_west(cluster));
+    west.must("mkdir /saved").await.map(|_| images)
+}
+
+/// The west saves a file, and `later` it is rolled back.
 async fn a_region_is_rolled_back(cluster: &Cluster, later: Duration) -> Result<(), Violation> {
+    let images = save_in_the_west(cluster).await?;
+    sleep(later).await;
+    roll_back_the_west(cluster, images).await
+}
+
+/// All its machines lose power in a cut. Its metadata nodes come back first, with these disks.
+async fn roll_back_the_west(cluster: &Cluster, images: Vec<Image>) -> Result<(), Violation> {
     let (learners, storage) =
         (cluster.nodes(WEST, NodeKind::Meta), cluster.nodes(WEST, NodeKind::Storage));
-    let west = cluster.caller(WEST).await?;
-    let images: Vec<_> = learners.iter().map(|node| image(cluster, node)).collect();
-    west.must("mkdir /saved").await?;
-    sleep(later).await;
     let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
     storage.iter().for_each(|node| node.machine.stop(Death::PowerCut));
     reboot_with(cluster, &learners, images);
@@ -331,13 +484,169 @@ fn storage_nodes_remember_the_tide_mark_through_a_power_cut() {
     check(0..4, shape(2, 3), async |cluster| a_region_is_rolled_back(cluster, A_WHILE).await);
 }
 
-// Bug 881 is open.
 #[test]
-#[should_panic(expected = "the west denies a saved file")]
 fn and_that_of_the_last_moment() {
-    check(0..1, shape(2, 3), async |cluster| {
+    check(0..4, shape(2, 3), async |cluster| {
         a_region_is_rolled_back(cluster, Duration::ZERO).await
     });
+}
+
+#[test]
+fn also_if_the_storage_nodes_are_slow_or_one_is_down() {
+    check(0..4, Shape { disks: 2, ..shape(2, 3) }, async |cluster| {
+        let storage = cluster.nodes(WEST, NodeKind::Storage);
+        storage[0].machine.stop(Death::Kill);
+        storage[1..].iter().for_each(|node| node.machine.set_disk_latency(700..=900));
+        let saved = save_in_the_west(cluster).await?;
+        storage.iter().for_each(|node| node.machine.set_disk_latency(Machine::DISK_LATENCY_MS));
+        roll_back_the_west(cluster, saved).await
+    });
+}
+
+#[test]
+fn and_however_long_the_region_waits_on_its_old_disks() {
+    check(0..2, shape(2, 3), async |cluster| {
+        sleep(A_WHILE).await;
+        let images = images_of_the_west(cluster);
+        sleep(2 * A_WHILE).await;
+        save_in_the_west(cluster).await?;
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        let storage = cluster.nodes(WEST, NodeKind::Storage);
+        storage.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        reboot_with(cluster, &cluster.nodes(WEST, NodeKind::Meta), images.clone());
+        storage.iter().for_each(Node::start);
+        sleep(5 * A_WHILE).await;
+        let mend = async {
+            sleep(A_WHILE).await;
+            cluster.world.mend(cut);
+        };
+        futures::future::join(roll_back_the_west(cluster, images), mend).await.0
+    });
+}
+
+#[test]
+fn a_sync_is_remembered_like_a_write() {
+    check(0..4, shape(2, 3), async |cluster| {
+        let (west, images) = (cluster.caller(WEST).await?, images_of_the_west(cluster));
+        cluster.caller(EAST).await?.must("mkdir /saved").await?;
+        west.client.sync().await.unwrap();
+        roll_back_the_west(cluster, images).await
+    });
+}
+
+// Bug 886 is open.
+#[test]
+#[should_panic(expected = "the west denies a saved file")]
+fn a_region_without_storage_nodes_notices_a_rollback() {
+    check(0..1, shape(2, 0), async |cluster| a_region_is_rolled_back(cluster, A_WHILE).await);
+}
+
+// Bug 886 is open.
+#[test]
+#[should_panic(expected = "the west denies a saved file")]
+fn so_does_one_whose_storage_nodes_were_down_since_the_write() {
+    check(0..1, shape(2, 3), async |cluster| {
+        cluster.nodes(WEST, NodeKind::Storage).iter().for_each(|it| it.machine.stop(Death::Kill));
+        a_region_is_rolled_back(cluster, A_WHILE).await
+    });
+}
+
+#[test]
+fn a_region_writes_while_its_storage_nodes_are_down_or_silent() {
+    for is_silent in [false, true] {
+        check(0..2, shape(2, 3), async |cluster| {
+            let west = cluster.caller(WEST).await?;
+            let storage = cluster.nodes(WEST, NodeKind::Storage);
+            for node in &storage {
+                if is_silent {
+                    node.machine.set_paused(true)
+                } else {
+                    node.machine.stop(Death::Kill)
+                }
+            }
+            let mut slow = 0;
+            for number in 0..40 {
+                let op = format!("mkdir /{number}").into();
+                let write = west.call_as(User::ROOT, op, Duration::from_secs(2)).await;
+                assert!(write.is_applied(), "{write}");
+                slow += usize::from(write.ended - write.began > Duration::from_millis(500));
+                sleep(Duration::from_millis(400)).await;
+            }
+            assert!(slow <= 3, "{slow} writes waited, and not only the first through each node");
+            west.client.sync().await.unwrap();
+            for node in &storage {
+                if is_silent { node.machine.set_paused(false) } else { node.start() }
+            }
+            Ok(())
+        });
+    }
+}
+
+/// What the storage nodes have been told must never be ahead of the disks.
+#[test]
+fn a_region_reads_after_a_cut_and_a_power_cut_in_the_midst_of_writes() {
+    for learner_sets in [1, 2] {
+        check(0..12, Shape { learner_sets, ..shape(2, 3) }, async |cluster| {
+            let (west, other) = (cluster.caller(WEST).await?, cluster.caller(WEST).await?);
+            let nodes = [NodeKind::Meta, NodeKind::Storage].map(|it| cluster.nodes(WEST, it));
+            let crash = async {
+                sleep(Duration::from_millis(17 * cluster.world.seed())).await;
+                west.must("mkdir /saved").await?;
+                let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+                nodes.iter().flatten().for_each(|node| node.machine.stop(Death::PowerCut));
+                nodes.iter().flatten().for_each(Node::start);
+                cluster.caller(WEST).await?.must("stat /saved").await?;
+                cluster.world.mend(cut);
+                Ok(())
+            };
+            futures::future::try_join(crash, other.insist("mkdir /other")).await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn one_current_disk_is_enough_to_read_what_was_witnessed() {
+    check(0..4, shape(2, 3), async |cluster| {
+        let learners = cluster.nodes(WEST, NodeKind::Meta);
+        let images = save_in_the_west(cluster).await?;
+        sleep(A_WHILE).await;
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        sleep(A_WHILE).await;
+        reboot_with(cluster, &learners, images.into_iter().take(2));
+        cluster.caller(WEST).await?.must("stat /saved").await?;
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn storage_nodes_forget_a_tide_mark_that_a_restored_primary_has_given_up() {
+    for storage_restarts in [false, true] {
+        check(0..2, Shape { disks: 2, ..shape(2, 3) }, async |cluster| {
+            let (nodes, learners) = (voters(cluster), cluster.nodes(WEST, NodeKind::Meta));
+            let storage = cluster.nodes(WEST, NodeKind::Storage);
+            let backups = nodes.each_ref().map(|node| image(cluster, node));
+            sleep(15 * A_WHILE).await;
+            // No clock that has run on is left.
+            learners.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+            reboot_with(cluster, &nodes, backups);
+            sleep(A_WHILE).await;
+            vouch(cluster, &nodes).await;
+            reboot_with(cluster, &learners, learners.iter().map(|_| Image::default()));
+            if storage_restarts {
+                storage.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+                storage.iter().for_each(Node::start);
+            }
+            sleep(5 * A_WHILE).await;
+
+            let images = save_in_the_west(cluster).await?;
+            let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+            reboot_with(cluster, &learners, []);
+            cluster.caller(WEST).await?.must("stat /saved").await?;
+            cluster.world.mend(cut);
+            roll_back_the_west(cluster, images).await
+        });
+    }
 }
 
 #[test]

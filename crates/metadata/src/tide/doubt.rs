@@ -3,8 +3,8 @@
 //! Unless most of a set still know the mark, it asks the primary for the time, and has no mark until the
 //! region has caught up with that. Only when the primary does not answer does it go by the disks, and
 //! then only by those of a whole set, none of them empty or damaged, so that one which is not old is
-//! enough. The region's storage nodes are witnesses too: if one has heard of a later mark than the disks
-//! have reached, those are all old. They store that mark, and half of them must have been asked.
+//! enough. The region's storage nodes are witnesses too: if one has heard of a later mark than any
+//! disk of some set has reached, those are all old. They store that mark, and half of them must have been asked.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,7 +48,7 @@ impl Doubt {
         self.goal.is_some_and(|goal| reached >= goal)
     }
 
-    /// Whether the disks that have been heard from, which put the mark `at_most` there, are all that
+    /// Whether the disks that have been heard from, which could serve a mark `at_most` there, are all that
     /// there is to go by.
     pub fn trusts_disks(&self, hears_whole_set: bool, at_most: Time, now: Instant) -> bool {
         let is_unopposed = self.has_heard_witnesses && at_most >= self.witnessed;

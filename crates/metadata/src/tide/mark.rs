@@ -92,12 +92,15 @@ impl Mark {
         // are now away or empty may have been among them, so they count as being ahead.
         let at_most =
             self.among_most(sets, |it| if it.safe == Time::ZERO { Time::MAX } else { it.safe });
+        // One replica of each set is enough to serve what was witnessed, as it is for a floor.
+        let safe = |node| self.reports.get(node).map_or(Time::ZERO, |it| it.safe);
+        let by_any = sets.iter().filter_map(|set| set.iter().map(safe).max()).min()?;
         let found = if sets.iter().any(most_know) || self.doubt.is_dispelled_by(reached) {
             reached
         } else if reached > Time::ZERO
-            && self.doubt.trusts_disks(sets.iter().any(hears_all), at_most, now)
+            && self.doubt.trusts_disks(sets.iter().any(hears_all), at_most.max(by_any), now)
         {
-            at_most
+            at_most.max(self.doubt.witnessed)
         } else {
             return None;
         };
