@@ -19,7 +19,8 @@ use tidewater_protocol::node::{
     CatchUp, FindMetadata, Hello, Instant, ReadClock, Status, TakeNumber,
 };
 use tidewater_protocol::read::{
-    GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup, Pin, Resolve, StatDir,
+    GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup, NameOpenFiles, Pin,
+    Resolve, StatDir,
 };
 use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::volume::{ChangedSites, GetVolumes, Health, OpenVolumes, ProbedHealth};
@@ -84,6 +85,7 @@ impl Attacker<'_> {
             Method::ProbedHealth => self.call::<ProbedHealth>(Meta).await,
             Method::GetTailAt => self.call::<GetTailAt>(Meta).await,
             Method::Pin => self.call::<Pin>(Meta).await,
+            Method::NameOpenFiles => self.call::<NameOpenFiles>(Meta).await,
             Method::ChangedSites => self.call::<ChangedSites>(Meta).await,
             Method::ListDoubts => self.call::<ListDoubts>(Meta).await,
             Method::FindMetadata => self.call::<FindMetadata>(Storage).await,

@@ -14,10 +14,10 @@ They now shorten `region_grace` to get it, and two more close the file first.
 **Cost.** With the defaults, nothing is sent for a file that is open for under three hours, but a client that has files open asks for the map once a minute. A removed file keeps its room while it is open, and for
 up to a retention period and 5 s more. That goes for a lost file too, so a read of one waits until its process is killed. Wire and log: `Pin` names many files.
 
-**Limit.** A client that is stopped, or cannot reach its region, for seven eighths of the retention cannot be told from a dead one. And a pin puts a purge off for no longer than `region_grace`, or any user who may read could fill the cluster for good.
+**Limit.** For a client that is stopped, or cannot reach its region, see [922](922-stopped-client-lost-its-open-files.md). A pin puts a purge off for no longer than `region_grace`, or any user who may read could fill the cluster for good.
 There is no limit on how many files one user pins, since a file has one pin however many ask, and a limit would break the promise for the next file.
 
-A client hears of a shorter retention at once if it is connected. If its node has just restarted that can take a minute, in which a file that is past the new retention is purged.
+A client hears of a shorter retention at once if it is connected. Since 922, one with open files connects again as soon as its node has restarted.
 
 **Hole.** A client keeps to one metadata node while that answers. If that node alone had no route to the leader, no pin was logged, while the others moved the tide mark on, and the file was purged.
 The client now asks the other replicas too: `open_files_are_kept_while_one_metadata_node_has_no_route_to_the_primary`.

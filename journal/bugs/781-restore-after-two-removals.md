@@ -14,4 +14,4 @@ A mark on the directory was considered. It takes a write of its own, and is wron
 **Cost.** Wire, log and store: a mark in `Mutate`, in each removed version and in `RemovedPage`. A mount reads its caller's name at each listing and each unmarked removal.
 
 **Limit.** If the directory was used again between the runs, the first run's files come back beside the new ones. That cannot be told from an `rm -r` that failed because a job was still writing, where leaving them out would lose them.
-On a mount, an interrupted `shutil.rmtree` or `find -delete` makes the same calls as one that meant to remove only some files. Those removals count if no more than 30 s lie between them and the next.
+On a mount, an interrupted `shutil.rmtree` or `find -delete` makes the same calls as one that meant to remove only some files. Those removals count if no more than 30 s lie between them and the next: [923](923-restore-guesses-what-a-removal-took.md).

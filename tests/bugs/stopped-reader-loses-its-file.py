@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Owed (M7, P3): a reader keeps the version that it opened, whatever becomes of the name.
 
-Instead: if its mount is stopped for longer than the retention period, the removed version is purged, and `read` gives EIO.
+Instead: if its mount is stopped right after the open, and for longer than the retention period, the removed version is purged, and `read` gives EIO.
 """
 import os, signal, subprocess
 from rig import *

@@ -3,9 +3,10 @@
 //! A version is kept for the retention period after it was found, so most opens need nothing from the
 //! cluster. One that has lasted for a part of that period *pins* its file, and does so again for as long
 //! as it lasts. A pin ages as a removal does, so nothing has to be undone when a file is closed or its
-//! client dies.
+//! client dies. While the client is stopped or cut off, a node does that for it: see [`crate::open_files`].
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use crate::retry::deadline_after;
 
 /// How often a client with open files looks for pins that are due. It asks nobody for that. A guess
 /// that suits a retention of a second or two.
-const LOOK_PERIOD: Duration = Duration::from_millis(250);
+pub(crate) const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
 /// A pin is due once this share of the retention has passed, which is three hours by default. The rest
 /// is left for outages. A guess.
@@ -29,18 +30,18 @@ const SHORTEST_RENEWAL: Duration = Duration::from_secs(1);
 
 /// After a failure a pin waits for this share of its period, or for this long if that is less. Guesses.
 const TRIES_IN_PERIOD: u32 = 8;
-const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
 /// The retention may have been shortened while the client had no connection to hear of it by. So for as
 /// long as files are open it asks for the map this often. A guess.
-const MAP_PERIOD: Duration = Duration::from_mins(1);
+pub(crate) const MAP_PERIOD: Duration = Duration::from_mins(1);
 
-/// While this exists, its file is not purged. That takes a client which can reach the
-/// cluster, and holds for no longer than `region_grace` beyond the file's retention.
+/// While this exists, its file is not purged. That holds for no longer than `region_grace` beyond the file's retention.
 pub struct Pin(#[expect(dead_code, reason = "it is only held")] Arc<Pinned>);
 
 struct Pinned {
     file: FileId,
+    opened: Instant,
     state: Mutex<State>,
 }
 
@@ -63,18 +64,28 @@ impl Client {
     pub fn pin(&self, file: FileId, seen: Time) -> Pin {
         let now = Instant::now();
         let state = State { since: now, age: self.now().since(seen), not_before: Some(now) };
-        let pin = Arc::new(Pinned { file, state: state.into() });
+        let pin = Arc::new(Pinned { file, opened: now, state: state.into() });
         let mut pins = self.shared.pins.0.lock();
         let is_first = pins.is_none();
         pins.get_or_insert_default().push(Arc::downgrade(&pin));
         drop(pins);
         if is_first {
-            self.env().spawn(self.with_timeout(LONGEST_PAUSE).renew_pins());
+            self.env().spawn(self.with_timeout(LONGEST_PAUSE).keep_open_files());
         }
         Pin(pin)
     }
 
-    async fn renew_pins(self) {
+    async fn keep_open_files(self) {
+        let is_any_named = AtomicBool::new(false);
+        tokio::select! {
+            biased;
+            () = self.renew_pins(&is_any_named) => {}
+            () = self.name_open_files(&is_any_named) => {}
+        }
+    }
+
+    /// Returns once no file is open, and no node takes one to be.
+    async fn renew_pins(&self, is_any_named: &AtomicBool) {
         let mut refreshed = Instant::now();
         loop {
             sleep(LOOK_PERIOD).await;
@@ -83,7 +94,9 @@ impl Client {
                 self.refresh_aside();
             }
             let period = self.map().retention / PINS_IN_RETENTION;
-            let Some(due) = self.shared.pins.take_due(period) else { return };
+            let Some(due) = self.shared.pins.take_due(period, is_any_named.load(Relaxed)) else {
+                return;
+            };
             // A shard that is down must not hold up the pins of the others.
             for (shard, pins) in due {
                 self.env().spawn(self.clone().send_pins(shard, pins, period));
@@ -111,8 +124,19 @@ impl Client {
 }
 
 impl Pins {
-    /// The pins that must be sent now, by their files' homes. `None` means that no file is open any more.
-    fn take_due(&self, period: Duration) -> Option<BTreeMap<ShardId, Vec<Arc<Pinned>>>> {
+    /// The files that are open and have been for more than a moment: `at_most` so many, and the oldest first.
+    pub fn lasting(&self, at_most: usize) -> Vec<FileId> {
+        let (all, now) = (self.0.lock(), Instant::now());
+        let open = all.iter().flatten().filter_map(Weak::upgrade);
+        open.filter(|it| now - it.opened >= LOOK_PERIOD).map(|it| it.file).take(at_most).collect()
+    }
+
+    /// The pins that must be sent now, by their files' homes. `None` means that no file is open any more, and ends the task unless it `goes_on`.
+    fn take_due(
+        &self,
+        period: Duration,
+        goes_on: bool,
+    ) -> Option<BTreeMap<ShardId, Vec<Arc<Pinned>>>> {
         let (mut all, mut due, now) = (self.0.lock(), BTreeMap::<_, Vec<_>>::new(), Instant::now());
         all.as_mut()?.retain(|pin| {
             let Some(pin) = pin.upgrade() else { return false };
@@ -123,6 +147,6 @@ impl Pins {
             }
             true
         });
-        all.take_if(|pins| pins.is_empty()).is_none().then_some(due)
+        all.take_if(|pins| pins.is_empty() && !goes_on).is_none().then_some(due)
     }
 }

@@ -30,6 +30,7 @@ mod layouts;
 mod machine;
 mod map;
 mod node;
+mod open_files;
 mod paths;
 mod present;
 mod primary;
@@ -124,6 +125,7 @@ impl MetadataServer {
             layouts::routes,
             steps::routes,
             upkeep::routes,
+            open_files::routes,
             replication::routes,
             registry::routes,
             status::routes,
@@ -138,6 +140,7 @@ impl MetadataServer {
             env.spawn_owned(node.clone().keep_calendar()),
             env.spawn_owned(node.clone().take_census()),
             env.spawn_owned(node.clone().summon_the_silent()),
+            env.spawn_owned(node.clone().pin_for_the_quiet()),
         ];
         tasks.extend(config.data_dir.map(|it| env.spawn_owned(node.clone().watch_data_disk(it))));
         if node.is_primary() {

@@ -23,6 +23,7 @@ use crate::detached::DetachedSteps;
 use crate::fetcher::{Admission, Fetcher};
 use crate::layouts::FoundSpans;
 use crate::machine::{Group, Machine};
+use crate::open_files::OpenFiles;
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
 use crate::routing::Leaders;
@@ -50,6 +51,7 @@ pub struct Node {
     pub paths: KnownPaths,
     pub ancestors: AncestorCache,
     pub found_spans: FoundSpans,
+    pub open_files: OpenFiles,
     pub detached_steps: DetachedSteps,
     pub regions: Regions,
     pub dates: Dates,
@@ -99,6 +101,7 @@ impl Node {
             paths: KnownPaths::new(config.limits.cache_bytes / 3),
             ancestors: AncestorCache::new(config.limits.cache_bytes / 8),
             found_spans: FoundSpans::default(),
+            open_files: OpenFiles::default(),
             detached_steps: DetachedSteps::default(),
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),

@@ -113,6 +113,7 @@ methods! {
     100 Locate: Reader,
     115 GetTailAt: Reader,
     116 Pin: Reader,
+    192 NameOpenFiles: Reader,
 
     // Between metadata nodes.
     20 Steps: Meta,

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::write::Bulk;
 use crate::{
-    Access, Date, DirId, Directory, Entry, Extent, FileId, Inode, InodeNumber, Kind, Layout, Name,
-    No, Resolved, ShardId, Tail, Time, Timed, Times, User, call,
+    Access, ClientId, Date, DirId, Directory, Entry, Extent, FileId, Inode, InodeNumber, Kind,
+    Layout, Name, No, Resolved, ShardId, Tail, Time, Timed, Times, User, call,
 };
 
 /// The answer to a read. In the primary its time is the shard's, which on an idle shard is earlier
@@ -86,7 +86,7 @@ pub struct Locate {
     pub since: Time,
     /// The file. Only those who may open it know this.
     pub inode: Inode,
-    /// The veiled id of one rewrite, if later ones are not wanted.
+    /// The id of one rewrite, if later ones are not wanted. It may be veiled.
     pub only: Option<FileId>,
 }
 call!(Locate => Answer<Whereabouts>);
@@ -280,4 +280,20 @@ call!(Pin => bool);
 impl Pin {
     /// The most files in one call. A guess that keeps a log entry short.
     pub const MAX_FILES: usize = 256;
+}
+
+/// Tells a metadata node which files a client has open, in place of what it was told before. The node
+/// [pins](Pin) them while the client is quiet and has not hung up. The reply is the version of the node's map.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameOpenFiles {
+    /// The client.
+    pub client: ClientId,
+    /// Their ids, as in a pin.
+    pub files: Vec<FileId>,
+}
+call!(NameOpenFiles => u64);
+
+impl NameOpenFiles {
+    /// The most files in one list, which keeps the call within what a user may send.
+    pub const MAX_FILES: usize = 65_536;
 }

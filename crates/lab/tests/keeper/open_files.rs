@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use tidewater_client::Reader;
-use tidewater_lab::cluster::Shape;
+use tidewater_lab::check::Violation;
+use tidewater_lab::cluster::{Caller, Shape};
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_protocol::registry::Care;
 use tidewater_protocol::{ClusterMap, NodeKind, RegionId};
 
 use crate::absent_regions::until_empty;
@@ -86,6 +88,8 @@ fn open_files_cost_nothing_at_first_and_are_kept_when_the_retention_is_shortened
     check(0..3, shape(2, 6), async |shelf| {
         let open = open_three(shelf, WEST).await;
         take_names(shelf).await;
+        // By then it has named them to a node, which takes one call.
+        pass_s(1).await;
         let requests = shelf.client(WEST).requests();
         pass_s(30).await;
         assert_eq!(shelf.client(WEST).requests(), requests);
@@ -124,5 +128,93 @@ fn open_files_are_kept_while_one_metadata_node_has_no_route_to_the_primary() {
             read_and_close(shelf, open).await?;
         }
         Ok(())
+    });
+}
+
+/// Has a client of its own open a file for a second. That is too short for a pin, with the retention of [`lasting`].
+async fn open_briefly<'a>(
+    shelf: &Shelf<'a>,
+    region: RegionId,
+) -> Result<(Caller<'a>, Vec<(Reader, Vec<u8>)>), Violation> {
+    shelf.client(EAST).put("/file", contents(2)).await.map_err(violation)?;
+    shelf.client(EAST).sync_replicated("/file").await.map_err(violation)?;
+    let caller = shelf.cluster.caller(region).await?;
+    caller.client.sync().await.map_err(violation)?;
+    let reader = caller.client.open("/file").await.map_err(violation)?;
+    pass_s(1).await;
+    Ok((caller, vec![(reader, contents(2).into())]))
+}
+
+fn lasting() -> Shape {
+    Shape { retention: Duration::from_secs(20), learners: 3, ..shape(2, 6) }
+}
+
+#[test]
+fn the_open_files_of_a_client_that_is_stopped_or_cut_off_are_kept() {
+    check(0..2, lasting(), async |shelf| {
+        for (region, is_cut) in [(EAST, false), (WEST, false), (EAST, true), (WEST, true)] {
+            let (caller, open) = open_briefly(shelf, region).await?;
+            let route = Route::between(Side::of([&caller.machine]), Side::Rest);
+            let cut = is_cut.then(|| shelf.world.afflict(route, Trouble::Cut));
+            caller.machine.set_paused(!is_cut);
+            shelf.client(EAST).remove("/file").await.map_err(violation)?;
+            pass_s(60).await;
+            cut.into_iter().for_each(|cut| shelf.world.mend(cut));
+            caller.machine.set_paused(false);
+            pass_s(40).await;
+            read_and_close(shelf, open).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_client_whose_machine_is_gone_keeps_its_files_no_longer_than_the_grace() {
+    let care = Care { region_grace: Duration::from_secs(60), ..Shape::default().care };
+    check(0..1, Shape { care, ..lasting() }, async |shelf| {
+        let (caller, _open) = open_briefly(shelf, EAST).await?;
+        caller.machine.stop(Death::PowerCut);
+        shelf.client(EAST).remove("/file").await.map_err(violation)?;
+        pass_s(60).await;
+        assert!(!shelf.blocks(EAST).is_empty());
+        until_empty(shelf, EAST).await
+    });
+}
+
+/// Every connection of the client is broken, so no node can announce a map to it.
+async fn restart_each_metadata_node(shelf: &Shelf<'_>) {
+    for learner in shelf.cluster.nodes(WEST, NodeKind::Meta) {
+        learner.machine.stop(Death::Kill);
+        learner.start();
+        pass_s(3).await;
+    }
+}
+
+#[test]
+fn open_files_are_kept_when_the_retention_is_shortened_just_after_their_node_restarted() {
+    check(0..3, Shape { learners: 3, ..shape(2, 6) }, async |shelf| {
+        let (_caller, open) = open_briefly(shelf, WEST).await?;
+        shelf.client(EAST).remove("/file").await.map_err(violation)?;
+        restart_each_metadata_node(shelf).await;
+        let retention = Duration::from_secs(1);
+        shelf.cluster.set_map(ClusterMap { retention, ..shelf.cluster.map() }).await?;
+        pass_s(30).await;
+        read_and_close(shelf, open).await
+    });
+}
+
+// Bug 921 is open.
+#[test]
+#[should_panic(expected = "it was purged")]
+fn the_open_files_of_a_stopped_client_are_kept_when_its_node_restarts() {
+    check(0..1, lasting(), async |shelf| {
+        let (caller, open) = open_briefly(shelf, WEST).await?;
+        caller.machine.set_paused(true);
+        shelf.client(EAST).remove("/file").await.map_err(violation)?;
+        restart_each_metadata_node(shelf).await;
+        pass_s(60).await;
+        assert!(!shelf.blocks(WEST).is_empty(), "it was purged");
+        caller.machine.set_paused(false);
+        read_and_close(shelf, open).await
     });
 }

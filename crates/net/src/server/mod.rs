@@ -7,6 +7,7 @@
 
 mod budget;
 mod crowd;
+mod line;
 mod receipts;
 mod repeats;
 mod router;
@@ -23,6 +24,7 @@ use crate::link::MAX_OPEN_CALLS;
 use crate::{Env, Listener, Task};
 use budget::Budget;
 use crowd::Crowd;
+pub use line::Line;
 pub use router::{Context, Router};
 use session::converse;
 pub use traffic::Traffic;

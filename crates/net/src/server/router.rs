@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use tidewater_protocol::{Call, Failure, Method, Role, codec};
 use tokio::sync::watch;
 
-use crate::{Frame, Traffic};
+use crate::{Frame, Line, Traffic};
 
 /// The longest call from a user: twice the save of a file with the most spans. A decoded call can take
 /// twenty times the memory of its bytes.
@@ -21,6 +21,8 @@ pub struct Context {
     pub role: Arc<Role>,
     /// The raw bytes that came beside the call, if any.
     pub payload: Bytes,
+    /// The connection that it came on.
+    pub line: Line,
 }
 
 /// An encoded reply and its payload.
@@ -111,12 +113,22 @@ impl Router {
         self.traffic.clone()
     }
 
-    pub(crate) fn call(&self, role: &Arc<Role>, frame: Frame) -> Result<Handling, Failure> {
-        self.calls.dispatch(role, frame)
+    pub(crate) fn call(
+        &self,
+        role: &Arc<Role>,
+        line: &Line,
+        frame: Frame,
+    ) -> Result<Handling, Failure> {
+        self.calls.dispatch(role, line, frame)
     }
 
-    pub(crate) fn notice(&self, role: &Arc<Role>, frame: Frame) -> Result<(), Failure> {
-        self.notices.dispatch(role, frame)
+    pub(crate) fn notice(
+        &self,
+        role: &Arc<Role>,
+        line: &Line,
+        frame: Frame,
+    ) -> Result<(), Failure> {
+        self.notices.dispatch(role, line, frame)
     }
 }
 
@@ -139,7 +151,7 @@ impl<T> Table<T> {
         assert!(replaced.is_none(), "two handlers for {:?}", C::METHOD);
     }
 
-    fn dispatch(&self, role: &Arc<Role>, frame: Frame) -> Result<T, Failure> {
+    fn dispatch(&self, role: &Arc<Role>, line: &Line, frame: Frame) -> Result<T, Failure> {
         let Some((method, handler)) = &self.0[usize::from(frame.method)] else {
             return Err(Failure::Malformed(format!("this node has no method {}", frame.method)));
         };
@@ -151,6 +163,7 @@ impl<T> Table<T> {
         if is_user && frame.message.len() > MAX_USER_MESSAGE_BYTES {
             return Err(Failure::Malformed(format!("{method:?}: it is too long")));
         }
-        handler(Context { role: role.clone(), payload: frame.payload }, &frame.message)
+        let context = Context { role: role.clone(), payload: frame.payload, line: line.clone() };
+        handler(context, &frame.message)
     }
 }

@@ -25,7 +25,7 @@ use super::waiting::{Started, Waiting};
 use crate::exchange::{End, exchange};
 use crate::link::MAX_GAP;
 use crate::outbox::Outbox;
-use crate::{Connection, Env, Frame, FrameKind, Router};
+use crate::{Connection, Env, Frame, FrameKind, Line, Router};
 
 /// A connection is not read while this much waits to be sent on it.
 const MAX_UNSENT_FRAMES: usize = 4096;
@@ -65,6 +65,7 @@ pub async fn converse(
         env,
         router,
         role,
+        line: Line::default(),
         outbox: &outbox,
         is_used: &is_used,
         repeats: Repeats::default(),
@@ -81,6 +82,7 @@ pub async fn converse(
         () = pass_on(news, &outbox) => {}
         error = exchange(connection, &outbox, &mut session) => {
             tracing::debug!(role = ?session.role, %error, "connection closed");
+            session.line.handle_end(&error);
         }
     }
     outbox.withdraw_all();
@@ -112,6 +114,7 @@ struct Session<'a> {
     env: Env,
     router: Arc<Router>,
     role: Arc<Role>,
+    line: Line,
     outbox: &'a Outbox,
     is_used: &'a AtomicBool,
     repeats: Repeats,
@@ -171,7 +174,7 @@ impl Session<'_> {
             FrameKind::Call => self.start(frame, arrived),
             FrameKind::Ping => self.pong(frame),
             FrameKind::Notice => {
-                if let Err(failure) = self.router.notice(&self.role, frame) {
+                if let Err(failure) = self.router.notice(&self.role, &self.line, frame) {
                     tracing::debug!(role = ?self.role, %failure, "dropped a notice");
                 }
             }
@@ -194,7 +197,7 @@ impl Session<'_> {
         if !self.budget.has_room(bytes) {
             return self.answer(arrival, Err(Failure::Busy));
         }
-        let handling = match self.router.call(&self.role, frame) {
+        let handling = match self.router.call(&self.role, &self.line, frame) {
             Ok(handling) if is_long => Box::pin(self.env.spawn_owned(handling)),
             Ok(handling) => match &self.turns {
                 Some(turns)

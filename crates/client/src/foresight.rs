@@ -1,0 +1,28 @@
+//! Telling whether a save would be refused, for a caller who must make several or none.
+
+use tidewater_protocol::permissions::check_sticky;
+use tidewater_protocol::{Access, No};
+
+use crate::error::IsNo;
+use crate::path::Path;
+use crate::{AsPath, Client, Error, Id, Result};
+
+impl Client {
+    /// Fails as a save of a whole file at `path` would in the tree that this region shows. With `replace` that
+    /// may take the place of another. Nothing is reserved, so the save can still fail.
+    pub async fn check_save(&self, path: impl AsPath, replace: bool) -> Result<()> {
+        let parsed = Path::new(&path)?;
+        let above = [parsed.prefix(parsed.before(parsed.end())), b"."].concat();
+        let dir = self.stat((parsed.base, &above[..])).await.map_err(Error::before_write)?;
+        let old = self.lstat(&path).await;
+        let old =
+            if old.is_no(No::NotFound) { None } else { Some(old.map_err(Error::before_write)?) };
+        Ok(match old {
+            Some(_) if !replace => Err(No::Exists),
+            _ if !dir.access.allows(self.user(), Access::WRITE) => Err(No::AccessDenied),
+            Some(old) if matches!(old.id, Id::Directory(_)) => Err(No::IsDirectory),
+            Some(old) => check_sticky(dir.access, old.access, self.user()),
+            None => Ok(()),
+        }?)
+    }
+}

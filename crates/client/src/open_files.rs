@@ -1,0 +1,92 @@
+//! Naming the open files to a metadata node, which pins them if this client is stopped or cut off.
+//!
+//! Nothing is logged for that. The node forgets the list when the connection is closed, as it is when this process ends.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use tidewater_net::Peer;
+use tidewater_protocol::read::NameOpenFiles;
+use tidewater_protocol::{Failure, FileId, NodeKind};
+use tokio::time::{Instant, sleep};
+
+use crate::Client;
+use crate::pins::{LONGEST_PAUSE, LOOK_PERIOD, MAP_PERIOD};
+
+/// A long list is sent less often, by this much for each file. A guess, which makes it 160 kB a second at most.
+const PAUSE_PER_FILE: Duration = Duration::from_micros(100);
+
+/// How long a node may take to answer before another is tried. A guess.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// The list that a node has taken.
+struct Named {
+    files: Vec<FileId>,
+    address: String,
+    when: Instant,
+}
+
+impl Client {
+    /// Never returns. `is_any_named` says whether some node may still have a list of this client's.
+    pub(crate) async fn name_open_files(&self, is_any_named: &AtomicBool) {
+        let (mut named, mut holders) = (None::<Named>, Vec::<String>::new());
+        let (mut pause, mut failures) = (LOOK_PERIOD, 0);
+        loop {
+            sleep(pause).await;
+            let files = self.shared.pins.lasting(NameOpenFiles::MAX_FILES);
+            pause = LOOK_PERIOD + PAUSE_PER_FILE * files.len() as u32;
+            // A node that has restarted has no list, and this client may have missed a map meanwhile.
+            let is_good = |it: &Named| {
+                it.files == files
+                    && it.when.elapsed() < MAP_PERIOD
+                    && self.node_at(&it.address).is_connected()
+            };
+            if files.is_empty() {
+                named = None;
+            } else if !named.as_ref().is_some_and(is_good) {
+                let address = self.holder_after(named.take().map(|it| it.address), failures);
+                holders.extend(Some(address.clone()).filter(|it| !holders.contains(it)));
+                is_any_named.store(true, Relaxed);
+                if self.send_list(&address, files.clone()).await.is_err() {
+                    // The first few others are tried without delay.
+                    failures += 1;
+                    pause = LONGEST_PAUSE.min(pause * (failures as u32).saturating_sub(2));
+                    continue;
+                }
+                (named, failures) = (Some(Named { files, address, when: Instant::now() }), 0);
+            }
+            for address in std::mem::take(&mut holders) {
+                let holds = named.as_ref().is_some_and(|it| it.address == address)
+                    || self.send_list(&address, Vec::new()).await.is_err()
+                        && self.node_at(&address).is_connected();
+                holders.extend(holds.then_some(address));
+            }
+            is_any_named.store(!holders.is_empty(), Relaxed);
+        }
+    }
+
+    /// The node that took the `last` list, or else one that needs no dial, or after `failures` the next in turn.
+    fn holder_after(&self, last: Option<String>, failures: usize) -> String {
+        let map = self.map();
+        let nodes = map.nodes_in(self.region(), NodeKind::Meta).map(|(_, node)| &node.address);
+        let mut nodes: Vec<_> = nodes.collect();
+        let first = (self.shared.routing.affinity() + failures) % nodes.len();
+        nodes.rotate_left(first);
+        let is_ready = |address: &String| failures == 0 && self.node_at(address).is_connected();
+        let ready = last.iter().chain(nodes.iter().copied()).find(|it| is_ready(it));
+        ready.unwrap_or(nodes[0]).clone()
+    }
+
+    async fn send_list(&self, address: &str, files: Vec<FileId>) -> Result<(), Failure> {
+        let (peer, call) = (self.node_at(address), NameOpenFiles { client: self.shared.id, files });
+        self.count_request();
+        if peer.call_within(PATIENCE, &call).await? > self.map().version {
+            self.greet_aside(peer, None);
+        }
+        Ok(())
+    }
+
+    fn node_at(&self, address: &str) -> Peer {
+        self.peers().at(address).near()
+    }
+}

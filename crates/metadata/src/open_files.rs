@@ -1,0 +1,165 @@
+//! Pinning the open files of a client that cannot do so itself.
+//!
+//! A client renews its own pins, but not while it is stopped or cut off. So it also names its open files to one
+//! node, which keeps that list in memory and pins them for as long as the client is quiet. A process that ends has
+//! its connection closed, and then its list is dropped: a killed reader keeps no room for longer than one that closed its file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidewater_net::{Context, Line, Router};
+use tidewater_protocol::read::{NameOpenFiles, Pin};
+use tidewater_protocol::{ClientId, Failure, FileId, ShardId};
+use tokio::time::{Instant, sleep};
+
+use crate::node::Node;
+
+/// How often the lists are looked at. It is well within the round by which a shorter retention is put off.
+const LOOK_PERIOD: Duration = Duration::from_millis(500);
+
+/// A quiet client's files are pinned so many times in a retention period, so most of the tries may fail. A guess.
+const ROUNDS_IN_RETENTION: u32 = 8;
+
+/// However short the retention, a pin lasts far longer than this.
+const SHORTEST_ROUND: Duration = Duration::from_secs(1);
+
+/// The lists of one node take no more room than this many ids, 64 MiB, and those of one user a sixteenth of that.
+const MAX_IDS: usize = 4 << 20;
+const MAX_IDS_OF_USER: usize = MAX_IDS / 16;
+
+/// What a list takes besides its ids, counted in ids.
+const LIST_OVERHEAD: usize = 16;
+
+/// The user of a credential that is bound to one.
+type Uid = Option<u32>;
+
+#[derive(Default)]
+pub struct OpenFiles(Mutex<Lists>);
+
+#[derive(Default)]
+struct Lists {
+    by_client: BTreeMap<(Uid, ClientId), List>,
+    room_of: BTreeMap<Uid, usize>,
+    room: usize,
+}
+
+struct List {
+    files: Vec<FileId>,
+    line: Line,
+    named: Instant,
+}
+
+impl List {
+    fn room(&self) -> usize {
+        LIST_OVERHEAD + self.files.len()
+    }
+}
+
+impl Lists {
+    fn replace(&mut self, key: (Uid, ClientId), list: List) -> Result<(), Failure> {
+        if list.files.is_empty() {
+            self.remove(key);
+            return Ok(());
+        }
+        let more = list.room().saturating_sub(self.by_client.get(&key).map_or(0, List::room));
+        let of_user = key.0.map(|_| self.room_of.get(&key.0).unwrap_or(&0) + more);
+        if self.room + more > MAX_IDS || of_user > Some(MAX_IDS_OF_USER) {
+            return Err(Failure::Busy);
+        }
+        self.remove(key);
+        self.room += list.room();
+        *self.room_of.entry(key.0).or_default() += list.room();
+        self.by_client.insert(key, list);
+        Ok(())
+    }
+
+    fn remove(&mut self, key: (Uid, ClientId)) {
+        if let Some(list) = self.by_client.remove(&key) {
+            self.room -= list.room();
+            *self.room_of.entry(key.0).or_default() -= list.room();
+        }
+    }
+
+    /// Drops the lists of the clients that have hung up, or have been quiet for longer than `limit`.
+    fn drop_gone(&mut self, limit: Duration) {
+        let now = Instant::now();
+        let is_gone = |list: &List| list.line.has_hung_up() || now - list.named > limit;
+        let gone = self.by_client.iter().filter(|(_, list)| is_gone(list)).map(|(key, _)| *key);
+        gone.collect::<Vec<_>>().into_iter().for_each(|key| self.remove(key));
+    }
+
+    /// The files of the clients that have been quiet for `period`.
+    fn of_the_quiet(&self, period: Duration) -> Vec<FileId> {
+        let quiet = self.by_client.values().filter(|list| list.named.elapsed() >= period);
+        quiet.flat_map(|list| &list.files).copied().collect()
+    }
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, Node::take_open_files);
+}
+
+impl Node {
+    async fn take_open_files(
+        self: Arc<Self>,
+        Context { role, line, .. }: Context,
+        NameOpenFiles { client, mut files }: NameOpenFiles,
+    ) -> Result<u64, Failure> {
+        let is_sound = files.len() <= NameOpenFiles::MAX_FILES
+            && files.iter().all(|file| self.shards.contains(file.home()));
+        if !is_sound {
+            return Err(Failure::Malformed("no such shard, or too many open files".into()));
+        }
+        files.shrink_to_fit();
+        let list = List { files, line, named: Instant::now() };
+        self.open_files.0.lock().replace((role.user().map(|user| user.uid), client), list)?;
+        Ok(self.map().version)
+    }
+
+    /// Pins the files of quiet clients. What fails is tried again in the next round.
+    pub async fn pin_for_the_quiet(self: Arc<Self>) {
+        let mut last_round = Instant::now();
+        loop {
+            sleep(LOOK_PERIOD).await;
+            let map = self.map();
+            let period = SHORTEST_ROUND.max(map.retention / ROUNDS_IN_RETENTION);
+            let limit = map.retention.saturating_add(map.care.region_grace);
+            self.open_files.0.lock().drop_gone(limit);
+            if last_round.elapsed() < period {
+                continue;
+            }
+            last_round = Instant::now();
+            let files = self.open_files.0.lock().of_the_quiet(period);
+            let mut by_home = BTreeMap::<_, BTreeSet<_>>::new();
+            files.into_iter().for_each(|it| _ = by_home.entry(it.home()).or_default().insert(it));
+            join_all(by_home.into_iter().map(|(home, files)| self.pin_all(home, files))).await;
+        }
+    }
+
+    async fn pin_all(&self, home: ShardId, files: BTreeSet<FileId>) {
+        for batch in Vec::from_iter(files).chunks(Pin::MAX_FILES) {
+            if !self.log_pins(home, batch.to_vec()).await {
+                return;
+            }
+        }
+    }
+}
+
+#[test]
+fn one_user_leaves_room_for_the_lists_of_others() {
+    let list = |len| List {
+        files: vec![FileId([0; 16]); len],
+        line: Line::default(),
+        named: Instant::now(),
+    };
+    let mut lists = Lists::default();
+    let taken = (0..).take_while(|&n| lists.replace((Some(1), ClientId(n)), list(1)).is_ok());
+    assert_eq!(taken.count(), MAX_IDS_OF_USER / (LIST_OVERHEAD + 1));
+    assert_eq!(lists.replace((Some(1), ClientId(0)), list(100)), Err(Failure::Busy));
+    assert_eq!(lists.replace((Some(2), ClientId(0)), list(100)), Ok(()));
+    (1..10).for_each(|n| lists.replace((Some(1), ClientId(n)), list(0)).unwrap());
+    assert_eq!(lists.replace((Some(1), ClientId(0)), list(100)), Ok(()));
+}

@@ -1,0 +1,26 @@
+//! What has become of a caller's connection, for a server that keeps something on the caller's behalf.
+//!
+//! The kernel closes the connections of a process that ends, however it ends, and keeps those of one that is
+//! stopped. So only a caller that has hung up is known to be gone, or else to be able to call again.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// The connection that a call came on.
+#[derive(Clone, Default)]
+pub struct Line(Arc<AtomicBool>);
+
+impl Line {
+    /// Whether the caller has closed it. One that timed out, or that this server closed for being idle, says nothing.
+    pub fn has_hung_up(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn handle_end(&self, error: &io::Error) {
+        use ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
+        let is_out_of_reach =
+            matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown);
+        self.0.store(!is_out_of_reach, Ordering::Relaxed);
+    }
+}
