@@ -14,4 +14,8 @@ Outside the primary the present is the tide mark, so a cut stops none of it.
 **Cost.** None for a `host` or root. For a user, a read of the past in the primary is confirmed with a quorum as one of the present is, and so is each later page of a listing. A lookup of a file takes one more call within the region, and one for each move since.
 A removed directory takes a call for each removed level. Wire: `GetRemovedDir`.
 
-**Limit.** Whoever learnt a file's id while it was open to them keeps it, as with an open descriptor. Who may still write a file knows its inode, and with a raw `Locate` can get versions that were open to them. A file that a rename has replaced counts as removed, so `chmod` of the new file does not close it.
+**Holes.** A user who may still write a file knows its inode, and a raw `Locate` gave them the versions from before the `chmod`. Those are now veiled, unless the caller shows the version's real id, as an open descriptor does:
+`write_only::the_inode_leads_to_no_version_from_before_the_file_was_closed`. Python's `find` gave a user another `id` than `info` and `ls`. All now give the veiled one: `test_every_call_gives_a_user_the_same_id`.
+
+**No promise is broken** by two limits, since X2 allows what POSIX does. Whoever learnt a file's id while it was open to them keeps it, as with an open descriptor. And permissions belong to a file, not to its name:
+one that a rename has replaced keeps those that it last had, as it would behind a second link or in a snapshot. Closing its directory closes it.

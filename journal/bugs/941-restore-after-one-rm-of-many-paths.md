@@ -10,4 +10,5 @@
 
 **Cost.** In Python, a listed path that does not exist is no error if its directory is listed too.
 
-**Limit.** A path is not known to be part of a removal if only a directory further above it is named.
+**A hole.** A path was left out of the restore if only a directory further above it was named. Now any counts, in Python unless a link lies between:
+`test_one_rm_of_a_directory_and_something_deep_in_it_is_one_removal`, and another case of that script.

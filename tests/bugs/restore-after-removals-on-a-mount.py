@@ -43,6 +43,8 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 8) as c:
         make(top, FILES), shell(remove), check(top, f"`{remove}`")
     make("named", FILES), c.run("rm", "-r", "/named/1", "/named/a/1", "/named/a", "/named/")
     check("named", "`tidewater rm -r` of some entries and then their directory")
+    make("deep", FILES), c.run("rm", "-r", "/deep/z/1", "/deep/a/b/c", "/deep")
+    check("deep", "`tidewater rm -r` of some entries and then a directory far above them")
 
     time.sleep(max(0, interrupted + 32 - time.monotonic()))  # The pause is what is tested.
     shell("rm -r twice"), check("twice", "two runs of `rm -r`")

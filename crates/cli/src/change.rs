@@ -112,8 +112,10 @@ impl Rm {
     pub async fn run(self, options: &Options) -> Result<()> {
         let named: HashSet<_> = self.paths.iter().map(PathBuf::as_path).collect();
         for_each(options, &self.paths, async |client, path| {
-            // If its directory goes too, a restore of that must bring it back.
-            let bulk = path.parent().filter(|it| named.contains(it)).map(|_| Bulk::Surely);
+            // If a directory above it goes too, a restore of that must bring it back.
+            let below = path.ancestors().take_while(|it| it.file_name().is_some());
+            let mut above = below.filter_map(|it| it.parent());
+            let bulk = above.any(|it| named.contains(it)).then_some(Bulk::Surely);
             let removed = match self.recursive {
                 true => client.in_bulk(bulk).remove_all(path).await,
                 false => client.remove(path).await,

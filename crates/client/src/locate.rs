@@ -33,7 +33,7 @@ impl Client {
         // One walk, so that there is one deadline however often the file has moved.
         let path = Path::new(dir)?;
         let walk = Walk::new(self, &path, Purpose::Read);
-        let (scope, only) = (walk.scope(Resolved::handle(dir)), only.map(FileId::veiled));
+        let scope = walk.scope(Resolved::handle(dir));
         let mut call = Locate { scope, name: name.clone(), since, inode, only };
         loop {
             let Timed { time, value } = walk.ask(&call.scope, &call).await?;

@@ -47,6 +47,14 @@ pub trait PastRead: Query {
         None
     }
 
+    /// A version in its `value` that has ended, whatever time was read, unless the caller has shown that it can open it.
+    fn ended<'a>(
+        &'a self,
+        _value: &'a mut Self::Value,
+    ) -> Option<(&'a Name, Timed<&'a mut Found>)> {
+        None
+    }
+
     /// Takes out what opens any other file.
     fn veil_others(_value: &mut Self::Value) {}
 }
@@ -65,6 +73,12 @@ impl PastRead for Locate {
             Whereabouts::Here(found) | Whereabouts::Ended(found, _) => Some((&self.name, found)),
             Whereabouts::Moved(..) => None,
         }
+    }
+
+    fn ended<'a>(&'a self, value: &'a mut Whereabouts) -> Option<(&'a Name, Timed<&'a mut Found>)> {
+        let Whereabouts::Ended(found, until) = value else { return None };
+        let is_known = matches!(&found.entry, Entry::File(file) if self.only == Some(file.id));
+        (!is_known).then(|| (&self.name, Timed { time: until.previous(), value: found }))
     }
 }
 
@@ -120,6 +134,19 @@ impl Node {
             }
             (Err(no @ No::AccessDenied), _) | (Err(no), Ok(_)) => answer.value = Err(no),
             (_, Err(_)) => {}
+        }
+        Ok(())
+    }
+
+    /// Veils a version of a file in `dir` that was there at some time, if the file has been closed to `user` since.
+    pub async fn veil_since(
+        &self,
+        user: &User,
+        dir: DirId,
+        (name, Timed { time, value: found }): (&Name, Timed<&mut Found>),
+    ) -> Result<(), Failure> {
+        if self.is_closed_since(user, (dir, name), found, time).await? {
+            found.veil_anyway(user);
         }
         Ok(())
     }

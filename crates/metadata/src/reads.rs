@@ -81,6 +81,10 @@ impl Node {
         };
         if let Some(user) = checked_user(context).filter(|_| query.is_of_the_past()) {
             Box::pin(self.close_since(user, query, &mut answer)).await?;
+        } else if let (Some(user), Ok(value)) = (checked_user(context), &mut answer.value)
+            && let Some(ended) = query.ended(value)
+        {
+            Box::pin(self.veil_since(user, scope.dir.id, ended)).await?;
         }
         if let (Some(user), Ok(value)) = (context.role.user(), &mut answer.value) {
             value.veil(user);

@@ -48,9 +48,18 @@ pub fn is_closed_to(user: &User, kind: Kind, access: Access) -> bool {
 
 impl Veil for Found {
     fn veil(&mut self, user: &User) {
-        if let Entry::File(file) = &mut self.entry
+        if let Entry::File(file) = &self.entry
             && is_closed_to(user, file.contents.kind(), file.access)
         {
+            self.veil_anyway(user);
+        }
+    }
+}
+
+impl Found {
+    /// Takes out what would let `user` read the file, whatever its permissions say.
+    pub fn veil_anyway(&mut self, user: &User) {
+        if let Entry::File(file) = &mut self.entry {
             let (inode, may_lock) = (file.inode(), file.access.allows(user, Access::WRITE));
             file.inherited = Some(if may_lock { inode } else { inode.without_secret() });
             file.id = file.id.veiled();

@@ -78,5 +78,5 @@ impl Query for Locate {
 
 fn is_wanted(query: &Locate, found: &Found) -> bool {
     let Entry::File(file) = &found.entry else { return false };
-    file.inode() == query.inode && query.only.is_none_or(|id| id == file.id.veiled())
+    file.inode() == query.inode && query.only.is_none_or(|id| id.veiled() == file.id.veiled())
 }
