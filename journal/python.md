@@ -32,7 +32,7 @@ The file's own `__exit__` sees only the simplest case. `fsspec.open`, `io.TextIO
 | Wrap each wrapper | `fsspec.open` and pandas make theirs out of our reach. |
 | Discard if any exception is being handled | A `close()` in an `except` would succeed and save nothing, against P1. |
 | The same, but raise | It would hide the first exception, Ctrl-C included. |
-| **Look on the stack for a `with` that is unwinding** | Chosen. It relies on CPython's `WITH_EXCEPT_START`, and does not see an `async with`. |
+| **Look on the stack for a `with` that is unwinding** | Chosen. It relies on CPython's `WITH_EXCEPT_START`. |
 
 The same look finds a `__del__`, and the wrappers of `io` announce their collection through `_dealloc_warn`.
 fsspec's `open(compression=...)` counts on the garbage collector to close the file beneath, so there we close it ourselves.

@@ -4,10 +4,18 @@
 
 **Cause.** (1) The frame waits in another instruction than a plain `with`. (2) pyarrow's destructor calls `close`. (3) Files are saved one by one. (4) and (5) fsspec takes any error for absence.
 
-**Fix.** (1) and (4) are mended: the instruction is recognised, and `cat` raises an outage even when it is asked to return errors. A close while the interpreter shuts down no longer saves, which takes the worst of (2): a job that dies of an exception.
+**Fix.** (1) The instruction is recognised. (4) `cat` raises an outage even when it is asked to return errors. A close while the interpreter shuts down does not save.
 
-**Test.** `test_an_async_block_that_raises_saves_nothing` and `test_an_outage_never_looks_like_a_missing_file`. The three open cases have tests that are expected to fail.
+(2) Only pyarrow's buffered and compressed streams do it, from a destructor in C++. Python's stack cannot tell that from the close of `write_dataset`, nor can the instruction that the caller is at: a stream that goes when a function returns finds it at a call.
+The native stack can, since it has Arrow's `CloseFromDestructor`. That close is now a finalizer's ([924](924-python-wrappers-and-stacks.md)). Where the C library has no `backtrace`, it saves as before.
 
-**Cost.** None.
+(5) Nothing that is raised gets past the bare `except` in fsspec's classes, so `_layers.py` replaces those methods, for our file system only: `exists`, `isfile`, `isdir` and `cat` of the caches, and a mapper's `del` and `clear`.
 
-**Still open.** (2): the destructor's call comes from C++ with no frame of its own, just as those of `write_table` and `write_dataset` do, so the stack cannot tell them apart. (3) needs an operation that saves several files at once, which the cluster does not have. (5) is `except: return False` in fsspec's own class, above this package.
+(3) A transaction first stores the bytes of all its files, and checks each name, its directory and the permissions against the primary's present. Only then does it save the first. An error after that has a note of how many were saved.
+
+**Test.** `test_an_async_block_that_raises_saves_nothing`, `test_a_stream_of_pyarrow_that_is_only_collected_is_not_saved`, the three of outages and the one of a transaction in `test_faults.py`, `test_a_transaction_that_fails_saves_none_of_its_files`, `test_a_transaction_foresees_what_would_fail_it`.
+
+**Cost.** A transaction of several files takes two reads for each, and outside the primary a round trip to it. With pyarrow loaded, each close walks the native stack.
+
+**Still open:** a transaction is not atomic, which fsspec does not promise either ("semi-atomically"). A kill, an outage or another writer between two of its saves leaves the earlier files. `test_a_transaction_that_loses_a_race_saves_none_of_its_files` is expected to fail.
+No client can mend that: one that is killed or cut off can undo nothing, and readers have seen the files by then. It takes an operation of the cluster that saves any number of names, which is a new feature.

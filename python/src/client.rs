@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidewater_client::{Client as Connected, ClusterFile, Error, Result};
+use tidewater_client::{Client as Connected, ClusterFile, Error, RegionId, Result};
 
 use crate::errors::{about, value_or_error};
 use crate::info::{self, Info};
@@ -92,6 +92,19 @@ impl Client {
         let mut writer = call(py, &path, self.writing(py, &path)?.create(path.as_bytes()))?;
         writer.set_like_cp(source_mode, replace);
         Ok(Writer::new(path, writer))
+    }
+
+    /// Fails as the first of these saves would that cannot be made now. Each says whether it may replace a file.
+    fn check_saves(&self, py: Python<'_>, saves: Vec<(OsString, bool)>) -> PyResult<()> {
+        let Some((first, _)) = saves.first() else { return Ok(()) };
+        let client = &self.writing(py, first)?;
+        if client.region() != RegionId::PRIMARY {
+            wait(py, client.sync())?.map_err(Error::before_write).map_err(about(first))?;
+        }
+        let check = |(path, replace): (OsString, bool)| async move {
+            client.check_save(path.as_bytes(), replace).await.map_err(about(&path))
+        };
+        wait(py, stream::iter(saves).map(check).buffered(PARALLEL_OPENS).try_collect())?
     }
 
     fn make_dir(&self, py: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {

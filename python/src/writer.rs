@@ -52,6 +52,16 @@ impl Writer {
         })?
     }
 
+    /// Stores all the bytes, and saves nothing yet.
+    fn finish(&self, py: Python<'_>) -> PyResult<()> {
+        wait(py, async {
+            let (mut writer, mut slot) = self.take().await?;
+            writer.finish().await.map_err(about(&self.path))?;
+            *slot = Some(writer);
+            Ok(())
+        })?
+    }
+
     fn save(&self, py: Python<'_>) -> PyResult<()> {
         wait(py, async { self.take().await?.0.close().await.map(drop).map_err(about(&self.path)) })?
     }

@@ -30,7 +30,8 @@ class Cluster:
     def issue(self, role):
         """A cluster file with a credential for `role`."""
         file = self.directory / f"{role}.toml"
-        subprocess.run([BINARY, "issue", self.directory, role, file], check=True)
+        if not file.exists():
+            subprocess.run([BINARY, "issue", self.directory, role, file], check=True)
         return file
 
     def nodes(self, role):

@@ -9,6 +9,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 
 import fsspec
 import pytest
@@ -57,12 +58,35 @@ def interrupted_in(function):
     signal.signal(signal.SIGINT, before)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 604 is open")
 def test_an_outage_below_a_cache_never_looks_like_a_missing_file(cluster, hasty, path, tmp_path):
     until_served(lambda: hasty.touch(path))
     cached = fsspec.filesystem("simplecache", fs=hasty, cache_storage=str(tmp_path))
     with cluster.paused("meta"), pytest.raises(BlockingIOError):
         cached.exists(path)
+
+
+def test_no_layer_of_fsspec_takes_an_outage_for_an_answer(cluster, hasty, home, path, tmp_path):
+    until_served(lambda: hasty.touch(path))
+    mapper = hasty.get_mapper(home)
+    calls = [lambda: mapper.__delitem__("file"), mapper.clear]
+    for name in "simplecache", "filecache", "blockcache":
+        cached = fsspec.filesystem(name, fs=hasty, cache_storage=str(tmp_path / name))
+        looks = [cached.exists, cached.isfile, cached.isdir]
+        assert until_served(lambda: [it(path) for it in looks]) == [True, True, False]
+        assert until_served(lambda: [it(f"{home}/none") for it in looks]) == [False] * 3
+        calls += [partial(it, path) for it in looks]
+        if name != "blockcache":
+            assert until_served(lambda: cached.cat([f"{home}/none"], on_error="omit")) == {}
+            calls.append(partial(cached.cat, [path], on_error="omit"))
+            calls.append(partial(cached.get_mapper(home).getitems, ["file"], on_error="omit"))
+    with cluster.paused("meta"), ThreadPoolExecutor(len(calls)) as pool:
+        assert set(pool.map(errno_of, calls)) <= {errno.EAGAIN, errno.EROFS, errno.ETIMEDOUT}
+
+
+def test_a_transaction_saves_nothing_unless_all_its_bytes_are_stored(cluster, hasty, home):
+    with cluster.paused("storage"), pytest.raises(OSError), hasty.transaction:
+        hasty.pipe({f"{home}/short": b"short", f"{home}/long": bytes(100_000)})
+    assert until_served(lambda: hasty.ls(home)) == []
 
 
 def test_a_call_that_has_changed_something_never_says_that_it_has_not(cluster, hasty, home):

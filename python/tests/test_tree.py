@@ -126,6 +126,22 @@ def test_one_rm_of_a_directory_and_its_entries_is_one_removal_to_restore(fs, clu
     assert fs.find(f"{tree}/dir", withdirs=True, follow_links=False) == listed
 
 
+def test_one_rm_of_a_directory_and_something_deep_in_it_is_one_removal(fs, cluster, home):
+    files = {f"{home}/d/a/b/1": b"1", f"{home}/d/a/b/2": b"2"}
+    fs.pipe(files | {f"{home}/outside": b""})
+    fs.symlink(home, f"{home}/d/a/up")
+    fs.rm([f"{home}/d", f"{home}/d/a/b/1", f"{home}/d/a/up/outside"], recursive=True)
+    assert fs.ls(home) == []
+    cluster.run("restore", f"{home}/d")
+    assert fs.cat(list(files)) == files
+
+
+def test_every_call_gives_a_user_the_same_id(cluster, tree):
+    user = fsspec.filesystem("tidewater", cluster=cluster.issue("user:54322:54322"))
+    listed = {it["name"]: it for it in user.ls(tree)}, user.find(tree, detail=True)
+    assert {it[f"{tree}/file"]["id"] for it in listed} == {user.info(f"{tree}/file")["id"]}
+
+
 def test_a_call_with_many_paths_does_not_compare_each_with_all_the_others():
     # That would take hours.
     paths = [f"/table/part-{number}" for number in range(200_000)]

@@ -92,6 +92,19 @@ def test_an_exit_can_save_a_file_of_its_own_or_insist_on_another(fs, path):
     assert (fs.cat(path), fs.cat(f"{path}.log")) == (b"report", b"log")
 
 
+@each_opener
+def test_an_exit_stack_counts_as_the_blocks_that_it_stands_for(fs, path, opener):
+    with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
+        write_new(stack.enter_context(OPENERS[opener](fs, path)))
+        stack.callback(lambda: 1 / 0)
+    assert fs.cat(path) == b"old"
+    with contextlib.ExitStack() as stack:
+        write_new(stack.enter_context(OPENERS[opener](fs, path)))
+        stack.enter_context(contextlib.suppress(ZeroDivisionError))
+        raise ZeroDivisionError
+    assert fs.cat(path) != b"old"
+
+
 def test_of_two_exclusive_writers_the_first_to_close_wins(fs, home):
     loser, winner = fs.open(f"{home}/lock", "xb"), fs.open(f"{home}/lock", "xb")
     loser.write(b"loser")
@@ -234,18 +247,104 @@ def test_a_file_keeps_its_mode_and_a_copy_has_its_sources(fs, home, path, tmp_pa
     assert fs.info(path)["mode"] == fs.info(f"{home}/again")["mode"] == 0o600
 
 
-@pytest.mark.xfail(strict=True, reason="bug 604 is open")
-def test_a_stream_of_pyarrow_that_is_only_collected_is_not_saved(fs, path):
-    stream = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs)).open_output_stream(path)
-    stream.write(b"half")
-    del stream
+@pytest.mark.parametrize("options", [{}, {"compression": None, "buffer_size": 100}])
+def test_a_stream_of_pyarrow_that_is_only_collected_is_not_saved(fs, path, options):
+    arrow = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs))
+    with pytest.warns(UnsavedFileWarning, match=path):
+        arrow.open_output_stream(path, **options).write(b"half")
     assert fs.cat(path) == b"old"
+    with arrow.open_output_stream(path, **options) as stream:
+        stream.write(b"new")
+    assert arrow.open_input_stream(path, **options).read() == b"new"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 604 is open")
+class Closer:
+    def __init__(self, file):
+        self.file = file
+
+    def write(self, data):
+        self.file.write(data)
+
+    def __del__(self):
+        self.file.close()
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda file: io.TextIOWrapper(file).write("new"),
+        lambda file: io.TextIOWrapper(io.BufferedWriter(file)).write("new"),
+        lambda file: Closer(file).write(b"new"),
+        lambda file: pyarrow.output_stream(file, buffer_size=100).write(b"new"),
+    ],
+)
+def test_a_wrapper_that_is_collected_leaves_the_file_to_its_block(fs, path, write, compression):
+    with fs.open(path, "wb", compression=compression) as file:
+        write(file)
+        assert fs.cat(path) == b"old"
+    with fs.open(path, compression=compression) as file:
+        assert file.read() == b"new"
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_block_that_raises_saves_nothing_through_a_cache(fs, path, tmp_path, cache, mode):
+    url, options = f"{cache}::tidewater://{path}", {cache: {"cache_storage": str(tmp_path)}}
+    with pytest.raises(ZeroDivisionError), fsspec.open(url, mode, **options) as file:
+        write_new(file)
+        raise ZeroDivisionError
+    with fsspec.open(url, **options) as file:
+        assert file.read() == fs.cat(path) == b"old"
+
+    def report():
+        with fsspec.open(url, mode, **options) as file:
+            write_new(file)
+
+    with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
+        stack.callback(report)
+        raise ZeroDivisionError
+    assert fs.cat(path) == b"new"
+
+
 def test_a_transaction_that_fails_saves_none_of_its_files(fs, path):
     with pytest.raises(FileExistsError), fs.transaction:
         fs.pipe_file(path, b"new")
         for _ in range(2):
             fs.pipe_file(f"{path}.taken", b"", mode="create")
+    assert fs.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("region", ["east", "west"])
+@pytest.mark.parametrize("how", ["taken", "directory", "moved", "closed", "sticky", "open"])
+def test_a_transaction_foresees_what_would_fail_it(cluster, fs, home, path, how, region):
+    fs.chmod(home, 0o777), fs.mkdir(f"{home}/d"), fs.chmod(f"{home}/d", 0o777)
+    issued = cluster.issue("user:1001:100")
+    user, last = fsspec.filesystem("tidewater", cluster=issued, region=region), f"{home}/d/last"
+    spoil, error = {
+        "taken": (lambda: fs.touch(last), FileExistsError),
+        "directory": (lambda: fs.mkdir(last), IsADirectoryError),
+        "moved": (lambda: fs.rename(f"{home}/d", f"{home}/e"), FileNotFoundError),
+        "closed": (lambda: fs.chmod(f"{home}/d", 0o555), PermissionError),
+        "sticky": (lambda: (fs.chmod(f"{home}/d", 0o1777), fs.touch(last)), PermissionError),
+        "open": (lambda: user.open(f"{home}/open", "wb"), ValueError),
+    }[how]
+    user.sync()
+    with pytest.raises(error), user.transaction:
+        user.pipe_file(path, b"new")
+        user.pipe_file(last, bytes(2000), mode="create" if how == "taken" else "overwrite")
+        spoil()
+    assert fs.cat(path) == b"old"
+    with user.transaction:
+        user.pipe({path: bytes(2000), f"{home}/new": b"new"})
+    assert fs.cat([path, f"{home}/new"]) == {path: bytes(2000), f"{home}/new": b"new"}
+
+
+@pytest.mark.xfail(strict=True, reason="bug 604 is open")
+def test_a_transaction_that_loses_a_race_saves_none_of_its_files(fs, path):
+    with pytest.raises(FileExistsError), fs.transaction as transaction:
+        fs.pipe_file(path, b"new")
+        fs.pipe_file(f"{path}.taken", b"", mode="create")
+        commit = transaction.files[0].commit
+        transaction.files[0].commit = lambda: (commit(), fs.mkdir(f"{path}.taken"))
     assert fs.cat(path) == b"old"

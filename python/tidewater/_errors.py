@@ -19,6 +19,11 @@ def os_error(number: int, path: str, message: str | None = None) -> OSError:
     return OSError(number, message or os.strerror(number), path)
 
 
+def raise_unless_absent(error: OSError) -> None:
+    if error.errno not in ABSENT and not isinstance(error, FileNotFoundError):
+        raise error
+
+
 def unwrap(result: T | OSError) -> T:
     """The value of one result of a batch."""
     if isinstance(result, OSError):

@@ -7,7 +7,7 @@ import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from functools import lru_cache
+from functools import cache, lru_cache
 from glob import has_magic
 from itertools import takewhile
 from typing import TYPE_CHECKING, Any
@@ -17,9 +17,10 @@ from fsspec.spec import AbstractFileSystem
 
 from . import _native
 from ._copying import copying, depth_below_target, take_target
-from ._errors import ABSENT, before_write, in_steps, note_change, os_error, unwrap
+from ._errors import before_write, in_steps, note_change, os_error, raise_unless_absent, unwrap
 from ._reading import FileReader
 from ._transaction import OwnTransaction
+from ._unwinding import cause_of_cached_close, object_to_silence
 from ._writing import FileWriter, close_compressed_files
 
 if TYPE_CHECKING:
@@ -168,7 +169,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> Iterator[Any]:
         """By default this leaves out a directory that has gone, but none that cannot be read."""
-        on_error = _raise_unless_absent if on_error == "omit" else on_error
+        on_error = raise_unless_absent if on_error == "omit" else on_error
         for top, dirs, files in super().walk(path, 1, True, on_error, **options):
             if topdown:
                 yield top, dirs, files
@@ -185,7 +186,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         try:
             return self._client.stat(self._strip_protocol(path), follow)
         except OSError as error:
-            _raise_unless_absent(error)
+            raise_unless_absent(error)
             return None
 
     def _type(self, path: Path, follow: bool = True) -> str | None:
@@ -249,7 +250,7 @@ class TidewaterFileSystem(AbstractFileSystem):
             if isinstance(result, BlockingIOError):
                 raise result
             if isinstance(result, OSError) and on_error == "omit":
-                _raise_unless_absent(result)
+                raise_unless_absent(result)
             else:
                 found[name] = unwrap(result) if on_error == "raise" else result
         return found
@@ -372,6 +373,11 @@ class TidewaterFileSystem(AbstractFileSystem):
     @in_steps
     def put(self, lpath: Any, rpath: Any, *arguments: Any, **options: Any) -> None:
         """Copies local files in. No link below `rpath` is followed."""
+        if cause := cause_of_cached_close():
+            # The cache would go on serving these halves.
+            for half in lpath:
+                os.remove(half)
+            raise object_to_silence(cause, rpath[0])
         with copying(self._strip_protocol(rpath)):
             super().put(lpath, rpath, *arguments, **options)
 
@@ -449,9 +455,18 @@ class TidewaterFileSystem(AbstractFileSystem):
 
     def _tops(self, paths: list[str]) -> list[str]:
         """Leaves out what goes with another of these. A restore of that one then brings it back."""
-        parents = {posixpath.dirname(each) for each in paths}.intersection(paths)
-        trees = {each for each in parents if self._type(each, follow=False) == "directory"}
-        return [each for each in paths if each == "/" or posixpath.dirname(each) not in trees]
+        named = set(paths)
+        is_directory = cache(lambda path: self._type(path, follow=False) == "directory")
+
+        def goes_along(path: str) -> bool:
+            above = []
+            while posixpath.basename(path) not in ("", ".", ".."):
+                above.append(path := posixpath.dirname(path))
+                if path in named:
+                    return all(map(is_directory, above))
+            return False
+
+        return [each for each in paths if not goes_along(each)]
 
     def _remove_tree(self, top: str, maxdepth: int | None) -> None:
         if maxdepth is None:
@@ -534,11 +549,6 @@ def _close_like(local: Path, source_mode: int) -> None:
     if there.st_mode & closed:
         with suppress(PermissionError):
             os.chmod(local, there.st_mode & 0o7777 & ~closed)
-
-
-def _raise_unless_absent(error: OSError) -> None:
-    if error.errno not in ABSENT:
-        raise error
 
 
 def _for_each(offsets: Offsets, paths: list[str]) -> Sequence[int | None]:

@@ -4,13 +4,14 @@ fsspec keeps one transaction for a file system, which threads, tasks and forked 
 Here a transaction takes only the files of the thread or task that began it, and only while it lasts.
 """
 
+import errno
 import os
 from contextvars import ContextVar
 from typing import TYPE_CHECKING
 
 from fsspec.transaction import Transaction
 
-from ._errors import in_steps
+from ._errors import in_steps, os_error
 from ._unwinding import is_own_exit, object_to_silence
 
 if TYPE_CHECKING:
@@ -52,13 +53,30 @@ class OwnTransaction(Transaction):
         if not self._blocks:
             self._process = None
             _begun.set(_under_way())
+        saved = []
         try:
+            if commit and len(self.files) > 1:
+                self._prepare()
             while commit and self.files:
                 self.files[0].commit()
-                self.files.popleft()
+                saved.append(self.files.popleft().path)
+        except BaseException as error:
+            if saved:
+                error.add_note(f"The transaction had saved {len(saved)} files, up to {saved[-1]}.")
+            raise
         finally:
             while len(self.files) > first:
                 self.files.pop().cancel()
+
+    def _prepare(self) -> None:
+        """Meets every failure that can be foreseen before the first file is saved."""
+        may_replace: dict[str, bool] = {}
+        for file in self.files:
+            if file.prepare():
+                if file.mode == "xb" and file.path in may_replace:
+                    raise os_error(errno.EEXIST, file.path)
+                may_replace.setdefault(file.path, file.mode == "wb")
+        self.fs._client.check_saves(list(may_replace.items()))
 
 
 def _under_way() -> tuple[OwnTransaction, ...]:

@@ -4,18 +4,27 @@ A file often hears nothing of the `with` block around it: `fsspec.open`, `io.Tex
 and pyarrow all call plain `close()` from their own `__exit__`, exception or not. The stack knows.
 """
 
+import ctypes
 import errno
 import signal
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dis import opname
+from functools import cache
 from traceback import walk_tb
 from types import FrameType
+from typing import Any
 
 from ._errors import os_error
 
 # What lies between calling `__aexit__` and running it.
 _AWAITING = {"CACHE", "GET_AWAITABLE", "LOAD_CONST", "PUSH_NULL", "RESUME", "SEND", "YIELD_VALUE"}
+
+# `arrow::io::internal::CloseFromDestructor`, and many times as deep as it was seen in the stack.
+_ARROW_DESTRUCTOR = b"_ZN5arrow2io8internal19CloseFromDestructor"
+_NATIVE_FRAMES = 256
+
+_LIBC = ctypes.PyDLL(None)
 
 
 def callers() -> Iterator[FrameType]:
@@ -31,17 +40,62 @@ def unwinding_frame() -> FrameType | None:
     The body of a `@contextmanager` is the caller's own code, and means the closes in its `finally`.
     """
     for frame in callers():
-        if is_finalizer(frame) or _is_leaving_with(frame):
+        stack = _exit_stack(frame)
+        if is_finalizer(frame) or _is_leaving_with(frame) or stack.get("pending_raise"):
             return frame
-        if frame.f_code.co_qualname.endswith(
+        if stack.get("suppressed_exc") or frame.f_code.co_qualname.endswith(
             ("GeneratorContextManager.__exit__", "GeneratorContextManager.__aexit__")
         ):
             break
     return None
 
 
+def exception_in(frame: FrameType) -> BaseException | None:
+    """What an unwinding frame is passing on."""
+    stack = _exit_stack(frame)
+    cause: BaseException | None = stack.get("exc_details", (None, stack.get("exc")))[1]
+    return cause or sys.exception()
+
+
+def _exit_stack(frame: FrameType) -> Mapping[str, Any]:
+    """The variables of an `ExitStack` that is being left. One of its exits may raise, or swallow an error."""
+    is_stack = frame.f_code.co_qualname in ("ExitStack.__exit__", "AsyncExitStack.__aexit__")
+    return frame.f_locals if is_stack else {}
+
+
 def is_finalizer(frame: FrameType) -> bool:
     return frame.f_code.co_name == "__del__"
+
+
+def is_in_arrow_destructor() -> bool:
+    """pyarrow's buffered and compressed streams close their file from C++, with no frame of Python's."""
+    if "pyarrow" not in sys.modules or not hasattr(_LIBC, "backtrace"):
+        return False
+    addresses = (ctypes.c_void_p * _NATIVE_FRAMES)()
+    depth = _LIBC.backtrace(addresses, _NATIVE_FRAMES)
+    return any(_function_at(it).startswith(_ARROW_DESTRUCTOR) for it in addresses[:depth])
+
+
+@cache
+def _function_at(address: int) -> bytes:
+    """The name is the third field of a `Dl_info`."""
+    info = (ctypes.c_char_p * 4)()
+    return _LIBC.dladdr(ctypes.c_void_p(address), info) and info[2] or b""
+
+
+def cause_of_cached_close() -> BaseException | None:
+    """What has cut a block short, if one of fsspec's caches is uploading that block's file all the same."""
+    is_upload = False
+    for frame in callers():
+        module = frame.f_globals.get("__name__", "")
+        if module == "fsspec.implementations.cached":
+            is_upload |= frame.f_code.co_name in ("close", "commit_many")
+        elif module.partition(".")[0] not in ("tidewater", "fsspec", "pandas", "contextlib"):
+            break
+        if _is_leaving_with(frame):
+            break
+    cause = sys.exception() if is_upload and _is_leaving_with(frame) else None
+    return None if cause is None or is_own_exit(cause) else cause
 
 
 def _is_leaving_with(frame: FrameType) -> bool:

@@ -5,6 +5,7 @@ import io
 import sys
 import threading
 import warnings
+import weakref
 from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any, BinaryIO, TypeVar
@@ -14,7 +15,15 @@ from fsspec.spec import AbstractBufferedFile
 
 from . import _native
 from ._errors import note_change, os_error
-from ._unwinding import callers, is_finalizer, is_own_exit, object_to_silence, unwinding_frame
+from ._unwinding import (
+    callers,
+    exception_in,
+    is_finalizer,
+    is_in_arrow_destructor,
+    is_own_exit,
+    object_to_silence,
+    unwinding_frame,
+)
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -34,9 +43,10 @@ class UnsavedFileWarning(RuntimeWarning):
 class FileWriter(AbstractBufferedFile):
     """A file that is being written. Nobody sees it until it is saved, whole, by `close`.
 
-    It is not saved if a write failed, if it is closed by a `with` block that raised or by the
-    garbage collector, or by any process but the one that opened it. A `close` that does not save
-    raises, unless it is a finalizer's: that warns.
+    It is not saved if a write failed, if it is closed by a `with` block that raised, or by any
+    process but the one that opened it. A `close` that does not save raises, unless it is the
+    finalizer's of a wrapper. That leaves the file open, for whoever else has it, and the file warns
+    if it is collected in its turn.
     """
 
     loc: int
@@ -54,7 +64,7 @@ class FileWriter(AbstractBufferedFile):
         self._turn, self._is_in_call = threading.RLock(), False
         self._gathered = bytearray()
         self._failure: OSError | None = None
-        self._is_collected = False
+        self._dying_wrapper: Callable[[], object] = lambda: None
         # A file may well be opened and closed within an `__exit__`, to report what went wrong.
         self._opened_in = unwinding_frame()
         super().__init__(fs, path, mode, autocommit=autocommit)
@@ -84,9 +94,9 @@ class FileWriter(AbstractBufferedFile):
 
     def close(self) -> None:
         """Saves the file, or within a transaction leaves that to its end."""
-        if self._is_abandoned():
-            self.discard()
-        elif self.autocommit:
+        if not self._is_meant():
+            return
+        if self.autocommit:
             self.commit()
         elif self._failure:
             self.closed = True
@@ -97,9 +107,22 @@ class FileWriter(AbstractBufferedFile):
         """Saves the file, wherever this is called from. Once it has failed, it always fails."""
         self._in_turn(self._commit)
 
+    def prepare(self) -> bool:
+        """Stores all the bytes of a transaction's file. Returns whether it has yet to be saved."""
+        return self._in_turn(self._prepare)
+
+    def _prepare(self) -> bool:
+        self._check_closed()
+        if self._failure:
+            raise self._failure
+        if writer := self._writer:
+            self._send(writer)
+            writer.finish()
+        return writer is not None
+
     def _commit(self) -> None:
-        if not self.autocommit and not self.closed:
-            raise ValueError(f"{self.path} is still open at the end of its transaction")
+        if not self.autocommit:
+            self._check_closed()
         writer, self._writer, self._opened_in, self.closed = self._writer, None, None, True
         if self._failure:
             raise self._failure
@@ -125,28 +148,33 @@ class FileWriter(AbstractBufferedFile):
             object_to_silence(cause, self.path)
 
     def __del__(self) -> None:
-        if not self.closed:
-            self._dealloc_warn(self)
-            self.discard()
-
-    def _dealloc_warn(self, source: object) -> None:
-        """The wrappers of `io` call this when they are collected, and then `close`."""
-        was_collected, self._is_collected = self._is_collected, True
-        if self._writer and not (was_collected or self._writer.inherited or self._failure):
+        if self.closed:
+            return
+        is_lost = self._writer and not (self._writer.inherited or self._failure)
+        self.discard()
+        if is_lost:
             message = f"{self.path} was never closed, so it is not saved"
             warnings.warn(message, UnsavedFileWarning, stacklevel=2)
 
-    def _is_abandoned(self) -> bool:
-        """Whether this close is a finalizer's. One that cleans up after an exception raises it again."""
+    def _dealloc_warn(self, source: object) -> None:
+        """The wrappers of `io` call this when they are collected, and then `close`."""
+        self._dying_wrapper = weakref.ref(source)
+
+    def _is_meant(self) -> bool:
+        """A finalizer's close is not. One that cleans up after an exception raises it again."""
         if self.closed:
+            return True
+        if sys.is_finalizing():
+            self.__del__()
             return False
         frame = unwinding_frame()
-        if sys.is_finalizing() or (frame and frame is not self._opened_in and is_finalizer(frame)):
-            self.__del__()
+        is_by_del = frame and frame is not self._opened_in and is_finalizer(frame)
+        if is_by_del or self._dying_wrapper() is not None or is_in_arrow_destructor():
+            return False
+        if frame is None or frame is self._opened_in:
             return True
-        cause = sys.exception()
-        if self._is_collected or frame in (None, self._opened_in) or (cause and is_own_exit(cause)):
-            return self._is_collected
+        if (cause := exception_in(frame)) and is_own_exit(cause):
+            return True
         self.discard()
         raise object_to_silence(cause, self.path)
 
@@ -188,6 +216,10 @@ class FileWriter(AbstractBufferedFile):
             else:
                 self._failure = os_error(errno.ECANCELED, self.path, "a write was interrupted")
             raise
+
+    def _check_closed(self) -> None:
+        if not self.closed:
+            raise ValueError(f"{self.path} is still open at the end of its transaction")
 
     def _check_open(self) -> _native.Writer:
         if self._writer is None or self.closed:

@@ -1,0 +1,71 @@
+"""fsspec's caches and its mapper, above a file system of ours.
+
+Several of their methods take any error for "not there", an outage too, and nothing that is raised
+gets past them. So those methods are replaced. Above any other file system they work as they did.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+from functools import wraps
+from typing import Any
+
+from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
+from fsspec.mapping import FSMap
+
+from ._errors import raise_unless_absent
+
+_cached_cat = WholeFileCacheFileSystem.cat
+
+
+def let_outages_through(ours: type) -> None:
+    def replace(layer: type, name: str, method: Callable[..., Any]) -> None:
+        original = getattr(layer, name)
+
+        @wraps(original)
+        def either(self: Any, *arguments: Any, **options: Any) -> Any:
+            below = self.fs
+            while below is not None and not isinstance(below, ours):
+                below = getattr(below, "fs", None)
+            return (original if below is None else method)(self, *arguments, **options)
+
+        setattr(layer, name, either)
+
+    replace(CachingFileSystem, "exists", lambda fs, path, **_: _type(fs, path) is not None)
+    replace(CachingFileSystem, "isdir", lambda fs, path: _type(fs, path) == "directory")
+    replace(CachingFileSystem, "isfile", lambda fs, path: _type(fs, path) == "file")
+    replace(WholeFileCacheFileSystem, "cat", _cat)
+    replace(FSMap, "__delitem__", _delete)
+    replace(FSMap, "clear", _clear)
+
+
+def _type(fs: CachingFileSystem, path: str) -> Any:
+    try:
+        return fs.info(path)["type"]
+    except OSError as error:
+        raise_unless_absent(error)
+        return None
+
+
+def _cat(fs: Any, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
+    if on_error == "raise":
+        return _cached_cat(fs, path, recursive, on_error, **options)
+    found = _cached_cat(fs, path, recursive, "return", **options)
+    for name, result in list(found.items()) if isinstance(found, dict) else ():
+        if isinstance(result, BlockingIOError):
+            raise result
+        if isinstance(result, Exception) and on_error == "omit":
+            del found[name]
+    return found
+
+
+def _delete(mapper: FSMap, key: str) -> None:
+    try:
+        mapper.fs.rm(mapper._key_to_str(key))
+    except (FileNotFoundError, IsADirectoryError, NotADirectoryError) as error:
+        raise KeyError(key) from error
+
+
+def _clear(mapper: FSMap) -> None:
+    with suppress(FileNotFoundError):
+        mapper.fs.rm(mapper.root, True)
+        mapper.fs.makedirs(mapper.root, exist_ok=True)
