@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tidewater_net::{Context, Line, Router};
 use tidewater_protocol::read::{NameOpenFiles, Pin};
 use tidewater_protocol::{ClientId, Failure, FileId, ShardId};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::node::Node;
@@ -37,7 +38,10 @@ const LIST_OVERHEAD: usize = 16;
 type Uid = Option<u32>;
 
 #[derive(Default)]
-pub struct OpenFiles(Mutex<Lists>);
+pub struct OpenFiles {
+    lists: Mutex<Lists>,
+    named: Notify,
+}
 
 #[derive(Default)]
 struct Lists {
@@ -115,7 +119,8 @@ impl Node {
         }
         files.shrink_to_fit();
         let list = List { files, line, named: Instant::now() };
-        self.open_files.0.lock().replace((role.user().map(|user| user.uid), client), list)?;
+        self.open_files.lists.lock().replace((role.user().map(|user| user.uid), client), list)?;
+        self.open_files.named.notify_one();
         Ok(self.map().version)
     }
 
@@ -123,16 +128,19 @@ impl Node {
     pub async fn pin_for_the_quiet(self: Arc<Self>) {
         let mut last_round = Instant::now();
         loop {
+            if self.open_files.lists.lock().by_client.is_empty() {
+                self.open_files.named.notified().await;
+            }
             sleep(LOOK_PERIOD).await;
             let map = self.map();
             let period = SHORTEST_ROUND.max(map.retention / ROUNDS_IN_RETENTION);
             let limit = map.retention.saturating_add(map.care.region_grace);
-            self.open_files.0.lock().drop_gone(limit);
+            self.open_files.lists.lock().drop_gone(limit);
             if last_round.elapsed() < period {
                 continue;
             }
             last_round = Instant::now();
-            let files = self.open_files.0.lock().of_the_quiet(period);
+            let files = self.open_files.lists.lock().of_the_quiet(period);
             let mut by_home = BTreeMap::<_, BTreeSet<_>>::new();
             files.into_iter().for_each(|it| _ = by_home.entry(it.home()).or_default().insert(it));
             join_all(by_home.into_iter().map(|(home, files)| self.pin_all(home, files))).await;

@@ -318,6 +318,8 @@ fn so_do_clients_of_any_region_with_paths_and_unknown_writes_from_the_lost_time(
         west.rename("/old", "/lost").await.unwrap();
         for client in [&east, &west] {
             client.stat("/lost/kept").await.unwrap();
+            // With an old reading of the clock, a write is rightly refused unsent.
+            client.refresh_map().await.unwrap();
         }
         voters.iter().for_each(|node| node.machine.set_paused(true));
         for client in [&east, &west] {
