@@ -1,21 +1,26 @@
-# 851: a cut-off region can enter a directory that has been moved
+# 851: a cut-off region entered a directory that had been moved, and wrote there later
 
-**Open.** It is what is left of 785.
-
-**Showed.** In a cut, after `mv /stage /published` had returned, the west ran `cd /stage`. After the cut its `rm f` removed `/published/f`. By reading, the same follows an `O_PATH` open in a cut,
-by `openat2`, or by a caller that the mount may not trace; and an open with the flags of `opendir` that comes within about a second of the move and is never listed.
+**Showed.** In a cut, after `mv /stage /published` had returned, the west ran `cd /stage`. After the cut its `rm f` removed `/published/f`. So did an `O_PATH` open, `openat2`,
+a caller that the mount may not trace, and any open of the directory within a second of the move.
 
 **Cause.** Reads must go on in a cut (P5), so the `cd` can be neither checked nor refused. A working directory must also survive a move that comes after it was entered.
 
-**Attempts.** At first every descriptor that was not listed had this bug. Three things were tried for those.
+**Fix.** Outside the primary, each `cd` or open of a directory is noted on its inode, and on those above it, with the process, the moment and the lookups (`mount/src/visits.rs`). Unchecked lookups are judged once the
+primary is back (`mount/src/steps.rs`). A write that starts at the directory is traced to a visit: the writer's own, or the last that an ancestor made before it forked. If that was stale, the write gets `ESTALE`.
+A lookup by a call that the mount cannot make out counts as a visit of that process alone, and is judged only if it writes from there.
 
-- To judge each at its first write, as 204 does after a listing. That refused a right write after a move just behind the open, and `rm-r-on-a-lagging-mount-empties-a-published-directory.py` failed.
-  Without a wait for the primary, the two orders can look the same.
-- To have the primary check every open of a directory. That was right, but `find` over 100 directories, 70 ms away, took 11.6 s in place of 0.4 s. It is kept for all opens but those that begin a listing: see 785.
-- To judge at the first write, and refuse only if the move surely came first. That is kept too.
+The primary's time of a lookup is known only to within a trip. An unchecked call now returns only after that doubt has passed, so a later move is surely seen to be later. Every remaining doubt refuses the write.
+That replaces the second of grace which unlisted descriptors had.
 
-**Left to try.** The last of those for a working directory. The kernel tells the mount neither who inherits one nor when it is left, so the mount would have to guess whose writes an unchecked `cd` stands behind.
+**Test.** `cd-in-a-cut-enters-a-published-directory.py`. `directory-is-held-in-a-cut-by-a-stale-path.py` holds one directory before, during and after the move in 18 ways, and stops the primary's clock.
 
-**Test.** `cd-in-a-cut-enters-a-published-directory.py`, which is expected to fail.
+**Cost.** In an outage, `cd` and checked opens of directories take 250 ms. A directory keeps a few hundred visits at most, and one for each living visitor. These right writes now get `ESTALE`:
 
-**Cost.** None.
+- by an `opendir`, `openat2` or untraced `O_PATH` descriptor, if another mount moved the directory within a trip after the open;
+- from a directory that was entered while the primary had no majority, and moved within about a second after it had one again;
+- by an orphan that was started after another process's stale visit to the same directory, although its own parent had come in time.
+
+**Limit.** `/proc` does not say who forked an orphan, so it is judged by the last visit before its start. A process that holds one inode by a stale path and by a right one, which takes a link, is judged by the later.
+A descriptor that is sent over a socket, or one of `opendir` that a child inherits, carries no visit: its holder named no path, and goes where the descriptor leads.
+
+**Earlier attempts.** To judge every descriptor at its first write refused a right write after a move just behind the open. To have the primary check every open made `find` over 100 directories take 11.6 s in place of 0.4 s.

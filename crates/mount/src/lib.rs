@@ -33,7 +33,9 @@ mod reply;
 mod scout;
 mod sightings;
 mod stats;
+mod steps;
 mod trim;
+mod visits;
 mod walks;
 
 pub use mount::{Mount, Options};

@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 
 use crate::draft::{Draft, Hold};
 use crate::error::Error;
-use crate::openings::Steps;
 use crate::procfs::{Pid, Processes};
+use crate::steps::Steps;
 
 pub struct Detours {
     /// A thread that is killed on its way never arrives.

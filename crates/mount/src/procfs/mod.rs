@@ -6,6 +6,7 @@
 //! this trait, so their tests need no real processes.
 
 mod descriptor;
+mod lineage;
 mod pidfd;
 mod real;
 mod system_call;
@@ -13,8 +14,9 @@ mod uncached;
 
 use std::time::Duration;
 
+pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
-pub use system_call::{SystemCall, Window};
+pub use system_call::{Grip, SystemCall, Window};
 
 /// The id of a process or of a thread. It is 0 for a caller outside the mount's pid namespace.
 pub type Pid = u32;
@@ -125,6 +127,11 @@ pub trait Processes: Send + Sync {
     /// Whether the thread is seen to run a shell that takes back a redirection by `close`, and drops its error.
     fn ignores_closes(&self, _thread: Pid) -> bool {
         false
+    }
+
+    /// The process, and the id of its parent. This may wait for a process that is in `exec`.
+    fn forebear(&self, _process: Pid) -> Option<(Forebear, Pid)> {
+        None
     }
 
     /// Shows which system call the thread is in, if the mount may trace it.

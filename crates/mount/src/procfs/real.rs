@@ -181,6 +181,10 @@ impl Processes for Procfs {
         program.file_name().is_some_and(|name| CLOSING_SHELLS.iter().any(|it| name == *it))
     }
 
+    fn forebear(&self, process: Pid) -> Option<(super::Forebear, Pid)> {
+        super::lineage::forebear(process, self.device.get()?)
+    }
+
     fn window(&self, thread: Pid) -> Option<Window> {
         Window::on(thread)
     }

@@ -74,6 +74,17 @@ pub struct Window {
     file: File,
 }
 
+/// How a system call keeps hold of a directory, other than by opening it to read.
+pub enum Grip {
+    None,
+    ByChdir,
+    ByFchdir,
+    /// By a descriptor that is opened with `O_PATH`.
+    ByPathOnly,
+    /// The mount may not trace the thread, or does not know what the call does.
+    Unseen,
+}
+
 /// A system call with its arguments.
 #[derive(PartialEq, Eq)]
 pub struct SystemCall {
@@ -172,21 +183,23 @@ impl Window {
         self.once_asleep().await.is_some_and(|registers| !keeps_nothing_unchecked(&registers))
     }
 
-    /// Whether the thread is in `chdir` or `chroot`, if the mount may trace it.
-    pub async fn changes_directory(&self) -> Option<bool> {
-        Some(matches!(number(&self.once_asleep().await?), Some(libc::SYS_chdir | libc::SYS_chroot)))
+    /// How the thread's call keeps hold of a directory.
+    pub async fn grip(&self) -> Grip {
+        let registers = self.once_asleep().await.unwrap_or_default();
+        match number(&registers) {
+            Some(libc::SYS_chdir | libc::SYS_chroot) => Grip::ByChdir,
+            Some(libc::SYS_fchdir) => Grip::ByFchdir,
+            _ if open_flags(&registers).is_some_and(|it| it & libc::O_PATH != 0) => {
+                Grip::ByPathOnly
+            }
+            _ if keeps_nothing_unchecked(&registers) => Grip::None,
+            _ => Grip::Unseen,
+        }
     }
 
     /// The flags that the thread is seen to open with. The kernel passes on only some.
     pub async fn open_flags(&self) -> Option<i32> {
-        let registers = self.once_asleep().await.unwrap_or_default();
-        let flags = match number(&registers) {
-            Some(libc::SYS_openat) => argument(&registers, 2),
-            #[cfg(target_arch = "x86_64")]
-            Some(libc::SYS_open) => argument(&registers, 1),
-            _ => None,
-        };
-        flags.map(|it| it as i32)
+        open_flags(&self.once_asleep().await?)
     }
 
     /// Whether the thread is seen to write with `RWF_NOAPPEND`.
@@ -281,6 +294,16 @@ fn number(registers: &str) -> Option<libc::c_long> {
 
 fn argument(registers: &str, position: usize) -> Option<usize> {
     usize::from_str_radix(registers.split(' ').nth(1 + position)?.strip_prefix("0x")?, 16).ok()
+}
+
+fn open_flags(registers: &str) -> Option<i32> {
+    let flags = match number(registers)? {
+        libc::SYS_openat => argument(registers, 2),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open => argument(registers, 1),
+        _ => None,
+    };
+    flags.map(|it| it as i32)
 }
 
 /// A call that is left out is refused a directory that its user can neither read nor search.

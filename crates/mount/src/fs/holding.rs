@@ -1,0 +1,236 @@
+//! Calls that take hold of a directory, and the writes that start from one, outside the primary.
+//!
+//! A write from a working directory or a descriptor has no path left to check. So the path is checked when the
+//! directory is entered or opened. Where that cannot be done, its lookups are kept for the write to judge.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_client::{DirId, Error as ClientError, Id, No, Stat};
+use tidewater_protocol::MAX_DEPTH;
+
+use super::{FileSystem, Handle};
+use crate::attributes::Attributes;
+use crate::caller::Caller;
+use crate::error::{Error, Result};
+use crate::inodes::{Ino, Place, number_of};
+use crate::procfs::{Grip, Pid, tick};
+use crate::steps::{Steps, judge, outwait_doubt, require_current, trace, up_to};
+use crate::visits::Visit;
+use crate::walks::Walked;
+
+/// How often the mount looks whether it can judge the visits that were made in an outage. A guess.
+const JUDGE_EVERY: Duration = Duration::from_millis(500);
+
+/// Whether a directory is opened with the `flags` of `opendir`, or of the walks of `find` and `rm -r`. Those of
+/// `tar -C` differ from the former by `O_NOCTTY`, and from the latter by `O_NOFOLLOW`.
+fn begins_listing(flags: i32) -> bool {
+    flags & libc::O_NONBLOCK != 0 && flags & (libc::O_NOCTTY | libc::O_NOFOLLOW) != libc::O_NOCTTY
+}
+
+impl FileSystem {
+    /// Checks the path of a `chdir`, for which the kernel asks whether the caller may search `ino`.
+    pub async fn check_entering(&self, caller: &Caller, ino: Ino) -> Result<()> {
+        let Id::Directory(dir) = self.inode(ino)?.stat.id else { return Ok(()) };
+        if !self.writes_from_afar {
+            return Ok(());
+        }
+        let walked = match grip_of(caller).await {
+            Grip::ByChdir => caller.walked.clone(),
+            Grip::Unseen if caller.walked.end == Some(ino) => caller.walked.clone(),
+            Grip::ByFchdir | Grip::Unseen => Walked::default(),
+            Grip::ByPathOnly | Grip::None => return Ok(()),
+        };
+        self.refuse_if_stale(caller, &walked, (ino, dir)).await?;
+        self.note_visit(caller, &walked, (ino, dir), false).await;
+        Ok(())
+    }
+
+    /// The same for an open with `O_PATH`, by which `cp` and `mv` hold their target directory. The kernel sends
+    /// nothing for it but the lookups, so the last of those is checked: the one that has `found` this at `place`.
+    pub(super) async fn check_handle(
+        &self,
+        caller: &Caller,
+        place: &Place,
+        found: Result<Attributes>,
+    ) -> Result<Attributes> {
+        let Ok(Attributes { ino, stat: Stat { id: Id::Directory(dir), .. }, .. }) = found else {
+            return found;
+        };
+        if !self.writes_from_afar {
+            return found;
+        }
+        let may_be_last =
+            || self.scout.call_of(caller).is_none_or(|call| call.may_end_at(place.name.as_bytes()));
+        let is_glimpse = match grip_of(caller).await {
+            Grip::ByPathOnly if may_be_last() => false,
+            Grip::Unseen => true,
+            _ => return found,
+        };
+        let walked = self.walks.so_far(caller.thread);
+        if is_glimpse || self.refuse_if_stale(caller, &walked, (ino, dir)).await.is_ok() {
+            self.note_visit(caller, &walked, (ino, dir), is_glimpse).await;
+            return found;
+        }
+        self.desk.inodes.lock().forget(ino, 1);
+        self.scout.take(caller.thread);
+        self.walks.refuse(caller.thread);
+        Err(Error::WALK_AGAIN)
+    }
+
+    /// The same for an open of a directory to read it, by which `tar -C` holds its target. One that is going to list it
+    /// does not wait for the primary: [`crate::openings`] judges that if a write follows.
+    pub(super) async fn check_open_dir(
+        &self,
+        caller: &Caller,
+        end: (Ino, DirId),
+        flags: i32,
+    ) -> Result<()> {
+        if !self.writes_from_afar || caller.walked.steps.is_empty() {
+            return Ok(());
+        }
+        let seen = match caller.window() {
+            Some(window) => window.open_flags().await,
+            None => None,
+        };
+        if !begins_listing(seen.unwrap_or(flags)) {
+            self.refuse_if_stale(caller, &caller.walked, end).await?;
+            // The descriptor may be passed to a child.
+            self.note_visit(caller, &caller.walked, end, false).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn note_opening(&self, caller: &Caller, handle: Handle, end: (Ino, DirId)) {
+        if self.writes_from_afar {
+            let steps = self.whole_path(caller, &caller.walked, end).await;
+            self.openings.open(handle, self.process_of(caller), end.0, steps);
+        }
+    }
+
+    /// For a call that may be only a read, and so goes on if the primary does not answer.
+    async fn refuse_if_stale(
+        &self,
+        caller: &Caller,
+        walked: &Walked,
+        (ino, dir): (Ino, DirId),
+    ) -> Result<()> {
+        let (steps, _) = trace(&walked.steps, (ino, dir));
+        let checked = if walked.hops.is_empty() {
+            Some(Ok(()))
+        } else {
+            let on_path = caller.client().after_hops(walked.hops.clone());
+            self.desk.unless_out_of_reach(dir, on_path.check_path(dir)).await.map(|it| it.map(drop))
+        };
+        match checked {
+            Some(Ok(())) => steps.iter().for_each(|step| step.confirm()),
+            Some(Err(ClientError::No(No::Outdated | No::NotFound, _))) => {
+                return Err(Error::WALK_AGAIN);
+            }
+            Some(Err(ClientError::No(..) | ClientError::Forbidden)) => {}
+            Some(Err(_)) | None => outwait_doubt(&self.client, &steps).await,
+        }
+        Ok(())
+    }
+
+    /// Notes a visit to the directory at the `end` of a walk, and to those above it.
+    async fn note_visit(
+        &self,
+        caller: &Caller,
+        walked: &Walked,
+        end: (Ino, DirId),
+        is_glimpse: bool,
+    ) {
+        let steps = self.whole_path(caller, walked, end).await;
+        let visit = Visit { process: self.process_of(caller), at: tick(), steps, is_glimpse };
+        self.doubts.note(&visit);
+        // Each of those has had a glimpse of its own.
+        let above = visit.steps.iter().filter(|_| !is_glimpse).map(|it| (it.from, it.hop.dir));
+        let above = above.filter(|&it| it != end).collect::<HashSet<_>>().into_iter();
+        let above = above.filter_map(|it| Some((it.0, up_to(&visit.steps, it)?)));
+        for (ino, steps) in above.chain([(end.0, &visit.steps[..])]) {
+            let visits = self
+                .desk
+                .inodes
+                .lock()
+                .get(ino)
+                .map(|it| it.visits.get_or_insert_default().clone());
+            if let Ok(visits) = visits {
+                visits.note(Visit { steps: steps.to_vec(), ..visit }, &*self.desk.processes);
+            }
+        }
+    }
+
+    /// Judges the visits of an outage once that is over.
+    pub async fn judge_visits(self: Arc<FileSystem>) {
+        loop {
+            tokio::time::sleep(JUDGE_EVERY).await;
+            let due = self.doubts.due();
+            if !due.is_empty() && self.client.require_no_outage(DirId::ROOT).await.is_ok() {
+                _ = judge(&self.client, &due).await;
+            }
+        }
+    }
+
+    /// Refuses a write in or to `ino` if its path starts at a directory that the caller came to by a stale path.
+    pub async fn require_current_start(&self, caller: &Caller, ino: Ino) -> Result<()> {
+        if self.writes_from_afar
+            && let Some(end) = self.end_of_walk(caller, ino)?
+        {
+            let (_, starts) = trace(&caller.walked.steps, end);
+            require_current(&self.client, &self.steps_to(caller, starts).await).await?;
+        }
+        Ok(())
+    }
+
+    /// The lookups that have led the caller to the `end` of a walk, after those that had led it to the start.
+    pub(super) async fn whole_path(
+        &self,
+        caller: &Caller,
+        walked: &Walked,
+        end: (Ino, DirId),
+    ) -> Steps {
+        let (own, starts) = trace(&walked.steps, end);
+        let before = self.steps_to(caller, starts).await;
+        before.into_iter().chain(own).take(MAX_DEPTH).collect()
+    }
+
+    /// How the caller came to hold the directories that a walk `starts` at.
+    async fn steps_to(&self, caller: &Caller, starts: HashSet<(Ino, DirId)>) -> Steps {
+        let mut steps = Steps::new();
+        for start in starts.into_iter().filter(|it| it.1 != DirId::ROOT) {
+            let visits = self
+                .desk
+                .inodes
+                .lock()
+                .get(start.0)
+                .ok()
+                .and_then(|inode| Some((inode.visits.clone()?, number_of(&inode.stat))));
+            if visits.is_none() && self.openings.is_empty() {
+                continue;
+            }
+            let process = self.process_of(caller);
+            steps.extend(match (self.openings.steps_to(process, start), visits) {
+                (Some(opened), _) => opened,
+                (None, Some((it, number))) => {
+                    it.steps_of(process, number, &self.desk.processes).await
+                }
+                (None, None) => continue,
+            });
+        }
+        steps
+    }
+
+    /// All callers that the mount cannot see count as one process.
+    fn process_of(&self, caller: &Caller) -> Pid {
+        self.desk.processes.thread(caller.thread).map_or(0, |it| it.process)
+    }
+}
+
+async fn grip_of(caller: &Caller) -> Grip {
+    match caller.window() {
+        Some(window) => window.grip().await,
+        None => Grip::Unseen,
+    }
+}
