@@ -16,4 +16,9 @@ Whoever would remove the directory waits: for the claim to end, or for two renew
 alongside its check of the path. In an outage it waits until that is known, 10 s at most, and goes on. A directory that lists nothing can give `ENOTEMPTY`, after up to 2 s.
 One that a dead or cut-off mount had occupied cannot be removed for 30 s. `No::Occupied` and `Fact::Occupied` are new on the wire and in the log.
 
-**Limit.** A mount that is silent for 30 s loses the directory, as it does its locks. One with `--locks local` never has it.
+**A hole.** The last renewals of two holders, both on their way when their writers were killed, counted as two and gave a false `ENOTEMPTY`. The second must now also come a whole period after the wait began.
+Test: `the_last_renewals_of_two_occupants_do_not_keep_a_directory` in the simulator.
+
+**Limits, which break no promise.** A mount that is silent for 30 s loses the directory, as it does its locks: no region may hold the others hostage. One with `--locks local` never has it. The writer's close then gives
+`ENOENT`, so P1 has promised nothing, and the bytes stay in the spool. A user who may write a directory can keep even root from removing it, by keeping a new file open there. That `ENOTEMPTY` is true, and on a
+local disk the same user can keep creating files. Root can still move the directory away, which frees its name, or end the process.

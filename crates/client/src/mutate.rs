@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidewater_net::Env;
+use tidewater_protocol::lease::LIST_CLAIM_AFTER;
 use tidewater_protocol::write::{Made, Mutate, Op, Outcome, RequestId};
 use tidewater_protocol::{Failure, No, Place, Time, Timed};
 use tokio::sync::{mpsc, oneshot};
@@ -48,6 +49,7 @@ pub(crate) fn pause_since(env: &Env, began: Instant) -> Duration {
 /// Whoever has claims in a directory that is to be removed.
 struct Occupant {
     met: Instant,
+    met_at: Time,
     /// How many renewals have been seen since then, and the time that the next must come after.
     renewals: u8,
     latest: Time,
@@ -55,15 +57,16 @@ struct Occupant {
 
 impl Occupant {
     fn met_at(time: Time) -> Occupant {
-        Occupant { met: Instant::now(), renewals: 0, latest: time }
+        Occupant { met: Instant::now(), met_at: time, renewals: 0, latest: time }
     }
 
-    /// One renewal may have been on its way already. A second was sent after it was met.
+    /// One renewal may have been on its way already. A second was sent after it was met, unless it is another
+    /// holder's, so it must also have come a whole period later.
     fn lives(&mut self, renewed: Time) -> bool {
         if renewed > self.latest {
             (self.renewals, self.latest) = (self.renewals + 1, renewed);
         }
-        self.renewals >= 2
+        self.renewals >= 2 && self.latest.since(self.met_at) >= LIST_CLAIM_AFTER
     }
 }
 

@@ -214,6 +214,26 @@ fn a_directory_stays_while_its_occupant_shows_that_it_lives() {
 }
 
 #[test]
+fn the_last_renewals_of_two_occupants_do_not_keep_a_directory() {
+    check(async |cluster, east, _| {
+        let holder = cluster.caller(EAST).await.unwrap();
+        let Entry::Directory(dir) = east.lookup("/a").await?.value.entry else { panic!() };
+        let claims = [holder.client.occupy(dir).await?, holder.client.occupy(dir).await?];
+        let leave = async {
+            for claim in &claims {
+                sleep(LIST_CLAIM_AFTER / 4).await;
+                claim.renew().await.unwrap();
+            }
+            sleep(LIST_CLAIM_AFTER).await;
+            for claim in &claims {
+                claim.release().await.unwrap();
+            }
+        };
+        join(leave, east.remove_dir("/a")).await.1.map(drop)
+    });
+}
+
+#[test]
 fn shared_locks_conflict_by_their_bytes_and_end_with_their_term() {
     let bytes = |first, last| Ranges::new([(first, last)]);
     let wanted = move |is_shared, at, beside| Wanted { is_shared, ranges: bytes(at, at), beside };
