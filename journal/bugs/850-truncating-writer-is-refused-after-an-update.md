@@ -12,6 +12,9 @@ Unlike appended bytes, B's cannot go after A's: their offsets matter, and both w
 Nor would it do to merge the two by their offsets. A version does not say which of its bytes were written, and where both wrote, one confirmed write would still vanish without an error.
 `earlier-truncation-wipes-out-later-saves.py` requires an error or B's bytes in the file, and M5 forbids both. An update of a file that is *then* moved onto the name is replaced: see 950.
 
+That proof has one exception. If A rewrites every byte of B's version, and does so after B's close, a local disk too is left with only A's bytes. We do not use it. The order of A's writes and B's save is known
+only by a round trip for each write, the documents promise `ESTALE` to writers at offsets that overlap in time, and B may have read what it changed. Where A writes less than that, the proof stands.
+
 **Test.** `truncating-writer-is-refused-after-an-update.py`, which is expected to fail.
 
 **Cost.** The refused writer's bytes are only in the spool, and a shell does not report a failed close.

@@ -241,6 +241,10 @@ impl Draft {
     /// Opens it for writing, with the flags of `open`.
     pub async fn open(&self, thread: Pid, flags: i32) -> Result<()> {
         let mut work = self.work.lock().await;
+        if flags & libc::O_TRUNC != 0 && work.failure.is_none() {
+            // A truncation must know which version it comes after.
+            self.settle_first(&mut work).await?;
+        }
         work.require_sound().map_err(|_| Error::WALK_AGAIN)?;
         if flags & libc::O_TRUNC != 0 {
             self.see_newest().await?;

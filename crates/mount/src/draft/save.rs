@@ -390,8 +390,6 @@ impl Draft {
             // machine's appends came in between, no version has this length, and only an append can follow.
             outline.follow(Origin::Saved(Version { size, ..version }));
             outline.saved_len = size;
-            // An `O_TRUNC` in that time came after this save.
-            outline.truncated = Some(version);
         } else {
             outline.follow(Origin::Saved(version));
             outline.overtaken(version.size);
