@@ -31,7 +31,7 @@ pub struct Step {
     pub from: Ino,
     /// The time that it read at, and when it was answered.
     as_of: Time,
-    answered: Instant,
+    pub answered: Instant,
     /// The client's reckoning of that moment, if it was in an outage.
     reckoned: OnceLock<Time>,
     /// When this mount first moved something from or to that name afterwards.

@@ -1,4 +1,4 @@
-//! Calls that take hold of a directory, and the writes that start from one, outside the primary.
+//! Calls that take hold of a directory or a file, and the writes that start from one, outside the primary.
 //!
 //! A write from a working directory or a descriptor has no path left to check. So the path is checked when the
 //! directory is entered or opened. Where that cannot be done, its lookups are kept for the write to judge.
@@ -7,9 +7,10 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{DirId, Error as ClientError, Id, No, Stat};
+use tidewater_client::{DirId, Error as ClientError, Id, No, Stat, Time};
 use tidewater_protocol::MAX_DEPTH;
 
+use super::files::Open;
 use super::{FileSystem, Handle};
 use crate::attributes::Attributes;
 use crate::caller::Caller;
@@ -173,15 +174,54 @@ impl FileSystem {
         }
     }
 
-    /// Refuses a write in or to `ino` if its path starts at a directory that the caller came to by a stale path.
-    pub async fn require_current_start(&self, caller: &Caller, ino: Ino) -> Result<()> {
-        if self.writes_from_afar
-            && let Some(end) = self.end_of_walk(caller, ino)?
-        {
-            let (_, starts) = trace(&caller.walked.steps, end);
-            require_current(&self.client, &self.steps_to(caller, starts).await).await?;
+    /// Ends a thread's walk, because it has made another request.
+    pub fn take_walk(&self, thread: Pid) -> Walked {
+        let walked = self.walks.take(thread);
+        if self.writes_from_afar && walked.end.is_some() {
+            self.past_walks.note(thread, &walked);
         }
-        Ok(())
+        walked
+    }
+
+    /// Notes a rename by this mount, which is known to have come after the lookups so far.
+    pub(super) fn note_own_move(&self, places: [&Place; 2], time: Time) {
+        if self.writes_from_afar {
+            self.openings.moved(places, time);
+            self.doubts.moved(places, time);
+            for open in self.files.all() {
+                open.walked.steps.iter().for_each(|step| step.moved(places, time));
+            }
+        }
+    }
+
+    /// Refuses a write in or to `ino` if it starts at a directory or a file that the caller came to by a stale path.
+    pub async fn require_current_start(&self, caller: &Caller, ino: Ino) -> Result<()> {
+        if !self.writes_from_afar {
+            return Ok(());
+        }
+        let steps = match self.end_of_walk(caller, ino)? {
+            Some(end) => self.steps_to(caller, trace(&caller.walked.steps, end).1).await,
+            None => self.steps_to_file(caller, ino).await.unwrap_or_default(),
+        };
+        require_current(&self.client, &steps).await
+    }
+
+    /// How the caller came by its descriptor of a saved version. An open to write has had its path checked.
+    async fn steps_to_file(&self, caller: &Caller, ino: Ino) -> Option<Steps> {
+        let inode = self.inode(ino).ok().filter(|it| it.draft.is_none())?;
+        let process = self.process_of(caller);
+        let opens = self.files.all().into_iter().filter(|it| it.ino == ino);
+        // The kernel does not say which descriptor it is, and the latest is the likeliest to be stale.
+        let (own, others): (Vec<_>, Vec<_>) = opens.partition(|it| it.process == process);
+        let latest = |opens: Vec<Arc<Open>>| {
+            let walks = opens.into_iter().map(|it| it.walked.clone());
+            walks.max_by_key(|it| it.steps.last().map(|step| step.answered))
+        };
+        let walked = latest(own)
+            .or_else(|| self.past_walks.latest(caller.thread, ino))
+            .or_else(|| latest(others))?;
+        let end = (walked.last_parent.filter(|_| walked.end == Some(ino))?, inode.place?.dir);
+        Some(self.whole_path(caller, &walked, end).await)
     }
 
     /// The lookups that have led the caller to the `end` of a walk, after those that had led it to the start.

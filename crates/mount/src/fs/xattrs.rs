@@ -46,7 +46,8 @@ impl FileSystem {
         if let Some(draft) = self.hold_draft(ino).await? {
             return draft.change_xattr(caller, change).await;
         }
-        let (inode, client) = (self.inode(ino)?, caller.on_path_to(ino));
+        let inode = self.inode(ino)?;
+        let client = caller.on_path_to(ino, inode.stat.id);
         let changed = match (inode.stat.id, inode.place.filter(|_| inode.has_name)) {
             (Id::Directory(dir), _) => client.change_xattr(dir, None, change.clone()).await,
             (_, Some(place)) => {
