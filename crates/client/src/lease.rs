@@ -160,11 +160,13 @@ impl Client {
     /// Gives the refusal that a write in `dir` would get, if there is a sign of an outage. Only then does it ask
     /// the primary, by renewing a lease that nobody has.
     pub async fn require_no_outage(&self, dir: DirId) -> Result<()> {
+        if self.suspects_outage().await { self.require_writes(dir).await } else { Ok(()) }
+    }
+
+    /// Whether a node of this region has stopped hearing the primary.
+    pub async fn suspects_outage(&self) -> bool {
         self.refresh_date().await;
-        if !self.shared.clock.is_stopped() {
-            return Ok(());
-        }
-        self.require_writes(dir).await
+        self.shared.clock.is_stopped()
     }
 
     /// Like [`Client::require_no_outage`], but always asks.

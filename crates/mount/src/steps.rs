@@ -82,12 +82,17 @@ impl Step {
     }
 }
 
-/// For a call whose `steps` the primary could not check.
-pub async fn outwait_doubt(client: &Client, steps: &[Arc<Step>]) {
+/// Notes that `steps` were taken in an outage.
+pub fn note_outage(client: &Client, steps: &[Arc<Step>]) {
     for step in steps {
         // The reckoning is behind by a trip from the primary.
         _ = step.reckoned.set(client.now() - step.answered.elapsed() + OUTWAIT_DOUBT_FOR / 2);
     }
+}
+
+/// For a call whose `steps` the primary could not check.
+pub async fn outwait_doubt(client: &Client, steps: &[Arc<Step>]) {
+    note_outage(client, steps);
     if let Some(last) = steps.last() {
         tokio::time::sleep_until((last.answered + OUTWAIT_DOUBT_FOR).into()).await;
     }

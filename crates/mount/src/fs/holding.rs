@@ -17,7 +17,7 @@ use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Place, number_of};
 use crate::procfs::{Grip, Pid, tick};
-use crate::steps::{Steps, judge, outwait_doubt, require_current, trace, up_to};
+use crate::steps::{Steps, judge, note_outage, outwait_doubt, require_current, trace, up_to};
 use crate::visits::Visit;
 use crate::walks::Walked;
 
@@ -70,6 +70,9 @@ impl FileSystem {
             _ => return found,
         };
         let walked = self.walks.so_far(caller.thread);
+        if is_glimpse && self.client.suspects_outage().await {
+            note_outage(&self.client, &walked.steps);
+        }
         if is_glimpse || self.refuse_if_stale(caller, &walked, (ino, dir)).await.is_ok() {
             self.note_visit(caller, &walked, (ino, dir), is_glimpse).await;
             return found;
@@ -99,6 +102,8 @@ impl FileSystem {
             self.refuse_if_stale(caller, &caller.walked, end).await?;
             // The descriptor may be passed to a child.
             self.note_visit(caller, &caller.walked, end, false).await;
+        } else if self.client.suspects_outage().await {
+            note_outage(&self.client, &caller.walked.steps);
         }
         Ok(())
     }
