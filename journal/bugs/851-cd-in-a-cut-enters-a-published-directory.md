@@ -10,7 +10,8 @@ primary is back (`mount/src/steps.rs`). A write that starts at the directory is 
 A lookup by a call that the mount cannot make out counts as a visit of that process alone, and is judged only if it writes from there.
 
 The primary's time of a lookup is known only to within a trip. An unchecked call now returns only after that doubt has passed, so a later move is surely seen to be later. Every remaining doubt refuses the write.
-That replaces the second of grace which unlisted descriptors had.
+That replaces the second of grace which unlisted descriptors had. The time is counted back from a reading after the outage, and also forward from one before it, since the primary's clock may have stood still.
+To count forward from a reading of a cut-off node failed in about one run of eight: such a node forgets for how long it has stood still whenever a neighbour tells it a later time.
 
 **Test.** `cd-in-a-cut-enters-a-published-directory.py`. `directory-is-held-in-a-cut-by-a-stale-path.py` holds one directory before, during and after the move in 18 ways, and stops the primary's clock.
 

@@ -21,7 +21,7 @@ WAYS = {
     "link": f"cd $0-link; {WAIT}; rm $1",
     "path": HELD % "fd = os.open(at, os.O_PATH); wait(); os.unlink(name, dir_fd=fd)",
     "open": HELD % "fd = os.open(at, os.O_RDONLY); wait(); os.unlink(name, dir_fd=fd)",
-    "forked": HELD % "fd = os.open(at, os.O_RDONLY); wait(); os.fork() or os.unlink(name, dir_fd=fd)",
+    "forked": HELD % "fd = os.open(at, os.O_RDONLY); wait(); os.wait() if os.fork() else os.unlink(name, dir_fd=fd)",
     "unlisted": HELD % "fd = os.open(at, os.O_NONBLOCK | os.O_DIRECTORY); wait(); os.unlink(name, dir_fd=fd)",
     "fchdir": HELD % 'fd = os.open(at, os.O_NONBLOCK); os.fchdir(fd); os.close(fd); wait(); os.system("rm " + name)',
     "openat2": HELD % 'fd = libc.syscall(437, -100, at.encode(), struct.pack("3Q", os.O_PATH, 0, 0), ctypes.c_long(24)); wait(); os.unlink(name, dir_fd=fd)',

@@ -158,6 +158,11 @@ impl Client {
         self.shared.clock.now()
     }
 
+    /// Like [`Client::now`], but errs late in an outage. It is behind by a trip from the primary at most.
+    pub fn now_at_latest(&self) -> Time {
+        self.shared.clock.uninterrupted()
+    }
+
     /// How many requests the client has sent, repeats included.
     pub fn requests(&self) -> u64 {
         self.shared.requests.load(Ordering::Relaxed) + self.shared.contents.io.requests()

@@ -18,6 +18,8 @@ pub(crate) struct Clock {
     seen_anew: AtomicU64,
     tide_mark: AtomicU64,
     reading: Mutex<Reading>,
+    /// The last reading of a clock that was running, or else the first.
+    running: Mutex<Reading>,
 }
 
 /// A node's clock, read at some moment between `asked` and `heard`.
@@ -34,13 +36,14 @@ pub(crate) struct Recount<'a>(&'a Clock);
 impl Recount<'_> {
     /// Replaces the earlier times with `newest`, which was asked for after the recount began.
     pub fn finish(self, newest: Time) {
-        let Clock { seen, seen_anew, reading, .. } = self.0;
+        let Clock { seen, seen_anew, reading, running, .. } = self.0;
         let mut reading = reading.lock();
         seen.store(newest.0.max(seen_anew.load(SeqCst)), SeqCst);
         // An answer that came just before that found `seen` too high to raise.
         seen.fetch_max(seen_anew.load(SeqCst), SeqCst);
         (reading.node.time, reading.node.stopped_for) = (newest, Duration::ZERO);
         reading.heard = Instant::now();
+        *running.lock() = *reading;
     }
 }
 
@@ -57,6 +60,7 @@ impl Clock {
             seen_anew: AtomicU64::new(NOT_COUNTED),
             tide_mark: AtomicU64::new(0),
             reading: Mutex::new(reading),
+            running: Mutex::new(reading),
         }
     }
 
@@ -92,6 +96,16 @@ impl Clock {
 
     pub fn set(&self, reading: Reading) {
         *self.reading.lock() = reading;
+        if reading.node.stopped_for.is_zero() {
+            *self.running.lock() = reading;
+        }
+    }
+
+    /// Cluster time if it has never stood still since a node was last seen to follow it. A node that has stopped
+    /// forgets for how long whenever it hears of a later time, so [`Clock::now`] can be behind that.
+    pub fn uninterrupted(&self) -> Time {
+        let Reading { node, heard, .. } = *self.running.lock();
+        self.now().max(node.time + heard.elapsed())
     }
 
     /// Cluster time by dead reckoning from the last reading.

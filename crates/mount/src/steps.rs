@@ -86,7 +86,9 @@ impl Step {
 pub fn note_outage(client: &Client, steps: &[Arc<Step>]) {
     for step in steps {
         // The reckoning is behind by a trip from the primary.
-        _ = step.reckoned.set(client.now() - step.answered.elapsed() + OUTWAIT_DOUBT_FOR / 2);
+        _ = step
+            .reckoned
+            .set(client.now_at_latest() - step.answered.elapsed() + OUTWAIT_DOUBT_FOR / 2);
     }
 }
 
