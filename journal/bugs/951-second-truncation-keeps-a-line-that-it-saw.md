@@ -6,7 +6,7 @@
 
 **Fix.** An entry counts the bytes that have been appended to its file in all versions. A truncation keeps no more than that count has grown by since its open.
 
-**Test.** `second-truncation-keeps-a-line-that-it-saw.py`. The mount's model, which had required the line to stay, requires it to go. Its 48 seeds seldom reach that case.
+**Test.** `second-truncation-keeps-a-line-that-it-saw.py`. The mount's model, which had required the line to stay, requires it to go. Its 48 seeds seldom reach that case; 72 seeds that drew mostly truncations and appends reached it 25 times, and agreed.
 
 **Cost.** A number in each entry, on the wire and on disk.
 
