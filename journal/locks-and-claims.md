@@ -22,7 +22,7 @@ A lease has a term of 30 s, by counted log time, but the term decides only when 
 refused in the same step unless the row still has that holder. So a wrong guess about time costs a lock, and never a write.
 
 A holder that was away for longer than its term keeps the lease if nobody wanted it. Dropping it at once would fail jobs after every
-long cut, for no one's benefit. The row goes after an hour.
+long cut, for no one's benefit. The row goes after 30 days, or after an hour if its shard has over 256.
 
 Waiters poll, at most every 250 ms, and are not served in order. A queue in the shard would need leases for the waiters too.
 

@@ -14,7 +14,12 @@ use crate::table::{PRUNE_BATCH, Table};
 
 /// A lease that nobody else has wanted is dropped this long after it was last renewed. A guess at the
 /// longest outage that a job should sit out with its locks.
-const KEPT_FOR: Duration = Duration::from_secs(60 * 60);
+const KEPT_FOR: Duration = Duration::from_hours(30 * 24);
+
+/// A shard that has more leases than this drops the surplus sooner, so that the dead do not use up their users' shares.
+/// Guesses. A node with 256 shards keeps half of what one user may have there.
+const CROWD: usize = 256;
+const KEPT_IN_A_CROWD_FOR: Duration = Duration::from_hours(1);
 
 const GRANTS: Table<Leased, Grant> = Table::new(b'l');
 
@@ -131,8 +136,11 @@ impl Leases {
     }
 
     fn abandoned(&self, now: Time) -> impl Iterator<Item = &Leased> {
-        let oldest = self.by_renewal.iter();
-        oldest.take_while(move |(renewed, _)| now.since(*renewed) > KEPT_FOR).map(|(_, on)| on)
+        let surplus = self.grants.len().saturating_sub(CROWD);
+        let kept_for = move |rank| if rank < surplus { KEPT_IN_A_CROWD_FOR } else { KEPT_FOR };
+        let oldest = self.by_renewal.iter().enumerate();
+        let abandoned = oldest.take_while(move |(rank, it)| now.since(it.0) > kept_for(*rank));
+        abandoned.map(|(_, (_, on))| on)
     }
 }
 
