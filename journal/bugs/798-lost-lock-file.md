@@ -16,5 +16,8 @@ A truncation whose save has failed under a lock follows exactly the version that
 A holder's writes also wait for the lease's shard once that has been down for over 20 s.
 
 **Limits.** A late write is never logged after the next holder's. But a read in the primary does not wait for a write that is logged and not yet committed. If that takes over 5 s, the next holder may miss it; the writer then
-finds its lease lost and reports an unknown outcome. Appends that have waited out an outage, or share a draft with another writer ([970](970-lost-lock-ended-anothers-log.md)), are saved whoever has the lock. A lease is dropped after an hour's silence even if nobody
-wanted it, and then counts as lost. Only a process's first 64 open claims count.
+finds its lease lost and reports an unknown outcome. That breaks no promise: its lease has gone unrenewed for a whole term, and nothing that was confirmed is lost. Appends that have waited out an outage, or share a draft with another writer ([970](970-lost-lock-ended-anothers-log.md)), are saved whoever has the lock. A lease that nobody wants is
+[dropped in the end](848-lock-dropped-after-an-hour.md). Only a process's first 64 open claims count.
+
+Once the mount knows of the loss, each `write` fails, so the program in `program > out` hears of it. If it has made its last write by then, only the close fails, which a shell does not report. The lock requires that refusal,
+the mount's log names the file, and its bytes stay in the spool.

@@ -4,8 +4,9 @@
 
 **Cause.** A thread that finds one file under two names in a row is taken to have lost a race of two equal renames. The first lookup was left from the earlier call, which had sent no other request.
 
-**Fix.** The two names must be those of the thread's rename.
+**Fix.** The two names must be those of the thread's rename. A mount that cannot see that still guesses, but refuses only the lookups of one walk: two if the kernel may have the name cached,
+and otherwise one. The kernel's second walk then succeeds.
 
-**Test.** The script.
+**Test.** The two scripts.
 
-**Cost.** None. A mount that may not trace its caller still guesses, and can give that error. The rename has then done nothing.
+**Cost.** None.

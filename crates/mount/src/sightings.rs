@@ -22,10 +22,6 @@ use crate::procfs::Pid;
 /// Far longer than the kernel takes from one lookup of a rename to the next.
 const LIFETIME: Duration = Duration::from_secs(60);
 
-/// The kernel looks up a name that it has cached, and unless that confirms what it has, it looks
-/// again. The other mount's move can come before either.
-const MAX_LOOKUPS_PER_NAME: u8 = 2;
-
 /// What each thread was told, if its last request was a lookup.
 #[derive(Default)]
 pub struct Sightings(Mutex<HashMap<Pid, Sighting>>);
@@ -39,7 +35,8 @@ pub struct Sighting {
     ino: Option<Ino>,
     /// The name before this one, and what it led to. In a rename, that is the source.
     source: Option<(Name, Ino)>,
-    lookups: u8,
+    /// How many more of them may belong to the same walk. One too many refused would end the call with `ESTALE`.
+    lookups_left: u8,
     seen_at: Instant,
 }
 
@@ -52,26 +49,33 @@ impl Sightings {
     /// Whether a thread may be told what was `found` `at` a place, after its `last` lookup. Every
     /// lookup must come here, even one that failed, or the source would be forgotten. `may_rename` says whether
     /// the thread may be renaming the one name to the other: the first may be left from an earlier call.
+    ///
+    /// The kernel looks up a name that `was_cached`, and unless that confirms what it has, it looks again. The other
+    /// mount's move can come before either.
     pub async fn admit(
         &self,
         thread: Pid,
         last: Option<&Sighting>,
         at: (Ino, Place),
-        found: Option<Ino>,
+        (was_cached, found): (bool, Option<Ino>),
         may_rename: impl AsyncFnOnce(Name, Name) -> bool,
     ) -> bool {
         let (source, lookups) = match last {
-            Some(last) if last.at == at => (last.source.clone(), last.lookups.saturating_add(1)),
-            _ => (last.and_then(|last| Some((last.at.1.name.clone(), last.ino?))), 1),
+            Some(last) if last.at == at => (last.source.clone(), last.lookups_left),
+            _ => (
+                last.and_then(|last| Some((last.at.1.name.clone(), last.ino?))),
+                1 + u8::from(was_cached),
+            ),
         };
         let is_refused = match &source {
-            Some((name, source)) if found == Some(*source) && lookups <= MAX_LOOKUPS_PER_NAME => {
+            Some((name, source)) if found == Some(*source) && lookups > 0 => {
                 may_rename(name.clone(), at.1.name.clone()).await
             }
             _ => false,
         };
         let (ino, seen_at) = (found.filter(|_| !is_refused), Instant::now());
-        self.0.lock().insert(thread, Sighting { at, ino, source, lookups, seen_at });
+        let lookups_left = lookups.saturating_sub(1);
+        self.0.lock().insert(thread, Sighting { at, ino, source, lookups_left, seen_at });
         !is_refused
     }
 

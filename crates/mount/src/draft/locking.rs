@@ -69,15 +69,20 @@ impl Draft {
         work.guards.add(guards);
     }
 
-    /// The same for an append. One whose lock is known to be lost is refused at once, since a shell hears of that
-    /// and not of a save, and the log stays sound for its other writers.
-    pub(super) async fn guard_append(&self, work: &mut Work, thread: Pid) -> Result<()> {
+    /// The same for a write. One whose lock is known to be lost is refused at once, since the program in `program > file`
+    /// hears of that and not of a save. A log stays sound for its other writers. Any other file would lack a piece.
+    pub(super) async fn guard_write(&self, work: &mut Work, thread: Pid) -> Result<()> {
         let guards = self.guards_of(work, thread);
         let doubtful: Vec<_> = guards.iter().filter(|it| it.may_be_lost()).cloned().collect();
         if !doubtful.is_empty() {
             let client = self.outline.lock().client.guarded_by(doubtful);
             if client.require_guards().await.is_err_and(|error| error.is(No::LeaseLost)) {
-                return Err(Error::CONFLICT);
+                let is_log = self.writers.lock().is_log();
+                return Err(if is_log {
+                    Error::CONFLICT
+                } else {
+                    self.fail(work, Error::CONFLICT)
+                });
             }
         }
         work.guards.add(guards);

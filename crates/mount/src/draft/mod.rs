@@ -292,10 +292,7 @@ impl Draft {
         job.into_iter().for_each(|job| self.writers.lock().note_sleeping(job));
         let (size, appends) = (self.size(), offset.is_none());
         self.writers.lock().note_message(thread, len);
-        match appends {
-            true => self.guard_append(&mut work, thread).await?,
-            false => self.guard_change(&mut work, thread),
-        }
+        self.guard_write(&mut work, thread).await?;
         let admitted = self.writers.lock().written_by(thread, appends);
         let is_log = || self.writers.lock().is_log();
         let offset = offset.map_or(size, |it| self.outline.lock().locate(it, len, is_log));

@@ -32,6 +32,9 @@ pub struct Readers {
     early: HashSet<Handle>,
     /// Those of them whose bytes are now elsewhere.
     misled: HashSet<Handle>,
+    /// Whether `sendfile` or a mapping has had the kernel cache its last page, and the least length that it had then.
+    is_cached: bool,
+    cached_end: Option<u64>,
 }
 
 impl Readers {
@@ -63,7 +66,13 @@ impl Draft {
         }
     }
 
-    pub async fn read(&self, thread: Pid, handle: Handle, offset: u64, len: u32) -> Result<Bytes> {
+    pub async fn read(
+        &self,
+        thread: Pid,
+        handle: Handle,
+        (offset, is_direct): (u64, bool),
+        len: u32,
+    ) -> Result<Bytes> {
         let end = offset.saturating_add(len.into());
         if end > self.size() {
             self.follow_appends().await;
@@ -81,11 +90,35 @@ impl Draft {
         if self.readers.lock().misled.contains(&handle) || work.is_outdated {
             return Err(Error::CONFLICT);
         }
-        let len = self.size().saturating_sub(offset).min(len.into());
+        let size = self.size();
+        if !is_direct && end > size {
+            let Readers { is_cached, cached_end, .. } = &mut *self.readers.lock();
+            (*is_cached, *cached_end) = (true, Some(size.min(cached_end.unwrap_or(size))));
+        }
+        let len = size.saturating_sub(offset).min(len.into());
         let fetch = work.body.begin_read(offset, len).await.map_err(|_| Error::GONE)?;
         // The wait has no limit, and a rename that waited behind it would keep the kernel's locks on directories.
         drop(work);
         self.desk.outages.ride_out(thread, || fetch.finish()).await
+    }
+
+    /// Whether the kernel has ever cached its last page.
+    pub fn is_cached(&self) -> bool {
+        self.readers.lock().is_cached
+    }
+
+    /// Where the zeros may begin in a cached page, if that is before `size`. The caller must drop that page.
+    pub fn take_cached_end_before(&self, size: u64) -> Option<u64> {
+        self.readers.lock().cached_end.take_if(|end| *end < size)
+    }
+
+    /// One try to read a byte.
+    pub async fn byte_at(&self, offset: u64) -> Option<Bytes> {
+        let work = self.work.lock().await;
+        let len = self.size().saturating_sub(offset).min(1);
+        let fetch = work.body.begin_read(offset, len).await.ok()?;
+        drop(work);
+        fetch.finish().await.ok()
     }
 
     /// Makes sure that its saved bytes can be found, whatever becomes of its name.

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidewater_client::{Found, InodeNumber, Located, Timed};
 use tidewater_protocol::{Access, Entry};
@@ -20,6 +20,12 @@ use crate::inodes::Ino;
 use crate::locks::{FileLocks, Lock, Owner};
 use crate::procfs::{Life, Pid, Thread};
 
+/// A reader that has opened a file within this time may be about to lock or close it. A guess.
+const NEWCOMER_GRACE: Duration = Duration::from_millis(250);
+
+/// How often a grant looks whether it has. A guess.
+const NEWCOMER_POLL: Duration = Duration::from_millis(2);
+
 impl FileSystem {
     /// Saves what the thread's process has written, the draft that the lock was taken through, and the thread's
     /// others of the same file. `is_told` says whether the thread gets the result.
@@ -27,12 +33,16 @@ impl FileSystem {
         &self,
         (thread, is_told): (Pid, bool),
         open: &Open,
-        locked_at: Instant,
+        ending: &Lock,
     ) -> Result<()> {
         let holder = self.desk.processes.thread(thread);
         let mut saved = Ok(());
         if let Some(holder) = &holder {
-            saved = self.save_other_files((holder, is_told), open.file_number(), locked_at).await;
+            let file = open.file_number();
+            saved = self.save_other_files((holder, is_told), file, ending.since).await;
+            if let Some(other) = self.other_holder(holder, ending) {
+                saved = saved.and(self.save_other_files((&other, false), file, ending.since).await);
+            }
         }
         if holder.is_some_and(|holder| is_killed(&holder)) {
             return Ok(());
@@ -43,6 +53,17 @@ impl FileSystem {
             saved = saved.and(draft.sync_unless_failed(thread).await);
         }
         saved
+    }
+
+    /// Any process that shares an open file can end its lock. This is the one that took it, if that is not the `unlocker`.
+    /// After `flock 9` that one is gone, and the lock is the opener's.
+    fn other_holder(&self, unlocker: &Thread, lock: &Lock) -> Option<Thread> {
+        if lock.process == unlocker.process {
+            return None;
+        }
+        let alive = |id| self.desk.processes.thread(id).filter(|it| it.life == Life::Running);
+        let holder = alive(lock.process).or_else(|| alive(lock.opener));
+        holder.filter(|it| it.process != unlocker.process)
     }
 
     /// The kernel tells of the last close, which ends a `flock`, only after it has returned, and does not say who
@@ -121,7 +142,7 @@ impl FileSystem {
         drafts.dedup_by_key(|draft| draft.ino);
         for draft in drafts.iter().filter(|draft| !is_pinned(draft.ino)) {
             if draft.catch_up_for_lock().await? {
-                self.show_draft(draft.ino, draft.size()).await?;
+                self.show_draft(draft).await?;
             }
         }
 
@@ -140,8 +161,14 @@ impl FileSystem {
             let is_between_locks = |it: &Arc<Open>| {
                 it.has_taken_record_locks() && !held.iter().any(|held| held.process == it.process)
             };
+            // So does one that waits for its lock.
+            let is_waiting = |it: &Arc<Open>| {
+                it.lock_waits.load(SeqCst) > 0 && !locked.iter().any(|other| Arc::ptr_eq(it, other))
+            };
             let may_move = |it: &Arc<Open>| {
-                readers.iter().any(|own| Arc::ptr_eq(own, it)) || is_between_locks(it)
+                readers.iter().any(|own| Arc::ptr_eq(own, it))
+                    || is_between_locks(it)
+                    || is_waiting(it)
             };
             // A draft that has lost its name looks for no version, but its file's last one can still be found.
             let last = if newest.is_none() { self.newest(readers[0]).await? } else { None };
@@ -194,6 +221,7 @@ impl FileSystem {
         if old.file.is_some_and(|own| own.version().id == file.version().id) {
             self.grow(ino, Some(found.clone()), self.desk.changes.stamp()).await?;
         } else {
+            self.outwait_newcomers(ino, &may_move).await;
             let mut moving = Vec::new();
             for open in self.files.all().into_iter().filter(|open| open.ino == ino) {
                 let Some(client) = open.reading().map(|reading| &reading.client) else { continue };
@@ -209,6 +237,15 @@ impl FileSystem {
             self.show_length(ino).await?;
         }
         Ok(true)
+    }
+
+    /// Waits while only readers that have just opened the inode keep it from moving. None comes after the rewrite.
+    async fn outwait_newcomers(&self, ino: Ino, may_move: impl Fn(&Arc<Open>) -> bool) {
+        let (began, stays) = (Instant::now(), |it: &Arc<Open>| it.ino == ino && !may_move(it));
+        let oldest = || self.files.all().into_iter().filter(stays).map(|it| it.opened_at).min();
+        while oldest().is_some_and(|opened_at| opened_at.min(began).elapsed() < NEWCOMER_GRACE) {
+            tokio::time::sleep(NEWCOMER_POLL).await;
+        }
     }
 
     pub(super) fn drafts_of_file(&self, file: InodeNumber) -> Vec<Arc<Draft>> {

@@ -40,6 +40,21 @@ impl FileSystem {
         interrupted: Option<&Notify>,
     ) -> Result<()> {
         let open = self.files.get(wanted.handle)?;
+        // One try for an exclusive lock is refused once another has been granted, and must then have kept its version.
+        let waits = usize::from(interrupted.is_some() || !wanted.is_exclusive);
+        open.lock_waits.fetch_add(waits, SeqCst);
+        let outcome = self.wait_for_lock(caller, open.clone(), wanted, interrupted).await;
+        open.lock_waits.fetch_sub(waits, SeqCst);
+        outcome
+    }
+
+    async fn wait_for_lock(
+        &self,
+        caller: &Caller,
+        open: Arc<Open>,
+        wanted: Lock,
+        interrupted: Option<&Notify>,
+    ) -> Result<()> {
         let (file, locks) = self.locks_of(caller, &open).await?;
         let wanted = Lock { ino: open.ino, opener: open.process, ..wanted };
         let is_flock = matches!(wanted.owner, Owner::Flock(_));
@@ -120,9 +135,9 @@ impl FileSystem {
         glance: Option<Version>,
     ) -> Result<Attempt> {
         let ends_exclusive = |held: &Lock| held.is_exclusive && held.is_replaced_by(wanted);
-        let locked_at = locks.table.lock().held_since(ends_exclusive);
-        if let Some(locked_at) = locked_at.filter(|_| !wanted.is_exclusive) {
-            self.save_before_unlock((wanted.thread, true), open, locked_at).await?;
+        let ending = locks.table.lock().oldest(ends_exclusive);
+        if let Some(ending) = ending.filter(|_| !wanted.is_exclusive) {
+            self.save_before_unlock((wanted.thread, true), open, &ending).await?;
         }
         let newest = self.newest(open).await?.map(|it| it.found);
         newest.iter().for_each(|newest| locks.note_found(newest));
@@ -231,9 +246,9 @@ impl FileSystem {
         let locks = self.locks_if_any(open).filter(|it| it.table.lock().any(&is_chosen));
         let Some(locks) = locks else { return Ok(()) };
         let _turn = locks.turn.lock().await;
-        let locked_at = locks.table.lock().held_since(|held| held.is_exclusive && is_chosen(held));
-        let saved = match locked_at {
-            Some(locked_at) => self.save_before_unlock(holder, open, locked_at).await,
+        let ending = locks.table.lock().oldest(|held| held.is_exclusive && is_chosen(held));
+        let saved = match ending {
+            Some(ending) => self.save_before_unlock(holder, open, &ending).await,
             None => Ok(()),
         };
         locks.table.lock().remove(is_chosen, range);

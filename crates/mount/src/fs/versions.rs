@@ -18,8 +18,10 @@ use tokio::sync::OwnedMutexGuard;
 use super::files::Open;
 use super::names::unpack;
 use super::{FileSystem, OpenFile};
+use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::changes::Stamp;
+use crate::draft::Draft;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inode, Place, Trail, stat_of_found};
 use crate::procfs::Pid;
@@ -73,18 +75,21 @@ impl FileSystem {
     ///
     /// A grant can move an inode to the next commit only with all who have it open, and an SQLite connection that has
     /// not locked yet looks like `cp`, which must keep its version. So processes share no database that can be written.
+    /// One that is still empty has no header, and is known by the `flags` with which SQLite opens it.
     pub(super) fn take_tenancy(
         &self,
         caller: &Caller,
-        ino: Ino,
+        (ino, flags): (Ino, i32),
         reading: &mut Reading,
     ) -> Result<bool> {
         {
             let mut inodes = self.desk.inodes.lock();
             let Inode { tenant, stat, .. } = inodes.get(ino)?;
-            if stat.access.mode & ANY_WRITE == 0
-                || (tenant.is_none() && !reading.has_database_header())
-            {
+            let is_database = tenant.is_some()
+                || reading.has_database_header()
+                || (stat.size == 0
+                    && flags & (libc::O_NOFOLLOW | libc::O_NONBLOCK) == libc::O_NOFOLLOW);
+            if stat.access.mode & ANY_WRITE == 0 || !is_database {
                 return Ok(true);
             }
         }
@@ -225,14 +230,35 @@ impl FileSystem {
         self.store(ino, last, self.byte_at(ino, last).await?).await
     }
 
-    /// The same for a draft that has moved to another version. Its bytes may be closed to its writer, and only such
-    /// calls read its pages, so a zero is stored and dropped again.
-    pub(super) async fn show_draft(&self, ino: Ino, size: u64) -> Result<()> {
-        if let Some(last) = size.checked_sub(1) {
-            self.drop_pages(ino, last).await?;
-            self.store(ino, last, Bytes::from_static(&[0])).await?;
-        }
-        self.drop_pages(ino, 0).await
+    /// The same for a draft that has moved to another version.
+    pub(super) async fn show_draft(&self, draft: &Draft) -> Result<()> {
+        let _alone = self.lock_length(draft.ino).await?;
+        self.show_draft_from(draft, 0).await
+    }
+
+    /// Comes before each reply that gives the kernel these attributes. If they are a draft's that has grown, its last page
+    /// may be cached with zeros beyond the old end, and another reader could get those before the kernel has dropped it.
+    pub(super) async fn drop_old_end(&self, shown: Attributes) {
+        let draft = self.desk.inodes.lock().get(shown.ino).ok().and_then(|it| it.draft.clone());
+        let Some(draft) = draft.filter(|it| it.is_cached()) else { return };
+        let drop_it = async {
+            let _alone = self.lock_length(draft.ino).await?;
+            match draft.take_cached_end_before(shown.stat.size) {
+                Some(old_end) => self.show_draft_from(&draft, old_end).await,
+                None => Ok(()),
+            }
+        };
+        let _ = tokio::time::timeout(self.client.timeout(), drop_it).await;
+    }
+
+    async fn show_draft_from(&self, draft: &Draft, first_changed: u64) -> Result<()> {
+        self.drop_pages(draft.ino, first_changed).await?;
+        let Some(last) = draft.size().checked_sub(1) else { return Ok(()) };
+        let is_read = self.files.all().iter().any(|it| it.ino == draft.ino && it.can_read());
+        let byte = if is_read { draft.byte_at(last).await } else { None };
+        // A zero will do if nobody can read the page.
+        self.store(draft.ino, last, byte.unwrap_or(Bytes::from_static(&[0]))).await?;
+        self.drop_pages(draft.ino, last).await
     }
 
     async fn store(&self, ino: Ino, offset: u64, bytes: Bytes) -> Result<()> {

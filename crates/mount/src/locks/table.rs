@@ -104,9 +104,9 @@ impl Table {
         self.0.iter().any(test)
     }
 
-    /// When the oldest of the chosen locks was granted, if there is any.
-    pub fn held_since(&self, is_chosen: impl Fn(&Lock) -> bool) -> Option<Instant> {
-        self.0.iter().filter(|held| is_chosen(held)).map(|held| held.since).min()
+    /// The first of the chosen locks to have been granted.
+    pub fn oldest(&self, is_chosen: impl Fn(&Lock) -> bool) -> Option<Lock> {
+        self.all().filter(is_chosen).min_by_key(|held| held.since)
     }
 
     pub fn all(&self) -> impl Iterator<Item = Lock> {
@@ -133,7 +133,7 @@ impl Table {
         // An exclusive lock that is taken again still stands for what was written under it.
         let goes_on =
             |held: &Lock| lock.is_exclusive && held.is_exclusive && held.is_replaced_by(&lock);
-        lock.since = self.held_since(goes_on).unwrap_or(lock.since);
+        lock.since = self.oldest(goes_on).unwrap_or(lock).since;
         self.remove(|held| held.is_replaced_by(&lock), (lock.first, lock.last));
         self.0.push(lock);
     }

@@ -250,6 +250,7 @@ fn a_lost_lock_file_does_not_end_a_log_for_its_other_writers() {
         holder, daemon = Process(), Process()
         daemon("log = create('a/log', os.O_APPEND); os.write(log, b'first '); os.fsync(log)")
         holder("lock = os.open('a/lock', os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX); log = create('a/log', os.O_APPEND)")
+        holder("out = create('a/out'); os.write(out, b'begun')")
         holder("os.write(log, b'held ')")  # It is as a rule still unsaved when the mount stops.
         os.kill(mount, signal.SIGSTOP)
         try:
@@ -263,9 +264,12 @@ fn a_lost_lock_file_does_not_end_a_log_for_its_other_writers() {
             holder("os.mkdir('a/new')")
         with raises(errno.ESTALE):
             holder("os.write(log, b'late ')")
+        for call in "os.write(out, b'late')", "os.close(out)":  # The program in `program > out` hears only of the first.
+            with raises(errno.ESTALE):
+                holder(call)
         daemon("os.write(log, b'second '); os.fsync(log)")
         holder("fcntl.flock(lock, fcntl.LOCK_UN); os.write(log, b'free'); os.close(log)")
-        assert read("b/log") == b"first held second free"
+        assert read("b/log") == b"first held second free" and not exists("b/out")
         "#;
     machine.python(&format!("\n        mount = {mount}{script}"));
 }
@@ -290,6 +294,70 @@ fn processes_that_open_a_database_at_once_each_see_its_commits_and_a_copy_keeps_
         holder = Process()
         held = holder("os.open('a/db', os.O_RDONLY)")
         assert read(f"/proc/{holder.pid}/fd/{held}") == read("b/db")
+        "#,
+    );
+}
+
+#[test]
+fn a_database_that_was_empty_at_the_open_is_read_beside_an_idle_connection() {
+    Machine::new().python(
+        r#"
+        import sqlite3
+        write("b/db", b"")
+        idle, reader = Process(), Process()
+        for it in idle, reader:
+            it("db = sqlite3.connect('file:a/db?mode=ro', uri=True)")
+        writer = sqlite3.connect("b/db", isolation_level=None)
+        writer.execute("create table t as select 0 as n")
+        for n, it in enumerate([reader, reader, idle]):
+            writer.execute("update t set n = ?", (n,))
+            assert it("db.execute('select n from t').fetchall()") == [(n,)]
+        "#,
+    );
+}
+
+#[test]
+fn readers_that_wait_for_one_writer_all_get_its_version() {
+    Machine::new().python(
+        r#"
+        def do_all_follow(how):
+            """One whose call has not reached the mount by the first grant still keeps the others back."""
+            def look(reader):
+                with contextlib.suppress(OSError):
+                    return reader(f"fcntl.flock(fd, fcntl.LOCK_{how}); os.pread(fd, 9, 0) + mmap.mmap(fd, 0, prot=mmap.PROT_READ)[:]")
+
+            def rewrite():
+                eventually(lambda: all(b"request" in (at := read(f"/proc/{it.pid}/wchan")) or b"fuse" in at for it in readers))
+                writer("os.pwrite(fd, b'new', 0); os.close(fd)")
+
+            write("b/f", b"old")
+            writer("fd = os.open('b/f', os.O_RDWR); fcntl.flock(fd, fcntl.LOCK_EX)")
+            for reader in readers:
+                assert reader("fd = os.open('a/f', os.O_RDONLY); os.pread(fd, 9, 0)") == b"old"
+            seen = together(rewrite, *[lambda it=it: (look(it), it("fcntl.flock(fd, fcntl.LOCK_UN)"))[0] for it in readers])[1:]
+            assert set(seen) <= {b"newnew", None}, seen
+            [reader("os.close(fd)") for reader in readers]
+            return all(seen)
+
+        writer, *readers = [Process() for _ in range(4)]
+        for how in "SH", "EX":
+            eventually(lambda: do_all_follow(how))
+        "#,
+    );
+}
+
+#[test]
+fn an_unlock_by_a_child_saves_what_the_holder_has_written() {
+    Machine::new().python(
+        r#"
+        write("a/lock", b"")
+        command = "subprocess.check_call(['flock', '%s', str(lock)], pass_fds=[lock])"
+        for n, (take, end) in enumerate((t, e) for t in ("fcntl.flock(lock, fcntl.LOCK_EX)", command % "-x") for e in "us"):
+            holder = Process()
+            holder(f"lock = os.open('a/lock', os.O_RDONLY); {take}; data = create('a/data'); os.write(data, b'{n}')")
+            holder(command % f"-{end}")
+            assert holds("b/data", b"%d" % n), (take, end)
+            holder.kill()
         "#,
     );
 }
@@ -602,6 +670,37 @@ fn duckdb_loses_no_commit_of_processes_that_take_turns() {
             [join(it) for it in [fork(lambda: insert(f"{mount}/{mounts}.db", 20)) for mount in mounts]]
             join(last := fork(lambda: insert(f"a/{mounts}.db", 1)))
             assert read(f"rows-{last}") == b"42", (mounts, read(f"rows-{last}"))
+        "#,
+    );
+}
+
+#[test]
+fn those_who_share_a_log_never_copy_zeros_in_place_of_anothers_lines() {
+    Machine::new().python(
+        r#"
+        def follow(look):
+            copy, done, _ = os.memfd_create("copy"), 0, signal.alarm(300)
+            while done < len(whole):
+                (lock if exists("written") else look)(), os.lseek(copy, 0, os.SEEK_SET)
+                start = max(done - 1, 0)
+                more = os.sendfile(copy, log, start, len(whole))
+                assert os.pread(copy, more, 0) == whole[start : start + more], (start, more)
+                done = max(done, start + more)
+
+        def lock():
+            fcntl.flock(log, fcntl.LOCK_SH), fcntl.flock(log, fcntl.LOCK_UN)
+
+        whole = b"x" * 100_000
+        write("b/log", b"x")
+        log = os.open("a/log", os.O_RDWR | os.O_APPEND)
+        looks = lock, lambda: (os.pread(log, 1, len(whole)), os.fstat(log)), lambda: None
+        followers = [fork(lambda: follow(look)) for look in looks]
+        for start in range(1, len(whole), 2048):
+            with open("b/log", "ab") as file:
+                file.write(whole[start : start + 2048])
+            time.sleep(0.02)
+        write("written", b"")
+        [join(it) for it in followers]
         "#,
     );
 }
