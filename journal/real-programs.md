@@ -19,7 +19,7 @@ A seed makes 120 random calls from up to six processes on two mounts, while node
 every state that explains what it has seen, and fails when none is left. One expected state would have needed a switch in the mount to stop its timer.
 
 The model was written from the rules, by someone who had also read the mount. Where the rules are silent it follows the mount, so there it guards only against change.
-It has one region and one user, no shared locks, and no outage long enough to fail a call. The fault runner and the mount's own tests have those.
+It has one region and one user, and no outage long enough to fail a call. The fault runner and the mount's own tests have those.
 
 | Bug planted by hand | Seeds of 48 that caught it |
 |---|---|

@@ -12,10 +12,18 @@ const SEEDS_PER_CLUSTER: u64 = 96;
 
 #[test]
 fn random_system_calls_agree_with_the_model() {
+    run_seeds(&std::env::var("MODEL_SEEDS").unwrap_or("0..48".into()));
+}
+
+#[test]
+fn so_do_those_that_take_shared_locks_too() {
+    run_seeds("1000000..1000012");
+}
+
+fn run_seeds(seeds: &str) {
     if !can_mount() {
         return;
     }
-    let seeds = std::env::var("MODEL_SEEDS").unwrap_or("0..48".into());
     let (first, end) = seeds.split_once("..").expect("MODEL_SEEDS is a range");
     let (first, end): (u64, u64) = (first.parse().unwrap(), end.parse().unwrap());
     for first in (first..end).step_by(SEEDS_PER_CLUSTER as usize) {

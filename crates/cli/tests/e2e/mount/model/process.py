@@ -53,8 +53,8 @@ class Calls:
         flags = 0 if replaces else RENAME_NOREPLACE
         checked(libc.renameat2(AT_FDCWD, source.encode(), AT_FDCWD, target.encode(), flags))
 
-    def lock(fd, kind, waits):
-        getattr(fcntl, kind)(fd, fcntl.LOCK_EX | (0 if waits else fcntl.LOCK_NB))
+    def lock(fd, kind, is_shared, waits):
+        getattr(fcntl, kind)(fd, (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | (0 if waits else fcntl.LOCK_NB))
 
     def unlock(fd, kind):
         getattr(fcntl, kind)(fd, fcntl.LOCK_UN)

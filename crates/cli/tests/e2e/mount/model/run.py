@@ -21,6 +21,9 @@ TIDEWATER = os.environ["TIDEWATER"]
 WEIGHTS = dict(open=20, write=24, close=12, read=6, truncate=3, fsync=4, dup2=4, rename=5, unlink=3, list=2)
 WEIGHTS.update(lock=8, unlock=5, fork=6, exec=3, exit=3, kill=5, kill_mount=0.3)
 
+# Seeds from here on also take shared locks, and lock more often.
+FIRST_SHARING_SEED = 1_000_000
+
 # These take effect at one instant, so two that are made at once must have the results of one order or the other.
 ATOMIC = {"write", "close", "fsync"}
 
@@ -133,6 +136,9 @@ class Sequence:
         self.weights.update({call: WEIGHTS[call] for call in ["open", "write", "close"]})
         self.names = NAMES[: self.random.randint(2, 3)] if self.weights["rename"] else NAMES[: self.random.randint(1, 2)]
         self.lock_kind = self.random.choice(["flock", "lockf"])
+        self.shares = seed >= FIRST_SHARING_SEED
+        if self.shares:
+            self.weights.update(lock=3 * WEIGHTS["lock"], unlock=WEIGHTS["unlock"])
 
     def expect(self, result, *steps):
         """Keeps the worlds in which one of the steps has that result."""
@@ -198,7 +204,8 @@ class Sequence:
             if call == "unlink":
                 return call, pick(self.names)
             if call in ("lock", "unlock") and lockable:
-                return call, pick(lockable), self.lock_kind, *[False] * (call == "lock")
+                how = [self.shares and pick([False, True]), False] if call == "lock" else []
+                return call, pick(lockable), self.lock_kind, *how
             if call == "fork" and len(world.processes) < MAX_PROCESSES:
                 return call, f"{process}.{number}"
             if call == "kill_mount":
@@ -214,9 +221,9 @@ class Sequence:
         if all(call in ATOMIC or call == "open" and rest[1] == "x" for _, call, *rest in calls):
             self.make(*calls)
         elif self.make(calls[0]) == "EAGAIN" and calls[0][1] == "lock":
-            process, _, fd, kind, _ = calls[0]
-            if not any(world.is_taken(process, fd, kind) for world in self.worlds):
-                self.make((process, "lock", fd, kind, True))
+            process, _, fd, kind, is_shared, _ = calls[0]
+            if not any(world.is_taken(process, fd, kind, is_shared) for world in self.worlds):
+                self.make((process, "lock", fd, kind, is_shared, True))
         self.look()
 
     def wait_for_logs(self):
