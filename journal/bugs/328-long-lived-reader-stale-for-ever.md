@@ -11,3 +11,5 @@ seen in between, and then `tail -F` opens the name again.
 **Test.** The script, and the read-only connections in the stress test of 309.
 
 **Cost.** A program that read only from the page cache got that error too, which is [799](799-estale-for-a-reader.md). Plain `tail -f` ends with it, and does not follow the rewrite.
+
+The count of three is a guess, but no answer rests on it: the reader has its own version or a true error either way.

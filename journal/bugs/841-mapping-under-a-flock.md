@@ -16,6 +16,19 @@ their read-ahead, and see `O_DIRECT` in `F_GETFL`.
 The script passed. But the kernel has one inode for a name, and takes the name from the earlier one: `/proc/PID/fd` called a file deleted as soon as anyone opened it again, and `realpath` of a running script's
 descriptor failed. The second reader of an 8 MiB file found none of its 2,048 pages cached. That harms every file with two readers, and was undone.
 
-To refuse the `flock` instead would break `flock FILE command`, whose waiters are each other's readers.
+**Second failed attempt.** A read of the old version that reached the mount waited while a lock was held through a descriptor that could not follow. The script then hung until it was killed: its holder waits for the
+other reader. A holder that touches the same page would hang too, since the kernel keeps a page locked while its read is under way.
+
+**Why no fix is left.** The kernel sends the mount no request for `mmap`, nor for a fault on a page that it has cached, and all mappings of one inode show the same pages. So once the other reader's mapping has a page,
+nothing keeps it from the holder. The mount can act at three moments only, and each takes away something that is documented:
+
+1. At the second open, by giving it another inode. Nothing shows yet that the file will be locked, so this is the first attempt.
+2. At the grant, by refusing or delaying it. Nothing shows yet that either will map the file: in the script neither has. So this must cover every grant beside a reader of the old version, such as `tail -f`.
+   That breaks `flock FILE command`, and "open the file again once you have the lock". To refuse only if a mapping exists already leaves the script failing, and breaks the same two for files that are mapped.
+3. At the other reader's fault. To wait is the second attempt. To fail it kills that reader with `SIGBUS`, and to give it new bytes garbles its version.
+
+A mount that may not trace has the same choice for plain reads. `FUSE_AUTO_INVAL_DATA` would show it each `read`, but not where in the file, so every read on that mount would have to wait in an outage as one at the end does.
+
+Readers that are [waiting for the lock](847-waiting-readers-kept-each-other-back.md) now follow together, so they no longer meet this bug.
 
 **Test.** `two-mappings-share-old-pages-under-a-flock.py`, which is expected to fail.
