@@ -61,6 +61,8 @@ pub struct View<'a> {
     pub(super) is_past: bool,
     /// The versions that had ended by then have been pruned.
     pub(super) history_begins: Time,
+    /// Whether those took its attributes of that time with them. Its permissions are known all the same.
+    lacks_attributes: bool,
 }
 
 /// Reads the state at `read_at`, and dates the answer `time`. They differ when the newest state is
@@ -111,16 +113,20 @@ impl<'a> View<'a> {
         let Some(last) = last else { return Ok(None) };
         let is_past = last.version.time > time || last.version.value.changed > time;
         let (entries, has_many_tombstones) = (last.entries as usize, last.has_many_tombstones());
+        let is_open_alike = time < history_begins && last.access_since <= time;
+        let lasting = is_open_alike.then(|| last.version.value.clone());
         let version = history::dir_at(state, id, last.version, time)?;
-        Ok(version.map(|it| View {
+        let lacks_attributes = version.is_none();
+        Ok(version.map(|it| it.value).or(lasting).map(|directory| View {
             state,
             id,
-            directory: it.value,
+            directory,
             entries,
             has_many_tombstones,
             time,
             is_past,
             history_begins,
+            lacks_attributes,
         }))
     }
 
@@ -176,6 +182,9 @@ impl Query for StatDir {
     }
 
     fn read(&self, view: &View, (): &mut ()) -> Result<Option<Result<Directory, No>>, Fault> {
+        if view.lacks_attributes {
+            return Ok(Some(Err(No::Pruned)));
+        }
         let mut directory = view.directory.clone();
         if directory.changed > view.time {
             directory.ctime = directory.ctime - directory.changed.since(view.time);

@@ -55,6 +55,21 @@ fn what_has_not_changed_can_be_read_before_the_history_begins() {
 }
 
 #[test]
+fn it_can_be_read_in_a_directory_that_has_been_touched_since_unless_that_has_other_permissions() {
+    let mut world = World::new();
+    let then = When::At(world.run(save(at(A, "same"), file(1))).unwrap());
+    for (mode, is_read) in [(0o755, true), (0o700, false)] {
+        let change = Change { mode: Some(mode), ..Change::default() };
+        let changed = world.run(Op::ChangeDir { dir: Resolved::handle(A), change }).unwrap();
+        world.on_shard(0, Command::Prune(changed));
+        let found = world.read(&lookup(at(A, "same"), then)).unwrap();
+        assert_eq!(found.err(), (!is_read).then_some(No::Pruned));
+        let stat = StatDir { scope: scope(Resolved::handle(A), then) };
+        assert_eq!(world.read(&stat), Some(Err(No::Pruned)));
+    }
+}
+
+#[test]
 fn a_directory_has_its_old_permissions_and_entries_at_an_old_time() {
     let mut world = World::new();
     let filled = world.run(save(at(A, "f"), file(1))).unwrap();
