@@ -9,7 +9,8 @@ short without a word.
 ## What we do
 
 The log and the store are set aside separately, since either is useful without the other. A store is first
-[salvaged](bugs/107-one-bad-block-cost-every-group.md): the groups that can be read whole are copied into its successor. Only the libraries' own
+[salvaged](bugs/107-one-bad-block-cost-every-group.md): the groups that can be read whole are copied into its successor. One that does not open is [rebuilt](bugs/825-a-bad-index-cost-the-whole-store.md),
+and [what a damaged journal loses](bugs/823-rot-in-the-stores-journal.md) is still in the log. Only the libraries' own
 errors count as damage. A fault that a machine raises stops the node and erases nothing, because a bug would raise
 it on every replica. Damage found in the store while running leaves a note for the next start. What is set aside is never deleted.
 

@@ -56,7 +56,7 @@ Reading fjall for the cause of that error found worse, which shutting a file sys
 program. Before each one it copies the directory as POSIX allows a cut to leave it: each unsynced name, and each unsynced sector, old or new. It needs no privileges. It found:
 
 * **A torn last write cost the whole store.** If a lost sector lies within one value and the batch's end has survived, fjall reports a wrong checksum and does not open.
-  We took that for damage, and set the store aside. One cut can do that to most of a set, whose logs are cut behind their stores. Now the journal is cut before that batch (`store/src/disk/torn.rs`).
+  We took that for damage, and set the store aside. One cut can do that to most of a set, whose logs are cut behind their stores. Now the journal is cut before that batch (`store/src/disk/journal.rs`).
 * **fjall does not sync the name of a new keyspace**, so a store could come back empty after its first synced writes. We sync it, and the data directory's own name.
 * **A kill, and then a cut, lost synced writes.** fjall builds on whatever the killed process left, without syncing it. We now sync its directories before it opens.
 

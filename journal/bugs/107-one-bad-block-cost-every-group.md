@@ -15,4 +15,4 @@ does not reach back to its state loses its proof, and knows of its loss. The new
 
 **Cost.** The node is down while it copies, and needs room for the copy. Without that room it stays down, and loses nothing.
 
-**Left.** Damage that keeps a store from opening at all, as in a table's index, still costs that node every group. Nothing scrubs a store.
+**Left.** Damage that keeps a store from opening at all is [823](823-rot-in-the-stores-journal.md) and [825](825-a-bad-index-cost-the-whole-store.md). Nothing scrubs a store.

@@ -1,22 +1,26 @@
-# 523: a voter whose disk is over half full never catches up
-
-**Open.**
+# 523: a voter whose disk was over half full never caught up
 
 **Showed.** A voter that used 60% of its disk was away until the log had moved on. It pulled snapshots, filled its disk, and stopped at every start.
 
 **Cause.** Snapshots are written beside the old states. fjall frees those only when their tombstones reach its last level, and a compaction needs room for its whole output.
 Under plain writes, a store of under 1 GB took up to 400 MB more for a moment.
 
-**Done.** `status` says when a metadata node's disk is nearly full, and operations.md says how much room it needs.
+**Fix.** An old state is still erased only once its successor is whole and synced. But the room comes back as the node goes along:
 
-**Failed attempts.** We limited the snapshots under way by the free room, and had the writer push the upper levels down in steps of 8 MiB tables once they took a share of that room.
-With an eighth, the script passed its one run, with a peak of 1,429 of 1,752 MiB. With a fifth both runs failed, and with a tenth and fewer levels both filled the disk. All ran on an overloaded machine. fjall's own
-compactions go on beside ours, and a compaction of one chosen range cannot be written outside the library. None of this was kept.
+- Unless the disk has room for two more stores, snapshots come in *waves* of neighbouring groups, of a third of the free room (`consensus/src/replica/pacing.rs`). The next wave waits until the store has given the room of the last back.
+  With almost no room none begins, so the node stays up and `status` says that its disk is nearly full.
+- The store runs its own compactions, with tables sized by the free room, and deletes their inputs at once (`store/src/disk/plan.rs`, `compactor.rs`).
+- Tables that hold only an old state are dropped whole.
 
-We did not try dropping the old states first, or a store that was set aside: either may be the last copy. A keyspace for each state would give room back at once, and is what to try next.
+**Why it is safe.** Compactions are still fjall's, with other settings. The one new write is the dropping of tables, which is outside the journal. So all earlier writes are first flushed to tables, and a store that
+[loses its journal](108-a-store-without-its-journal.md) cannot go back to a checkpoint that names the dropped state. A state that is partly dropped is garbage like one that is partly erased, and the next start finds it.
 
-That has not been built, and reading shows a danger in it. A keyspace, like fjall's `drop_range`, is dropped outside the journal. A store that [loses its journal](108-a-store-without-its-journal.md) goes on from its tables as an older store,
-whose checkpoint would then name a state that is gone, and rows would be missing without any error. So the new checkpoint must be in a table before the old state goes, and the numbers that show a missing write must cover every keyspace.
-A few fixed keyspaces, each with a share of the groups, need no dropping: each can be compacted whole, in that share of the room.
+**Test.** `voter-with-a-disk-over-half-full-never-catches-up.py`, `every_state_is_replaced_on_a_disk_that_is_over_half_full`, `with_little_room_states_are_replaced_in_waves_of_neighbours`, and
+`a_store_that_loses_its_journal_never_goes_back_to_a_state_that_it_has_discarded`.
 
-**Test.** `voter-with-a-disk-over-half-full-never-catches-up.py`, which is expected to fail.
+**Cost.** With little room, catching up writes the store about five times. With less than 32 GiB free, tables are smaller than fjall's 64 MiB, and so there are more of them.
+
+**Failed attempts.** Pushing the upper levels down beside fjall's own compactions passed one run of five. A sliding window of snapshots, in place of waves, leaked: a snapshot reached the last level before
+the tombstones of its old state, and those are too small for fjall ever to pick. Draining the levels for their sake wrote the store twelve times, and still filled the disk. A keyspace for each share of the groups was not built.
+
+**Left.** [824](824-no-room-for-a-second-copy.md).

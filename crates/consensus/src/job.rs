@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_protocol::{GroupId, NodeId, codec};
-use tidewater_store::{Batch, Changes, Fault, Overlay};
+use tidewater_store::{Batch, Changes, Fault, Overlay, Writes};
 
 use crate::layout::{Applied, Checkpoint, checkpoint_key};
 use crate::message::{Chunk, pair_bytes};
@@ -23,10 +23,14 @@ pub enum Job {
     Fetch(Vec<Fetch>),
     /// Writes and syncs checkpoints, each with the changes since the group's last one.
     Flush(Vec<(GroupId, Checkpoint, Option<Changes>)>),
+    /// Has all that was flushed settle, so that the log can be cut behind it.
+    Settle,
     /// Frees changes that have been flushed, which takes milliseconds.
     Discard(Vec<Changes>),
     /// Removes some keys of a generation that is not in use.
     Erase(Range<Bytes>),
+    /// Waits until the store has given back the room of those.
+    Reclaim,
     /// Reads a piece of a snapshot.
     ReadChunk { group: GroupId, to: NodeId, snapshot: Arc<Snapshot>, from: Bytes, max_bytes: usize },
     /// Writes a piece of a snapshot, without syncing.
@@ -42,10 +46,12 @@ pub enum Done {
         old: Vec<(GroupId, u64)>,
     },
     Fetched(Vec<(Fetch, Vec<Entry>)>),
-    Flushed(Vec<Changes>),
+    Flushed(Vec<Changes>, Writes),
+    Settled(Writes),
     Discarded,
     /// These keys have yet to be erased.
     Erased(Option<Range<Bytes>>),
+    Reclaimed,
     ChunkRead(GroupId, NodeId, Box<Chunk>),
     ChunkWritten(GroupId),
 }
@@ -90,24 +96,27 @@ impl Job {
                 store.write(batch, true)?;
                 let flushed: Vec<_> = groups.into_iter().filter_map(|(.., it)| it).collect();
                 flushed.iter().for_each(Changes::written);
-                Ok(Done::Flushed(flushed))
+                Ok(Done::Flushed(flushed, store.writes()))
             }
+            Job::Settle => store.settle().map(|()| Done::Settled(store.writes())),
             Job::Discard(changes) => {
                 drop(changes);
                 Ok(Done::Discarded)
             }
             Job::Erase(keys) => {
+                store.discard(keys.clone())?;
                 let found = store.scan(&keys.start, &keys.end).take(ERASE_KEYS);
                 let batch: Batch =
                     found.map(|pair| Ok((pair?.0, None))).collect::<Result<_, _>>()?;
                 let left = batch.get(ERASE_KEYS - 1).map(|(last, _)| last.clone()..keys.end);
                 store.write(batch, false).map(|()| Done::Erased(left))
             }
+            Job::Reclaim => store.reclaim().map(|()| Done::Reclaimed),
             Job::ReadChunk { group, to, snapshot, from, max_bytes } => {
                 Ok(Done::ChunkRead(group, to, Box::new(snapshot.chunk(from, max_bytes)?)))
             }
             Job::WriteChunk(group, batch) => {
-                store.write(batch, false).map(|()| Done::ChunkWritten(group))
+                store.write_bulk(batch).map(|()| Done::ChunkWritten(group))
             }
         }
     }

@@ -190,6 +190,7 @@ impl Ward {
                 Ok(()) => self.rename(&draft, &self.successor()).map_err(Trouble::other)?,
                 Err(Trouble { blame: Blame::Files, reason }) => {
                     tracing::error!(directory = %self.0.display(), reason, "nothing is salvaged");
+                    discard()?;
                 }
                 Err(Trouble { reason, .. }) => {
                     let reason = format!("it is damaged, and could not be copied: {reason}");

@@ -16,7 +16,7 @@
 //!    `run` are what it holds, and `resident` lets a reader avoid waiting for a slow disk.
 //!    `detached` lets it scan without holding up the writer.
 //! 4. `disk`: the real store, on fjall. `damage` says what becomes of files that are wrong, and
-//!    `sectors` tells those from a disk that fails.
+//!    `sectors` tells those from a disk that fails. `room` is how full that disk is.
 
 mod cache;
 mod damage;
@@ -25,6 +25,7 @@ mod disk;
 mod layer;
 mod overlay;
 mod resident;
+mod room;
 mod row;
 mod run;
 mod sectors;
@@ -37,10 +38,11 @@ pub use damage::{Trouble, Ward};
 pub use disk::{DiskStore, Salvage};
 pub use overlay::{Changes, Overlay};
 pub use resident::Miss;
+pub use room::Room;
 pub use run::IN_RUN;
 pub use sectors::write_again;
 pub use state::{Fault, MemoryState, Scan, State, Write};
-pub use store::{Batch, Source, Store};
+pub use store::{Batch, Source, Store, Writes};
 pub use stored::successor;
 
 #[cfg(test)]

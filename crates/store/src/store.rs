@@ -1,10 +1,11 @@
 //! What a disk has to provide to keep states.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Fault, Scan};
+use crate::{Fault, Room, Scan};
 
 /// Keys to set, or to remove where there is no value. No key is in it twice.
 pub type Batch = Vec<(Bytes, Option<Bytes>)>;
@@ -28,6 +29,18 @@ pub trait Source: Send + Sync {
     }
 }
 
+/// How far a store's writes have come, in numbers that only grow while it is open.
+///
+/// A write is first kept in a journal, which ends at its first bad bit. So whoever can make a write again
+/// should stay able to until it has *settled* in a table, where damage costs only the keys that it strikes.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Writes {
+    /// That of the last write.
+    pub last: u64,
+    /// Those up to this one have settled.
+    pub settled: u64,
+}
+
 /// Keys and values that outlive the process. Keys that start with 0xff are the store's own.
 pub trait Store: Source {
     /// Writes all of `batch` or none of it. A power cut loses only a suffix of the writes since the
@@ -36,4 +49,35 @@ pub trait Store: Source {
 
     /// The contents as they are now, whatever is written later.
     fn freeze(&self) -> Arc<dyn Source>;
+
+    /// How far the writes have come. Without a journal, each settles at once.
+    fn writes(&self) -> Writes {
+        Writes::default()
+    }
+
+    /// Returns once all writes so far have settled.
+    fn settle(&self) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// How full its disk lately was, if that can fill. It does not block.
+    fn room(&self) -> Option<Arc<Room>> {
+        None
+    }
+
+    /// Writes a part of a snapshot, without syncing. If room is short, it may wait for some.
+    fn write_bulk(&self, batch: Batch) -> Result<(), Fault> {
+        self.write(batch, false)
+    }
+
+    /// Removes any, all or none of `keys`, which must never be needed again, where that gives room back at
+    /// once. Some that were removed earlier may come back. No crash or damage undoes an earlier write but not this.
+    fn discard(&self, _keys: Range<Bytes>) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// Returns once the room of keys that snapshots have replaced has been given back.
+    fn reclaim(&self) -> Result<(), Fault> {
+        Ok(())
+    }
 }

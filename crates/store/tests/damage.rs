@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 use std::fs::{self, OpenOptions};
-use std::io::{Error, ErrorKind};
+use std::io::{Error, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 
 use tempfile::TempDir;
 use tidewater_store::{DiskStore, Source, Store, Trouble, Ward};
@@ -198,4 +199,86 @@ fn the_tables_of_a_store_that_lacks_a_small_file_are_set_aside_and_not_deleted()
         fs::write(aside.join(missing), bytes).unwrap();
         assert_eq!(keys_in(&Ward::new(aside)), 50, "{missing}");
     }
+}
+
+#[test]
+fn a_flipped_bit_in_a_journal_never_costs_what_has_settled() {
+    let row = |key: u8| vec![(vec![key].into(), Some(vec![key; 20].into()))];
+    let (directory, mut ends) = (TempDir::new().unwrap(), Vec::new());
+    let path = directory.path().join("sound");
+    let used = |path: &Path| {
+        let mut bytes = Vec::new();
+        fs::File::open(path.join("0.jnl")).unwrap().take(4096).read_to_end(&mut bytes).unwrap();
+        bytes.truncate(bytes.iter().rposition(|&it| it != 0).unwrap() + 1);
+        bytes
+    };
+    let store = DiskStore::open(Ward::new(path.clone()), 1 << 20).unwrap();
+    for key in 0..6 {
+        store.write(row(key), true).unwrap();
+        if key == 2 {
+            store.settle().unwrap();
+        }
+        ends.push(used(&path).len());
+    }
+    drop(store);
+    // In the second, the fourth and the last write: the two ends of its number, and its first value.
+    let flips = [0, 2, 4].into_iter().flat_map(|it| [5, 12, 40].map(|at| ends[it] + at));
+    for (at, is_sealed) in flips.flat_map(|at| [(at, false), (at, true)]) {
+        let copy = directory.path().join(format!("{at}-{is_sealed}"));
+        assert!(Command::new("cp").arg("-r").args([&path, &copy]).status().unwrap().success());
+        let mut journal = used(&copy);
+        journal[at] ^= 0x80;
+        let (old, new) = journal.split_at(if is_sealed { ends[3] } else { 0 });
+        fs::write(copy.join("0.jnl"), old).and(fs::write(copy.join("1.jnl"), new)).unwrap();
+
+        let open = || DiskStore::open_or_salvage(Ward::new(copy.clone()), 1 << 20, |_| Ok(()));
+        let store = open().unwrap();
+        let left = store.scan(&[], &[0xff]).count() as u8;
+        assert!(left >= 3, "{left} writes are left after a flip at {at}, {is_sealed}");
+        store.write(row(left), true).unwrap();
+        drop(store);
+        let store = open().unwrap();
+        let found = store.scan(&[], &[0xff]).map(|it| it.map(|(key, value)| (key, Some(value))));
+        assert!(found.map(Result::unwrap).eq((0..=left).flat_map(row)));
+    }
+}
+
+#[test]
+fn a_flipped_bit_behind_the_data_of_a_table_costs_nothing() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("sound");
+    let row = |key: u8| (vec![key].into(), Some(vec![key; 500].into()));
+    let store = DiskStore::open(Ward::new(path.clone()), 1 << 20).unwrap();
+    // The first table is compacted with the next four, and so compressed. The last rows are in the journal.
+    for keys in [0..40, 40..80, 80..120, 120..160, 160..200] {
+        store.write(keys.map(row).collect(), true).and_then(|()| store.settle()).unwrap();
+    }
+    store.reclaim().unwrap();
+    store.write((200..240).map(row).collect(), true).and_then(|()| store.settle()).unwrap();
+    store.write((240..250).map(row).collect(), true).unwrap();
+    drop(store);
+
+    let mut rebuilt = 0;
+    for table in fs::read_dir(path.join("keyspaces/1/tables")).unwrap() {
+        let name = Path::new("keyspaces/1/tables").join(table.unwrap().file_name());
+        let sound = fs::read(path.join(&name)).unwrap();
+        // Each block has a head of 33 bytes. The first that is not of data is the index.
+        let index = sound.windows(5).position(|it| it == b"LSM\x03\x01").unwrap();
+        for at in (index + 33..sound.len()).step_by(211) {
+            let copy = directory.path().join(format!("copy{rebuilt}"));
+            _ = fs::remove_dir_all(&copy);
+            assert!(Command::new("cp").arg("-r").args([&path, &copy]).status().unwrap().success());
+            let mut bytes = sound.clone();
+            bytes[at] ^= 1;
+            fs::write(copy.join(&name), bytes).unwrap();
+            let ward = Ward::new(copy);
+            let store = DiskStore::open_or_salvage(ward.clone(), 1 << 20, |_| Ok(())).unwrap();
+            let found =
+                store.scan(&[], &[0xff]).map(|it| it.map(|(key, value)| (key, Some(value))));
+            assert!(found.map(Result::unwrap).eq((0..250).map(row)), "byte {at} of {name:?}");
+            assert!((0..250).all(|key| store.get(&[key]).unwrap() == row(key).1));
+            rebuilt += ward.set_aside_so_far().len();
+        }
+    }
+    assert!(rebuilt > 5);
 }

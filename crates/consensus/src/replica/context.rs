@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_protocol::{Date, GroupId, HashMap, NodeId, Time};
-use tidewater_store::{Cache, Store};
+use tidewater_store::{Cache, Store, Writes};
 use tokio::sync::Semaphore;
 
 use super::download::MAX_DOWNLOADS;
+use super::pacing::Pacing;
 use super::testimony::Hearing;
 use crate::group::Shared;
 use crate::job::{Fetch, Job};
@@ -42,6 +43,9 @@ pub struct Context<M> {
     pub load: Loader<M>,
     /// Only to be read, by machines and snapshots.
     pub store: Arc<dyn Store>,
+    /// How far the store's writes had come when it last said, and whether a log waits for them to settle.
+    pub writes: Writes,
+    pub needs_settling: bool,
     pub cache: Arc<Cache>,
     pub links: Links,
     /// How many pulses there have been.
@@ -62,6 +66,7 @@ pub struct Context<M> {
     /// Leaders seal times until they have reached this one.
     pub seal_wanted: Time,
     pub download_slots: Arc<Semaphore>,
+    pub pacing: Pacing,
 
     /// Entries to be read back from the log: at most one fetch for each follower of each group.
     pub fetches: VecDeque<Fetch>,
@@ -101,6 +106,8 @@ impl<M> Context<M> {
             hearing: Hearing::new(config.has_witnesses),
             shared,
             load,
+            writes: store.writes(),
+            needs_settling: false,
             store,
             cache: Arc::new(Cache::new(config.limits.cache_bytes)),
             links: Links::new(
@@ -119,6 +126,7 @@ impl<M> Context<M> {
             wanted: HashMap::default(),
             seal_wanted: Time::ZERO,
             download_slots: Arc::new(Semaphore::new(MAX_DOWNLOADS)),
+            pacing: Pacing::default(),
             fetches: VecDeque::new(),
             ready_jobs: VecDeque::new(),
             garbage: VecDeque::new(),
@@ -128,6 +136,12 @@ impl<M> Context<M> {
             has_applied: false,
             members_changed: true,
         }
+    }
+
+    /// The results of jobs may overtake each other.
+    pub fn note_writes(&mut self, Writes { last, settled }: Writes) {
+        let known = self.writes;
+        self.writes = Writes { last: last.max(known.last), settled: settled.max(known.settled) };
     }
 
     pub fn must_hand_over(&self) -> bool {

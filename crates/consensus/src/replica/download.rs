@@ -75,17 +75,28 @@ impl<M: Machine> Replica<M> {
         if falls_short && self.download.as_ref().is_some_and(|it| it.is_in_vain(from, cut)) {
             self.abandon_download(cx);
         }
-        if falls_short
-            && !self.has_diverged
-            && self.download.is_none()
+        if !falls_short || self.has_diverged {
+            return;
+        }
+        self.keep_turn(cx);
+        if self.download.is_none()
             && let Ok(slot) = cx.download_slots.clone().try_acquire_owned()
+            && cx.store.room().is_none_or(|room| cx.pacing.admit(self.group, cx.pulse, &room))
         {
             tracing::debug!(group = %self.group, %from, "pulling a snapshot");
             let checkpoint = self.next_checkpoint(Applied::default());
             let stage = Stage::Pulling { source: from, from: Bytes::new(), since: cx.pulse };
             self.download =
                 Some(Download { checkpoint, stage, early: VecDeque::new(), _slot: Some(slot) });
+            self.keep_turn(cx);
             self.pull(cx);
+        }
+    }
+
+    fn keep_turn(&self, cx: &mut Context<M>) {
+        match self.is_blank() {
+            true => cx.pacing.forget(self.group),
+            false => cx.pacing.note(self.group, cx.pulse, self.download.is_some()),
         }
     }
 
@@ -133,6 +144,7 @@ impl<M: Machine> Replica<M> {
     }
 
     pub fn handle_chunk_written(&mut self, cx: &mut Context<M>) {
+        self.keep_turn(cx);
         let Some(Download { stage, early, .. }) = &mut self.download else { return };
         let (written, early) = (std::mem::replace(stage, Stage::Whole), std::mem::take(early));
         let Stage::Writing { source, next: Some(from), is_followed } = written else { return };
@@ -201,6 +213,7 @@ impl<M: Machine> Replica<M> {
     pub(super) fn end_install(&mut self, cx: &mut Context<M>) -> Result<(), Fault> {
         let Some(Download { checkpoint, .. }) = self.download.take() else { return Ok(()) };
         cx.garbage.push_back(state_keys(self.group, self.state.generation));
+        cx.pacing.forget(self.group);
         self.state = checkpoint;
         let at = self.state.applied.position;
         tracing::debug!(group = %self.group, time = ?self.state.applied.time, "replaced the state");
@@ -210,7 +223,7 @@ impl<M: Machine> Replica<M> {
         // Only the snapshot is known to be synced. The entries after it are written again.
         self.raft.raft_log.persisted = at.index;
         self.durability.installed(at.index);
-        self.flushes = Flushes::at(at.index);
+        self.flushes = Flushes::at(at.index, cx.writes.last);
         self.proof = self.proof.filter(|_| !self.is_blank());
         self.uploads.clear();
         self.proposals.abandon_after(0);
@@ -239,6 +252,7 @@ impl<M: Machine> Replica<M> {
     fn abandon_download(&mut self, cx: &mut Context<M>) {
         let generation = self.download.take().map(|download| download.checkpoint.generation);
         cx.garbage.extend(generation.map(|generation| state_keys(self.group, generation)));
+        cx.pacing.forget(self.group);
     }
 
     fn next_checkpoint(&mut self, applied: Applied) -> Checkpoint {

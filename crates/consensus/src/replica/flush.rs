@@ -2,7 +2,10 @@
 //!
 //! Entries are applied in memory. A *flush* syncs the changes since the last one, together with a
 //! checkpoint that says how far they go. Until then the log is the only durable copy of them, so it
-//! is never cut beyond the last flush.
+//! is never cut beyond the last flush. Nor is it cut beyond the last that has [settled](tidewater_store::Writes), or
+//! one bad bit in each voter's store would lose all that was flushed after it.
+
+use std::collections::VecDeque;
 
 use tidewater_store::{Changes, Fault};
 
@@ -16,12 +19,17 @@ pub struct Flushes {
     /// The applied index as last given to the store, and as last synced.
     given_index: u64,
     synced_index: u64,
+    /// The last that has settled, and each later one with the number of its write. Each of those has a
+    /// checkpoint in the store's memtable, which bounds them.
+    settled_index: u64,
+    unsettled: VecDeque<(u64, u64)>,
 }
 
 impl Flushes {
-    /// For a state that the store has whole, as of `index`.
-    pub fn at(index: u64) -> Flushes {
-        Flushes { given_index: index, synced_index: index }
+    /// For a state that the store has whole, as of `index`, since `write` or earlier.
+    pub fn at(index: u64, write: u64) -> Flushes {
+        let unsettled = [(write, index)].into();
+        Flushes { given_index: index, synced_index: index, settled_index: 0, unsettled }
     }
 }
 
@@ -51,12 +59,21 @@ impl<M: Machine> Replica<M> {
             contents.state.end_flush();
         }
         self.flushes.synced_index = self.flushes.given_index;
+        self.flushes.unsettled.push_back((cx.writes.last, self.flushes.synced_index));
         self.trim_log(cx);
         Ok(())
     }
 
-    /// How far the store has synced the state. The log is never cut beyond this.
+    /// How far the store has synced the state.
     pub(super) fn flushed_index(&self) -> u64 {
         self.flushes.synced_index
+    }
+
+    /// How far the state has settled. The log is never cut beyond this.
+    pub(super) fn settled_index(&mut self, cx: &Context<M>) -> u64 {
+        let Flushes { settled_index, unsettled, .. } = &mut self.flushes;
+        let count = unsettled.partition_point(|&(write, _)| write <= cx.writes.settled);
+        *settled_index = unsettled.drain(..count).next_back().map_or(*settled_index, |it| it.1);
+        *settled_index
     }
 }

@@ -48,7 +48,7 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Cuts the entries that nobody needs, and the excess of those kept for a follower that is away.
-    pub(super) fn trim_log(&mut self, cx: &Context<M>) {
+    pub(super) fn trim_log(&mut self, cx: &mut Context<M>) {
         let (flushed, limits) = (self.flushed_index(), cx.limits);
         let needed_after = self.kept_after().min(flushed);
         let is_present = |node| cx.links.is_in_touch(node) || self.uploads.contains_key(&node);
@@ -56,21 +56,24 @@ impl<M: Machine> Replica<M> {
         let index = needed_after
             .saturating_sub(limits.min_log_entries)
             .max(excess.min(self.lowest_need(is_present)))
-            .max(flushed.saturating_sub(MOST_ENTRIES));
+            .max(flushed.saturating_sub(MOST_ENTRIES))
+            .min(self.settled_index(cx));
         // A cut costs a write, so it waits until it is worth one.
         if index > self.tail().cut().index + limits.min_log_entries / 4 {
-            self.cut_log(index);
+            self.cut_log(cx, index);
         }
     }
 
     /// Cuts the log up to `index`, as far as no follower needs it.
-    pub fn cut_unneeded(&mut self, index: u64) {
-        self.cut_log(index.min(self.kept_after()));
+    pub fn cut_unneeded(&mut self, cx: &mut Context<M>, index: u64) {
+        self.cut_log(cx, index.min(self.kept_after()));
     }
 
-    /// Cuts the log, whoever needs it, but only behind a synced state.
-    pub fn cut_log(&mut self, index: u64) {
-        let index = index.min(self.flushed_index()).min(self.done_index());
+    /// Cuts the log, whoever needs it, but only behind a state that has settled. It asks for the rest to.
+    pub fn cut_log(&mut self, cx: &mut Context<M>, index: u64) {
+        let wanted = index.min(self.flushed_index()).min(self.done_index());
+        let index = wanted.min(self.settled_index(cx));
+        cx.needs_settling |= wanted > index.max(self.tail().cut().index);
         if index > self.tail().cut().index {
             self.raft.mut_store().cut_to(index);
             self.durability.is_record_stale = true;

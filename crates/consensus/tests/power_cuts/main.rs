@@ -189,6 +189,20 @@ fn syncs_that_fail_at_random_cost_a_data_directory_nothing() {
 
 #[test]
 fn a_store_keeps_all_that_is_sound_though_its_salvage_is_cut_short() {
+    cut_salvage_short(|ward, _| drop(ward.report(Trouble::damage("a checksum is wrong"))));
+}
+
+#[test]
+fn a_store_that_does_not_open_keeps_all_though_its_rebuilding_is_cut_short() {
+    cut_salvage_short(|_, directory| {
+        for table in std::fs::read_dir(directory.join("keyspaces/1/tables")).unwrap() {
+            let file = File::options().write(true).open(table.unwrap().path()).unwrap();
+            file.set_len(file.metadata().unwrap().len() - 10).and(file.sync_all()).unwrap();
+        }
+    });
+}
+
+fn cut_salvage_short(harm: impl Fn(&Ward, &Path)) {
     let ward = |directory: &Path| Ward::new(directory.join("ward"));
     let open = |directory: &Path| {
         let everything = || Bytes::new()..Bytes::from_static(&[0xff]);
@@ -199,10 +213,11 @@ fn a_store_keeps_all_that_is_sound_though_its_salvage_is_cut_short() {
     let supply = Supply::new(0);
     let store = open(supply.path()).unwrap();
     (1..=10).try_for_each(|number| put(&store, number, true)).unwrap();
+    store.settle().unwrap();
     drop(store);
     File::open(supply.path()).unwrap().sync_all().unwrap();
+    harm(&ward(supply.path()), &supply.path().join("ward"));
     supply.confirm(10);
-    ward(supply.path()).report(Trouble::damage("a checksum is wrong"));
     for successes in (20..).step_by(9) {
         supply.fail_after(successes, u32::MAX);
         let opened = open(supply.path()).map(|store| last_in_store(&store));

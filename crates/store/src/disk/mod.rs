@@ -1,22 +1,26 @@
 //! The real store, on fjall. The other files here each make up for something that fjall lacks.
 
+mod compactor;
 mod frozen;
+mod journal;
 mod latency;
 mod manifest;
 mod memtables;
+mod plan;
 mod read_ahead;
+mod rebuild;
 mod recovery;
 mod salvage;
-mod torn;
-mod write_halt;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fjall::{Database, Keyspace, PersistMode};
+use fjall::{AbstractTree, Database, Keyspace, PersistMode};
 use parking_lot::Mutex;
 
-use crate::{Batch, Fault, Scan, Source, Store, Trouble, Ward};
+use crate::{Batch, Fault, Room, Scan, Source, Store, Trouble, Ward, Writes};
+use compactor::Compactor;
 use frozen::Frozen;
 use latency::Latency;
 use memtables::Memtables;
@@ -29,6 +33,7 @@ const SERIAL_PREFIX: u8 = 0xff;
 
 /// A [`Store`] in a directory.
 pub struct DiskStore {
+    compactor: Compactor,
     tree: Tree,
     database: Database,
     memtables: Memtables,
@@ -71,8 +76,9 @@ impl DiskStore {
         Ok(DiskStore::new(ward, opened))
     }
 
-    fn new(ward: Ward, Opened { database, keys, serial }: Opened) -> DiskStore {
+    fn new(ward: Ward, Opened { compactor, database, keys, serial }: Opened) -> DiskStore {
         DiskStore {
+            compactor,
             tree: Tree { keys, ward },
             database,
             memtables: Memtables::default(),
@@ -97,7 +103,7 @@ impl DiskStore {
             }
         }
         let mut serial = self.serial.lock();
-        write_halt::make_room(&self.database, keys)?;
+        self.compactor.admit_write()?;
         if *serial > 0 {
             batch.remove(keys, serial_key(*serial));
         }
@@ -173,6 +179,73 @@ impl Store for DiskStore {
     fn freeze(&self) -> Arc<dyn Source> {
         Arc::new(Frozen::new(&self.database, self.tree.clone()))
     }
+
+    fn writes(&self) -> Writes {
+        let (tree, number) = (&self.tree.keys.tree, |it: Option<u64>| it.map_or(0, |it| it + 1));
+        let last = number(tree.get_highest_seqno());
+        Writes { last, settled: number(tree.get_highest_persisted_seqno()) }
+    }
+
+    fn settle(&self) -> Result<(), Fault> {
+        let last = self.writes().last;
+        let flush = || {
+            self.compactor.admit_write()?;
+            self.tree.keys.rotate_memtable()?;
+            self.compactor.wait_while(|| self.writes().settled < last)
+        };
+        flush().map_err(|error| self.tree.fault(error))
+    }
+
+    fn room(&self) -> Option<Arc<Room>> {
+        Some(self.compactor.room())
+    }
+
+    fn write_bulk(&self, batch: Batch) -> Result<(), Fault> {
+        self.compactor.admit_bulk().map_err(|error| self.tree.fault(error))?;
+        self.write(batch, false)
+    }
+
+    fn discard(&self, keys: Range<Bytes>) -> Result<(), Fault> {
+        let room = self.compactor.room();
+        let mut tables = room.tables.iter().map(|(table, _)| table);
+        if !tables.any(|it| keys.contains(it.start()) && keys.contains(it.end())) {
+            return Ok(());
+        }
+        // Tables are dropped outside the journal. A store that lost that must not go back to a time at which
+        // the keys were needed.
+        self.settle()?;
+        self.compactor.drop_tables(keys).map_err(|error| self.tree.fault(error))
+    }
+
+    fn reclaim(&self) -> Result<(), Fault> {
+        self.settle()?;
+        self.compactor.reclaim().map_err(|error| self.tree.fault(error))
+    }
+}
+
+#[test]
+fn a_store_that_loses_its_journal_never_goes_back_to_a_state_that_it_has_discarded() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("store");
+    let open = || DiskStore::open(Ward::new(path.clone()), 1 << 30).unwrap();
+    let state = |name: u8| -> Batch {
+        let rows = (0..200).map(|row| (vec![name, row].into(), Some(vec![row; 1000].into())));
+        rows.chain([(vec![0].into(), Some(vec![name].into()))]).collect()
+    };
+    let store = open();
+    store.write(state(1), true).and_then(|()| store.settle()).unwrap();
+    store.tree.keys.tree.major_compact(1, 0).unwrap();
+    drop(store);
+
+    let store = open();
+    store.write(state(2), true).unwrap();
+    store.discard(vec![1].into()..vec![2].into()).unwrap();
+    assert!(store.scan(&[1], &[2]).count() < 20);
+    drop(store);
+    std::fs::remove_file(path.join("0.jnl")).unwrap();
+    let store = open();
+    assert_eq!(store.get(&[0]).unwrap().unwrap(), vec![2]);
+    assert_eq!(store.scan(&[2], &[3]).count(), 200);
 }
 
 #[cfg(test)]

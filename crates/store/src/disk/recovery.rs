@@ -3,12 +3,14 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 
+use super::compactor::Compactor;
 use super::manifest::recover_manifest;
-use super::{SERIAL_PREFIX, serial_key, torn, trouble};
+use super::{SERIAL_PREFIX, journal, plan, serial_key, trouble};
 use crate::{Trouble, write_again};
 
 /// Small enough that replaying the journal at start takes about a second.
@@ -22,6 +24,7 @@ const ZEROS: &[u8] = &[0; 128 << 10];
 const CATALOG: &str = "0";
 
 pub struct Opened {
+    pub compactor: Compactor,
     pub database: Database,
     pub keys: Keyspace,
     /// The number of the last write.
@@ -48,7 +51,9 @@ pub fn recover(directory: &Path, memory_bytes: u64, workers: Workers) -> Result<
         }
     };
     let database = match open() {
-        Err(fjall::Error::JournalRecovery(_)) => torn::cut_journal(directory).map(|()| open())?,
+        Err(fjall::Error::JournalRecovery(_)) => {
+            journal::cut_journal(directory).map(|()| open())?
+        }
         opened => opened,
     };
     let database = database.map_err(trouble)?;
@@ -59,17 +64,24 @@ pub fn recover(directory: &Path, memory_bytes: u64, workers: Workers) -> Result<
         keys.insert(serial_key(0), []).map_err(trouble)?;
         database.persist(PersistMode::SyncAll).map_err(trouble)?;
     }
-    Ok(Opened { serial: last_serial(&keys)?, database, keys })
+    let serial = last_serial(&keys)?;
+    let compactor = match workers {
+        Workers::Usual => Compactor::start(&database, &keys),
+        Workers::None => Compactor::idle(&database, &keys),
+    };
+    Ok(Opened { compactor: compactor.map_err(trouble)?, database, keys, serial })
 }
 
 /// Makes durable what the last process left, and checks for what fjall would get wrong.
 fn prepare(directory: &Path) -> Result<(), Trouble> {
     sync_names(directory)?;
-    let (keyspaces, mut journals) = (list(&directory.join("keyspaces"))?, list(directory)?);
-    journals.retain(|path| path.extension().is_some_and(|it| it == "jnl"));
-    let (mut has_writes, mut with_manifest) = (false, Vec::new());
-    for journal in &journals {
-        has_writes |= write_used_part_again(journal)? > 0;
+    let (keyspaces, journals) =
+        (list(&directory.join("keyspaces"))?, journal::journals(directory)?);
+    let (mut has_writes, mut with_manifest, mut last_number) = (false, Vec::new(), None);
+    for path in &journals {
+        let used = write_used_part_again(path)?;
+        has_writes |= !used.is_empty();
+        last_number = journal::check_numbers(&used, last_number)?;
     }
     for keyspace in &keyspaces {
         has_writes |= !keyspace.ends_with(CATALOG) && !list(&keyspace.join("tables"))?.is_empty();
@@ -100,15 +112,15 @@ fn prepare(directory: &Path) -> Result<(), Trouble> {
     Ok(())
 }
 
-/// Makes a file durable up to the zeros at its end, and returns how many bytes that is.
-fn write_used_part_again(path: &Path) -> io::Result<usize> {
+/// Makes a file durable up to the zeros at its end, and returns those bytes.
+fn write_used_part_again(path: &Path) -> io::Result<Vec<u8>> {
     let (file, mut bytes) = (File::options().read(true).write(true).open(path)?, Vec::new());
     loop {
         let start = bytes.len();
         (&file).take(ZEROS.len() as u64).read_to_end(&mut bytes)?;
         if ZEROS.starts_with(&bytes[start..]) {
             bytes.truncate(bytes[..start].iter().rposition(|&it| it != 0).map_or(0, |at| at + 1));
-            return write_again(&file, &bytes).map(|()| bytes.len());
+            return write_again(&file, &bytes).map(|()| bytes);
         }
     }
 }
@@ -123,8 +135,9 @@ fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
 
 /// Every table's index and filter stay in memory, so that a get reads one block. They are about a
 /// fortieth of the store. In fjall's cache, the blocks that are read once would push them out.
-fn options(memory_bytes: u64) -> KeyspaceCreateOptions {
+pub fn options(memory_bytes: u64) -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
+        .compaction_strategy(Arc::new(plan::never()))
         .max_memtable_size(MEMTABLE_BYTES.min(memory_bytes))
         .data_block_compression_policy(CompressionPolicy::new([
             CompressionType::None,

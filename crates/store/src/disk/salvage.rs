@@ -2,12 +2,16 @@
 //!
 //! A bad block cannot be taken out of one of fjall's tables, and every compaction that meets it fails.
 //! But it harms only the keys that it holds, and the other replicas may each have a bad block elsewhere.
+//!
+//! A store that does not even open is [rebuilt](rebuild) instead.
 
+use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
 
+use super::rebuild::{self, Journals};
 use super::recovery::{Workers, recover};
 use super::{DiskStore, trouble};
 use crate::{Batch, Trouble, Ward};
@@ -30,7 +34,10 @@ impl Salvage {
         choose: impl Fn(&Salvage) -> Result<(), Trouble>,
     ) -> Result<(), Trouble> {
         let store = |opened| DiskStore::new(ward.clone(), opened);
-        let old = store(ward.judge(|it| recover(it, memory_bytes, Workers::None))?);
+        let old = match ward.judge(|it| recover(it, memory_bytes, Workers::None)) {
+            Err(trouble) if trouble.is_damage() => return rebuild(ward, draft, memory_bytes),
+            opened => store(opened?),
+        };
         let new = store(recover(draft, memory_bytes, Workers::Usual).map_err(Trouble::excused)?);
         let salvage = Salvage { old, new };
         choose(&salvage).map_err(Trouble::excused)?;
@@ -78,5 +85,22 @@ impl Salvage {
             Err(trouble) if trouble.is_damage() => Ok(None),
             read => read.map(Some),
         }
+    }
+}
+
+/// Makes a store in `draft` of the files of the ward's, which does not open.
+fn rebuild(ward: &Ward, draft: &Path, memory_bytes: u64) -> Result<(), Trouble> {
+    let attempt = |journals| {
+        ward.judge(|old| {
+            if draft.try_exists().map_err(Trouble::other)? {
+                fs::remove_dir_all(draft).map_err(Trouble::other)?;
+            }
+            rebuild::copy(old, draft, journals)?;
+            recover(draft, memory_bytes, Workers::None).map(drop)
+        })
+    };
+    match attempt(Journals::Kept) {
+        Err(trouble) if trouble.is_damage() => attempt(Journals::LeftOut),
+        outcome => outcome,
     }
 }

@@ -1,0 +1,32 @@
+//! How much room a store takes, and how much its disk has left.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+
+/// Room is short unless the disk has it for this many more stores. A guess.
+const AMPLE_STORES: u64 = 2;
+
+/// A recent look at a store's disk.
+#[derive(Debug, Default)]
+pub struct Room {
+    /// What the disk has left.
+    pub free_bytes: u64,
+    /// What the store's tables take.
+    pub held_bytes: u64,
+    /// The keys and the size of each table, but for the newest few, which each span all keys.
+    pub tables: Vec<(RangeInclusive<Bytes>, u64)>,
+}
+
+impl Room {
+    /// Whether the store could not simply be replaced beside itself.
+    pub fn is_short(&self) -> bool {
+        self.free_bytes / AMPLE_STORES < self.held_bytes
+    }
+
+    /// The size of the tables that may hold a key from `from` up to, but not including, `to`.
+    pub fn bytes_between(&self, from: &[u8], to: &[u8]) -> u64 {
+        let overlapping = self.tables.iter().filter(|(it, _)| it.start() < to && it.end() >= from);
+        overlapping.map(|(_, bytes)| bytes).sum()
+    }
+}

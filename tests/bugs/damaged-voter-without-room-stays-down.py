@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""A voter's store has a bad block, and its disk has no room for a second copy of the store. The voter stays down.
+
+Owed (P6): a damaged copy costs time. Instead: the node keeps the damaged store, which may be the last copy, while it fills
+a new one, and stops at every start until an operator gives it room. It needs leave to mount a tmpfs.
+"""
+import os, re, subprocess
+from rig import *
+
+B = "east-meta-2"
+
+with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 16) as c:
+    data, config, files = Path(c.nodes(name=B)[0]["data_dir"]), c.dir / "nodes" / f"{B}.toml", c.root / "files"
+    c.kill(B)
+    config.write_text(re.sub(r'cache = ".*"', 'cache = "16 MiB"', config.read_text()))
+    c.start(B)
+    files.mkdir()
+    for n in range(2000):
+        (files / str(n)).write_bytes(os.urandom(1000))
+    for n in range(20):
+        c.run("put", "-r", files, f"/{n}")
+    c.run("admin", "wait-healthy")
+    c.kill(B)
+
+    data.rename(c.root / "copy")
+    data.mkdir()
+    given(subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g,mode=700", "none", data]).returncode == 0, "no leave to mount")
+    c.mounts[data] = subprocess.Popen(["true"])
+    subprocess.run(["cp", "-a", f"{c.root}/copy/.", data], check=True)
+    subprocess.run(["mount", "-o", f"remount,size={shutil.disk_usage(data).used + (30 << 20)}", data], check=True)
+    with open(max((data / "store/keyspaces/1/tables").iterdir(), key=lambda it: it.stat().st_size), "r+b") as table:
+        table.seek(100_000)
+        table.write(b"rot")
+    (data / "store.damage").write_text("as a node leaves it when it meets the block")
+
+    def is_well():
+        if not c.nodes(name=B)[0]["pid"]:
+            c.attempt("dev", "start", c.dir, B)
+        return c.attempt("admin", "wait-healthy", "--timeout", "1s").returncode == 0
+
+    promise(within(15, is_well), "the voter is still down")
