@@ -9,6 +9,8 @@
 **Failed attempt.** We mounted with `default_permissions`. The script then held, and all three scripts of 204 failed: writes went to directories that their paths had left, which is worse. The kernel then asks for
 attributes in the middle of each walk, by the request that ends a `stat`, so the mount loses the hops that a write has to check. It would also cost a request for each component of every path.
 
+Two more attempts with that option are under [894](894-inotify-in-an-unreadable-directory.md). By reading, the only other thing that makes the kernel refuse the reopen is an inode that is marked bad, and the next lookup would then get another pipe.
+
 **Test.** Its script, which is expected to fail.
 
 **Cost.** None.
