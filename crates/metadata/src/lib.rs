@@ -15,13 +15,14 @@
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
 //! 5. In the background: `pruning`, which waits for `replication`, the `upkeep` of blocks, the
-//!    `registry` and its `map` and `stored_map`, `dates`, `founding` and `witnesses`.
+//!    `registry` and its `map` and `stored_map`, `dates`, `founding`, `witnesses` and `divergence`.
 //! 6. For operators: `status`, `data_disk`, `vitals` and `inspect`.
 
 mod ancestry;
 mod data_disk;
 mod dates;
 mod detached;
+mod divergence;
 mod fetcher;
 mod founding;
 mod hindsight;
@@ -148,6 +149,7 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
             tasks.push(env.spawn_owned(node.clone().hear_witnesses()));
             tasks.push(env.spawn_owned(node.clone().inform_witnesses()));
+            tasks.push(env.spawn_owned(node.clone().follow_leaps(store)));
             tasks.push(env.spawn_owned(node.clone().seal()));
             tasks.push(env.spawn_owned(node.clone().ask_for_seals()));
             tasks.push(env.spawn_owned(node.clone().coordinate()));

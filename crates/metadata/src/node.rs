@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::ancestry::AncestorCache;
 use crate::dates::Dates;
 use crate::detached::DetachedSteps;
+use crate::divergence::FollowedLeaps;
 use crate::fetcher::{Admission, Fetcher};
 use crate::layouts::FoundSpans;
 use crate::machine::{Group, Machine};
@@ -60,6 +61,7 @@ pub struct Node {
     pub tide: watch::Sender<Tide>,
     pub telling: Telling,
     pub witnesses: Witnesses,
+    pub followed_leaps: FollowedLeaps,
     pub requests: Requests,
     pub reads: ShardCounts,
     /// What it has found out about the cluster's past, for as long as it holds none itself.
@@ -88,6 +90,7 @@ impl Node {
             own.ok_or_else(|| StartError::Config(format!("the map has no metadata node {id}")))?;
 
         let (peers, tide) = (Peers::new(env.clone()), Tide::load(id, env.random(), &disks)?);
+        let followed_leaps = FollowedLeaps::load(&*disks.store)?;
         let witnesses = Witnesses::new(stored_map::load(&*disks.store)?);
         let (founding, fault) = (map.clone(), watch::Sender::new(None));
         let load = move |group, state: &dyn State| Machine::load(group, &founding, state);
@@ -110,6 +113,7 @@ impl Node {
             tide: watch::Sender::new(tide),
             telling: Telling::default(),
             witnesses,
+            followed_leaps,
             requests: Requests::default(),
             reads: ShardCounts::new(map.shards),
             may_bootstrap: watch::Sender::new(false),

@@ -10,7 +10,7 @@ use tidewater_lab::history::Outcome;
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::node::Vouch;
 use tidewater_protocol::registry::Care;
-use tidewater_protocol::{No, NodeKind, Role, User};
+use tidewater_protocol::{Method, No, NodeKind, Role, User};
 use tokio::time::sleep;
 
 use crate::{EAST, WEST, check};
@@ -281,6 +281,65 @@ fn nor_if_the_region_is_away_for_long() {
             },
         );
     }
+}
+
+/// The one node that returns has nothing that was lost, and a tide mark from the lost time.
+#[test]
+fn nor_if_only_a_node_that_lacks_the_file_is_back() {
+    let care = Care { abandon_after: Duration::from_secs(20), ..Care::DEV };
+    check(0..2, Shape { storage_nodes: 3, shards: 2, care, ..two_regions() }, async |cluster| {
+        let (east, west) = (cluster.caller(EAST).await?.client, cluster.caller(WEST).await?.client);
+        let (voters, learners) =
+            (cluster.nodes(EAST, NodeKind::Meta), cluster.nodes(WEST, NodeKind::Meta));
+        let storage = cluster.nodes(WEST, NodeKind::Storage);
+        cluster.until_storage_is_whole().await?;
+        sleep(2 * A_WHILE).await;
+        let images = voters.iter().map(|it| cluster.meta_disks(it.id).image()).collect();
+        sleep(4 * A_WHILE).await;
+        storage.iter().chain(&learners[..1]).for_each(|node| node.machine.stop(Death::Kill));
+        east.put("/lost", vec![7; 5000]).await.unwrap();
+        west.sync().await.unwrap();
+        learners[1..].iter().for_each(|node| node.machine.stop(Death::Kill));
+        roll_back(cluster, images);
+        sleep(A_WHILE).await;
+        vouch(cluster, &voters).await;
+        sleep(A_WHILE).await;
+        learners[0].start();
+        sleep(5 * care.abandon_after).await;
+
+        learners[1..].iter().chain(&storage).for_each(Node::start);
+        assert_eq!(west.get("/lost").await.unwrap(), vec![7; 5000]);
+        rebuild_the_west(cluster).await
+    });
+}
+
+/// The region has followed the primary since that rebooted, so its absence holds nothing back.
+#[test]
+fn abandoned_blocks_go_while_a_region_is_away_that_cannot_have_diverged() {
+    let care = Care { abandon_after: Duration::from_secs(20), ..Care::DEV };
+    check(0..2, Shape { storage_nodes: 3, shards: 2, care, ..two_regions() }, async |cluster| {
+        cluster.until_storage_is_whole().await?;
+        let voters = cluster.nodes(EAST, NodeKind::Meta);
+        let restart = async |death| {
+            voters.iter().for_each(|node| node.machine.stop(death));
+            voters.iter().for_each(Node::start);
+            sleep(A_WHILE).await;
+        };
+        restart(Death::PowerCut).await;
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        restart(Death::Kill).await;
+        let nodes = cluster.nodes(EAST, NodeKind::Storage);
+        let disks = || nodes.iter().flat_map(|node| cluster.storage_disks(node.id));
+        let writer = cluster.caller(EAST).await?;
+        let route = Route::around(Side::of([&writer.machine]));
+        cluster.world.afflict(route, Trouble::Censorship(Method::Mutate));
+        writer.client.with_timeout(A_WHILE).put("/abandoned", vec![7; 5000]).await.unwrap_err();
+        assert!(disks().any(|disk| !disk.blocks().is_empty()));
+        sleep(3 * care.abandon_after).await;
+        assert!(disks().all(|disk| disk.blocks().is_empty()));
+        cluster.world.mend(cut);
+        Ok(())
+    });
 }
 
 #[test]
