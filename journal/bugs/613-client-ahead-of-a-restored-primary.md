@@ -10,12 +10,15 @@ A diverged region cannot answer that question, so its clients keep their time un
 
 A client that reaches none of a set's nodes also asks, twice a second and in turn, its region's storage nodes and the metadata nodes of other regions. A storage node gives only addresses: the map must come from a metadata node.
 
+A client that notices nothing by the time, as when another region kept the clock going, kept its paths from the lost writes. So the shards now [break all paths](991-paths-by-a-tree-that-lost-writes.md) after a leap,
+and a client empties its cache when a node tells of a new leap, since a lost path can be dated later than that break.
+
 Moving the cluster's clock forward instead was rejected. Only a client or a wall clock knows how far, and neither may age open files and locks.
 
-**Test.** Three scenarios at the end of `simulated/old_regions.rs`, and `mount-cannot-write-after-the-primary-is-restored.py`.
+**Test.** Three scenarios at the end of `simulated/old_regions.rs`, the old client in `simulated/one_set_restored.rs`, and `mount-cannot-write-after-the-primary-is-restored.py`.
 
 **Cost.** One new call, `FindMetadata`. A write that was under way at the rewind, and whose first attempt got no answer, ends with an unknown outcome.
 
-**Left.** A client needs the new cluster file if no node that it knows of is left at all, or if it starts with a file whose addresses for its region are all gone. A client notices a restore only by the time: if the cluster's
-clock has already passed what it saw, as when another region stayed up, it keeps paths that it had cached from the lost writes.
+**Left.** A client needs the new cluster file if no node that it knows of is left at all, or if it starts with a file whose addresses for its region are all gone.
+A client that was idle from before a restore that set the clock back, until that had passed all it saw, can use a path from the lost writes until it next greets a node, which it does after its first answer.
 A lock that was granted in the lost time is given up with those writes, and no longer guards what its holder writes to other files.

@@ -57,6 +57,8 @@ pub(crate) struct Shared {
     pub requests: AtomicU64,
     pub rewinds: AtomicU64,
     pub rewound_at_sequence: AtomicU64,
+    /// The highest `leap` in any node's welcome.
+    pub leap: AtomicU64,
     pub clock: Clock,
     pub routing: Routing,
     pub spread: Spread,

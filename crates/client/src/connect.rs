@@ -85,6 +85,7 @@ impl Client {
             requests: 0.into(),
             rewinds: 0.into(),
             rewound_at_sequence: 0.into(),
+            leap: welcome.leap.into(),
             clock: Clock::new(reading),
             routing: Routing::new(
                 welcome,
@@ -231,6 +232,7 @@ impl Client {
         self.shared.clock.set(Reading { node: welcome.clock, asked, heard: Instant::now() });
         self.shared.clock.saw_tide_mark(welcome.mark);
         self.doubt_time(welcome.clock, asked);
+        self.doubt_paths(welcome.leap);
         self.shared.routing.learn(welcome);
     }
 

@@ -15,7 +15,7 @@ use crate::error::IsNo;
 use crate::path::{Ending, Path};
 use crate::read::{LastLink, Reached};
 use crate::retry::deadline_after;
-use crate::walk::Walk;
+use crate::walk::{TRIES_WITH_SHORTCUTS, Walk};
 use crate::{AsPath, Client, Result, run_steps};
 
 /// [`Client::remove_all`] empties so many directories at once, and removes so many entries of each.
@@ -113,7 +113,15 @@ impl Emptying<'_> {
         loop {
             let step = self.top.for_next_step();
             let call = List { scope: step.scope(dir.clone()), after, limit: List::MAX_LIMIT };
-            let Timed { time, value: page } = step.ask(&call.scope, &call).await?;
+            let listed = step.ask(&call.scope, &call).await;
+            // After lost writes a name can outlive its directory. Then only the name is left to remove.
+            if (listed.is_no(No::StalePath) || listed.is_no(No::NotFound))
+                && self.top.stale_tries >= TRIES_WITH_SHORTCUTS
+                && step.is_missing(dir.id).await?
+            {
+                return Ok(left);
+            }
+            let Timed { time, value: page } = listed?;
             dir.at = time;
             self.first_listed.lock().entry(dir.id).or_insert(time);
             after = page.entries.last().filter(|_| page.more).map(|(name, _)| name.clone());
@@ -121,6 +129,10 @@ impl Emptying<'_> {
             for (name, listed) in page.entries {
                 let entry = Place { dir: dir.clone(), name };
                 match listed {
+                    // They can also leave a directory with a second name inside itself.
+                    Listed::Directory(id) if dir.via.contains(&id) => {
+                        files.push(Op::RemoveDir { at: entry, emptied_after: None })
+                    }
                     Listed::Directory(id) => {
                         left.push(Subdirectory { dir: below(&dir, id), entry })
                     }

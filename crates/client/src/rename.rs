@@ -32,6 +32,7 @@ impl Client {
             if source.stands(&moved).await? {
                 return moved;
             }
+            target.note_if_missing().await?;
             target.start_over()?;
         }
     }

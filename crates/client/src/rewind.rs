@@ -37,6 +37,14 @@ impl Client {
         }
     }
 
+    /// Empties the cache of paths if writes may have been lost. The shards do break all paths then, but as of
+    /// their own time, and one from the lost writes may have a later date.
+    pub(crate) fn doubt_paths(&self, leap: u64) {
+        if self.shared.leap.fetch_max(leap, Ordering::Relaxed) < leap {
+            self.shared.paths.clear();
+        }
+    }
+
     async fn rewind_if_ahead(self) {
         let (shared, seen) = (&self.shared, self.seen());
         let Some(recount) = shared.clock.recount() else { return };

@@ -12,6 +12,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_protocol::node::CatchUp;
 use tidewater_protocol::read::{Answer, Found, Lookup, Resolve, Scope, StatDir};
 use tidewater_protocol::write::{Detour, Mutate};
@@ -60,6 +61,10 @@ pub(crate) struct Walk<'a> {
     pub has_written: bool,
     /// Whether its reads may miss what the primary had done when it began.
     may_lag: bool,
+    /// The directory that it stepped into last, once it has done without shortcuts.
+    entered: Mutex<Option<DirId>>,
+    /// One that was found not to exist, in an earlier try.
+    missing: Option<DirId>,
 }
 
 /// What a path means.
@@ -86,6 +91,8 @@ impl<'a> Walk<'a> {
             detours: Vec::new(),
             has_written: false,
             may_lag: client.region() != RegionId::PRIMARY,
+            entered: Mutex::default(),
+            missing: None,
         }
     }
 
@@ -179,8 +186,12 @@ impl<'a> Walk<'a> {
 
     /// Steps from `parent` into `id`, where the path as far as `end` led at time `at`.
     pub fn descend(&self, parent: Resolved, id: DirId, end: usize, at: Time) -> Resolved {
-        if self.client.past.is_some() {
+        // A name outlives its directory only if writes were lost. By a path the answer would be "stale" for ever.
+        if self.client.past.is_some() || self.missing == Some(id) {
             return Resolved::handle(id);
+        }
+        if self.stale_tries >= TRIES_WITH_SHORTCUTS {
+            *self.entered.lock() = Some(id);
         }
         let mut via = parent.via;
         // The root is always relied on. Another base may be closed to searching too.
@@ -325,6 +336,7 @@ impl<'a> Walk<'a> {
             _ => true,
         };
         if !stands {
+            self.note_if_missing().await?;
             self.start_over()?;
         }
         Ok(stands)
@@ -340,6 +352,24 @@ impl<'a> Walk<'a> {
             self.may_lag = false;
         }
         Ok(())
+    }
+
+    /// After a stale try that took no shortcut, finds out whether the directory that it ended in exists.
+    pub async fn note_if_missing(&mut self) -> Result<()> {
+        if let Some(id) = self.entered.get_mut().take()
+            && Box::pin(self.is_missing(id)).await?
+        {
+            self.missing = Some(id);
+        }
+        Ok(())
+    }
+
+    pub async fn is_missing(&self, id: DirId) -> Result<bool> {
+        match self.stat_dir(Resolved::handle(id)).await {
+            Ok(_) => Ok(false),
+            Err(Error::No(no, _)) => Ok(no == No::NotFound),
+            Err(error) => Err(error),
+        }
     }
 
     /// Looks at each detour again. What was the same before and after the answer was so at its

@@ -28,6 +28,7 @@ mod founding;
 mod hindsight;
 mod inspect;
 mod layouts;
+mod leaps;
 mod machine;
 mod map;
 mod node;
@@ -146,6 +147,7 @@ impl MetadataServer {
         tasks.extend(config.data_dir.map(|it| env.spawn_owned(node.clone().watch_data_disk(it))));
         if node.is_primary() {
             seals::routes(&node, &mut router);
+            leaps::routes(&node, &mut router);
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
             tasks.push(env.spawn_owned(node.clone().hear_witnesses()));
             tasks.push(env.spawn_owned(node.clone().inform_witnesses()));
@@ -153,6 +155,7 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().seal()));
             tasks.push(env.spawn_owned(node.clone().ask_for_seals()));
             tasks.push(env.spawn_owned(node.clone().coordinate()));
+            tasks.push(env.spawn_owned(node.clone().report_leaps()));
             tasks.push(env.spawn_owned(node.clone().count_uptime()));
             tasks.push(env.spawn_owned(node.clone().prune()));
             tasks.push(env.spawn_owned(node.clone().plan_volumes()));

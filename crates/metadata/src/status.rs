@@ -28,11 +28,13 @@ impl Node {
         let (map, seats) = (self.map(), self.host.seats());
         let leaders =
             seats.borrow().iter().filter_map(|(&group, it)| Some((group, it.leader?))).collect();
+        let leap = seats.borrow().values().map(|it| it.leap).max().unwrap_or_default();
         Ok(Welcome {
             map: (map.version > hello.map_version).then(|| (*map).clone()),
             clock: self.read_clock()?,
             mark: self.tide.borrow().mark(),
             leaders,
+            leap,
         })
     }
 

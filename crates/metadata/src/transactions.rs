@@ -13,7 +13,7 @@ use tidewater_consensus::{MAX_COMMAND_BYTES, Seat, Seats};
 use tidewater_protocol::write::{Mutate, Op, RequestId};
 use tidewater_protocol::{DirId, Failure, GroupId, HashMap, codec};
 use tidewater_tree::coordinator::{Command, Driver, Output, Reply, Txn};
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::sync::{Mutex, Notify, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::machine::TheCoordinator;
@@ -39,12 +39,20 @@ type Request = (Txn, oneshot::Sender<Reply>);
 pub struct Requests {
     sender: mpsc::Sender<Request>,
     receiver: Mutex<mpsc::Receiver<Request>>,
+    end_of_reign: Notify,
 }
 
 impl Default for Requests {
     fn default() -> Requests {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED);
-        Requests { sender, receiver: Mutex::new(receiver) }
+        Requests { sender, receiver: Mutex::new(receiver), end_of_reign: Notify::new() }
+    }
+}
+
+impl Requests {
+    /// Has a new driver take the place of this node's, if it has one.
+    pub fn end_reign(&self) {
+        self.end_of_reign.notify_one();
     }
 }
 
@@ -81,6 +89,7 @@ impl Node {
             let failure = tokio::select! {
                 biased;
                 Ok(_) = seats.wait_for(|seats| seat_in(seats) != seat) => continue,
+                () = self.requests.end_of_reign.notified() => continue,
                 Err(failure) = self.serve(seat, &mut requests) => failure,
             };
             tracing::debug!(%failure, "the coordinator's reign has ended");
@@ -185,10 +194,10 @@ impl<'a> Reigning<'a> {
         let is_wanted = is_time_to_tidy || self.driver.next_decision_in() == Some(Duration::ZERO);
         let command =
             (is_wanted && self.window.is_open(now)).then(|| self.driver.poll_command())??;
-        let Command::Advance { decide, .. } = &command else {
-            unreachable!("a driver only advances")
-        };
-        self.window.handle_departure(decide.len(), now);
+        // Any other command ends the reign.
+        if let Command::Advance { decide, .. } = &command {
+            self.window.handle_departure(decide.len(), now);
+        }
         Some(command)
     }
 

@@ -127,6 +127,7 @@ methods! {
     29 Wave: Meta,
     39 ConfirmMap: Meta,
     147 FindBlocks: Meta,
+    191 ReportLeap: Meta,
 
     // The time, from any metadata node.
     28 ReadClock: Reader | Storage,

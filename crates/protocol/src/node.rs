@@ -29,6 +29,8 @@ pub struct Welcome {
     pub mark: Time,
     /// The leaders that the node knows of.
     pub leaders: Vec<(GroupId, NodeId)>,
+    /// It rises whenever one of the node's groups may have lost writes, as in a restore.
+    pub leap: u64,
 }
 
 /// Asks a storage node for the addresses of its region's metadata nodes.

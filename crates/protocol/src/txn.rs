@@ -28,13 +28,23 @@ pub struct Steps {
     pub number: u64,
     /// Applied first, since they free what the prepares may need.
     pub settles: Vec<Settle>,
-    /// Whether the intents that are left from earlier reigns are all undecided, and are to be
+    /// Given if the intents that are left from earlier reigns are all undecided, and are to be
     /// dropped.
-    pub sweep: bool,
+    pub sweep: Option<Sweep>,
     /// Applied last.
     pub prepares: Vec<Prepare>,
 }
 call!(Steps => Vec<Vote>);
+
+/// What a new reign tells each shard once.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sweep {
+    /// When the paths through the root last broke, or zero.
+    pub paths_broke: Time,
+    /// The coordinator's checksum of what earlier reigns did to directories on this shard. If the shard's
+    /// differs, its reply begins with a vote that has only [`Fact::Tally`].
+    pub tally: u64,
+}
 
 /// Batches for shards that one node is thought to lead, in one call. The reply has the votes of
 /// each batch, or `None` for one that failed or took too long. That one may yet be applied.
@@ -93,8 +103,10 @@ pub enum Question {
     ShareAgainst(Inode, Ranges, Option<LeaseId>),
     /// The extended attributes of a directory.
     Xattrs(DirId),
-    /// Where a directory is. Only a coordinator that has lost writes needs to ask.
+    /// Where a directory is. This and the next are asked only after some group has lost writes.
     Directory(DirId),
+    /// Which name the second directory has in the first.
+    NameOf(DirId, DirId),
 }
 
 /// What a shard found under a [`Lock`].
@@ -120,6 +132,10 @@ pub enum Fact {
     No(No),
     /// The first directory is in the second, and has these permissions.
     Directory(DirId, DirId, Access),
+    /// The first directory lists the second under this name, or not at all.
+    NameOf(DirId, DirId, Option<Name>),
+    /// The shard's checksum is so much more than [`Sweep::tally`], so one of the two has lost writes.
+    Tally(u64),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, or if a

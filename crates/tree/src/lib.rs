@@ -40,6 +40,7 @@ mod outcomes;
 pub mod registry;
 mod rules;
 pub mod shard;
+mod tally;
 
 pub use coordinator::Coordinator;
 pub use inspection::Inspection;

@@ -59,7 +59,7 @@ impl Rogue<'_> {
             reign: self.txn.reign,
             number: 0,
             settles,
-            sweep: false,
+            sweep: None,
             prepares,
         };
         let votes = self.cluster.block_on(self.client.call_leader(steps.shard.into(), &steps));

@@ -4,21 +4,23 @@
 //! the client and the effects for the shards are stored in the same write, so there is never one
 //! without the other.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::txn::{Effect, Fact, Vote};
+use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Vote};
 use tidewater_protocol::write::{Mutate, Op};
-use tidewater_protocol::{Date, DateOffset, DirId, Entry, No, Time, Timed, TxnId};
+use tidewater_protocol::{Date, DateOffset, Entry, No, ShardId, Time, Timed, TxnId};
 use tidewater_store::{Fault, State};
 
 use super::reach::{self, Reach};
 use super::{Coordinator, Reply, Txn, adoption, dirs};
 use crate::rules::{Case, Plan};
 use crate::table::Table;
+use crate::tally;
 
 /// Each decision stays here until all of its shards have logged their settles.
 pub const UNSETTLED: Table<TxnId, Decision> = Table::new(b't');
+
+/// The [checksum](tally) of each shard, by its number.
+pub const TALLIES: Table<u64, u64> = Table::new(b's');
 
 /// A transaction that is ready for its decision.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +30,8 @@ pub struct Prepared {
     pub(super) reach: Reach,
     /// The votes of those shards, in one.
     pub(super) vote: Vote,
+    /// Its locks on whole directories, and on the paths through them.
+    pub(super) on_dirs: Vec<Lock>,
 }
 
 /// What came of a [`Prepared`] transaction.
@@ -38,8 +42,8 @@ pub enum Verdict {
     /// It moves a directory, and more shards hold something below that than when it was prepared.
     NeedsMoreShards(Box<Txn>),
     /// The shards' directories differ from the coordinator's. It ends with no effects and no answer, and
-    /// begins again with questions about these.
-    BeginsAgain(Box<Txn>, BTreeSet<DirId>, Decision),
+    /// begins again with these questions.
+    BeginsAgain(Box<Txn>, Vec<Question>, Decision),
 }
 
 /// What the shards of a transaction must be told.
@@ -61,7 +65,7 @@ impl Coordinator {
         state: &mut dyn State,
         now: &mut Time,
         offset: DateOffset,
-        Prepared { txn, reach, vote }: Prepared,
+        Prepared { txn, reach, vote, on_dirs }: Prepared,
     ) -> Result<Verdict, Fault> {
         // The commit time is after every vote, so no shard has called it safe yet. And it is after
         // every earlier decision, so the order of commit times is the order in which these checks
@@ -74,17 +78,24 @@ impl Coordinator {
             Some(reply) => (reply, Vec::new()),
             None => {
                 let ruling = judge(state, time, offset.date_of(time), &txn, &vote)?;
+                let is_doubted = dirs::is_doubted(state)?;
                 let is_in_doubt = match ruling {
                     Err(No::TooLate) => false,
                     Err(No::NotFound | No::StalePath) => true,
-                    _ => vote.facts.iter().any(|fact| matches!(fact, Fact::Directory(..))),
+                    _ => is_doubted,
                 };
-                if is_in_doubt
-                    && let Some(doubted) = adoption::mend(state, time, &txn.request, &vote.facts)?
-                {
+                let mut questions = match is_in_doubt {
+                    true => adoption::mend(state, time, &txn.request, &vote.facts)?,
+                    false => None,
+                };
+                // Another transaction has mended the tree since the locks were chosen.
+                if is_doubted && ruling.as_ref().is_ok_and(|it| !is_locked(&it.effects, &on_dirs)) {
+                    questions.get_or_insert_default();
+                }
+                if let Some(questions) = questions {
                     let decision = Decision { time, offset, reach, effects: Vec::new() };
-                    self.store(state, vote.txn, &decision);
-                    return Ok(Verdict::BeginsAgain(Box::new(txn), doubted, decision));
+                    self.store(state, vote.txn, &decision)?;
+                    return Ok(Verdict::BeginsAgain(Box::new(txn), questions, decision));
                 }
                 let (value, effects) = match ruling {
                     Ok(Plan { effects, made }) => (Ok(made), effects),
@@ -100,14 +111,38 @@ impl Coordinator {
             }
         };
         let decision = Decision { time, offset, reach, effects };
-        self.store(state, vote.txn, &decision);
+        self.store(state, vote.txn, &decision)?;
         Ok(Verdict::Decided(reply, decision))
     }
 
-    fn store(&mut self, state: &mut dyn State, txn: TxnId, decision: &Decision) {
+    fn store(
+        &mut self,
+        state: &mut dyn State,
+        txn: TxnId,
+        decision: &Decision,
+    ) -> Result<(), Fault> {
         UNSETTLED.insert(state, &txn, decision);
         self.unsettled += 1;
+        let counted = decision.effects.iter().filter(|effect| tally::counts(effect));
+        let shards: Vec<_> = counted.map(|it| reach::shard_of_effect(self.shards, it)).collect();
+        let is_counted = |it: &&ShardId| shards.contains(&None) || shards.contains(&Some(**it));
+        for shard in decision.reach.iter().filter(is_counted).map(|shard| shard.0.into()) {
+            let sum = TALLIES.get(state, &shard)?.unwrap_or_default();
+            TALLIES.put(state, &shard, &tally::add(sum, decision.time));
+        }
+        Ok(())
     }
+}
+
+/// Whether `locks` has those that the directories need which `effects` remove, move or close.
+fn is_locked(effects: &[Effect], locks: &[Lock]) -> bool {
+    effects.iter().all(|effect| match *effect {
+        Effect::RemoveDir(dir, _) => locks.contains(&Lock::Directory(dir)),
+        // A path through a second name that is only dropped leads to the right directory until it breaks.
+        Effect::BreakPaths(_) if matches!(effects, [Effect::MoveOut(..), _]) => true,
+        Effect::BreakPaths(dir) => locks.contains(&Lock::PathsThrough(dir)),
+        _ => true,
+    })
 }
 
 /// Checks the request's paths, and puts the shards' facts and the coordinator's own before the
@@ -133,7 +168,7 @@ fn judge(
             _ => return Ok(Err(dir.gone())),
         }
     }
-    let mut fits_in_tree = Ok(());
+    let (mut fits_in_tree, mut second_name) = (Ok(()), None);
     for fact in &vote.facts {
         let Fact::Entry(parent, name, Entry::Directory(dir)) = fact else { continue };
         // The locks on a directory were chosen by the coordinator's tree. That and the shard differ only
@@ -141,7 +176,13 @@ fn judge(
         if matches!(op, Op::Move { .. } | Op::RemoveDir { .. })
             && dirs::child(state, *parent, name)? != Some(*dir)
         {
-            return Ok(Err(No::NotFound));
+            if !matches!(op, Op::RemoveDir { .. })
+                || !dirs::is_doubted(state)?
+                || !dirs::has_other_name(state, (*parent, name), *dir)?
+            {
+                return Ok(Err(No::NotFound));
+            }
+            second_name = Some([Effect::MoveOut(*parent, name.clone()), Effect::BreakPaths(*dir)]);
         }
         known.extend(dirs::access(state, *dir)?.map(|access| (*dir, access)));
         if let Op::Move { from, to, .. } = op
@@ -156,7 +197,7 @@ fn judge(
         }
     }
     let (new_dir, fits_in_tree) = (Some(txn.new_dir), Some(fits_in_tree));
-    Ok(Case {
+    let case = Case {
         op,
         user,
         bulk: txn.request.bulk,
@@ -166,8 +207,14 @@ fn judge(
         dirs: &known,
         new_dir,
         fits_in_tree,
-    }
-    .plan())
+    };
+    // A directory that a restore has left with two names loses only this one, whatever is in it.
+    Ok(match (case.plan(), second_name) {
+        (Ok(_) | Err(No::NotEmpty | No::Occupied(_)), Some(effects)) => {
+            Ok(Plan { effects: effects.into(), made: None })
+        }
+        (ruling, _) => ruling,
+    })
 }
 
-pin_tables!(UNSETTLED);
+pin_tables!(UNSETTLED, TALLIES);

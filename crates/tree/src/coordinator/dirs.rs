@@ -9,7 +9,7 @@ use tidewater_store::{Fault, State};
 
 use crate::Inspection;
 use crate::rules::ROOT_ACCESS;
-use crate::table::{Cell, Table};
+use crate::table::Table;
 
 /// A removed directory leaves `None`, so that its id is not used again.
 const DIRS: Table<DirId, Option<Dir>> = Table::new(b'd');
@@ -17,9 +17,6 @@ const DIRS: Table<DirId, Option<Dir>> = Table::new(b'd');
 /// The directory under each name, with the time at which it got there. Having that time here saves
 /// [`trace`] a read of the last directory's row in [`DIRS`].
 const CHILDREN: Table<(DirId, Name), Timed<DirId>> = Table::in_runs(b'e');
-
-/// Set for good once a shard has known better than this tree, which may then lack more.
-const INCOMPLETE: Cell<bool> = Table::new(b'i');
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Dir {
@@ -30,10 +27,14 @@ struct Dir {
     broke: Time,
     /// When it was made, or its place or permissions last changed.
     changed: Time,
+    /// When it got its place, or that was last [confirmed](super::adoption). The root has the time at which the tree
+    /// was last doubted, or zero, and only a place that is at least as new counts.
+    placed: Time,
 }
 
 fn get(state: &dyn State, id: DirId) -> Result<Option<Dir>, Fault> {
-    let root = Dir { parent: id, access: ROOT_ACCESS, broke: Time::ZERO, changed: Time::ZERO };
+    let (broke, changed, placed) = Default::default();
+    let root = Dir { parent: id, access: ROOT_ACCESS, broke, changed, placed };
     Ok(DIRS.get(state, &id)?.flatten().or((id == DirId::ROOT).then_some(root)))
 }
 
@@ -45,8 +46,14 @@ pub fn access(state: &dyn State, id: DirId) -> Result<Option<Access>, Fault> {
     Ok(get(state, id)?.map(|dir| dir.access))
 }
 
-pub fn parent(state: &dyn State, id: DirId) -> Result<DirId, Fault> {
-    Ok(existing(state, id)?.parent)
+pub fn parent(state: &dyn State, id: DirId) -> Result<Option<DirId>, Fault> {
+    Ok(get(state, id)?.map(|dir| dir.parent))
+}
+
+/// The parent, unless the tree has been doubted since the directory was put there.
+pub fn confirmed_parent(state: &dyn State, id: DirId) -> Result<Option<DirId>, Fault> {
+    let doubted = existing(state, DirId::ROOT)?.placed;
+    Ok(get(state, id)?.filter(|dir| dir.placed >= doubted).map(|dir| dir.parent))
 }
 
 pub fn child(state: &dyn State, parent: DirId, name: &Name) -> Result<Option<DirId>, Fault> {
@@ -54,7 +61,7 @@ pub fn child(state: &dyn State, parent: DirId, name: &Name) -> Result<Option<Dir
 }
 
 /// Whether no directory has ever had this id, as far as this tree knows.
-pub fn is_unused(state: &dyn State, id: DirId) -> Result<bool, Fault> {
+fn is_unused(state: &dyn State, id: DirId) -> Result<bool, Fault> {
     Ok(id != DirId::ROOT && DIRS.get(state, &id)?.is_none())
 }
 
@@ -66,28 +73,78 @@ pub fn unused_id(state: &dyn State, mut id: DirId) -> Result<DirId, Fault> {
     Ok(id)
 }
 
-/// Whether the shards are known to have had directories that this tree lacked.
-pub fn may_be_incomplete(state: &dyn State) -> Result<bool, Fault> {
-    Ok(INCOMPLETE.get(state, &())?.is_some())
+/// Whether this tree and the shards have ever been found to differ.
+pub fn is_doubted(state: &dyn State) -> Result<bool, Fault> {
+    Ok(existing(state, DirId::ROOT)?.placed > Time::ZERO)
 }
 
-/// Takes in a directory that only its shard knows, without a name. Says whether it did, which takes a
-/// known parent.
+/// Has no place count until it is confirmed, and no path that was resolved before.
+pub fn doubt(state: &mut dyn State, time: Time) -> Result<(), Fault> {
+    let root = existing(state, DirId::ROOT)?;
+    DIRS.put(state, &DirId::ROOT, &Some(Dir { placed: time, broke: time, ..root }));
+    Ok(())
+}
+
+pub fn doubt_unless_doubted(state: &mut dyn State, time: Time) -> Result<(), Fault> {
+    if is_doubted(state)? { Ok(()) } else { doubt(state, time) }
+}
+
+pub fn break_all_paths(state: &mut dyn State, time: Time) -> Result<(), Fault> {
+    let root = existing(state, DirId::ROOT)?;
+    DIRS.put(state, &DirId::ROOT, &Some(Dir { broke: time, ..root }));
+    Ok(())
+}
+
+/// When the paths through the root last broke, which are all paths.
+pub fn all_paths_broke(state: &dyn State) -> Result<Time, Fault> {
+    Ok(existing(state, DirId::ROOT)?.broke)
+}
+
+/// Whether this tree has no such directory, and only its shard can say that there is none.
+pub fn may_be_lost(state: &dyn State, id: DirId) -> Result<bool, Fault> {
+    Ok(get(state, id)?.is_none() && (is_unused(state, id)? || is_doubted(state)?))
+}
+
+/// Takes in a directory that only the shards know, without a name.
 pub fn adopt(
     state: &mut dyn State,
     time: Time,
-    (id, parent, access): (DirId, DirId, Access),
-) -> Result<bool, Fault> {
-    let fits = is_unused(state, id)? && get(state, parent)?.is_some();
-    if fits {
-        DIRS.put(state, &id, &Some(Dir { parent, access, broke: Time::ZERO, changed: time }));
-        INCOMPLETE.put(state, &(), &true);
-    }
-    Ok(fits)
+    id: DirId,
+    parent: DirId,
+    access: Access,
+) -> Result<(), Fault> {
+    let (broke, placed) = (Time::ZERO, Time::ZERO);
+    DIRS.put(state, &id, &Some(Dir { parent, access, broke, changed: time, placed }));
+    doubt_unless_doubted(state, time)
 }
 
-/// Gives a directory the name that the shards have for it, in place of any other. Says whether it did,
-/// which it does not if that would make a cycle.
+/// Gives a directory the permissions that its shard has for it. Says whether those were others.
+pub fn correct_access(
+    state: &mut dyn State,
+    time: Time,
+    id: DirId,
+    access: Access,
+) -> Result<bool, Fault> {
+    let Some(dir) = get(state, id)?.filter(|dir| dir.access != access) else { return Ok(false) };
+    DIRS.put(state, &id, &Some(Dir { access, changed: time, ..dir }));
+    Ok(true)
+}
+
+/// Whether a confirmed way leads from the root to `id` that does not end in this name.
+pub fn has_other_name(
+    state: &dyn State,
+    (parent, name): (DirId, &Name),
+    id: DirId,
+) -> Result<bool, Fault> {
+    if child(state, parent, name)? == Some(id) {
+        return Ok(false);
+    }
+    let Some(other) = confirmed_parent(state, id)? else { return Ok(false) };
+    Ok(may_move_into(state, id, other)?.is_ok())
+}
+
+/// Confirms the name that a shard has for a directory, in place of any other. Says whether it did, which it
+/// does not if confirmed places would then make a cycle.
 pub fn relink(
     state: &mut dyn State,
     time: Time,
@@ -95,18 +152,24 @@ pub fn relink(
     id: DirId,
 ) -> Result<bool, Fault> {
     let Some(dir) = get(state, id)? else { return Ok(false) };
-    if may_move_into(state, id, parent)?.is_err() {
+    if may_move_into(state, id, parent)? == Err(No::IntoItself) {
         return Ok(false);
     }
-    let is_other =
-        |row: &Result<(_, Timed<DirId>), _>| matches!(row, Ok((_, it)) if it.value != id);
-    let old = CHILDREN.scan(state, &dir.parent, &()).find(|row| !is_other(row)).transpose()?;
-    if let Some((old, _)) = old {
-        CHILDREN.delete(state, &old);
+    let displaced = child(state, parent, name)?;
+    if displaced != Some(id) {
+        let is_other =
+            |row: &Result<(_, Timed<DirId>), _>| matches!(row, Ok((_, it)) if it.value != id);
+        let old = CHILDREN.scan(state, &dir.parent, &()).find(|row| !is_other(row)).transpose()?;
+        if let Some((old, _)) = old {
+            CHILDREN.delete(state, &old);
+        }
+        CHILDREN.put(state, &(parent, name.clone()), &Timed { time, value: id });
+        if let Some(other) = displaced {
+            let unplaced = Dir { placed: Time::ZERO, ..existing(state, other)? };
+            DIRS.put(state, &other, &Some(unplaced));
+        }
     }
-    CHILDREN.put(state, &(parent, name.clone()), &Timed { time, value: id });
-    DIRS.put(state, &id, &Some(Dir { parent, changed: time, ..dir }));
-    INCOMPLETE.put(state, &(), &true);
+    DIRS.put(state, &id, &Some(Dir { parent, changed: time, placed: time, ..dir }));
     Ok(true)
 }
 
@@ -127,14 +190,15 @@ pub fn may_move_into(
     dir: DirId,
     mut target: DirId,
 ) -> Result<Result<(), No>, Fault> {
+    let doubted = existing(state, DirId::ROOT)?.placed;
     for _ in 0..=MAX_DEPTH {
         match target {
             _ if target == dir => return Ok(Err(No::IntoItself)),
             DirId::ROOT => return Ok(Ok(())),
             _ => match get(state, target)? {
-                Some(found) => target = found.parent,
-                // It was removed as empty, by the word of a shard that had lost what was in it.
-                None => return Ok(Err(No::NotFound)),
+                Some(found) if found.placed >= doubted => target = found.parent,
+                // Writes have been lost, and no way to it is confirmed.
+                _ => return Ok(Err(No::NotFound)),
             },
         }
     }
@@ -168,13 +232,16 @@ pub fn resolve(
     Ok(follow(&trace(state, names)?, user, time))
 }
 
-/// The links along `names` from the root, as far as they are directories.
+/// The links along `names` from the root, as far as they are directories. A tree that has been doubted gives none.
 pub fn trace(state: &dyn State, names: &[Name]) -> Result<Vec<Link>, Fault> {
     let mut links = Vec::new();
     let mut id = DirId::ROOT;
     for name in names.iter().take(MAX_DEPTH) {
         let Some(child) = CHILDREN.get(state, &(id, name.clone()))? else { break };
-        let Dir { access: gate, changed, .. } = existing(state, id)?;
+        let Dir { access: gate, changed, placed, .. } = existing(state, id)?;
+        if id == DirId::ROOT && placed > Time::ZERO {
+            break;
+        }
         id = child.value;
         links.push(Link { id, gate, since: changed.max(child.time) });
     }
@@ -203,12 +270,13 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
     for effect in effects {
         match effect {
             Effect::MakeDir(id, _, access) => {
-                let dir = Dir { parent: DirId::ROOT, access: *access, broke: time, changed: time };
+                let (parent, access) = (DirId::ROOT, *access);
+                let dir = Dir { parent, access, broke: time, changed: time, placed: time };
                 DIRS.put(state, id, &Some(dir));
             }
             Effect::Put(parent, name, Entry::Directory(id)) => {
                 CHILDREN.put(state, &(*parent, name.clone()), &Timed { time, value: *id });
-                update(state, id, &|dir| Dir { parent: *parent, ..dir })?;
+                update(state, id, &|dir| Dir { parent: *parent, placed: time, ..dir })?;
             }
             Effect::Remove(parent, name, _) | Effect::MoveOut(parent, name) if ends_a_link => {
                 CHILDREN.delete(state, &(*parent, name.clone()));
@@ -245,4 +313,4 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
     })
 }
 
-pin_tables!(DIRS, CHILDREN, INCOMPLETE);
+pin_tables!(DIRS, CHILDREN);

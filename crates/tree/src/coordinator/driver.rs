@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::txn::{Lock, Prepare, Settle, Steps, Vote};
+use tidewater_protocol::txn::{Fact, Lock, Prepare, Settle, Steps, Sweep, Vote};
 use tidewater_protocol::write::RequestId;
 use tidewater_protocol::{Failure, HashMap, Reign, ShardCount, ShardId, Time, TxnId, codec};
 use tidewater_store::{Fault, State};
@@ -53,6 +53,8 @@ pub struct Driver {
     settling: HashMap<TxnId, usize>,
     /// Those that are settled everywhere, so that their decisions can be forgotten.
     to_finish: Vec<TxnId>,
+    /// The shards whose checksums differ from the coordinator's, and by how much.
+    differences: Vec<(ShardId, u64)>,
     outboxes: Outboxes,
     answers: VecDeque<(RequestId, Reply)>,
     /// As [`Driver::handle_clock`] last had them.
@@ -83,6 +85,7 @@ impl Driver {
         shards: ShardCount,
         reign: Reign,
         unsettled: Vec<(TxnId, Decision)>,
+        sweeps: Vec<Sweep>,
     ) -> Driver {
         let mut driver = Driver {
             shards,
@@ -96,7 +99,8 @@ impl Driver {
             to_decide: VecDeque::new(),
             settling: HashMap::default(),
             to_finish: Vec::new(),
-            outboxes: Outboxes::new(shards, reign),
+            differences: Vec::new(),
+            outboxes: Outboxes::new(shards, reign, sweeps),
             answers: VecDeque::new(),
             clock: Time::ZERO,
             postdates: false,
@@ -162,6 +166,11 @@ impl Driver {
             self.count_settle(settle.txn);
         }
         let mut votes = votes.into_iter().peekable();
+        if let Some(vote) = votes.next_if(|vote| matches!(vote.facts[..], [Fact::Tally(_)]))
+            && let [Fact::Tally(excess)] = vote.facts[..]
+        {
+            self.differences.push((steps.shard, excess));
+        }
         for prepare in steps.prepares {
             match votes.next_if(|vote| vote.txn == prepare.txn) {
                 Some(vote) => self.count_vote(vote),
@@ -174,7 +183,8 @@ impl Driver {
     /// How long until a command would decide something. If `None`, it would only tidy up, which can
     /// wait.
     pub fn next_decision_in(&self) -> Option<Duration> {
-        self.to_decide.front().map(|(commits_after, _)| commits_after.since(self.clock))
+        let next = self.to_decide.front().map(|(commits_after, _)| commits_after.since(self.clock));
+        if self.differences.is_empty() { next } else { Some(Duration::ZERO) }
     }
 
     /// Whether every request that it took on is answered, settled and finished.
@@ -182,11 +192,16 @@ impl Driver {
         self.requests.is_empty()
             && self.settling.is_empty()
             && self.to_finish.is_empty()
+            && self.differences.is_empty()
             && self.outboxes.ready().is_empty()
     }
 
     /// A command to log once. Its output goes to [`Driver::handle_verdicts`].
     pub fn poll_command(&mut self) -> Option<Command> {
+        if !self.differences.is_empty() {
+            let differences = std::mem::take(&mut self.differences);
+            return Some(Command::Doubt { reign: self.next_id.reign, differences });
+        }
         let (mut decide, mut bytes) = (Vec::new(), 0);
         while bytes < FULL_COMMAND_BYTES
             && let Some((_, prepared)) =
@@ -210,10 +225,10 @@ impl Driver {
                     self.queue.release(&started.locks);
                     self.settle(id, decision);
                 }
-                Verdict::BeginsAgain(txn, doubted, decision) => {
+                Verdict::BeginsAgain(txn, questions, decision) => {
                     self.queue.release(&started.locks);
                     self.settle(id, decision);
-                    self.queue.line_up_again(*txn, doubted);
+                    self.queue.line_up_again(*txn, questions);
                 }
                 // It keeps its id and its intents. With all shards it cannot fall short a second
                 // time.
@@ -263,9 +278,11 @@ impl Driver {
             let locks = part(&locks, shard, |lock| shard_of_lock(self.shards, lock));
             self.outboxes.prepare(shard, Prepare { txn: id, commits_after, locks });
         }
+        let is_on_dir = |lock: &&Lock| matches!(lock, Lock::Directory(_) | Lock::PathsThrough(_));
+        let on_dirs = locks.iter().filter(is_on_dir).cloned().collect();
         self.started.insert(id, Started { request: txn.request.id, locks });
         let (missing, vote) = (reach.len(), Vote { txn: id, time: Time::ZERO, facts: Vec::new() });
-        let prepared = Prepared { txn, reach, vote };
+        let prepared = Prepared { txn, reach, vote, on_dirs };
         match missing {
             // A check of paths alone locks nothing.
             0 => self.to_decide.push_front((Time::ZERO, prepared)),

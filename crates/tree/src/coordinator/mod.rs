@@ -16,7 +16,7 @@
 //! A transaction passes through `queue` (its locks), `reach` (its shards), `outbox` (its prepares),
 //! `decision`, and `outbox` again (its settles). `driver` takes it from each to the next, and
 //! `forecast` keeps its intents from holding back the tide mark for longer than they must.
-//! `adoption` mends the tree of directories after the coordinator has been restored from a backup.
+//! `adoption` mends the tree of directories after a replica set has been restored from a backup.
 
 mod adoption;
 mod decision;
@@ -28,14 +28,15 @@ mod queue;
 mod reach;
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::txn::Sweep;
 use tidewater_protocol::write::{Mutate, Outcome};
-use tidewater_protocol::{DateOffset, DirId, Failure, Reign, ShardCount, Time, TxnId};
+use tidewater_protocol::{DateOffset, DirId, Failure, Reign, ShardCount, ShardId, Time, TxnId};
 use tidewater_store::{Fault, State};
 
 use crate::outcomes::Outcomes;
 use crate::table::{Cell, Table};
-use decision::UNSETTLED;
 pub use decision::{Decision, Prepared, Verdict};
+use decision::{TALLIES, UNSETTLED};
 pub use dirs::{first_children, inspect, resolve, trace};
 pub use driver::Driver;
 
@@ -62,6 +63,15 @@ pub enum Command {
     },
     /// Drops a batch of expired outcomes.
     Prune,
+    /// Makes every path stale that has been resolved so far. The shards hear of it from the next reign.
+    BreakAllPaths,
+    /// Puts the tree of directories in doubt, breaks all paths, and ends the reign.
+    Doubt {
+        /// The reign of the driver.
+        reign: Reign,
+        /// The shards whose checksums were more than the coordinator's, and by how much.
+        differences: Vec<(ShardId, u64)>,
+    },
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -71,7 +81,7 @@ pub enum Output {
     TookOver(Box<Driver>),
     /// What became of each transaction, for the driver.
     Advanced(Vec<(TxnId, Verdict)>),
-    /// Another reign has begun, and nothing was done.
+    /// The driver's reign is over, and nothing was decided.
     Deposed,
     /// There is nothing to say.
     Done,
@@ -124,9 +134,31 @@ impl Coordinator {
                 self.reign = Reign(index.max(term).max(self.reign.0.saturating_add(1)));
                 REIGN.put(state, &(), &self.reign);
                 let unsettled = UNSETTLED.all(state).collect::<Result<_, _>>()?;
-                Output::TookOver(Box::new(Driver::new(self.shards, self.reign, unsettled)))
+                let paths_broke = dirs::all_paths_broke(state)?;
+                let sweep = |shard: ShardId| {
+                    let tally = TALLIES.get(state, &shard.0.into())?.unwrap_or_default();
+                    Ok(Sweep { paths_broke, tally })
+                };
+                let sweeps = self.shards.all().map(sweep).collect::<Result<_, Fault>>()?;
+                Output::TookOver(Box::new(Driver::new(self.shards, self.reign, unsettled, sweeps)))
             }
-            Command::Advance { reign, .. } if reign != self.reign => Output::Deposed,
+            Command::Advance { reign, .. } | Command::Doubt { reign, .. }
+                if reign != self.reign =>
+            {
+                Output::Deposed
+            }
+            Command::BreakAllPaths => {
+                *now = now.next();
+                dirs::break_all_paths(state, *now).map(|()| Output::Done)?
+            }
+            Command::Doubt { differences, .. } => {
+                for (shard, excess) in differences {
+                    let sum = TALLIES.get(state, &shard.0.into())?.unwrap_or_default();
+                    TALLIES.put(state, &shard.0.into(), &sum.wrapping_add(excess));
+                }
+                *now = now.next();
+                dirs::doubt(state, *now).map(|()| Output::Deposed)?
+            }
             Command::Advance { decide, finish, .. } => {
                 finish.iter().for_each(|id| UNSETTLED.delete(state, id));
                 self.unsettled = self.unsettled.saturating_sub(finish.len());

@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use serde::Serialize;
-use tidewater_protocol::txn::{Prepare, Settle, Steps};
+use tidewater_protocol::txn::{Prepare, Settle, Steps, Sweep};
 use tidewater_protocol::{Reign, ShardCount, ShardId, codec};
 
 /// A batch takes no more prepares and settles once they weigh this much.
@@ -34,13 +34,15 @@ struct Outbox {
     /// How many settles from earlier reigns the shard has yet to confirm. The sweep waits for
     /// those.
     inherited: usize,
-    is_sweep_sent: bool,
+    /// Until it has been sent.
+    sweep: Option<Sweep>,
 }
 
 impl Outboxes {
     /// Any shard may hold intents that an earlier reign left undecided, so all are due a sweep.
-    pub fn new(shards: ShardCount, reign: Reign) -> Outboxes {
-        let by_shard = shards.all().map(|_| Outbox::default()).collect();
+    pub fn new(shards: ShardCount, reign: Reign, sweeps: Vec<Sweep>) -> Outboxes {
+        let with_sweep = |sweep| Outbox { sweep: Some(sweep), ..Outbox::default() };
+        let by_shard = sweeps.into_iter().map(with_sweep).collect();
         Outboxes { reign, batches: 0, by_shard, ready: shards.all().collect() }
     }
 
@@ -78,8 +80,7 @@ impl Outboxes {
         }
         *room = room.saturating_sub(weight);
 
-        let sweep = outbox.inherited == 0 && !outbox.is_sweep_sent;
-        outbox.is_sweep_sent |= sweep;
+        let sweep = outbox.sweep.take_if(|_| outbox.inherited == 0);
         if outbox.settles.is_empty() && outbox.prepares.is_empty() {
             self.ready.remove(&shard);
         }

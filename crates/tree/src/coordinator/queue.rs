@@ -5,15 +5,13 @@
 //! Users take turns (start-time fair queueing). However many requests one user has waiting for a
 //! lock, allowed or not, another's waits for only one or two of them.
 
-use std::collections::BTreeSet;
-
 use tidewater_protocol::permissions::changed_access;
 use tidewater_protocol::txn::{Lock, Question};
 use tidewater_protocol::write::{Mutate, Op};
-use tidewater_protocol::{Access, DirId, HashMap, Place, ShardCount};
+use tidewater_protocol::{Access, HashMap, Place, ShardCount};
 use tidewater_store::{Fault, State};
 
-use super::{Txn, dirs};
+use super::{Txn, adoption, dirs};
 use crate::locks::{self, Held, Locks};
 use crate::rules::alters_search;
 
@@ -61,9 +59,9 @@ impl Queue {
         Ok(None)
     }
 
-    /// Has `txn` start at the next move up that finds its locks free, and ask the shards about `doubted`.
-    pub fn line_up_again(&mut self, txn: Txn, doubted: BTreeSet<DirId>) {
-        let locks = doubted.into_iter().map(|dir| Lock::Ask(Question::Directory(dir))).collect();
+    /// Has `txn` start at the next move up that finds its locks free, and ask the shards `questions`.
+    pub fn line_up_again(&mut self, txn: Txn, questions: Vec<Question>) {
+        let locks = questions.into_iter().map(Lock::Ask).collect();
         self.wait(self.turn, Claim { txn, locks });
         self.can_move_up = true;
     }
@@ -88,8 +86,12 @@ impl Queue {
         for (turn, mut claim) in std::mem::take(&mut self.waiting) {
             if !self.must_wait(&claim.locks) {
                 // Decisions may have changed which locks it needs.
-                claim.locks.retain(|lock| matches!(lock, Lock::Ask(Question::Directory(_))));
-                claim.locks.extend(locks_for(state, self.shards, &mut claim.txn)?);
+                let needed = locks_for(state, self.shards, &mut claim.txn)?;
+                claim.locks.retain(|lock| {
+                    matches!(lock, Lock::Ask(Question::Directory(_) | Question::NameOf(..)))
+                        && !needed.contains(lock)
+                });
+                claim.locks.extend(needed);
                 if !self.must_wait(&claim.locks) {
                     self.held.take(&claim.locks, Held::default());
                     self.turn = self.turn.max(turn);
@@ -137,9 +139,6 @@ fn locks_for(state: &dyn State, shards: ShardCount, txn: &mut Txn) -> Result<Vec
                 locks.extend(dir_at(to)?.map(Lock::Directory));
             }
         }
-        Op::ChangeDir { dir, .. } if dirs::is_unused(state, dir.id)? => {
-            locks.push(Lock::Ask(Question::Directory(dir.id)));
-        }
         Op::ChangeDir { dir, change } => {
             if let Some(old) = dirs::access(state, dir.id)?
                 && changed_access(old, user, change, true).is_ok_and(|new| alters_search(old, new))
@@ -148,6 +147,9 @@ fn locks_for(state: &dyn State, shards: ShardCount, txn: &mut Txn) -> Result<Vec
             }
         }
         _ => {}
+    }
+    if dirs::is_doubted(state)? {
+        locks.extend(adoption::locked_dirs(op).map(|dir| Lock::Ask(Question::Directory(dir))));
     }
     Ok(locks)
 }

@@ -65,11 +65,11 @@ pub fn covers(
 fn around(state: &dyn State, shards: ShardCount, dir: DirId) -> Result<Reach, Fault> {
     let subtree = match planted::is(Bug::MissSubdirectories) {
         true => Some(vec![dir]),
-        false if dirs::may_be_incomplete(state)? => None,
+        false if dirs::is_doubted(state)? => None,
         false => dirs::subtree(state, dir, MAX_WALK.min(shards.all().len()))?,
     };
     let Some(subtree) = subtree else { return Ok(shards.all().collect()) };
-    Ok(subtree.into_iter().chain([dirs::parent(state, dir)?]).map(|dir| shards.of(dir)).collect())
+    Ok(subtree.into_iter().chain(dirs::parent(state, dir)?).map(|dir| shards.of(dir)).collect())
 }
 
 /// The shard that takes `lock`, or `None` if all do that take part.
@@ -79,7 +79,9 @@ pub fn shard_of_lock(shards: ShardCount, lock: &Lock) -> Option<ShardId> {
         | Lock::Directory(dir)
         | Lock::NewDirectory(dir)
         | Lock::Passed(dir, ..)
-        | Lock::Ask(Question::Xattrs(dir) | Question::Directory(dir)) => Some(shards.of(*dir)),
+        | Lock::Ask(Question::Xattrs(dir) | Question::Directory(dir) | Question::NameOf(dir, _)) => {
+            Some(shards.of(*dir))
+        }
         Lock::Ask(Question::HasRoomForLease(shard, _)) => Some(*shard),
         Lock::Removed(removed) | Lock::Ask(Question::IsLastRemoved(removed, _)) => {
             Some(shards.of(removed.dir))

@@ -56,7 +56,7 @@ impl Breaks {
 
     pub fn add(&mut self, state: &mut dyn State, time: Time, dir: DirId) {
         // One that settles very late is covered already: every path from before it is stale.
-        if time > self.forgotten {
+        if time > self.forgotten && !self.by_time.contains(&(time, dir)) {
             BREAKS.put(state, &(time, dir), &());
             self.insert(time, dir);
         }

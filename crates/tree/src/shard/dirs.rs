@@ -88,6 +88,19 @@ pub fn entries<'a>(
     rows.filter(move |row| !matches!((row, after), (Ok((name, _)), Some(after)) if name == after))
 }
 
+/// The name under which `parent` lists `dir`. It takes a scan, so it is asked only after writes were lost.
+pub fn name_of(state: &dyn State, parent: DirId, dir: DirId) -> Result<Option<Name>, Fault> {
+    /// About a second's work, by the cost of a tombstone. What comes later is not found.
+    const MAX_SCANNED: usize = 1 << 20;
+    for row in entries(state, parent, &None).take(MAX_SCANNED) {
+        let (name, found) = row?;
+        if found.entry == Entry::Directory(dir) {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
+}
+
 pub fn are_entries_cached(state: &dyn State, dir: DirId) -> bool {
     ENTRIES.has_run(state, &dir)
 }

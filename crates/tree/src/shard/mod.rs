@@ -37,6 +37,7 @@ use tidewater_protocol::{
 use tidewater_store::{Fault, State};
 
 use crate::outcomes::Outcomes;
+use crate::table::{Cell, Table};
 use crate::{Inspection, locks};
 use breaks::Breaks;
 pub use files::Files;
@@ -47,6 +48,8 @@ pub use position::Position;
 pub use queries::Query;
 pub use read::{Detached, Polled, Reading};
 pub use uptime::{Moment, Uptime};
+
+const REPORTED_LEAP: Cell<u64> = Table::new(b'R');
 
 /// An entry in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +82,8 @@ pub enum Command {
         /// The lowest tide mark that it has heard of.
         shown: Time,
     },
+    /// The coordinator has been told that writes from before this term may have been lost.
+    LeapReported(u64),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -108,6 +113,7 @@ pub struct Shard {
     uptime: Uptime,
     /// The earliest time that can still be read.
     history_begins: Time,
+    reported_leap: u64,
 }
 
 impl Shard {
@@ -122,6 +128,7 @@ impl Shard {
             outcomes: Outcomes::load(state)?,
             uptime: Uptime::load(state)?,
             history_begins: history::begins(state)?,
+            reported_leap: REPORTED_LEAP.load(state)?,
         })
     }
 
@@ -151,6 +158,11 @@ impl Shard {
             }
             Command::AddUptime { counted, shown } => {
                 self.uptime.add(state, Moment { time: *now, shown }, counted, self.history_begins);
+                Output::Done
+            }
+            Command::LeapReported(term) => {
+                self.reported_leap = term;
+                REPORTED_LEAP.put(state, &(), &term);
                 Output::Done
             }
             Command::Relayed(files) => {
@@ -208,6 +220,11 @@ impl Shard {
     /// How many locks and claims a user has here.
     pub fn leases_of(&self, uid: u32) -> usize {
         self.leases.count_of(uid)
+    }
+
+    /// The term of the last [`Command::LeapReported`], or zero.
+    pub fn reported_leap(&self) -> u64 {
+        self.reported_leap
     }
 
     /// The records and chores.
@@ -278,6 +295,8 @@ impl Shard {
         until.min(self.safe_time(now)).min(Time(wanted.0.saturating_sub(1)))
     }
 }
+
+pin_tables!(REPORTED_LEAP);
 
 #[cfg(test)]
 tidewater_formats::pin!(Wire, Metadata: |samples| _ = samples.of::<Command>());

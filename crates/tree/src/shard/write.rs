@@ -6,14 +6,14 @@
 
 use tidewater_protocol::lease::Leased;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Vote};
+use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
 use tidewater_protocol::write::{Mutate, RequestId};
-use tidewater_protocol::{Date, DateOffset, No, Time, Timed};
+use tidewater_protocol::{Date, DateOffset, DirId, No, Time, Timed, TxnId};
 use tidewater_store::{Fault, State};
 
 use super::{Output, Shard, dirs, history, tails};
-use crate::locks;
 use crate::rules::{Case, Plan};
+use crate::{locks, tally};
 
 impl Shard {
     /// Runs an operation that touches no other shard, unless it has been run before.
@@ -110,13 +110,23 @@ impl Shard {
             if self.intents.settle(state, settle.txn, settle.time) {
                 // What is logged here from now on may depend on this, so it must come later.
                 *now = settle.time.max(*now);
+                tally::count_settle(state, &settle)?;
                 self.carry_out(state, settle.time, settle.offset, settle.effects)?;
             }
         }
-        if steps.sweep && !planted::is(Bug::SkipSweep) {
-            self.intents.sweep(state, steps.reign);
-        }
         let mut votes = Vec::new();
+        if let Some(Sweep { paths_broke, tally }) = steps.sweep {
+            if !planted::is(Bug::SkipSweep) {
+                self.intents.sweep(state, steps.reign);
+            }
+            *now = paths_broke.max(*now);
+            self.breaks.add(state, paths_broke, DirId::ROOT);
+            let excess = tally::before(state, steps.reign)?.wrapping_sub(tally);
+            if excess != 0 {
+                let txn = TxnId { reign: steps.reign, number: 0 };
+                votes.push(Vote { txn, time: *now, facts: vec![Fact::Tally(excess)] });
+            }
+        }
         for prepare in steps.prepares.iter().filter(|_| is_in_order) {
             if let Some(time) = self.intents.prepare(state, prepare, *now) {
                 let mut facts = self.facts(state, *now, &prepare.locks)?;
@@ -168,6 +178,9 @@ impl Shard {
                     Some(it) => Fact::Directory(*dir, it.parent.value, it.version.value.access),
                     None => Fact::NoDirectory(*dir),
                 }),
+                Lock::Ask(Question::NameOf(parent, dir)) => {
+                    Some(Fact::NameOf(*parent, *dir, dirs::name_of(state, *parent, *dir)?))
+                }
                 Lock::NewDirectory(_) | Lock::PathsThrough(_) => None,
             });
             if let Lock::Name(dir, name) = lock {

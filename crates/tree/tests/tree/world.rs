@@ -73,6 +73,7 @@ pub struct World {
     pub coordinator: Replica,
     pub leader: Leader,
     entries: u64,
+    leaps: u64,
     rows_read: Cell<RowsRead>,
 }
 
@@ -102,8 +103,8 @@ impl World {
             nodes: BTreeMap::new(),
             revoked: Default::default(),
         };
-        let (shards, coordinator, leader, entries, rows_read) = Default::default();
-        let mut world = World { map, shards, coordinator, leader, entries, rows_read };
+        let (shards, coordinator, leader, entries, leaps, rows_read) = Default::default();
+        let mut world = World { map, shards, coordinator, leader, entries, leaps, rows_read };
         world.take_over();
         world.make_dir(DirId::ROOT, "a", A);
         world.make_dir(DirId::ROOT, "b", B);
@@ -170,6 +171,14 @@ impl World {
         std::mem::replace(&mut self.leader, Leader { driver: Some(*driver), under_way: Vec::new() })
     }
 
+    /// Begins the reign that follows a restore, and sees its sweeps through.
+    pub fn leap(&mut self) {
+        self.on_coordinator(coordinator::Command::BreakAllPaths);
+        self.leaps += 1;
+        self.take_over_in(self.leaps << 40);
+        self.finish();
+    }
+
     /// Returns the answer, if there is one at once.
     pub fn begin(&mut self, request: &Mutate) -> Option<Reply> {
         self.begin_with(request, A)
@@ -205,7 +214,12 @@ impl World {
         self.gather_votes();
         if let Some(command) = self.leader.driver().poll_command() {
             let output = self.on_coordinator(command);
-            let coordinator::Output::Advanced(verdicts) = output else { panic!("{output:?}") };
+            let verdicts = match output {
+                coordinator::Output::Advanced(verdicts) => verdicts,
+                // It has found that writes were lost.
+                coordinator::Output::Deposed => return drop(self.take_over()),
+                output => panic!("{output:?}"),
+            };
             self.leader.driver().handle_verdicts(verdicts);
             self.leader.driver().move_up(&self.coordinator.state).unwrap();
         }

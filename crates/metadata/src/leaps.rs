@@ -1,0 +1,70 @@
+//! Telling the coordinator that a shard may have lost writes.
+//!
+//! Voters that cannot rule that out leap to a far later term. The coordinator then makes every cached path
+//! stale, since some may be from the lost writes, and begins a new reign. Its sweep ends the intents that came
+//! back with a backup, and shows whether the shard and the coordinator still agree on the directories.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tidewater_consensus::Seats;
+use tidewater_net::Router;
+use tidewater_protocol::{GroupId, ShardId, call};
+use tidewater_tree::{coordinator, shard};
+use tokio::time::sleep;
+
+use crate::machine::TheCoordinator;
+use crate::node::Node;
+
+/// The pause between two reports, so that shards which come back together share a reign. A guess.
+const REPORT_PAUSE: Duration = Duration::from_millis(200);
+
+/// Tells the coordinator's leader that some shard has leapt.
+#[derive(Serialize, Deserialize)]
+struct ReportLeap;
+call!(ReportLeap => ());
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, async |node: Arc<Node>, _, ReportLeap| {
+        node.propose(TheCoordinator, &coordinator::Command::BreakAllPaths).await?;
+        node.requests.end_reign();
+        Ok(())
+    });
+}
+
+impl Node {
+    /// A shard logs that its leap was reported, so a later leader knows whether that is still to do.
+    pub async fn report_leaps(self: Arc<Self>) {
+        let mut seats = self.host.seats();
+        loop {
+            let mut due = leaps_of_led_shards(&seats.borrow_and_update());
+            due.retain(|&(shard, leap)| {
+                self.read(shard, |it, _, _| Ok(it.reported_leap())) != Ok(leap)
+            });
+            if due.is_empty() {
+                if seats.changed().await.is_err() {
+                    return;
+                }
+                continue;
+            }
+            if self.call_leader(GroupId::Coordinator, &ReportLeap).await.is_ok() {
+                let log = async |(shard, leap)| {
+                    self.propose::<ShardId>(shard, &shard::Command::LeapReported(leap)).await
+                };
+                join_all(due.into_iter().map(log)).await;
+            }
+            sleep(REPORT_PAUSE).await;
+        }
+    }
+}
+
+fn leaps_of_led_shards(seats: &Seats) -> Vec<(ShardId, u64)> {
+    let leapt = seats.iter().filter(|(_, seat)| seat.leading && seat.leap > 0);
+    let of_shards = leapt.filter_map(|(group, seat)| match *group {
+        GroupId::Shard(shard) => Some((shard, seat.leap)),
+        _ => None,
+    });
+    of_shards.collect()
+}
