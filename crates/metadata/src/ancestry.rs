@@ -15,7 +15,7 @@ use foldhash::fast::FixedState;
 use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use serde::{Deserialize, Serialize};
-use tidewater_net::{Context, Router};
+use tidewater_net::{Charge, Context, Router};
 use tidewater_protocol::read::{
     Answer, ListRemoved, Locate, RemovedPage, Scope, When, Whereabouts,
 };
@@ -35,6 +35,9 @@ const ANCESTOR_BYTES: u64 = (size_of::<DirId>() + size_of::<Access>()) as u64;
 /// How many directories may be added to the paths of one write. Those of a move take up to two thirds of that. With
 /// no bound, a short call could grow to more than a log entry holds.
 const MAX_BOUND_DIRS: usize = 3 * MAX_DEPTH;
+
+/// What each of those is charged: it is in a list with room to grow, and in a copy for the log or the leader.
+const BOUND_DIR_BYTES: usize = 3 * size_of::<DirId>();
 
 /// The directories from the root down to some directory, with their permissions.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -242,21 +245,30 @@ impl Node {
     /// If the way is closed, the write is made to name a directory that does not exist. To refuse it
     /// here would be wrong if it is a repeat of one that was applied while the way was open. As it
     /// is, the log gives that one's outcome, and otherwise finds no such directory.
+    ///
+    /// What is added counts against the user's share of this node, for as long as the charges are kept.
     pub async fn bind_to_ancestors(
         &self,
         context: &Context,
         request: &mut Mutate,
-    ) -> Result<(), Failure> {
-        let Some(user) = checked_user(context) else { return Ok(()) };
+    ) -> Result<Vec<Charge>, Failure> {
+        let mut charges = Vec::new();
+        let Some(user) = checked_user(context) else { return Ok(charges) };
         if !self.is_primary() {
             self.require_primary()?;
         }
         let mut added = 0;
         for dir in request.dirs_mut().filter(|dir| dir.id != DirId::ROOT) {
             let bound = Box::pin(self.open_chain(user, dir.id)).await?.map(|it| it.bind(dir));
-            added += bound.as_ref().map_or(0, |it| it.via.len() - dir.via.len());
+            let more = bound.as_ref().map_or(0, |it| it.via.len() - dir.via.len());
+            added += more;
             match bound.filter(|_| added <= MAX_BOUND_DIRS) {
-                Some(bound) => *dir = bound,
+                Some(bound) => {
+                    if more > 0 {
+                        charges.push(context.charge(more * BOUND_DIR_BYTES)?);
+                    }
+                    *dir = bound;
+                }
                 None => dir.id = dir.id.nonexistent_twin(),
             }
         }
@@ -266,7 +278,7 @@ impl Node {
         {
             from.dir = from.dir.nonexistent_twin();
         }
-        Ok(())
+        Ok(charges)
     }
 
     /// Whether `user` could look up names in `dir` at `time`.

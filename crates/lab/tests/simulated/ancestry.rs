@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use futures::FutureExt;
-use futures::future::{try_join, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use tidewater_client::Error;
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Cluster, Shape};
 use tidewater_lab::faults::{Fault, Nemesis};
-use tidewater_protocol::{No, Role};
+use tidewater_protocol::write::{Detour, Mutate, Op, RequestId};
+use tidewater_protocol::{ClientId, DirId, Failure, GroupId, No, Resolved, Role};
 use tokio::time::sleep;
 
 use crate::{ALICE, EAST, WEST, check, chmod};
@@ -91,5 +92,38 @@ fn that_holds_under_faults_too() {
         kinds.retain(|kind| !Fault::OF_BLOCKS.contains(kind) && *kind != Fault::AllClocksWrong);
         let kinds: Vec<_> = (0..4).map(|_| cluster.world.pick(&kinds)).collect();
         hide_and_seek(cluster, Nemesis::new(cluster).rage(&kinds, 8, Duration::from_secs(8))).await
+    });
+}
+
+/// Each call is under 1 KiB, and waits with 48 KiB of ancestors. One connection may take 256 MiB.
+#[test]
+fn the_ancestors_that_are_added_to_a_users_writes_count_against_her_share() {
+    check(0..1, Shape { limits: Default::default(), ..Shape::default() }, async |cluster| {
+        let alice = cluster.caller_as(EAST, Role::User(ALICE)).await?.client.as_user(ALICE);
+        let mut dirs = vec![DirId::ROOT];
+        for depth in 0..192 {
+            dirs.push(alice.make_dir((dirs[depth], &b"d"[..]), 0o700).await.unwrap().value);
+        }
+        cluster.until_at_rest().await?;
+        // A follower lets the calls wait as well, and then logs none of them.
+        let leader = cluster.leader(GroupId::Coordinator).await?;
+        let voters = cluster.voters(GroupId::Coordinator);
+        let follower = voters.iter().find(|node| node.id != leader.id).unwrap();
+        let (node, deep) = (alice.peers().at(follower.machine.name()), Resolved::handle(dirs[192]));
+        let call = |sequence| {
+            let id = RequestId { first_sent: alice.now(), client: ClientId(1), sequence };
+            let mut call = Mutate::new(id, ALICE, Op::CheckPath { dir: deep.clone() });
+            call.detours = vec![Detour::Climb(deep.clone()); 31];
+            (call.to_coordinator, call.seen) = (true, alice.now() + Duration::from_millis(200));
+            node.call(&call)
+        };
+        let answers = join_all((0..6000).map(call)).await;
+        let kept = answers.iter().filter(|&answer| *answer != Err(Failure::Busy)).count();
+        assert!((1000..(256 << 10) / 48).contains(&kept), "the node keeps {kept} of them");
+        assert!(matches!(call(6000).await, Err(Failure::NotLeader { .. })), "the room comes back");
+        for dir in dirs[..192].iter().rev() {
+            alice.remove_dir((*dir, &b"d"[..])).await.unwrap();
+        }
+        Ok(())
     });
 }

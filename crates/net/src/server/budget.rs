@@ -55,7 +55,7 @@ impl Budget {
     }
 }
 
-/// A share of a [`Budget`].
+/// Room that is taken of what a server holds for a caller.
 pub struct Charge {
     budget: Arc<Budget>,
     calls: usize,
@@ -63,7 +63,7 @@ pub struct Charge {
 }
 
 impl Charge {
-    pub fn set(&mut self, calls: usize, bytes: usize) {
+    pub(super) fn set(&mut self, calls: usize, bytes: usize) {
         if (calls, bytes) != (self.calls, self.bytes) {
             // Sums that wrap make one addition do for growing and for shrinking.
             for budget in self.budget.chain() {

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use crate::link::MAX_OPEN_CALLS;
 use crate::{Env, Listener, Task};
 use budget::Budget;
+pub use budget::Charge;
 use crowd::Crowd;
 pub use line::Line;
 pub use router::{Context, Router};

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use tidewater_protocol::{Call, Failure, Method, Role, codec};
 use tokio::sync::watch;
 
+use super::budget::{Budget, Charge};
 use crate::{Frame, Line, Traffic};
 
 /// The longest call from a user: twice the save of a file with the most spans. A decoded call can take
@@ -23,6 +24,14 @@ pub struct Context {
     pub payload: Bytes,
     /// The connection that it came on.
     pub line: Line,
+    budget: Arc<Budget>,
+}
+
+impl Context {
+    /// Counts memory that the handler takes beyond the call against the caller's share, until the result is dropped.
+    pub fn charge(&self, bytes: usize) -> Result<Charge, Failure> {
+        self.budget.has_room(bytes).then(|| self.budget.charge(0, bytes)).ok_or(Failure::Busy)
+    }
 }
 
 /// An encoded reply and its payload.
@@ -117,18 +126,20 @@ impl Router {
         &self,
         role: &Arc<Role>,
         line: &Line,
+        budget: &Arc<Budget>,
         frame: Frame,
     ) -> Result<Handling, Failure> {
-        self.calls.dispatch(role, line, frame)
+        self.calls.dispatch(role, line, budget, frame)
     }
 
     pub(crate) fn notice(
         &self,
         role: &Arc<Role>,
         line: &Line,
+        budget: &Arc<Budget>,
         frame: Frame,
     ) -> Result<(), Failure> {
-        self.notices.dispatch(role, line, frame)
+        self.notices.dispatch(role, line, budget, frame)
     }
 }
 
@@ -151,7 +162,13 @@ impl<T> Table<T> {
         assert!(replaced.is_none(), "two handlers for {:?}", C::METHOD);
     }
 
-    fn dispatch(&self, role: &Arc<Role>, line: &Line, frame: Frame) -> Result<T, Failure> {
+    fn dispatch(
+        &self,
+        role: &Arc<Role>,
+        line: &Line,
+        budget: &Arc<Budget>,
+        frame: Frame,
+    ) -> Result<T, Failure> {
         let Some((method, handler)) = &self.0[usize::from(frame.method)] else {
             return Err(Failure::Malformed(format!("this node has no method {}", frame.method)));
         };
@@ -163,7 +180,8 @@ impl<T> Table<T> {
         if is_user && frame.message.len() > MAX_USER_MESSAGE_BYTES {
             return Err(Failure::Malformed(format!("{method:?}: it is too long")));
         }
-        let context = Context { role: role.clone(), payload: frame.payload, line: line.clone() };
+        let (role, line, budget) = (role.clone(), line.clone(), budget.clone());
+        let context = Context { role, payload: frame.payload, line, budget };
         handler(context, &frame.message)
     }
 }

@@ -174,7 +174,9 @@ impl Session<'_> {
             FrameKind::Call => self.start(frame, arrived),
             FrameKind::Ping => self.pong(frame),
             FrameKind::Notice => {
-                if let Err(failure) = self.router.notice(&self.role, &self.line, frame) {
+                if let Err(failure) =
+                    self.router.notice(&self.role, &self.line, &self.budget, frame)
+                {
                     tracing::debug!(role = ?self.role, %failure, "dropped a notice");
                 }
             }
@@ -197,7 +199,7 @@ impl Session<'_> {
         if !self.budget.has_room(bytes) {
             return self.answer(arrival, Err(Failure::Busy));
         }
-        let handling = match self.router.call(&self.role, &self.line, frame) {
+        let handling = match self.router.call(&self.role, &self.line, &self.budget, frame) {
             Ok(handling) if is_long => Box::pin(self.env.spawn_owned(handling)),
             Ok(handling) => match &self.turns {
                 Some(turns)
