@@ -10,3 +10,4 @@ It first waits for new heartbeats: without that the script failed once in three 
 **Test.** The script, and `a_drain_counts_only_the_room_of_machines_that_may_take_its_blocks`.
 
 **Cost.** A drain begins up to a second later. A heartbeat says how many of a disk's bytes are copies. The check is an estimate, made once: writers can still use up the room during a drain, which then waits until there is more, or is cancelled.
+In one run of that, writes were refused at 90%, `status` said that the region was full, the disk stayed `draining`, and `check --contents` found nothing.

@@ -9,6 +9,6 @@ replica has applied what the voters had half a second before, and only then make
 
 **Test.** The script; `simulated/regions.rs` has a cut at each of many moments around the switch; and `an_interrupted_move_can_be_called_off_or_finished`.
 
-**Cost.** One more field in the map, on the wire and in the registry. A move takes two versions of the map, and one that is interrupted while it copies no longer ends by itself.
+**Cost.** One more field in the map, on the wire and in the registry. A move takes two versions of the map, and one that is interrupted while it copies no longer ends by itself. The old sets serve meanwhile, and `status` tells of the move.
 
 **Left.** A region that is cut off in the half second in which it hears of the switch can have a tide mark from its old nodes that none of the new ones has reached, if those lag. It then says "retry later" until the cut ends.

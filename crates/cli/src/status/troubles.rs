@@ -66,6 +66,7 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
             doctor.secondary(region);
         }
         doctor.metadata_nodes(region);
+        doctor.moving(region);
         doctor.metadata_disks(region);
         doctor.losses(region);
         doctor.storage_nodes(region, storage);
@@ -360,6 +361,22 @@ impl Doctor<'_> {
             let what = format!("Still catching up: {}.", some_of(&behind));
             let remedy = "Wait, and stop no other metadata node meanwhile.";
             self.note(Degraded, "a-dead-metadata-node", what, remedy);
+        }
+    }
+
+    /// The present sets serve meanwhile, so nothing is short.
+    fn moving(&mut self, region: RegionId) {
+        let next_sets = &self.status.map.regions[usize::from(region.0)].next_sets;
+        if !next_sets.is_empty() {
+            let sets: Vec<_> =
+                next_sets.iter().map(|set| self.names(set.clone()).join(",")).collect();
+            let what = format!(
+                "The shards of {} are being moved to {}, and the old nodes are still needed.",
+                self.name(region),
+                sets.join(" ")
+            );
+            let remedy = "If `tidewater admin place` or `replace` was interrupted, run it again. To call it off, run `place` with the old sets.";
+            self.note(Verdict::Ok, "a-dead-metadata-node", what, remedy);
         }
     }
 

@@ -274,6 +274,10 @@ fn an_interrupted_move_can_be_called_off_or_finished() {
         });
     };
     interrupt_replacing_with("spare");
+    eventually("status tells of the move", || {
+        let told = cluster.command("status --json").output().unwrap().stdout;
+        String::from_utf8_lossy(&told).contains("being moved to spare,")
+    });
     cluster.ok("admin place east-meta-1,east-meta-2,east-meta-3");
     cluster.ok("admin remove spare");
     cluster.kill("spare");
