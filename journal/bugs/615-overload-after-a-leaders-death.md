@@ -32,6 +32,6 @@ Backing off for silence alone recovered sooner, but would also slow every client
 
 **Test.** `simulated/overload.rs`, and the unit tests of `crowding.rs`. The model knows packets only, and no cores. **None of this has been run on separate machines.**
 
-**Cost.** While two nodes of a set are that slow, a call can wait up to 8 s before it is sent, and one with a shorter timeout fails unsent. That can go on for one pause after the set has recovered.
+**Cost.** While two nodes of a set are that slow, a call can wait up to 8 s before it is sent, and one with a shorter timeout fails unsent. That can go on for one pause after the set has recovered. It also held up clients that were only slow: [992](992-a-slow-client-backed-off.md).
 
 **Left.** The collapse itself is not prevented, and serves nothing for some ten seconds. At 1,400 calls a second, one run of an almost final version relapsed, and took 35 s.

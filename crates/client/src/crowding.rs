@@ -6,9 +6,10 @@
 //!
 //! This is exponential backoff, like TCP's. It takes one node that answers pings late, and another that is
 //! late or silent. One node in trouble is no crowd, and a set that is dead or cut off does not answer at
-//! all. Any answer to a call ends the backoff, and so does a timely pong from each node that was late.
+//! all. Nor is a pong late for having come a long way. Any answer to a call ends the backoff, and so does a timely pong from each node that was late.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::num::NonZeroU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,6 +21,10 @@ use tokio::time::Instant;
 const MIN_PAUSE: Duration = Duration::from_secs(4);
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 
+/// A set must have answered nothing for this long. One that is merely slow can fail an attempt or two, and answers
+/// the next. Chosen in `simulated/overload.rs`.
+const MIN_SPELL: Duration = Duration::from_secs(2);
+
 /// Signs of a crowd count for this long. It outlasts a pause, in which nothing is sent.
 const SIGNS_COUNT_FOR: Duration = Duration::from_secs(15);
 
@@ -29,6 +34,8 @@ pub(crate) struct Crowding {
     has_spells: AtomicBool,
     /// By the first node of each replica set.
     spells: Mutex<HashMap<NodeId, Spell>>,
+    /// How long the quickest answer ever took, or zero if there has been none.
+    quickest_us: AtomicU64,
 }
 
 /// A time in which a set has failed calls and answered none.
@@ -58,6 +65,19 @@ pub(crate) struct Signs {
 }
 
 impl Crowding {
+    /// The part of a round trip that is no queue's.
+    pub fn distance(&self) -> Duration {
+        Duration::from_micros(self.quickest_us.load(Ordering::Relaxed))
+    }
+
+    pub fn handle_round_trip(&self, took: Duration) {
+        let took_us = (took.as_micros() as u64).max(1);
+        let quickest_us = NonZeroU64::new(self.quickest_us.load(Ordering::Relaxed));
+        if quickest_us.is_none_or(|quickest_us| took_us < quickest_us.get()) {
+            self.quickest_us.store(took_us, Ordering::Relaxed);
+        }
+    }
+
     pub fn handle_answer(&self, set: NodeId) {
         if self.has_spells.load(Ordering::Relaxed) {
             let mut spells = self.spells.lock();
@@ -78,7 +98,8 @@ impl Crowding {
         self.has_spells.store(true, Ordering::Relaxed);
         let spell = spells.entry(signs.set).or_insert(Spell { began: call_began, backoff: None });
         let last = spell.backoff(signs);
-        let is_crowded = spell.is_late(signs) && signs.slow_nodes >= 2;
+        let is_crowded =
+            spell.is_late(signs) && signs.slow_nodes >= 2 && now - spell.began >= MIN_SPELL;
         let crowded_at = is_crowded.then_some(now).or(last.map(|it| it.crowded_at));
         spell.backoff = crowded_at.map(|crowded_at| match last {
             // Attempts that were under way together count once.
@@ -124,7 +145,7 @@ mod tests {
     /// The pause after an attempt that has just failed.
     fn fail(crowding: &Crowding, signs: Signs) -> Option<Duration> {
         let now = Instant::now();
-        crowding.handle_failure(now, now, signs, || 0);
+        crowding.handle_failure(now - MIN_SPELL, now, signs, || 0);
         crowding.resumes_at(|| signs).map(|until| until - now)
     }
 
@@ -132,6 +153,12 @@ mod tests {
     async fn neither_one_slow_node_nor_silence_alone_is_a_crowd() {
         assert_eq!(fail(&Crowding::default(), signs(true, 1)), None);
         assert_eq!(fail(&Crowding::default(), signs(false, 3)), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_is_a_set_that_has_only_just_failed_a_call() {
+        let now = Instant::now();
+        assert!(!Crowding::default().handle_failure(now, now, signs(true, 2), || 0));
     }
 
     #[tokio::test(start_paused = true)]

@@ -59,6 +59,9 @@ pub const FIRST_SHARING: u64 = 3_000_000_000;
 /// From this seed on, only one node is in trouble at a time, and every call must be answered.
 pub const FIRST_SERVICE: u64 = 6_000_000_000;
 
+/// From this seed on, that node's trouble is that it has lost its route to the clients.
+pub const FIRST_WITHOUT_CLIENTS: u64 = 7_000_000_000;
+
 /// How long such a call may take, with all of its requests.
 const SERVED_WITHIN: Duration = Duration::from_secs(10);
 
@@ -111,7 +114,10 @@ async fn run_service(world: World) -> Result<(), Violation> {
         shape.storage_nodes = 8;
         load.mix.sizes = Data::MIN_SIZE..=3 * MAX_INLINE_BYTES as u64;
     }
-    let kind = world.pick(&Lone::ALL);
+    let kind = match world.seed() {
+        FIRST_WITHOUT_CLIENTS.. => Lone::WithoutClients,
+        _ => world.pick(&Lone::ALL),
+    };
     let cluster = Cluster::found(world, shape).await?;
     let trouble = async {
         sleep(cluster.world.draw_ms(0..4_000)).await;

@@ -59,7 +59,7 @@ impl Node {
         let Some(layout) = file.layout().filter(|_| context.role.user().is_some()) else {
             return Ok(());
         };
-        if self.is_primary() {
+        if !self.must_forward(context, group) {
             self.require_leader(group)?;
         }
         if let Some(volume) = Box::pin(self.volume_that_lacks(file.id, layout)).await?

@@ -16,7 +16,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
 use tidewater_net::{Context, Peer, Router};
-use tidewater_protocol::{Call, Failure, GroupId, NodeId, RegionId, RegionState, Time, call};
+use tidewater_protocol::{
+    Call, FORWARD, Failure, GroupId, NodeId, RegionId, RegionState, Time, call,
+};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::node::{Node, permit};
@@ -115,7 +117,15 @@ impl Node {
         self.regions.marks.lock().clone()
     }
 
-    /// Sends a write from another region to the leader of `group`.
+    /// Whether a write to `group` is passed on: always from another region, and in the primary for a client
+    /// that cannot reach the leader.
+    pub fn must_forward(&self, context: &Context, group: GroupId) -> bool {
+        !self.is_primary()
+            || (context.payload == FORWARD
+                && self.host.leader(group).is_some_and(|leader| leader != self.id))
+    }
+
+    /// Sends such a write to the leader of `group`.
     pub async fn forward<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply, Failure> {
         self.require_leaders([group])?;
         self.call_leader(group, call).await

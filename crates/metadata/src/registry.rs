@@ -74,8 +74,8 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(&(node.clone(), heard_at.clone()), async |(node, heard_at), context, call| {
         node.list_doubts(&heard_at, &context, call).await
     });
-    router.on(&(node.clone(), heard_at.clone()), async |(node, heard_at), _, call| {
-        node.drain(&heard_at, call).await
+    router.on(&(node.clone(), heard_at.clone()), async |(node, heard_at), context, call| {
+        node.drain(&heard_at, &context, call).await
     });
     router.on_notice(move |context, heartbeat: Heartbeat| {
         if context.role.node() == Some(heartbeat.node) {
@@ -209,10 +209,10 @@ impl Node {
 
     async fn set_map(
         self: Arc<Self>,
-        _: Context,
+        context: Context,
         call: SetMap,
     ) -> Result<Result<(), BadMap>, Failure> {
-        if !self.is_primary() {
+        if self.must_forward(&context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }
         match self.propose(TheRegistry, &Command::SetMap(call.0)).await? {
@@ -234,8 +234,13 @@ impl Node {
         }
     }
 
-    async fn drain(&self, heard_at: &HeardAt, call: Drain) -> Result<Result<(), String>, Failure> {
-        if !self.is_primary() {
+    async fn drain(
+        &self,
+        heard_at: &HeardAt,
+        context: &Context,
+        call: Drain,
+    ) -> Result<Result<(), String>, Failure> {
+        if self.must_forward(context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }
         self.require_leader(GroupId::Registry)?;
@@ -254,7 +259,7 @@ impl Node {
 
     async fn succeed(self: Arc<Self>, context: Context, call: Succeed) -> Result<bool, Failure> {
         permit(context.role.keeps(call.region))?;
-        self.log_call(call, Amendment::Succeed, |is_done| is_done).await
+        self.log_call(&context, call, Amendment::Succeed, |is_done| is_done).await
     }
 
     async fn confirm_site(
@@ -263,7 +268,7 @@ impl Node {
         call: ConfirmSite,
     ) -> Result<bool, Failure> {
         permit(context.role.keeps(call.region))?;
-        self.log_call(call, Amendment::ConfirmSite, |is_done| is_done).await
+        self.log_call(&context, call, Amendment::ConfirmSite, |is_done| is_done).await
     }
 
     async fn pass_epoch(
@@ -272,7 +277,7 @@ impl Node {
         call: PassEpoch,
     ) -> Result<bool, Failure> {
         permit(context.role.keeps(call.region))?;
-        self.log_call(call, Amendment::PassEpoch, |is_done| is_done).await
+        self.log_call(&context, call, Amendment::PassEpoch, |is_done| is_done).await
     }
 
     async fn report_losses(
@@ -281,21 +286,26 @@ impl Node {
         call: ReportLosses,
     ) -> Result<(), Failure> {
         permit(context.role.keeps(call.region))?;
-        self.log_call(call, Amendment::ReportLosses, drop).await
+        self.log_call(&context, call, Amendment::ReportLosses, drop).await
     }
 
-    async fn accept_disks(self: Arc<Self>, _: Context, call: AcceptDisks) -> Result<(), Failure> {
-        self.log_call(call, Amendment::AcceptDisks, drop).await
+    async fn accept_disks(
+        self: Arc<Self>,
+        context: Context,
+        call: AcceptDisks,
+    ) -> Result<(), Failure> {
+        self.log_call(&context, call, Amendment::AcceptDisks, drop).await
     }
 
     /// Logs a call as one amendment, from any region. `reply` is told whether it took effect.
     async fn log_call<C: Call>(
         &self,
+        context: &Context,
         call: C,
         amendment: fn(C) -> Amendment,
         reply: fn(bool) -> C::Reply,
     ) -> Result<C::Reply, Failure> {
-        if !self.is_primary() {
+        if self.must_forward(context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }
         Ok(reply(self.amend(vec![amendment(call)]).await? == [Amended::Done]))

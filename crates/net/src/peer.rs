@@ -146,9 +146,9 @@ impl Peer {
         self.link.lag()
     }
 
-    /// When a [near](Peer::near) server last answered a ping, if that took 200 ms or more.
-    pub fn late_pong(&self) -> Option<Instant> {
-        self.link.late_pong()
+    /// When a [near](Peer::near) server last answered a ping, if that took 200 ms more than the `distance` explains.
+    pub fn late_pong(&self, distance: Duration) -> Option<Instant> {
+        self.link.late_pong(distance)
     }
 
     /// Whether a call would go out without a dial.

@@ -13,6 +13,10 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
+/// As the payload of a write, this asks a voter that does not lead the write's group to forward it to the leader,
+/// as other regions always do. A client sends it if it cannot reach the leader itself.
+pub const FORWARD: &[u8] = b"forward";
+
 /// `call!(Lookup => Reply)` makes `Lookup` the [`Call`] for the [`Method`] of the same name.
 #[macro_export]
 macro_rules! call {

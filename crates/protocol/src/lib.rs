@@ -54,7 +54,7 @@ pub mod write;
 mod xattrs;
 
 pub use access::{Access, User};
-pub use call::{Call, Method};
+pub use call::{Call, FORWARD, Method};
 pub use date::{Date, DateOffset};
 pub use entry::{
     Contents, Directory, Entry, File, Kind, Layout, MAX_INLINE_BYTES, MAX_REPEATED_SPANS,

@@ -28,10 +28,12 @@ pub enum Lone {
     WithoutRegion,
     /// It has lost its route to all other regions.
     WithoutAbroad,
+    /// It has lost its route to the clients.
+    WithoutClients,
 }
 
 impl Lone {
-    /// Every kind.
+    /// Every kind but [`Lone::WithoutClients`], which has seeds of its own.
     pub const ALL: [Lone; 8] = [
         Lone::Dead(Death::Kill),
         Lone::Dead(Death::PowerCut),
@@ -71,6 +73,7 @@ impl Nemesis<'_> {
                 sleep(LASTS).await;
             }
             Lone::Isolated => self.cut_from(machine, vec![Side::Rest]).await,
+            Lone::WithoutClients => self.cut_from(machine, vec![Side::Clients]).await,
             Lone::WithoutRegion if !abroad.is_empty() => {
                 self.cut_from(machine, vec![Side::Region(self.world.pick(&abroad))]).await;
             }

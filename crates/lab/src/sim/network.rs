@@ -49,6 +49,8 @@ pub enum Side {
     Machines(Vec<String>),
     /// Those in this region.
     Region(RegionId),
+    /// Those of the clients, in every region.
+    Clients,
     /// All that are not on the other side.
     Rest,
 }
@@ -222,6 +224,7 @@ impl Side {
         match self {
             Side::Machines(names) => names.iter().any(|name| **name == **machine.name()),
             Side::Region(region) => machine.region() == *region,
+            Side::Clients => machine.name().starts_with("client-"),
             Side::Rest => false,
         }
     }
@@ -238,6 +241,7 @@ impl fmt::Display for Side {
         match self {
             Side::Machines(names) => f.write_str(&names.join(", ")),
             Side::Region(region) => write!(f, "region {region}"),
+            Side::Clients => f.write_str("the clients"),
             Side::Rest => f.write_str("all others"),
         }
     }

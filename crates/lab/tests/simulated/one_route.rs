@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use tidewater_lab::cluster::Shape;
 use tidewater_lab::history::Outcome;
-use tidewater_lab::sim::{Route, Side, Trouble};
-use tidewater_protocol::{GroupId, NodeKind, ShardId};
+use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_protocol::node::SetMap;
+use tidewater_protocol::{GroupId, NodeKind, Role, ShardId};
 use tokio::time::sleep;
 
-use crate::{EAST, WEST, check};
+use crate::{ALICE, EAST, WEST, check};
 
 /// Longer than a node takes to notice, and a leader to hand over.
 const NOTICED_WITHIN: Duration = Duration::from_secs(4);
@@ -107,9 +108,7 @@ fn files_from_abroad_are_read_whichever_replica_of_the_registry_a_courier_keeps_
     }
 }
 
-// Bug 990 is open.
 #[test]
-#[should_panic(expected = "no write gets through")]
 fn a_leader_that_has_lost_only_its_clients_stops_no_write() {
     check(0..1, Shape::default(), async |cluster| {
         let (caller, shard) = (cluster.caller(EAST).await?, ShardId(1));
@@ -123,6 +122,54 @@ fn a_leader_that_has_lost_only_its_clients_stops_no_write() {
         let write = caller.call("put /d/file 1").await;
         assert!(write.is_applied(), "no write gets through: {write}");
         cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+/// Each node in turn, so that the leader of every group is among them.
+#[test]
+fn nor_those_of_a_user_or_an_admin() {
+    check(0..2, Shape { storage_nodes: 3, ..Shape::default() }, async |cluster| {
+        let alice = cluster.caller_as(EAST, Role::User(ALICE)).await?.client.as_user(ALICE);
+        let admin = cluster.caller_as(EAST, Role::Admin).await?.client;
+        let [alice, admin] = [alice, admin].map(|client| client.with_timeout(NOTICED_WITHIN));
+        for node in cluster.nodes(EAST, NodeKind::Meta) {
+            let route = Route::between(Side::of([&node.machine]), Side::Clients);
+            let cut = cluster.world.afflict(route, Trouble::Cut);
+            alice.make_dir("/d", 0o700).await.unwrap();
+            alice.put("/d/file", vec![7; 5000]).await.unwrap();
+            alice.rename("/d/file", "/file").await.unwrap();
+            alice.sync().await.unwrap();
+            assert_eq!(alice.get("/file").await.unwrap(), vec![7; 5000]);
+            alice.remove("/file").await.unwrap();
+            alice.remove_dir("/d").await.unwrap();
+            let verdict = admin.call_leader(GroupId::Registry, &SetMap(cluster.map())).await;
+            verdict.map(drop).unwrap();
+            cluster.world.mend(cut);
+            sleep(NOTICED_WITHIN).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn forwarding_leaves_no_outcome_unknown_when_the_set_has_lost_its_majority() {
+    check(0..4, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        sleep(NOTICED_WITHIN).await;
+        let leader = cluster.leader(GroupId::Coordinator).await?;
+        let route = Route::between(Side::of([&leader.machine]), Side::Clients);
+        let cut = cluster.world.afflict(route, Trouble::Cut);
+        caller.must("mkdir /forwarded").await?;
+        let mut dead = cluster.voters(GroupId::Coordinator);
+        dead.retain(|node| node.id != leader.id);
+        dead[0] = leader;
+        dead.iter().for_each(|node| node.machine.stop(Death::Kill));
+        cluster.world.mend(cut);
+        sleep(2 * NOTICED_WITHIN).await;
+        let write = caller.call_as(ALICE, "mkdir /refused".into(), NOTICED_WITHIN).await;
+        assert!(write.outcome == Outcome::Refused, "{write}");
+        dead.iter().for_each(|node| node.start());
         Ok(())
     });
 }

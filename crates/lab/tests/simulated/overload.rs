@@ -9,8 +9,8 @@ use futures::stream::FuturesUnordered;
 use tidewater_client::{Client, Result};
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Cluster, Shape};
-use tidewater_lab::sim::{Death, Detail, Route, Trouble, World};
-use tidewater_protocol::GroupId;
+use tidewater_lab::sim::{Death, Detail, Route, Side, Trouble, World};
+use tidewater_protocol::{GroupId, ShardId};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::EAST;
@@ -106,4 +106,55 @@ fn four_thousand_quieter_ones_get_over_a_leaders_death() {
 #[test]
 fn they_get_over_it_under_a_fifth_more_load() {
     check(4000, 1200, true, LATER);
+}
+
+/// Each way. It makes every pong late.
+const LAG: Trouble = Trouble::Lag(Duration::from_millis(150));
+
+/// A failover takes such a client under 5 s, and the shortest pause is 2 s.
+#[test]
+fn a_client_that_is_only_far_away_does_not_back_off_when_a_leader_dies() {
+    crate::check(0..8, Shape::default(), async |cluster| {
+        let lag = cluster.world.afflict(Route::around(Side::Clients), LAG);
+        let (caller, leader) =
+            (cluster.caller(EAST).await?, cluster.leader(GroupId::Coordinator).await?);
+        for number in 0..24 {
+            if number == 12 {
+                leader.machine.stop(Death::PowerCut);
+            }
+            let write = caller.call(format!("mkdir /{number}")).await;
+            assert!(
+                write.is_applied() && write.ended - write.began < Duration::from_secs(6),
+                "{write}"
+            );
+        }
+        leader.start();
+        cluster.world.mend(lag);
+        Ok(())
+    });
+}
+
+/// The client has yet to learn who leads the shards of the second set. With its dials, a write takes up to 3.3 s.
+#[test]
+fn nor_does_one_on_a_slow_machine_that_is_sent_to_the_leader() {
+    crate::check(0..4, Shape { sets: 2, shards: 16, ..Shape::default() }, async |cluster| {
+        let maker = cluster.caller(EAST).await?;
+        for shard in 0..16 {
+            maker.mkdir_on(&format!("/{shard}"), ShardId(shard)).await?;
+        }
+        let caller = cluster.caller(EAST).await?;
+        for shard in 0..16 {
+            caller.must(format!("ls /{shard}")).await?;
+        }
+        let lag = cluster.world.afflict(Route::around(Side::Clients), LAG);
+        for shard in 0..16 {
+            let write = caller.call(format!("put /{shard}/file 1")).await;
+            assert!(
+                write.is_applied() && write.ended - write.began < Duration::from_secs(4),
+                "{write}"
+            );
+        }
+        cluster.world.mend(lag);
+        Ok(())
+    });
 }

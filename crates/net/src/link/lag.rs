@@ -80,9 +80,10 @@ impl Lag {
         self.timed.is_none() && self.last.is_some_and(|(round_trip, _)| round_trip > usual)
     }
 
-    /// When the latest pong came, if it took longer than pings are apart.
-    pub fn late_pong(&self) -> Option<Instant> {
-        self.last.filter(|&(round_trip, _)| round_trip >= PING_INTERVAL).map(|(_, ended)| ended)
+    /// When the latest pong came, if it took longer than pings are apart, beyond the round trip that `distance` takes.
+    pub fn late_pong(&self, distance: Duration) -> Option<Instant> {
+        let late = self.last.filter(|&(round_trip, _)| round_trip >= distance + PING_INTERVAL);
+        late.map(|(_, ended)| ended)
     }
 
     /// The round trip, if it has been long for a while, or else zero.

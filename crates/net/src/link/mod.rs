@@ -174,8 +174,8 @@ impl Link {
         self.state.lock().lag.get(Instant::now())
     }
 
-    pub fn late_pong(&self) -> Option<Instant> {
-        self.state.lock().lag.late_pong()
+    pub fn late_pong(&self, distance: Duration) -> Option<Instant> {
+        self.state.lock().lag.late_pong(distance)
     }
 
     pub fn is_connected(&self) -> bool {
