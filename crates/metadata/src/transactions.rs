@@ -194,9 +194,10 @@ impl<'a> Reigning<'a> {
         let is_wanted = is_time_to_tidy || self.driver.next_decision_in() == Some(Duration::ZERO);
         let command =
             (is_wanted && self.window.is_open(now)).then(|| self.driver.poll_command())??;
-        // Any other command ends the reign.
-        if let Command::Advance { decide, .. } = &command {
-            self.window.handle_departure(decide.len(), now);
+        match &command {
+            Command::Advance { decide, .. } => self.window.handle_departure(decide.len(), now),
+            // This ends the reign.
+            _ => tracing::warn!("changes to directories were lost, so run `tidewater check`"),
         }
         Some(command)
     }
