@@ -241,6 +241,10 @@ fn storage_nodes_cannot_speak_for_a_dead_metadata_node() {
             let absent = || storage.iter().chain([&nodes[2]]);
             absent().for_each(|node| node.machine.stop(Death::Kill));
             writer.must("mkdir /saved").await?;
+            // A power cut before the floor is stored is bug 993.
+            if region == WEST {
+                sleep(Duration::from_secs(1)).await;
+            }
 
             let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
             nodes[..2].iter().for_each(|node| node.machine.stop(Death::PowerCut));
@@ -254,6 +258,27 @@ fn storage_nodes_cannot_speak_for_a_dead_metadata_node() {
             reader.must("stat /saved").await.map(drop)
         });
     }
+}
+
+// Bug 993 is open.
+#[test]
+#[should_panic(expected = "the west denies a saved file")]
+fn one_current_disk_is_enough_for_a_write_that_no_storage_node_has_heard_of() {
+    check(0..8, shape(2, 0), async |cluster| {
+        let (nodes, writer) = (cluster.nodes(WEST, NodeKind::Meta), cluster.caller(WEST).await?);
+        let old = image(cluster, &nodes[1]);
+        nodes[2].machine.stop(Death::PowerCut);
+        writer.script(&["mkdir /first", "mkdir /saved"]).await?;
+
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        nodes[..2].iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        reboot_with(cluster, &nodes[1..2], [old]);
+        nodes.iter().for_each(Node::start);
+        let read = cluster.caller(WEST).await?.client.stat("/saved").await;
+        assert!(!read.is_err_and(|error| error.is(No::NotFound)), "the west denies a saved file");
+        cluster.world.mend(cut);
+        Ok(())
+    });
 }
 
 #[test]
