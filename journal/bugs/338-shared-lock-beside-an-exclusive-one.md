@@ -4,8 +4,8 @@
 
 **Cause.** Shared locks asked nobody.
 
-**Fix.** A mount holds a second lease for the bytes of its shared locks. [locks-and-claims.md](../locks-and-claims.md) has the design. If the primary cannot be asked, the lock is granted all
-the same, through any descriptor, since SQLite opens to write even when it only reads. The mount asks again every two seconds.
+**Fix.** A mount holds a second lease for the bytes of its shared locks. [locks-and-claims.md](../locks-and-claims.md) has the design. If the primary cannot be asked, a [reader's](932-shared-lock-in-an-outage.md) lock is granted all
+the same. The mount asks again every two seconds.
 
 **Test.** The script, `shared_locks_exclude_between_mounts_by_their_bytes_and_kind`, `a_shared_lock_is_granted_in_a_cut_and_excludes_again_afterwards`, and
 `shared_locks_conflict_by_their_bytes_and_end_with_their_term` in the simulator.

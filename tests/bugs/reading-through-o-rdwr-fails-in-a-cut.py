@@ -17,9 +17,9 @@ with Cluster("--regions", 2, "--meta-nodes", 3, "--storage-nodes", 3, "--shards"
     (east / "stage").rename(east / "published")
     try:
         kept, moved = (os.open(west / name / "f", os.O_RDWR) for name in ("kept", "stage"))
-        fcntl.flock(kept, fcntl.LOCK_SH)
+        fcntl.flock(reader := os.open(west / "kept/f", os.O_RDONLY), fcntl.LOCK_SH)
         promise(os.pread(kept, 9, 0) == os.pread(moved, 9, 0) == b"result", "wrong bytes")
-        fcntl.flock(kept, fcntl.LOCK_UN)
+        os.close(reader)
         with contextlib.closing(sqlite3.connect(west / "kept/db")) as db:
             promise(db.execute("select * from t").fetchall() == [(1,)], "wrong rows")
     except (OSError, sqlite3.Error) as error:

@@ -89,7 +89,7 @@ impl Guard {
         if outcome.is_ok() { self.lift() } else { self.note_renewal(outcome) }
     }
 
-    fn not_after(&self) -> Time {
+    pub(crate) fn not_after(&self) -> Time {
         *self.0.until.lock() - MARGIN
     }
 

@@ -221,6 +221,11 @@ impl FileLock {
         self.held.is_over.load(Relaxed)
     }
 
+    /// Whether it was renewed so recently that nobody else can have it.
+    pub fn is_within_term(&self) -> bool {
+        self.held.client.now() < self.held.guard.not_after()
+    }
+
     /// The bytes that it covers, unless the outcome of a change is unknown.
     pub fn ranges(&self) -> Option<Ranges> {
         let (request, is_granted) = &*self.last.lock();

@@ -1,5 +1,6 @@
 //! Taking, testing and giving up locks. `handover` has what that does to the data.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use tidewater_client::{Inode, No, Version};
 use tidewater_protocol::Entry;
 use tokio::sync::Notify;
 
-use super::files::Open;
+use super::files::{Open, OpenFile};
 use super::{FileSystem, Handle};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
@@ -23,6 +24,9 @@ const RECORD_GRACE: Duration = Duration::from_millis(5);
 /// The first and the longest pause before the primary is asked again for a lock. Guesses.
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+
+/// The bytes that SQLite locks, whatever the database's length.
+const SQLITE_LOCK_BYTES: RangeInclusive<u64> = 1 << 30..=(1 << 30) + 511;
 
 enum Attempt {
     Granted,
@@ -107,18 +111,28 @@ impl FileSystem {
         if locks.table.lock().conflict(&wanted).is_some() {
             return Ok(Attempt::Taken);
         }
+        let mut unasked = None;
         if let Some(file) = file {
             match locks.widen(caller.client(), file, &wanted).await {
                 Ok(Answer::Granted) => {}
-                Ok(Answer::Unasked) => wanted.is_exposed = true,
-                Ok(Answer::Taken) => return Ok(Attempt::Taken),
+                Ok(Answer::Unasked) if is_for_reading(open, &wanted) => {
+                    (wanted.is_exposed, unasked) = (true, Some(file));
+                }
+                Ok(Answer::Taken | Answer::Unasked) => return Ok(Attempt::Taken),
                 Err(error) if error.is(No::LeaseLost) || error.is(No::NoSpace) => {
                     return Err(Error(libc::ENOLCK));
                 }
                 Err(error) => return Err(error.into()),
             }
         }
-        let prepared = self.prepare_grant(open, locks, &mut wanted, glance).await;
+        let mut prepared = self.prepare_grant(open, locks, &mut wanted, glance).await;
+        // Its lookups may have waited for the end of the outage. Then there is no cut, and the primary has the answer.
+        if let (Ok(Attempt::Granted), Some(file)) = (&prepared, unasked)
+            && !self.client.suspects_outage().await
+            && !matches!(locks.widen(caller.client(), file, &wanted).await, Ok(Answer::Unasked))
+        {
+            prepared = Ok(Attempt::Taken);
+        }
         if let Ok(Attempt::Granted) = prepared {
             locks.table.lock().insert(Lock { since: Instant::now(), ..wanted });
             self.desk.locks.note_grant();
@@ -180,7 +194,8 @@ impl FileSystem {
             locks.table.lock().any(|held| held.owner == wanted.owner && held.is_exposed);
         let is_taken = async |lock: &Lock| match locks.test(caller.client(), file, lock).await {
             Err(error) if is_reader && cannot_ask(&error) => Ok(false),
-            answer => Ok::<_, Error>(matches!(answer?, Answer::Taken)),
+            Ok(Answer::Unasked) if !is_for_reading(&open, lock) => Err(Error::OUT_OF_REACH),
+            answer => Ok(matches!(answer?, Answer::Taken)),
         };
         if !is_taken(&wanted).await? {
             return Ok(None);
@@ -278,4 +293,11 @@ impl FileSystem {
         let (file, locks) = open.locks.get().expect("it has just been set");
         Ok((*file, locks))
     }
+}
+
+/// Whether a shared lock is a reader's, and so is granted in a cut. SQLite opens to write even for a query. That reads one
+/// saved version, and [`Attempt::Outdated`] keeps it from writing on the strength of it.
+fn is_for_reading(open: &Open, wanted: &Lock) -> bool {
+    !matches!(open.file, OpenFile::Writing(_))
+        || [wanted.first, wanted.last].iter().all(|it| SQLITE_LOCK_BYTES.contains(it))
 }

@@ -25,7 +25,7 @@ pub struct Leases {
 pub enum Answer {
     Granted,
     Taken,
-    /// It is a shared lock, and the primary cannot be asked. Reads must go on, so it is granted all the same.
+    /// It is a shared lock, and the primary cannot be asked. Reads must go on, so a reader's is granted all the same.
     Unasked,
 }
 
@@ -102,8 +102,9 @@ impl FileLocks {
         self.leases.lock().of(is_exclusive).clone()
     }
 
+    /// A lease that could not be renewed may be another's by now, and so covers nothing.
     fn is_covered(&self, is_exclusive: bool, ranges: &Ranges) -> bool {
-        let lease = self.lease(is_exclusive).filter(|lease| !lease.is_lost());
+        let lease = self.lease(is_exclusive).filter(|it| !it.is_lost() && it.is_within_term());
         lease.and_then(|lease| lease.ranges()).is_some_and(|leased| leased.covers(ranges))
     }
 

@@ -618,7 +618,8 @@ fn a_shared_lock_is_granted_in_a_cut_and_excludes_again_afterwards() {
         write("a/f", b"1"), tidewater("--region", "west", "sync")
         reader, near, far = os.open("b/f", os.O_RDONLY), os.open("a/f", os.O_RDWR), os.open("b/f", os.O_RDWR)
         tidewater("dev", "cut", "tw", "west")
-        fcntl.flock(reader, fcntl.LOCK_SH), fcntl.lockf(far, fcntl.LOCK_SH, 1, 0)
+        # SQLite takes that byte for a query.
+        fcntl.flock(reader, fcntl.LOCK_SH), fcntl.lockf(far, fcntl.LOCK_SH, 1, 1 << 30)
         fcntl.lockf(near, fcntl.LOCK_EX), os.pwrite(near, b"2", 0), fcntl.lockf(near, fcntl.LOCK_UN)
         tidewater("dev", "heal", "tw")
         eventually(is_refused)
@@ -627,6 +628,28 @@ fn a_shared_lock_is_granted_in_a_cut_and_excludes_again_afterwards() {
             fcntl.lockf(far, fcntl.LOCK_EX, 1, 9)
         assert os.pread(far, 9, 0) == b"1"
         assert (fcntl.lockf(far, fcntl.LOCK_UN), fcntl.lockf(far, fcntl.LOCK_EX), os.pread(far, 9, 0))[2] == b"2"
+        "#,
+    );
+}
+
+#[test]
+fn a_shared_lock_through_a_descriptor_that_can_write_excludes_in_a_cut_too() {
+    Machine::up("--regions 2 --storage-nodes 0 --shards 8", &["a", "b --region west"]).python(
+        r#"
+        import struct
+        write("a/f", b"1"), tidewater("--region", "west", "sync")
+        near, far, waiting = (os.open(f"{mount}/f", os.O_RDWR) for mount in "abb")
+        tidewater("dev", "cut", "tw", "west")
+        fcntl.flock(near, fcntl.LOCK_EX), fcntl.lockf(near, fcntl.LOCK_EX)
+        for lock in fcntl.flock, fcntl.lockf:
+            with raises(errno.EAGAIN):
+                lock(far, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        for call in fcntl.F_OFD_SETLK, fcntl.F_GETLK:
+            with raises(errno.EAGAIN):
+                fcntl.fcntl(far, call, struct.pack("hhqqi", fcntl.F_RDLCK, 0, 0, 0, 0))
+        granted = ThreadPoolExecutor().submit(fcntl.flock, waiting, fcntl.LOCK_SH)
+        os.pwrite(near, b"2", 0), tidewater("dev", "heal", "tw"), os.close(near)
+        assert (granted.result(), os.pread(waiting, 9, 0))[1] == b"2"
         "#,
     );
 }
