@@ -35,4 +35,4 @@ We also ran its 15 new tests of the mount that need no feature.
 The ranges overlap only for the main job, lookups, MB written and the short publishes of one process. We did not look for the causes. Readers now hash what they read (895), and a create claims its directory (329).
 The mounts were in the primary. Elsewhere an open to write takes another round trip, and so do a shared lock and `cd`. Those were not measured.
 
-The wire is now `tidewater/5`, and a metadata directory's format 11. A disk's format is 5, for the proofs of 895. None of these works with the one before, and there is no conversion.
+The wire is now `tidewater/6`, and a metadata directory's format 12. A disk's format is 5, for the proofs of 895. None of these works with the one before, and there is no conversion.
