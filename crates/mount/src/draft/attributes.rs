@@ -19,8 +19,8 @@ impl Draft {
     pub async fn change(&self, caller: &Caller, change: &Change) -> Result<()> {
         let mut work = self.work.lock().await;
         self.settle_first(&mut work).await?;
-        let is_opener = self.outline.lock().client.user().uid == caller.user().uid;
-        if !is_opener && !self.is_listed() && change.uid.or(change.gid).is_some() {
+        if !self.is_opened_by(caller) && !self.is_listed() && change.uid.or(change.gid).is_some() {
+            changed_access(self.attributes().stat.access, caller.user(), change, false)?;
             // The opener's rights may not be enough for this, and the caller's must not be lent to the save.
             self.sync_with(caller.thread, &mut work).await?;
         }
@@ -110,10 +110,15 @@ impl Draft {
         *as_of = as_of.map(|known| known.max(time));
     }
 
+    /// Whether it is saved with the rights of the caller's user.
+    pub fn is_opened_by(&self, caller: &Caller) -> bool {
+        self.outline.lock().client.user().uid == caller.user().uid
+    }
+
     /// Comes before its permissions are checked for `caller`. The draft is read and saved with its opener's rights,
     /// so for another user nothing but that check counts, and it must be of the real file.
     pub async fn prepare_for(&self, caller: &Caller) -> Result<()> {
-        if self.outline.lock().client.user().uid == caller.user().uid {
+        if self.is_opened_by(caller) {
             return Ok(());
         }
         let _work = self.work.lock().await;

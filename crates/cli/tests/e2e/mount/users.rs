@@ -307,3 +307,45 @@ fn an_inode_number_gives_away_neither_a_files_id_nor_a_directorys() {
         machine.bash(&format!("n=$(stat -c %i a/{name}); [[ $(printf %016x $n) != *{end} ]]"));
     }
 }
+
+#[test]
+fn a_writers_descendant_cannot_replace_its_new_file_in_a_sticky_directory() {
+    if !is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        os.mkdir("a/open"), os.chmod("a/open", 0o777)
+        kept, replaced = create("a/job"), create("a/open/job")
+        os.write(kept, b"root's")
+        eve = Process()
+        eve("os.setuid(1003); write('a/mine', b'forged')")
+        with raises(errno.EPERM):
+            eve("os.rename('a/mine', 'a/job')")
+        eve("os.rename('a/mine', 'a/open/job')")
+        os.close(kept), os.close(replaced)
+        assert (read("b/job"), read("b/open/job")) == (b"root's", b"forged")
+        "#,
+    );
+}
+
+#[test]
+fn a_call_that_is_denied_publishes_no_half_of_anothers_file() {
+    if !is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        os.mkdir("a/d", 0o755), write("a/d/old", b"old")
+        old, new = (os.open(f"a/d/{it}", os.O_WRONLY | os.O_CREAT | os.O_TRUNC) for it in ("old", "new"))
+        os.write(old, b"half"), os.write(new, b"half")
+        eve = Process()
+        eve("os.setuid(1003)")
+        for name in "old", "new":
+            for attempt in f"os.chown('a/d/{name}', 1003, -1)", f"os.rename('a/d/{name}', 'a/stolen')":
+                with raises(errno.EPERM, errno.EACCES):
+                    eve(attempt)
+                assert (os.listdir("b/d"), read("b/d/old")) == (["old"], b"old"), attempt
+        "#,
+    );
+}
