@@ -4,7 +4,7 @@ use tidewater_protocol::lease::{Grant, Lease, Leased, LockRequest, MAX_PAUSE};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::NewFile;
-use tidewater_protocol::{Access, Entry, File, LeaseId, No, Place, Time};
+use tidewater_protocol::{Access, Entry, File, Kind, LeaseId, No, Place, Time};
 
 use super::{Case, Ruling, put};
 
@@ -60,7 +60,9 @@ impl Case<'_> {
     }
 
     pub(super) fn pause(&self, at: &Place, id: LeaseId) -> Ruling {
-        self.may_write(self.file(at, None)?)?;
+        // All may write a link, by its mode.
+        let file = Some(self.file(at, None)?).filter(|it| it.contents.kind() == Kind::File);
+        self.may_write(file.ok_or(No::Invalid)?)?;
         self.require_unclaimed(at)?;
         Ok(vec![Effect::Lease(Leased::Name(at.dir.id, at.name.clone()), Some(self.new_grant(id)))])
     }

@@ -238,3 +238,18 @@ fn a_name_cannot_command_the_terminal_of_whoever_lists_it() {
     assert_eq!(cluster.ok("ls /").trim_end(), NAME);
     cluster.fails(&format!("rmdir /{NAME}"), 1, "/?]0;owned?");
 }
+
+#[test]
+fn the_mode_of_a_link_lets_nobody_hold_its_name() {
+    let cluster = Cluster::up("--regions 1 --meta-nodes 1 --storage-nodes 0 --shards 2");
+    let [alice, mallory] =
+        [ALICE, MALLORY].map(|role| client_for(&cluster, &issue(&cluster, role), "east"));
+    cluster.block_on(async {
+        alice.make_dir("/a", 0o755).await.unwrap();
+        alice.symlink("one", "/a/current").await.unwrap();
+        let paused = mallory.pause("/a/current").await;
+        alice.remove("/a/current").await.unwrap();
+        let made = alice.symlink("two", "/a/current").await;
+        assert!(paused.is_err() && made.is_ok(), "a stranger held the name: {made:?}");
+    });
+}
