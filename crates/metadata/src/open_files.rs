@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_net::{Context, Line, Router};
+use tidewater_net::{Context, Line, Router, Task};
 use tidewater_protocol::read::{NameOpenFiles, Pin};
 use tidewater_protocol::{ClientId, Failure, FileId, ShardId};
 use tokio::sync::Notify;
@@ -95,10 +96,12 @@ impl Lists {
         gone.collect::<Vec<_>>().into_iter().for_each(|key| self.remove(key));
     }
 
-    /// The files of the clients that have been quiet for `period`.
-    fn of_the_quiet(&self, period: Duration) -> Vec<FileId> {
-        let quiet = self.by_client.values().filter(|list| list.named.elapsed() >= period);
-        quiet.flat_map(|list| &list.files).copied().collect()
+    /// The files of the clients that have been quiet for `period`, by user.
+    fn of_the_quiet(&self, period: Duration) -> BTreeMap<Uid, Vec<FileId>> {
+        let mut files = BTreeMap::<_, Vec<_>>::new();
+        let quiet = self.by_client.iter().filter(|(_, list)| list.named.elapsed() >= period);
+        quiet.for_each(|((user, _), list)| files.entry(*user).or_default().extend(&list.files));
+        files
     }
 }
 
@@ -124,9 +127,10 @@ impl Node {
         Ok(self.map().version)
     }
 
-    /// Pins the files of quiet clients. What fails is tried again in the next round.
+    /// Pins the files of quiet clients. What fails is tried again in the next round. Each user has rounds of their own,
+    /// so that long lists hold up nobody else's.
     pub async fn pin_for_the_quiet(self: Arc<Self>) {
-        let mut last_round = Instant::now();
+        let (mut last_round, mut under_way) = (Instant::now(), BTreeMap::<Uid, Task>::new());
         loop {
             if self.open_files.lists.lock().by_client.is_empty() {
                 self.open_files.named.notified().await;
@@ -140,14 +144,22 @@ impl Node {
                 continue;
             }
             last_round = Instant::now();
-            let files = self.open_files.lists.lock().of_the_quiet(period);
-            let mut by_home = BTreeMap::<_, BTreeSet<_>>::new();
-            files.into_iter().for_each(|it| _ = by_home.entry(it.home()).or_default().insert(it));
-            join_all(by_home.into_iter().map(|(home, files)| self.pin_all(home, files))).await;
+            under_way.retain(|_, round| round.now_or_never().is_none());
+            let quiet = self.open_files.lists.lock().of_the_quiet(period);
+            for (user, files) in quiet {
+                let begin = || self.env.spawn_owned(self.clone().pin_all(files));
+                under_way.entry(user).or_insert_with(begin);
+            }
         }
     }
 
-    async fn pin_all(&self, home: ShardId, files: BTreeSet<FileId>) {
+    async fn pin_all(self: Arc<Self>, files: Vec<FileId>) {
+        let mut by_home = BTreeMap::<_, BTreeSet<_>>::new();
+        files.into_iter().for_each(|it| _ = by_home.entry(it.home()).or_default().insert(it));
+        join_all(by_home.into_iter().map(|(home, files)| self.pin_at(home, files))).await;
+    }
+
+    async fn pin_at(&self, home: ShardId, files: BTreeSet<FileId>) {
         for batch in Vec::from_iter(files).chunks(Pin::MAX_FILES) {
             if !self.log_pins(home, batch.to_vec()).await {
                 return;

@@ -6,8 +6,9 @@ use tidewater_client::Reader;
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Caller, Shape};
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
+use tidewater_protocol::read::NameOpenFiles;
 use tidewater_protocol::registry::Care;
-use tidewater_protocol::{ClusterMap, NodeKind, RegionId};
+use tidewater_protocol::{ClientId, ClusterMap, FileId, NodeKind, RegionId, Role, Time, User};
 
 use crate::absent_regions::until_empty;
 use crate::appending::append;
@@ -88,9 +89,10 @@ fn open_files_cost_nothing_at_first_and_are_kept_when_the_retention_is_shortened
     check(0..3, shape(2, 6), async |shelf| {
         let open = open_three(shelf, WEST).await;
         take_names(shelf).await;
-        // By then it has named them to a node, which takes one call.
+        let at_first = shelf.client(WEST).requests();
         pass_s(1).await;
         let requests = shelf.client(WEST).requests();
+        assert!(requests <= at_first + 1, "to name them to a node takes one call");
         pass_s(30).await;
         assert_eq!(shelf.client(WEST).requests(), requests);
         let retention = Duration::from_secs(1);
@@ -165,6 +167,28 @@ fn the_open_files_of_a_client_that_is_stopped_or_cut_off_are_kept() {
             read_and_close(shelf, open).await?;
         }
         Ok(())
+    });
+}
+
+#[test]
+fn one_users_long_lists_do_not_hold_up_the_pins_of_others() {
+    check(0..1, Shape { shards: 1, learners: 1, ..lasting() }, async |shelf| {
+        let user = User { uid: 1002, gid: 200, groups: Vec::new() };
+        let mallory = shelf.cluster.caller_as(WEST, Role::ReadOnly(user)).await?.client;
+        let (map, node) = (mallory.map(), shelf.cluster.nodes(WEST, NodeKind::Meta)[0].id);
+        let (node, home) = (mallory.peers().at(&map.nodes[&node].address), map.shards.all().next());
+        for list in 0..4 {
+            // They sort before any real id.
+            let made_up = |n| FileId::new(home.unwrap(), Time::ZERO, list << 16 | n);
+            let files = (0..65_000).map(made_up).collect();
+            node.call(&NameOpenFiles { client: ClientId(list), files }).await.unwrap();
+        }
+        let (caller, open) = open_briefly(shelf, WEST).await?;
+        caller.machine.set_paused(true);
+        shelf.client(EAST).remove("/file").await.map_err(violation)?;
+        pass_s(60).await;
+        caller.machine.set_paused(false);
+        read_and_close(shelf, open).await
     });
 }
 
