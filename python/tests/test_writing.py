@@ -315,6 +315,26 @@ def test_a_transaction_that_fails_saves_none_of_its_files(fs, path):
     assert fs.cat(path) == b"old"
 
 
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_a_file_in_a_cache_is_saved_by_its_close_and_not_by_a_dying_wrapper(
+    fs, path, tmp_path, cache, mode, compression
+):
+    cached = fsspec.filesystem(cache, fs=fs, cache_storage=str(tmp_path))
+    if mode == "w" or compression:
+        with pytest.warns(UnsavedFileWarning, match=path):
+            write_new(cached.open(path, mode, compression=compression))
+        assert fs.cat(path) == b"old"
+    for block in contextlib.nullcontext(), cached.transaction:
+        fs.pipe_file(path, b"old")
+        with block:
+            file = cached.open(path, mode, compression=compression)
+            write_new(file), file.close()
+        with fs.open(path, compression=compression) as file:
+            assert file.read() == b"new"
+
+
 @pytest.mark.parametrize("region", ["east", "west"])
 @pytest.mark.parametrize("how", ["taken", "directory", "moved", "closed", "sticky", "open"])
 def test_a_transaction_foresees_what_would_fail_it(cluster, fs, home, path, how, region):

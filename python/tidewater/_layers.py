@@ -9,10 +9,11 @@ from contextlib import suppress
 from functools import wraps
 from typing import Any
 
-from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
+from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
 from fsspec.mapping import FSMap
 
 from ._errors import raise_unless_absent
+from ._writing import CachedWriter
 
 _cached_cat = WholeFileCacheFileSystem.cat
 
@@ -23,10 +24,7 @@ def let_outages_through(ours: type) -> None:
 
         @wraps(original)
         def either(self: Any, *arguments: Any, **options: Any) -> Any:
-            below = self.fs
-            while below is not None and not isinstance(below, ours):
-                below = getattr(below, "fs", None)
-            return (original if below is None else method)(self, *arguments, **options)
+            return (method if _rests_on(self.fs, ours) else original)(self, *arguments, **options)
 
         setattr(layer, name, either)
 
@@ -36,6 +34,19 @@ def let_outages_through(ours: type) -> None:
     replace(WholeFileCacheFileSystem, "cat", _cat)
     replace(FSMap, "__delitem__", _delete)
     replace(FSMap, "clear", _clear)
+
+
+def guard_cached_writes(ours: type) -> None:
+    def new(kind: type, fs: Any = None, *_: Any, **__: Any) -> Any:
+        return object.__new__(CachedWriter if _rests_on(fs, ours) else kind)
+
+    setattr(LocalTempFile, "__new__", new)
+
+
+def _rests_on(fs: Any, ours: type) -> bool:
+    while fs is not None and not isinstance(fs, ours):
+        fs = getattr(fs, "fs", None)
+    return fs is not None
 
 
 def _type(fs: CachingFileSystem, path: str) -> Any:

@@ -11,6 +11,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, BinaryIO, TypeVar
 
 from fsspec.compression import compr, register_compression
+from fsspec.implementations.cached import LocalTempFile
 from fsspec.spec import AbstractBufferedFile
 
 from . import _native
@@ -153,8 +154,7 @@ class FileWriter(AbstractBufferedFile):
         is_lost = self._writer and not (self._writer.inherited or self._failure)
         self.discard()
         if is_lost:
-            message = f"{self.path} was never closed, so it is not saved"
-            warnings.warn(message, UnsavedFileWarning, stacklevel=2)
+            _warn_unsaved(self.path)
 
     def _dealloc_warn(self, source: object) -> None:
         """The wrappers of `io` call this when they are collected, and then `close`."""
@@ -227,10 +227,42 @@ class FileWriter(AbstractBufferedFile):
         return self._writer
 
 
+class CachedWriter(LocalTempFile):
+    """The local copy that one of fsspec's caches uploads when it is closed, unless a wrapper is only collected.
+
+    A `__del__` of another kind still saves it: that is how fsspec writes an archive through a cache.
+    """
+
+    _is_left_open = False
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._dying_wrapper: Callable[[], object] = lambda: None
+        close_compressed_files()
+
+    def close(self) -> None:
+        is_collected = self._dying_wrapper() is not None or is_in_arrow_destructor()
+        self._is_left_open = is_collected and not self.closed
+        if not is_collected:
+            super().close()
+
+    def __del__(self) -> None:
+        if self._is_left_open:
+            self.fh.close()
+            _warn_unsaved(self.path)
+
+    def _dealloc_warn(self, source: object) -> None:
+        self._dying_wrapper = weakref.ref(source)
+
+
+def _warn_unsaved(path: str) -> None:
+    warnings.warn(f"{path} was never closed, so it is not saved", UnsavedFileWarning, stacklevel=3)
+
+
 class Compressing(io.BufferedIOBase):
     """A compressor that closes its file. Most of fsspec's leave that to the garbage collector."""
 
-    def __init__(self, file: FileWriter, compress: Callable[[], BinaryIO]) -> None:
+    def __init__(self, file: FileWriter | CachedWriter, compress: Callable[[], BinaryIO]) -> None:
         self._file = file
         self._compressor = compress()
 
@@ -246,7 +278,8 @@ class Compressing(io.BufferedIOBase):
             self._compressor.close()
 
     def __del__(self) -> None:
-        if not self.closed:
+        if not (self.closed or self._file.closed):
+            self._dealloc_warn(self)
             self.close()
 
     def _dealloc_warn(self, source: object) -> None:
@@ -254,7 +287,7 @@ class Compressing(io.BufferedIOBase):
 
 
 def _compress(codec: Callable[..., BinaryIO], file: Any, *arguments: Any, **options: Any) -> Any:
-    if isinstance(file, FileWriter):
+    if isinstance(file, FileWriter | CachedWriter):
         return Compressing(file, partial(codec, file, *arguments, **options))
     return codec(file, *arguments, **options)
 
