@@ -17,5 +17,8 @@ A removed directory takes a call for each removed level. Wire: `GetRemovedDir`.
 **Holes.** A user who may still write a file knows its inode, and a raw `Locate` gave them the versions from before the `chmod`. Those are now veiled, unless the caller shows the version's real id, as an open descriptor does:
 `write_only::the_inode_leads_to_no_version_from_before_the_file_was_closed`. Python's `find` gave a user another `id` than `info` and `ls`. All now give the veiled one: `test_every_call_gives_a_user_the_same_id`.
 
+`Locate` still gave a version that had ended below a directory which has been closed since, and `StatDir` a closed directory's old extended attributes. Both are veiled now, with tests in `attacks::past`.
+For restores see [927](927-restore-gives-back-a-right.md).
+
 **No promise is broken** by two limits, since X2 allows what POSIX does. Whoever learnt a file's id while it was open to them keeps it, as with an open descriptor. And permissions belong to a file, not to its name:
 one that a rename has replaced keeps those that it last had, as it would behind a second link or in a snapshot. Closing its directory closes it.

@@ -35,8 +35,8 @@ pub struct Get {
     recursive: bool,
     /// Copy what was there at that time: RFC 3339, or as in "10m ago"
     ///
-    /// The permissions of that time apply. So `chmod` and `rm` keep nobody from what they could read
-    /// before, until the retention period has passed.
+    /// The permissions of that time apply, and with one user's credential the present ones too. So `chmod`
+    /// closes the past of a file. One that was removed keeps the permissions that it last had.
     #[arg(long, value_name = "TIME")]
     at: Option<When>,
     /// What to copy, then LOCAL: the copy, or - for stdout. A single file or several paths go into it if it is a directory

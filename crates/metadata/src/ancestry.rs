@@ -272,11 +272,12 @@ impl Node {
                 None => dir.id = dir.id.nonexistent_twin(),
             }
         }
-        if let Op::Restore { from, .. } = &mut request.op
+        if let Op::Restore { from, last_as_of, .. } = &mut request.op
             && (!self.could_search(user, from.dir, from.until.previous()).await?
                 || Box::pin(self.would_reopen(user, from)).await?)
         {
-            from.dir = from.dir.nonexistent_twin();
+            // With `last_as_of` the answer would be to look again, and the client would find the same version.
+            (from.dir, *last_as_of) = (from.dir.nonexistent_twin(), None);
         }
         Ok(charges)
     }

@@ -17,8 +17,8 @@ use tidewater_protocol::read::{
 };
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{
-    Access, Call, DirId, Entry, Failure, MAX_DEPTH, Name, No, Resolved, Time, Timed, User, call,
-    is_closed_to,
+    Access, Call, DirId, Directory, Entry, Failure, MAX_DEPTH, Name, No, Resolved, Time, Timed,
+    User, Xattrs, call, is_closed_to,
 };
 use tidewater_tree::shard::Query;
 
@@ -57,9 +57,18 @@ pub trait PastRead: Query {
 
     /// Takes out what opens any other file.
     fn veil_others(_value: &mut Self::Value) {}
+
+    /// The directory's own extended attributes, if its `value` has them.
+    fn xattrs(_value: &mut Self::Value) -> Option<&mut Xattrs> {
+        None
+    }
 }
 
-impl PastRead for StatDir {}
+impl PastRead for StatDir {
+    fn xattrs(directory: &mut Directory) -> Option<&mut Xattrs> {
+        Some(&mut directory.xattrs)
+    }
+}
 
 impl PastRead for Lookup {
     fn opens<'a>(&'a self, found: &'a Found) -> Option<(&'a Name, &'a Found)> {
@@ -126,8 +135,13 @@ impl Node {
         match (self.require_still_open(user, dir, Q::NEEDS, time).await?, &mut answer.value) {
             (Ok(()), Ok(value)) => {
                 Q::veil_others(value);
+                if let Some(xattrs) = Q::xattrs(value).filter(|it| **it != Xattrs::default())
+                    && self.require_still_open(user, dir, Access::READ, time).await?.is_err()
+                {
+                    *xattrs = Xattrs::default();
+                }
                 if let Some((name, found)) = query.opens(value)
-                    && self.is_closed_since(user, (dir, name), found, time).await?
+                    && self.has_lost(user, Access::READ, (dir, name), found, time).await?
                 {
                     answer.value = Err(No::AccessDenied);
                 }
@@ -138,27 +152,38 @@ impl Node {
         Ok(())
     }
 
-    /// Veils a version of a file in `dir` that was there at some time, if the file has been closed to `user` since.
+    /// Veils a version of a file in `dir` that was there at some time, if the file or the way to it has been closed to `user` since.
     pub async fn veil_since(
         &self,
         user: &User,
         dir: DirId,
         (name, Timed { time, value: found }): (&Name, Timed<&mut Found>),
     ) -> Result<(), Failure> {
-        if self.is_closed_since(user, (dir, name), found, time).await? {
+        if self.is_shut_out(user, dir, time).await?
+            || self.has_lost(user, Access::READ, (dir, name), found, time).await?
+        {
             found.veil_anyway(user);
         }
         Ok(())
     }
 
-    /// Whether a restore would let `user` read a version of a file that has been closed to them since.
+    /// Whether a restore would give `user` a right to a file, or a way to it, that they have lost since.
     pub async fn would_reopen(&self, user: &User, from: &Removed) -> Result<bool, Failure> {
         let time = from.until.previous();
+        if self.is_shut_out(user, from.dir, time).await? {
+            return Ok(true);
+        }
+        let rights = Access::READ | Access::WRITE;
         let lookup = Lookup { scope: as_root(from.dir, When::At(time)), name: from.name.clone() };
         match self.ask_shard_of(from.dir, &lookup).await?.value {
-            Ok(found) => self.is_closed_since(user, (from.dir, &from.name), &found, time).await,
+            Ok(found) => self.has_lost(user, rights, (from.dir, &from.name), &found, time).await,
             Err(_) => Ok(false),
         }
+    }
+
+    /// Whether `user` is known to have no way into `dir` now.
+    async fn is_shut_out(&self, user: &User, dir: DirId, seen: Time) -> Result<bool, Failure> {
+        Ok(self.require_still_open(user, dir, Access::SEARCH, seen).await? == Err(No::AccessDenied))
     }
 
     /// Checks that `user` can reach `dir` now, and has the `wanted` permissions there.
@@ -195,20 +220,18 @@ impl Node {
         Ok(Err(No::NameTooLong))
     }
 
-    /// Whether `user` could read the file that was `found` at `time`, and has since lost that right, or the way to the file.
-    async fn is_closed_since(
+    /// Whether `user` had any of the `rights` to the file that was `found` at `time`, and has since lost it, or the way to where the file has moved.
+    async fn has_lost(
         &self,
         user: &User,
+        rights: u16,
         (dir, name): (DirId, &Name),
         found: &Found,
         time: Time,
     ) -> Result<bool, Failure> {
-        let is_closed = |found: &Found| match &found.entry {
-            Entry::File(file) => is_closed_to(user, file.contents.kind(), file.access),
-            Entry::Directory(_) => false,
-        };
+        let had = rights_to(found, user) & rights;
         let inode = match &found.entry {
-            Entry::File(file) if !is_closed(found) => file.inode(),
+            Entry::File(file) if had != 0 => file.inode(),
             _ => return Ok(false),
         };
         let (scope, since) = (as_root(dir, When::Latest { seen: time }), found.since.next());
@@ -226,7 +249,7 @@ impl Node {
                 // The version is held beyond its retention, and nothing is known of later ones.
                 Err(_) => return Ok(false),
             };
-            return Ok(is_closed(&last)
+            return Ok(had & !rights_to(&last, user) != 0
                 || at != dir
                     && self.require_still_open(user, at, Access::SEARCH, time).await?.is_err());
         }
@@ -236,6 +259,14 @@ impl Node {
     async fn ask_shard_of<C: Call>(&self, dir: DirId, call: &C) -> Result<C::Reply, Failure> {
         self.call_any(self.map().replicas(self.shards.of(dir).into(), self.region), call).await
     }
+}
+
+/// Which of the rights to read and to write a file `user` has, or could take.
+fn rights_to(found: &Found, user: &User) -> u16 {
+    let Entry::File(file) = &found.entry else { return 0 };
+    let reads = !is_closed_to(user, file.contents.kind(), file.access);
+    let writes = file.access.is_owned_by(user) || file.access.allows(user, Access::WRITE);
+    u16::from(reads) * Access::READ + u16::from(writes) * Access::WRITE
 }
 
 fn as_root(dir: DirId, when: When) -> Scope {

@@ -107,9 +107,16 @@ impl Walk<'_> {
             });
             return Ok(Last::Directories(directories.collect()));
         };
-        let from = Removed { dir: to.dir.id, name: to.name.clone(), until: *until };
+        let dir = to.dir.id;
+        let from = Removed { dir, name: to.name.clone(), until: *until };
         let restore = Op::Restore { from, to, replace: true, last_as_of: Some(as_of) };
-        let time = self.mutate(restore).await?.time;
+        let time = match self.mutate(restore).await {
+            // A version that has gone makes the path stale. One that is closed to the user is not found.
+            Err(Error::No(No::NotFound, time)) if self.client.stat(dir).await.is_ok() => {
+                return Err(Error::No(No::AccessDenied, time));
+            }
+            restored => restored?.time,
+        };
         let value = Listed::File(FileStat { ctime: self.client.date_of(time), ..file });
         Ok(Last::Restored(Timed { time, value }))
     }
