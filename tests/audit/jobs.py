@@ -4,9 +4,9 @@ from fcntl import LOCK_EX, LOCK_UN
 from pathlib import Path
 
 import pieces
-from clients import Process, now
+from clients import Command, Process, now
 from rig import BINARY, within
-from rounds import GivenUp, arrived, need, story
+from rounds import REGIONS, GivenUp, arrived, counter, need, story
 
 WORKER = "import os, sys, pieces; os.write(1, pieces.encode(sys.argv[1])); os.write(2, b'wrote'); os.kill(os.getpid(), int(sys.argv[2]))"
 SHELLS = ['"$@" > "$0"', '"$@" > "$0"; true', '("$@"; true) > "$0"', '{ "$@"; true; } > "$0"', 'exec > "$0"; "$@"; exit 0']
@@ -149,3 +149,46 @@ def outlasted(r):
 
     time.sleep(0.5)
     r.together([witness, *readers], step, 1)
+
+
+@story
+def overtaken(r):
+    """The primary changes a name. As soon as that has returned, a client elsewhere makes a write that its region's past would refuse."""
+    mover, region = r.set_up(["stage", "full"], ["stage/f", "full/f", "g", "taken"]), r.random.choice(REGIONS[1:])
+    client = r.random.choice(r.commands(region) + r.pythons(region) + [r.process(next(mount for mount in r.mounts if mount.region == region))])
+    arrived(client, "taken")
+    client.marks["overtaken"], create = True, client.replace if isinstance(client, Process) else client.create
+    below = [lambda: client.remove("d/f"), lambda: client.mkdir("d/n"), lambda: create("d/n", r.piece()), lambda: client.replace("d/f", r.piece())]
+    below += [lambda: client.rename("g", "d/g"), lambda: client.rename("d/f", "h")]
+    pairs = [(lambda: mover.remove("taken"), write) for write in (lambda: create("taken", r.piece()), lambda: client.mkdir("taken"))]
+    if isinstance(client, Command):
+        below += [lambda: client.several(["rm", "-rf", client.full("d")], [("remove", "d/f", {}), ("rmdir", "d", {})])] * 2
+    if isinstance(client, (Command, Process)):
+        pairs += [(lambda: mover.remove("full/f"), lambda: client.rmdir("full"))]
+    else:
+        pairs += [(lambda: mover.remove("taken"), lambda: client.ask("mkdir", "taken", "makedirs"))]
+        pairs += [(lambda: mover.rename("full", "d"), lambda: client.ask("mkdir", "full", "makedirs"))]
+    change, write = r.random.choice(pairs + [(lambda: mover.rename("stage", "d"), write) for write in below])
+    need(change()), write()
+    r.commands("east")[0].tree()
+
+
+@story
+def local(r):
+    """On mounts with `--locks local`, one mount's processes take turns under a lock, or two mounts open one name with O_EXCL before either closes."""
+    if r.random.random() < 0.5:
+        r.mounts = [r.random.choice(r.world.local_mounts)] * 3 + r.mounts
+        return counter(r)
+    witness, opened = r.set_up(), threading.Barrier(len(r.world.local_mounts))
+
+    def step(client):
+        with client.call("create", "f", pieces=[r.piece()]) as call:
+            try:
+                fd = client.open("f", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+                client.put(fd, call["pieces"])
+            finally:
+                opened.wait()
+            client.sys("close", fd)
+
+    r.together([r.process(mount) for mount in r.world.local_mounts], step, 1)
+    witness.read("f")

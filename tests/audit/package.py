@@ -61,6 +61,10 @@ def mkdir(path):
     fs.mkdir(path, create_parents=False)
 
 
+def makedirs(path):
+    fs.makedirs(path, exist_ok=True)
+
+
 def remove(path):
     fs.rm_file(path)
 
