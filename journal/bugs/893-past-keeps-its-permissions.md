@@ -18,6 +18,7 @@ A removed directory takes a call for each removed level. Wire: `GetRemovedDir`.
 `write_only::the_inode_leads_to_no_version_from_before_the_file_was_closed`. Python's `find` gave a user another `id` than `info` and `ls`. All now give the veiled one: `test_every_call_gives_a_user_the_same_id`.
 
 `Locate` still gave a version that had ended below a directory which has been closed since, and `StatDir` a closed directory's old extended attributes. Both are veiled now, with tests in `attacks::past`.
+And for a moment after a `chmod` that took only the right to read a directory, its past could still be listed: the check missed an intent that breaks no path. The test of the attributes shows that too.
 For restores see [927](927-restore-gives-back-a-right.md).
 
 **No promise is broken** by two limits, since X2 allows what POSIX does. Whoever learnt a file's id while it was open to them keeps it, as with an open descriptor. And permissions belong to a file, not to its name:

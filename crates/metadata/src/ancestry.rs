@@ -326,7 +326,12 @@ impl Node {
             return Ok(None);
         }
         self.host.confirm(shard.into()).await?;
-        let now = self.read(shard, |_, _, now| Ok(now))?;
+        // A `chmod` that leaves the right to search alone breaks no path, but it has an intent.
+        let (now, has_intent) =
+            self.read(shard, |it, _, now| Ok((now, it.may_yet_change(dir, Time::MAX))))?;
+        if has_intent {
+            return Ok(None);
+        }
         match self.chain_at(dir, now).await? {
             Ok(chain) if !self.is_changing(&chain)? => Ok(Some(chain)),
             _ => Ok(None),

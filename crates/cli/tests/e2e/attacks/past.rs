@@ -93,8 +93,12 @@ fn the_old_attributes_of_a_directory_that_has_been_closed_are_not_shown() {
         let then = mallory.at(alice.change_xattr("/top/d", None, note).await.unwrap());
         let is_shown =
             async || then.xattrs("/top/d").await.is_ok_and(|it| it.value.get(b"user.a").is_some());
-        assert!(is_shown().await);
-        chmod(&alice, "/top/d", 0o711).await;
-        assert!(!is_shown().await);
+        // These break no path, and are answered before the shard has settled them.
+        for _ in 0..200 {
+            chmod(&alice, "/top/d", 0o755).await;
+            assert!(is_shown().await);
+            chmod(&alice, "/top/d", 0o711).await;
+            assert!(!is_shown().await);
+        }
     });
 }
