@@ -88,12 +88,15 @@ fn a_copy_is_no_more_open_than_its_source_or_than_what_it_replaces() {
         [(0o644, "0600", "0600"), (0o600, "0644", "0600"), (0o644, "0775", "0775")]
     {
         set_mode("note", source);
-        cluster.put("--replace /dir/there", "old");
-        cluster.ok(&format!("chmod {there} /dir/there"));
-        cluster.ok("chown 7:8 /dir/there");
-        cluster.ok("put --replace note /dir/there");
-        assert_eq!(mode_of(&cluster, "/dir/there"), after);
-        assert_eq!(cluster.json("stat /dir/there")["uid"], 7);
+        // The root is sticky, and there a stranger's file gets no private bytes.
+        for (path, keeps_owner) in [("/dir/there", true), ("/there", source != 0o600)] {
+            cluster.put(&format!("--replace {path}"), "old");
+            cluster.ok(&format!("chmod {there} {path}"));
+            cluster.ok(&format!("chown 7:8 {path}"));
+            cluster.ok(&format!("put --replace note {path}"));
+            assert_eq!(mode_of(&cluster, path), after);
+            assert_eq!(cluster.json(&format!("stat {path}"))["uid"] == 7, keeps_owner);
+        }
     }
     set_mode("note", 0o600);
     cluster.ok("get /dir/there note");
