@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tidewater_bench::{Phase, Plan, Progress, Report, Stage, Workload};
-use tidewater_client::{Change, Client, Listed, Result, SetTime, Stat};
+use tidewater_client::{Change, Client, Listed, No, Result, SetTime, Stat};
 use tidewater_dev::Signal;
 use tokio::time::sleep;
 
@@ -125,16 +125,24 @@ fn a_directory_that_is_found_by_its_old_path_or_not_by_its_new_one_is_caught() {
     let cluster = Cluster::small();
     let vandal = cluster.client("east");
     for (mix, complaint) in [("stat_missing", "but moved by"), ("stat", "no such file")] {
-        // Moves are so rare here that each directory stays where the vandal finds it.
+        // Moves are so rare here that nearly every directory stays where the vandal finds it.
         let mix = format!("{mix} = 99.9999, move_directory = 0.0001");
         let plan = Plan { duration: Duration::from_secs(5), ..plan(&mix) };
         let report = run_with(&cluster, &plan, async {
             for (name, _) in vandal.list(format!("{}/there", plan.top)).await?.entries {
                 let (top, stem) =
                     (&plan.top, name.to_string().rsplit_once('-').unwrap().0.to_owned());
-                vandal
-                    .rename(format!("{top}/there/{name}"), format!("{top}/here/{stem}-0"))
-                    .await?;
+                let (from, to) = (format!("{top}/there/{name}"), format!("{top}/here/{stem}-0"));
+                match vandal.rename(&from, &to).await {
+                    // Only the jobs' own move, to another name, may have taken it away.
+                    Err(error) if error.is(No::NotFound) => {
+                        let mut now = files_below(&vandal, top.clone()).await?;
+                        now.retain(|path| path.contains(&format!("/{stem}-")));
+                        assert_eq!(now.len(), 1, "{from}: {now:?}");
+                        assert!(![from, to].iter().any(|dir| now[0] == format!("{dir}/file")));
+                    }
+                    other => _ = other?,
+                }
             }
             Ok(())
         });
