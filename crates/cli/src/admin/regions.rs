@@ -94,8 +94,12 @@ impl Cluster<'_> {
     /// Returns once every node of the primary that answers goes by the new state.
     async fn set_state(&self, region: RegionId, state: RegionState) -> Result<()> {
         let mut map = self.next_map().await?;
-        map.regions[usize::from(region.0)].state = state;
+        let before = std::mem::replace(&mut map.regions[usize::from(region.0)].state, state);
         if state == RegionState::Retired {
+            // It has taken writes again, which no check has seen.
+            if before == RegionState::Active {
+                bail!(Exit::no("another command has cancelled the retirement meanwhile"));
+            }
             map.regions[usize::from(region.0)].sets.clear();
             map.regions[usize::from(region.0)].next_sets.clear();
             map.nodes.retain(|_, node| node.region != region);
@@ -112,7 +116,7 @@ impl Cluster<'_> {
         .await
     }
 
-    /// A client of the primary, and of each other region but `leaving` that has caught up with it.
+    /// A client of the primary, and of each other region that is not leaving and has caught up with it.
     async fn other_regions(&self, leaving: RegionId) -> Result<Vec<Client>> {
         let (map, file) = (self.client.map(), self.options.cluster_file()?);
         let connect = async |map: &ClusterMap, region| {
@@ -121,7 +125,10 @@ impl Cluster<'_> {
             client.sync().await.map(|_| client)
         };
         let primary = connect(&map, RegionId::PRIMARY).await?;
+        // Two regions that are retired at once must not each rely on the other's copies.
+        let stays = |&region: &RegionId| map.region_state(region) == RegionState::Active;
         let others = map.region_ids().filter(|&it| it != RegionId::PRIMARY && it != leaving);
+        let others = others.filter(stays);
         let others = join_all(others.map(|region| connect(&map, region))).await;
         Ok([primary].into_iter().chain(others.into_iter().flatten()).collect())
     }
