@@ -170,7 +170,13 @@ impl Drain {
             disks
                 .retain(|it| call.disks.contains(&it.at.disk) || is_named(it) && !it.is_unaccepted);
             let is_in_service = |it: &DiskStatus| !it.draining && it.owed_blocks.is_some();
-            let left: u32 = disks.iter().map(|it| it.volumes + u32::from(is_in_service(it))).sum();
+            if let Some(DiskStatus { at, .. }) = disks.iter().find(|it| is_in_service(it)) {
+                bail!(Exit::no(format!(
+                    "disk {} is in service: the drain was cancelled, or the disk came back after it began",
+                    at.disk
+                )));
+            }
+            let left: u32 = disks.iter().map(|it| it.volumes).sum();
             let owed: Option<u64> = disks.iter().map(|disk| disk.owed_blocks.map(u64::from)).sum();
             Ok(match (left, owed) {
                 (0, Some(0)) => None,
