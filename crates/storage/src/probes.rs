@@ -20,6 +20,9 @@ const PATIENCE: Duration = Duration::from_secs(20);
 enum State {
     Began(Instant),
     Ended(Instant),
+    /// The last probe took too long, and the next has begun. A device that takes minutes over every sync
+    /// must not pass for sound between its probes, or it would never be given up.
+    Late,
 }
 
 /// The probes of one disk. There is one at a time, so a device that hangs holds one thread.
@@ -36,15 +39,26 @@ impl Probes {
             *state = State::Began(Instant::now());
             let (state, disk, blocker) = (self.0.clone(), disk.clone(), env.clone());
             env.spawn(async move {
-                // The disk itself remembers a failure.
-                _ = blocker.blocking(move || disk.probe()).await;
+                loop {
+                    let (began, disk) = (Instant::now(), disk.clone());
+                    // The disk itself remembers a failure.
+                    _ = blocker.blocking(move || disk.probe()).await;
+                    if began.elapsed() < PATIENCE {
+                        break;
+                    }
+                    *state.lock() = State::Late;
+                }
                 *state.lock() = State::Ended(Instant::now());
             });
         }
     }
 
-    /// Whether the device has taken so long that it counts as failed, until it does answer.
+    /// Whether the device has taken so long that it counts as failed, until it answers in time.
     pub fn hangs(&self) -> bool {
-        matches!(*self.0.lock(), State::Began(at) if at.elapsed() >= PATIENCE)
+        match *self.0.lock() {
+            State::Began(at) => at.elapsed() >= PATIENCE,
+            State::Ended(_) => false,
+            State::Late => true,
+        }
     }
 }
