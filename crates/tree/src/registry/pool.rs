@@ -17,6 +17,10 @@ const FAIR_ENOUGH: f64 = 0.95;
 /// A region is nearly whole while this part of its disks answer.
 const NEARLY_WHOLE: f64 = 0.9;
 
+/// Writers stop when a disk is this full. One that stops them sooner, because something else has filled its
+/// device, counts as no emptier. Otherwise it would keep its places, and no copy from abroad could reach them.
+const FULLNESS_WITHOUT_ROOM: f64 = 0.945;
+
 /// A disk that answers and is not draining.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Member {
@@ -63,11 +67,13 @@ impl Pool {
                 let load = survey.catalog.load_of(disk.at.disk);
                 let report = survey.report(disk);
                 let capacity_bytes = report.capacity_bytes.max(1);
+                let (has_room, used) = (survey.has_room(disk.at), report.used_bytes as f64);
+                let least_fullness = if has_room { 0.0 } else { FULLNESS_WITHOUT_ROOM };
                 Member {
                     at: disk.at,
                     capacity_bytes,
-                    fullness: report.used_bytes as f64 / capacity_bytes as f64,
-                    has_room: survey.has_room(disk.at),
+                    fullness: (used / capacity_bytes as f64).max(least_fullness),
+                    has_room,
                     has_slack: survey.has_slack(disk.at),
                     is_stalled: report.is_stalled,
                     places: load.places,

@@ -580,6 +580,16 @@ fn a_few_full_disks_do_not_make_an_empty_region_full() {
 }
 
 #[test]
+fn a_disk_whose_device_is_full_of_something_else_sheds_all_its_volumes() {
+    let mut world = World::started(&[8]);
+    let disk = &mut world.nodes.get_mut(&NodeId(1)).unwrap()[0];
+    (disk.capacity_bytes, disk.used_bytes, disk.room_bytes) = (40 << 20, 10 << 20, 0);
+    let id = disk.id;
+    world.run(200);
+    assert_eq!(world.catalog.load_of(id).volumes, [].into());
+}
+
+#[test]
 fn a_crowded_disk_sheds_one_volume_at_a_time() {
     let mut world = World::started(&[8]);
     fill(&mut world.nodes.get_mut(&NodeId(1)).unwrap()[0], 95);
