@@ -9,3 +9,6 @@
 **Test.** `a_forged_block_with_the_right_crc_is_not_copied`.
 
 **Cost.** Every span that is copied or rebuilt is hashed once more. That was not measured. For readers, see [860](860-a-forgery-reached-readers.md).
+
+**A hole, since mended.** A drain copied a single block from the old disk to the new one, checked only by its CRC, and a stray was erased when its replacement merely had the right CRC.
+Both now check the block's [proof](895-forged-block-is-read.md). See `nor_is_it_moved_to_another_disk_by_a_drain`.

@@ -240,6 +240,11 @@ impl Block {
     pub fn check(id: BlockId, sums: Bytes, data: Bytes) -> Result<Block, Refusal> {
         Pages::check(id, id.span.pages(), sums, data).map(Block)
     }
+
+    /// Like [`Pages::authenticate`].
+    pub fn authenticate(self) -> Result<Block, Refusal> {
+        self.0.authenticate().map(Block)
+    }
 }
 
 impl Deref for Block {

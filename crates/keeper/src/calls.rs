@@ -70,6 +70,12 @@ impl Keeper {
         self.patiently(at, || io.read_block(&map, at, block)).await
     }
 
+    /// Reads a block that is to be relied on without the rest of its span. A forgery counts as damage.
+    pub async fn read_authentic(&self, at: DiskAt, id: BlockId) -> Result<Block, Setback> {
+        let block = self.read_block(at, id, Lane::Background).await?;
+        Ok(self.background.compute(id.span.block_bytes(), move || block.authenticate()).await?)
+    }
+
     /// Stores a block that a disk lacks.
     pub async fn write_block(
         &self,

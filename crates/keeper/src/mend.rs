@@ -60,7 +60,7 @@ impl Keeper {
         let read = async {
             let mut twin_setback = None;
             if let Some(twin) = twin {
-                match self.read_block(twin, span.block(place.index), Lane::Background).await {
+                match self.read_authentic(twin, span.block(place.index)).await {
                     Ok(copy) => return Ok(copy),
                     Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => {}
                     // The twin may still have the block, so the span does not count as unreadable.

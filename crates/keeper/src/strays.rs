@@ -18,7 +18,6 @@ use tidewater_protocol::volume::{DiskAt, Epoch, Site};
 use tidewater_protocol::{DiskId, GroupId, NodeId, VolumeId};
 use tokio::time::{Instant, sleep};
 
-use crate::calls::Lane;
 use crate::keeper::{Keeper, Setback};
 use crate::records::names;
 
@@ -197,7 +196,7 @@ impl Keeper {
         let holding = self.holding(block.span, self.region).await;
         if holding.is_whole()
             && let Some(&replacement) = site.disks.get(usize::from(block.index))
-            && let read = self.read_block(replacement, block, Lane::Background)
+            && let read = self.read_authentic(replacement, block)
             && self.pace.behind_users(disk, block.span, read).await.is_ok()
         {
             return Need::Redundant;
@@ -281,7 +280,7 @@ impl Keeper {
     async fn hand_back(&self, disk: DiskId, block: BlockId, site: &Site) -> Result<bool, Setback> {
         let is_of_volume =
             self.mirror.site(block.span.volume, self.region)?.0 == block.span.geometry;
-        let give = async |at: DiskAt| match self.read_block(at, block, Lane::Background).await {
+        let give = async |at: DiskAt| match self.read_authentic(at, block).await {
             Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => {
                 match self.on_disk(disk, move |disk| disk.read_block(block)).await {
                     Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => Ok(false),

@@ -10,7 +10,7 @@ use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Node, PATIENCE, Shape};
 use tidewater_lab::sim::{Death, Files, Harm};
 use tidewater_protocol::block::SpanId;
-use tidewater_protocol::registry::Care;
+use tidewater_protocol::registry::{Care, Drain};
 use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes, RegionHealth};
 use tidewater_protocol::write::{Mutate, NewContents, NewFile, Onto, Op, RequestId};
 use tidewater_protocol::{
@@ -300,6 +300,27 @@ fn a_forged_block_with_the_right_crc_is_not_copied() {
         for (at, block) in originals {
             io.replace_block(&map, at, Epoch::ANY, &block).await.map_err(violation)?;
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_is_it_moved_to_another_disk_by_a_drain() {
+    check(0..2, shape(1, 4), async |shelf| {
+        shelf.add(EAST, 1).await?;
+        let forger = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
+        let (at, _) = forge(shelf, &forger).await?[0];
+        let admin = shelf.cluster.caller_as(EAST, Role::Admin).await?.client;
+        let drain = Drain { disks: vec![at.disk], draining: true };
+        admin
+            .call_leader(GroupId::Registry, &drain)
+            .await
+            .map_err(violation)?
+            .map_err(violation)?;
+        let drained = shelf.disk(&shelf.cluster.node(at.node));
+        shelf.until("it is empty", || drained.blocks().is_empty()).await?;
+        let found = tidewater_check::check(&admin, Depth::Contents).await.map_err(violation)?;
+        assert_eq!(found.problems, [].into());
         Ok(())
     });
 }
