@@ -32,9 +32,11 @@ impl Keeper {
         }
         let place = Place { volume: span.volume, index, disk };
         let Err(nearby) = self.mend_from_nearby(place, span, None).await else { return Ok(()) };
-        // A block that is merely missing may not have arrived yet, and is the courier's to bring.
-        self.on_disk(disk, move |disk| disk.confirm(block, Epoch::ANY)).await?;
         let origin = self.origin_if_saved(span).await?.ok_or(Setback::TooFewBlocks)?;
+        if origin != self.region {
+            // A block that is merely missing may not have arrived yet, and is the courier's to bring.
+            self.on_disk(disk, move |disk| disk.confirm(block, Epoch::ANY)).await?;
+        }
         match self.mend_from_abroad(place, span, origin).await {
             Err(abroad) if nearby.is_unreadable() && abroad.is_unreadable() => {
                 self.report_lost(span).await

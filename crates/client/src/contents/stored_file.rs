@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewater_blocks::{Piece, pieces};
-use tidewater_protocol::block::{Refusal, SpanId};
+use tidewater_protocol::block::{Refusal, ReportDamage, SpanId};
 use tidewater_protocol::fetch::couriers;
 use tidewater_protocol::volume::Volume;
 use tidewater_protocol::{Failure, FileId, Layout, NodeId};
@@ -50,12 +50,26 @@ impl StoredFile {
             match progress.wait(deadline, self.client.timeout, round).await.transpose()? {
                 Some(Ok(stretches)) => return Ok(stretches),
                 Some(Err(Miss::Lost)) if began.elapsed() >= LOSS_PATIENCE => {
+                    self.report_loss(number, deadline).await;
                     return Err(unreadable);
                 }
                 Some(Err(_)) => self.client.refresh_aside(),
                 None => return Err(unreadable),
             }
             retry.recover(Failure::Unreadable, 1).await?;
+        }
+    }
+
+    /// Tells the disks that a span was written to that it can be read nowhere, so that `status` comes to know.
+    /// Blocks that have all vanished leave the scrub nothing to find.
+    async fn report_loss(&self, number: usize, deadline: Instant) {
+        let (client, span) = (&self.client, self.layout.spans[number]);
+        let Ok(Some(volume)) = client.volume(span.volume, deadline).await else { return };
+        let Some(site) = volume.sites.get(&self.layout.origin) else { return };
+        let (map, span) = (client.map(), SpanId::new(self.id, number, span, volume.geometry));
+        for (index, at) in site.disks.iter().enumerate() {
+            let report = ReportDamage { disk: at.disk, block: span.block(index) };
+            _ = client.shared.contents.io.peer(&map, at.node, 0).map(|peer| peer.notify(&report));
         }
     }
 

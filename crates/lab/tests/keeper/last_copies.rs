@@ -324,3 +324,17 @@ fn nor_is_it_moved_to_another_disk_by_a_drain() {
         Ok(())
     });
 }
+
+#[test]
+fn a_span_that_has_vanished_from_all_its_disks_is_lost_once_a_reader_has_missed_it() {
+    check(0..2, forgetful(shape(1, 3)), async |shelf| {
+        shelf.client(EAST).put("/gone", contents(2)).await.map_err(violation)?;
+        for disk in shelf.nodes(EAST).iter().map(|node| shelf.disk(node)) {
+            disk.blocks().iter().for_each(|path| disk.harm(path, Harm::Lost));
+        }
+        assert!(shelf.client(EAST).get("/gone").await.is_err());
+        until_health(shelf, EAST, |health| health.lost_spans == 1).await?;
+        shelf.client(EAST).remove("/gone").await.map_err(violation)?;
+        until_health(shelf, EAST, is_without_losses).await
+    });
+}
