@@ -66,7 +66,7 @@ pub async fn check(client: &Client, depth: Depth) -> Result<Findings> {
     sleep(PAUSE_BETWEEN_PASSES).await;
     let (mut second, _) = pass::run(client, depth, Some(&suspects)).await?;
     second.problems.extend(diverged(client).await?);
-    second.problems.retain(|it| it.follows_suspicion() || findings.problems.contains(it));
+    second.problems.retain(|it| it.follows_suspicion() || it.was_among(&findings.problems));
     second.problems.extend(findings.problems.take(&Problem::TooMany));
     Ok(Findings { blocks: findings.blocks, ..second })
 }

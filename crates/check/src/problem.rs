@@ -1,5 +1,7 @@
 //! All that can be wrong.
 
+use std::collections::BTreeSet;
+
 use tidewater_protocol::{DirId, FileId, ShardId, VolumeId};
 
 /// One thing that is wrong. A `path` starts with an id where it does not reach the root.
@@ -52,11 +54,33 @@ pub enum Damage {
     Inconsistent,
 }
 
+impl Damage {
+    /// The index of the block that it is about, unless it is about the whole span.
+    fn block(self) -> Option<usize> {
+        match self {
+            Damage::Missing(index) | Damage::Damaged(index) | Damage::Silent(index) => Some(index),
+            Damage::NoSite | Damage::Inconsistent => None,
+        }
+    }
+}
+
 impl Problem {
     /// Whether it is of a kind that the first pass, which keeps no file's name, may only have suspected.
     pub(crate) fn follows_suspicion(&self) -> bool {
         use Problem::*;
         matches!(self, ListedTwice { .. } | Garbled { .. } | BadRecord { .. } | Unlisted { .. })
+    }
+
+    /// Whether the `first` pass found it too. A block that was wrong in both passes need not have been wrong in
+    /// the same way: its disk may not have answered in one of them.
+    pub(crate) fn was_among(&self, first: &BTreeSet<Problem>) -> bool {
+        let &Problem::Span { file, span, volume, damage } = self else {
+            return first.contains(self);
+        };
+        let with = |damage| Problem::Span { file, span, volume, damage };
+        let mut earlier = first.range(with(Damage::NoSite)..=with(Damage::Inconsistent));
+        let is_same = |other: Damage| other.block().zip(damage.block()).is_none_or(|(a, b)| a == b);
+        earlier.any(|it| matches!(it, Problem::Span { damage, .. } if is_same(*damage)))
     }
 
     /// The file whose blocks it is about, if any.

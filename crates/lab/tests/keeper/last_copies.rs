@@ -8,14 +8,14 @@ use tidewater_client::Client;
 use tidewater_client::contents::BlockIo;
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Node, PATIENCE, Shape};
-use tidewater_lab::sim::{Death, Files, Harm};
+use tidewater_lab::sim::{Death, Files, Harm, Route, Trouble};
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::registry::{Care, Drain};
 use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes, RegionHealth};
 use tidewater_protocol::write::{Mutate, NewContents, NewFile, Onto, Op, RequestId};
 use tidewater_protocol::{
-    ClientId, DirId, FileId, GroupId, Layout, Name, NodeId, Place, RegionId, Resolved, Role, User,
-    VolumeId,
+    ClientId, DirId, FileId, GroupId, Layout, Method, Name, NodeId, Place, RegionId, Resolved,
+    Role, User, VolumeId,
 };
 
 use crate::given_up_disks::first_span;
@@ -336,5 +336,26 @@ fn a_span_that_has_vanished_from_all_its_disks_is_lost_once_a_reader_has_missed_
         until_health(shelf, EAST, |health| health.lost_spans == 1).await?;
         shelf.client(EAST).remove("/gone").await.map_err(violation)?;
         until_health(shelf, EAST, is_without_losses).await
+    });
+}
+
+#[test]
+fn check_reports_a_rotten_block_whose_disk_missed_its_first_pass() {
+    check(0..2, shape(1, 3), async |shelf| {
+        shelf.client(EAST).put("/rotten", contents(2)).await.map_err(violation)?;
+        let admin = shelf.cluster.caller_as(EAST, Role::Admin).await?.client;
+        let disk = shelf.disk(&shelf.nodes(EAST)[0]);
+        disk.harm(&disk.blocks()[0], Harm::Flipped);
+        // The first pass waits ten seconds for the calls that were lost.
+        let loss = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ReadBlock));
+        let mend = async {
+            pass_s(5).await;
+            shelf.world.mend(loss);
+        };
+        let (found, ()) = tokio::join!(tidewater_check::check(&admin, Depth::Contents), mend);
+        let kinds = Vec::from_iter(found.map_err(violation)?.problems.iter().map(Problem::kind));
+        assert_eq!(kinds, ["damaged-block"]);
+        tokio::time::sleep(Care::DEV.scrub_period).await;
+        Ok(())
     });
 }
