@@ -17,3 +17,8 @@ There is a new call, and a new field in `AreReplicated`.
 
 **A test that was changed.** Python's `test_a_job_waits_until_its_files_are_in_a_second_region` wanted a file to count as safe while every storage node of the only other region was paused. No node can tell that
 from a region that was destroyed, so that is the answer of this bug. The test now wants a refusal then. That a copied file does not wait for an uncopied one it checks with two of the seven nodes paused.
+
+**Two holes, since mended.** A region that lost its disks while its storage nodes were cut off from the others logged its spans as lost. `sync --contents` there returned 0, as for files that no region has.
+The registry now knows which lost spans the other regions have said that they lack too, and the rest are waited for: `a_lost_span_is_waited_for_while_another_region_may_have_it`.
+And a span was struck off that list once it had been read abroad, though no disk had taken it: `and_stays_lost_until_the_disks_have_taken_it`.
+The registry has a new table for this, and its log and `RegionHealth` have a new field.

@@ -73,19 +73,22 @@ impl Keeper {
         Ok(span)
     }
 
-    /// Gathers a span from the first of `regions` that has it.
+    /// Gathers a span from the first of `regions` that has it. It is beyond repair only if it is so in each.
     pub async fn gather_any(
         &self,
         id: SpanId,
         regions: Vec<RegionId>,
         lane: Lane,
     ) -> Result<CodedSpan, Setback> {
+        let mut setback = Setback::BeyondRepair;
         for region in regions {
-            if let Ok(span) = self.gather(id, region, lane).await {
-                return Ok(span);
+            match self.gather(id, region, lane).await {
+                Ok(span) => return Ok(span),
+                Err(Setback::BeyondRepair | Setback::NoSite) => {}
+                Err(_) => setback = Setback::TooFewBlocks,
             }
         }
-        Err(Setback::TooFewBlocks)
+        Err(setback)
     }
 
     pub async fn gather_abroad(&self, id: SpanId, origin: RegionId) -> Result<CodedSpan, Setback> {

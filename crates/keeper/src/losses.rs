@@ -3,11 +3,11 @@
 //!
 //! One node of the region does this. All that it finds goes into the registry's log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, ready};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tidewater_protocol::block::{Refusal, SpanId};
 use tidewater_protocol::fetch::claim;
@@ -65,12 +65,20 @@ impl Keeper {
     }
 
     async fn pass_over_losses(&self) -> Result<(), Setback> {
-        let Timed { time, value: Losses { spans, mut suspect } } =
+        let Timed { time, value: Losses { spans, mut suspect, lost_everywhere } } =
             self.client.call_replica(GroupId::Registry, &ListLosses(self.region)).await?;
         let mut report = ReportLosses::new(self.region);
-        let retry = |span| async move { self.recover(span).await.is_ok().then_some(span) };
-        let recovered = stream::iter(spans).map(retry).buffer_unordered(SPANS_AT_ONCE);
-        report.cleared.spans = recovered.filter_map(ready).collect().await;
+        let retry = |span| async move { (span, self.recover(span).await) };
+        let mut retries = stream::iter(spans).map(retry).buffer_unordered(SPANS_AT_ONCE);
+        let mut beyond_repair = BTreeSet::new();
+        while let Some((span, outcome)) = retries.next().await {
+            match outcome {
+                Ok(()) => _ = report.cleared.spans.insert(span),
+                Err(Setback::BeyondRepair) => _ = beyond_repair.insert(span),
+                Err(_) => {}
+            }
+        }
+        report.lost_everywhere = Some(beyond_repair).filter(|it| *it != lost_everywhere);
         // Other regions find this out too, but only when they next try to copy the files.
         _ = self.report_found(report.cleared.spans.iter().map(|span| span.file).collect()).await;
         self.report_losses(&report).await?;
@@ -91,7 +99,8 @@ impl Keeper {
         self.report_losses(&report).await
     }
 
-    /// Succeeds if every disk that answers now holds a sound block of the span, or no file has the span.
+    /// Succeeds if the span can be read here and every disk that answers now holds a sound block of it, or
+    /// if no file has the span. It is beyond repair if the other regions say that they lack it too.
     pub async fn recover(&self, id: SpanId) -> Result<(), Setback> {
         let Some(origin) = self.origin_if_saved(id).await? else {
             // A replica that is behind lacks the record too. Only the file's home can tell.
@@ -100,20 +109,33 @@ impl Keeper {
         };
         let (_, site) = self.mirror.site(id.volume, self.region)?;
         let work = async {
-            let regions = [vec![self.region], self.other_regions(origin)].concat();
-            let span = &self.gather_any(id, regions, Lane::Background).await?;
+            let span = match self.gather(id, self.region, Lane::Background).await {
+                Ok(span) => Ok(span),
+                Err(_) => self.gather_abroad(id, origin).await,
+            };
+            let span = &match span {
+                Err(Setback::TooFewBlocks) if self.is_lost(id, origin).await => {
+                    return Err(Setback::BeyondRepair);
+                }
+                span => span?,
+            };
             let restore = |(index, at): (usize, DiskAt)| async move {
                 let right = &span.blocks()[index];
                 match self.read_block(at, right.id(), Lane::Background).await {
-                    Ok(found) if found == *right => Ok(()),
+                    Ok(found) if found == *right => Ok(Some(index)),
                     Ok(_) | Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => {
-                        self.replace_block(at, right).await
+                        self.replace_block(at, right).await.map(|()| Some(index))
                     }
                     // The volume counts as degraded for as long as that disk is away.
-                    Err(_) => Ok(()),
+                    Err(Setback::Disk(_)) => Ok(None),
+                    Err(_) if self.mirror.is_silent(at.node) => Ok(None),
+                    Err(setback) => Err(setback),
                 }
             };
-            join_all(site.holders().map(restore)).await.into_iter().collect()
+            let held = join_all(site.holders().map(restore)).await.into_iter();
+            let held: BTreeSet<_> = held.filter_map(Result::transpose).collect::<Result<_, _>>()?;
+            // A disk that was only out of reach does not look for what it lacks when it is back.
+            if held.len() >= id.geometry.data() { Ok(()) } else { Err(Setback::TooFewDisks) }
         };
         self.pace.at_once(id, work).await
     }

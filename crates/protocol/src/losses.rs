@@ -23,6 +23,8 @@ pub struct Losses {
     pub spans: BTreeSet<SpanId>,
     /// Volumes that may have more such spans.
     pub suspect: BTreeMap<VolumeId, Suspicion>,
+    /// Those of the `spans` that the other regions, when last asked, said that they lack too.
+    pub lost_everywhere: BTreeSet<SpanId>,
 }
 
 /// The last report that a volume is suspect. An audit that began before it does not clear it.
@@ -39,6 +41,11 @@ pub struct Suspicion {
 impl Losses {
     /// The most spans that are named. The volumes of any more stay suspect. It keeps a call to 200 kB.
     pub const MAX_SPANS: usize = 4096;
+
+    /// The lost spans that another region may yet give back. It may only have been out of reach.
+    pub fn recoverable(&self) -> impl Iterator<Item = &SpanId> {
+        self.spans.difference(&self.lost_everywhere)
+    }
 }
 
 /// Reads the losses of a region, with the time that the answering replica has reached.
@@ -93,6 +100,8 @@ pub struct ReportLosses {
     pub cleared: Losses,
     /// Volumes whose disks were all restarted, each with its [`Suspicion::born_from`].
     pub restarted: BTreeMap<VolumeId, Time>,
+    /// A new [`Losses::lost_everywhere`].
+    pub lost_everywhere: Option<BTreeSet<SpanId>>,
 }
 call!(ReportLosses => ());
 
@@ -100,7 +109,7 @@ impl ReportLosses {
     /// A report of nothing.
     pub fn new(region: RegionId) -> ReportLosses {
         let (lost, suspect, cleared, restarted) = Default::default();
-        ReportLosses { region, lost, suspect, cleared, restarted }
+        ReportLosses { region, lost, suspect, cleared, restarted, lost_everywhere: None }
     }
 
     /// Names a lost span, or if there are too many, its volume.

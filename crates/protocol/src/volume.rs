@@ -263,6 +263,8 @@ pub struct RegionHealth {
     pub lost_spans: u32,
     /// How many volumes may have more such spans, and have yet to be compared with the records of files.
     pub suspect_volumes: u32,
+    /// How many of the lost spans another region may yet give back.
+    pub recoverable_spans: u32,
     /// The longest that any disk that answers has gone without a scrub of one of its volumes.
     pub scrub_age: Duration,
 }

@@ -6,7 +6,7 @@ use tidewater_lab::cluster::{Node, PATIENCE};
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::{Method, RegionId};
 
-use crate::last_copies::{swap_disks, unmount};
+use crate::last_copies::{swap_disks, unmount, until_health};
 use crate::shelf::{Shelf, violation};
 use crate::{EAST, Outcome, WEST, check, pass_s, shape};
 
@@ -68,10 +68,51 @@ fn a_file_that_was_called_lost_is_waited_for_again_when_its_disks_return() {
     });
 }
 
+/// Has the west lose every file while its storage nodes are cut off from the east's. `rejoin` is awaited
+/// when the cut has ended.
+async fn lose_all_in_a_cut(shelf: &Shelf<'_>, rejoin: impl Future<Output = ()>) -> Outcome {
+    shelf.add(EAST, 6).await?;
+    shelf.client(EAST).sync_replicated("/").await.map_err(violation)?;
+    let (whole, west) = (shelf.blocks(WEST), shelf.client(WEST));
+    let cut = Route::between(storage(shelf, EAST), storage(shelf, WEST));
+    let cut = shelf.world.afflict(cut, Trouble::Cut);
+    unmount(shelf, &shelf.nodes(WEST));
+    pass_s(600).await;
+    until_health(shelf, WEST, |it| (it.lost_spans, it.suspect_volumes) == (6, 0)).await?;
+    assert!(west.with_timeout(SHORT).sync_contents().await.is_err());
+    shelf.world.mend(cut);
+    rejoin.await;
+    west.with_timeout(PATIENCE).sync_contents().await.map_err(violation)?;
+    assert_eq!(shelf.blocks(WEST), whole);
+    Ok(())
+}
+
+fn storage(shelf: &Shelf, region: RegionId) -> Side {
+    Side::of(shelf.nodes(region).iter().map(|node| &node.machine))
+}
+
+#[test]
+fn a_lost_span_is_waited_for_while_another_region_may_have_it() {
+    check(0..2, shape(2, 3), async |shelf| lose_all_in_a_cut(shelf, async {}).await);
+}
+
+#[test]
+fn and_stays_lost_until_the_disks_have_taken_it() {
+    check(0..2, shape(2, 3), async |shelf| {
+        let hinder = async {
+            let within = Route::between(storage(shelf, WEST), storage(shelf, WEST));
+            let hindrance = shelf.world.afflict(within, Trouble::Censorship(Method::ReadBlock));
+            pass_s(150).await;
+            shelf.world.mend(hindrance);
+        };
+        lose_all_in_a_cut(shelf, hinder).await
+    });
+}
+
 #[test]
 fn a_copy_that_cannot_be_made_is_overdue_after_a_minute() {
     check(0..1, shape(2, 3), async |shelf| {
-        let side = |region| Side::of(shelf.nodes(region).iter().map(|node| &node.machine));
+        let side = |region| storage(shelf, region);
         let cut = shelf.world.afflict(Route::between(side(EAST), side(WEST)), Trouble::Cut);
         let is_overdue = async || {
             let status = shelf.client(EAST).status().await.map_err(violation);

@@ -11,6 +11,7 @@ use tidewater_store::{Fault, State};
 use crate::table::Table;
 
 const LOST: Table<RegionId, BTreeSet<SpanId>> = Table::new(b'l');
+const LOST_EVERYWHERE: Table<RegionId, BTreeSet<SpanId>> = Table::new(b'e');
 const SUSPECT: Table<(RegionId, VolumeId), Suspicion> = Table::new(b's');
 
 /// The losses of every region that has any.
@@ -24,6 +25,10 @@ impl LossTable {
             let (region, spans) = row?;
             regions.entry(region).or_default().spans = spans;
         }
+        for row in LOST_EVERYWHERE.all(state) {
+            let (region, spans) = row?;
+            regions.entry(region).or_default().lost_everywhere = spans;
+        }
         for row in SUSPECT.all(state) {
             let ((region, volume), suspicion) = row?;
             regions.entry(region).or_default().suspect.insert(volume, suspicion);
@@ -32,7 +37,11 @@ impl LossTable {
     }
 
     pub fn of(&self, region: RegionId) -> &Losses {
-        static NONE: Losses = Losses { spans: BTreeSet::new(), suspect: BTreeMap::new() };
+        static NONE: Losses = Losses {
+            spans: BTreeSet::new(),
+            suspect: BTreeMap::new(),
+            lost_everywhere: BTreeSet::new(),
+        };
         self.0.get(&region).unwrap_or(&NONE)
     }
 
@@ -40,7 +49,7 @@ impl LossTable {
     pub fn apply(
         &mut self,
         state: &mut dyn State,
-        ReportLosses { region, lost, mut suspect, cleared, restarted }: ReportLosses,
+        ReportLosses { region, lost, mut suspect, cleared, restarted, lost_everywhere }: ReportLosses,
         epoch_of: impl Fn(VolumeId) -> Option<Epoch>,
     ) {
         let losses = self.0.entry(region).or_default();
@@ -54,6 +63,12 @@ impl LossTable {
                 }
             }
             LOST.put(state, &region, &losses.spans);
+        }
+        let everywhere =
+            lost_everywhere.as_ref().unwrap_or(&losses.lost_everywhere) & &losses.spans;
+        if everywhere != losses.lost_everywhere {
+            LOST_EVERYWHERE.put(state, &region, &everywhere);
+            losses.lost_everywhere = everywhere;
         }
         for (volume, audited) in cleared.suspect {
             // A volume that was reported again meanwhile may have lost what the audit had just seen.
@@ -77,8 +92,9 @@ impl LossTable {
         if *losses == Losses::default() {
             self.0.remove(&region);
             LOST.delete(state, &region);
+            LOST_EVERYWHERE.delete(state, &region);
         }
     }
 }
 
-pin_tables!(LOST, SUSPECT);
+pin_tables!(LOST, SUSPECT, LOST_EVERYWHERE);

@@ -197,20 +197,18 @@ impl Survey<'_> {
     /// Answers [`ListDoubts`](tidewater_protocol::losses::ListDoubts). `is_fresh` says whether a node
     /// has been heard lately enough.
     pub fn doubts(&self, is_fresh: impl Fn(NodeId) -> bool) -> BTreeMap<RegionId, Doubts> {
-        let unsound = |region| self.unsound_volumes(region, &is_fresh);
-        let unsound: BTreeMap<_, _> = self.map.region_ids().map(|it| (it, unsound(it))).collect();
-        let doubts = |(&region, own): (&RegionId, &BTreeSet<VolumeId>)| {
-            let (lost, mut volumes) = (&self.catalog.losses(region).spans, own.clone());
-            let is_out_of_reach = |id: &VolumeId| unsound.values().any(|it| it.contains(id));
-            volumes.extend(lost.iter().map(|span| span.volume).filter(is_out_of_reach));
+        let doubts = |region| {
+            let losses = self.catalog.losses(region);
+            let mut volumes = self.unsound_volumes(region, &is_fresh);
+            volumes.extend(losses.recoverable().map(|span| span.volume));
             let doubts = Doubts {
                 volume_count: volumes.len() as u32,
                 volumes: volumes.into_iter().take(Doubts::MAX_VOLUMES).collect(),
-                files: lost.iter().map(|span| span.file).collect(),
+                files: losses.spans.iter().map(|span| span.file).collect(),
             };
             (region, doubts)
         };
-        unsound.iter().map(doubts).collect()
+        self.map.region_ids().map(doubts).collect()
     }
 
     /// The volumes that are suspect, or have too few disks that are known to hold what they should.
@@ -283,6 +281,7 @@ impl Survey<'_> {
             moving_volumes: self.catalog.moving(region).count() as u32,
             lost_spans: self.catalog.losses(region).spans.len() as u32,
             suspect_volumes: suspect.len() as u32,
+            recoverable_spans: self.catalog.losses(region).recoverable().count() as u32,
             ..health
         }
     }
