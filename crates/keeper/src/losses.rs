@@ -54,17 +54,22 @@ impl Keeper {
             let (began, map) = (Instant::now(), self.client.map());
             let nodes = map.nodes_in(self.region, NodeKind::Storage).map(|(id, _)| id);
             let live = nodes.filter(|&node| !self.mirror.is_silent(node));
-            if live.max_by_key(|&node| claim(node, 0)) == Some(self.node)
-                && let Err(setback) = self.pass_over_losses().await
-            {
-                tracing::debug!(%setback, "losses were not followed up");
+            let mut rest_per_work = REST_PER_WORK;
+            if live.max_by_key(|&node| claim(node, 0)) == Some(self.node) {
+                match self.pass_over_losses().await {
+                    // Volumes that were reported during the audit must not wait for long.
+                    Ok(true) => rest_per_work = 0,
+                    Ok(false) => {}
+                    Err(setback) => tracing::debug!(%setback, "losses were not followed up"),
+                }
             }
-            sleep((began.elapsed() * REST_PER_WORK).min(map.care.repair_grace).max(MIN_PAUSE))
+            sleep((began.elapsed() * rest_per_work).min(map.care.repair_grace).max(MIN_PAUSE))
                 .await;
         }
     }
 
-    async fn pass_over_losses(&self) -> Result<(), Setback> {
+    /// Returns whether it audited any volumes, and left nothing wrong with them.
+    async fn pass_over_losses(&self) -> Result<bool, Setback> {
         let Timed { time, value: Losses { spans, mut suspect, lost_everywhere } } =
             self.client.call_replica(GroupId::Registry, &ListLosses(self.region)).await?;
         let mut report = ReportLosses::new(self.region);
@@ -89,14 +94,15 @@ impl Keeper {
             site.is_ok_and(|(_, site)| site.epoch >= epoch && site.successors.is_empty())
         });
         if suspect.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let mut report = ReportLosses::new(self.region);
         for shard in self.client.map().shards.all() {
             self.audit_shard(shard, time, &suspect, &mut report).await?;
         }
+        let is_clean = report.is_empty();
         report.cleared.suspect = suspect;
-        self.report_losses(&report).await
+        self.report_losses(&report).await.map(|()| is_clean)
     }
 
     /// Succeeds if the span can be read here and every disk that answers now holds a sound block of it, or

@@ -14,7 +14,7 @@ use crate::exit::Exit;
 use crate::options::Options;
 use crate::status;
 
-/// Wait until any one node can be stopped: all answer, all have caught up, and no volume is degraded
+/// Wait until any one node can be stopped: all answer, all have caught up, and nothing is left to repair
 ///
 /// After --timeout it says what is amiss, and exits with 75.
 #[derive(Clone, clap::Args)]
@@ -111,9 +111,13 @@ fn region_trouble(status: &ClusterStatus, id: RegionId, down: &[NodeId]) -> Opti
     if status.map.nodes_in(id, NodeKind::Storage).count() < Geometry::Copies.width() {
         return None;
     }
-    match status.degraded_volumes(id) {
-        Some(0) => None,
-        Some(count) => Some(format!("has {count} degraded volumes")),
-        None => Some("has not said how its storage is".into()),
-    }
+    let Some(health) = status.storage.get(usize::from(id.0)) else {
+        return Some("has not said how its storage is".into());
+    };
+    let counts = [
+        (health.degraded_volumes, "degraded volumes"),
+        (health.suspect_volumes, "volumes that may lack files, and are still being checked"),
+        (health.recoverable_spans, "lost spans that another region may yet give back"),
+    ];
+    counts.iter().find(|&&(count, _)| count > 0).map(|(count, what)| format!("has {count} {what}"))
 }
