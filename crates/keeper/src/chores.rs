@@ -84,7 +84,10 @@ struct Queue {
     failed: Option<u64>,
     under_way: BTreeMap<u64, FileId>,
     /// Those that are done, until the shard has logged that.
-    unreported: BTreeSet<u64>,
+    unreported: BTreeSet<(u64, FileId)>,
+    /// Whether the last report has failed. The disks may lose a copy before the shard is reached again, and no
+    /// audit looks for a file whose chore is still queued. So those chores are then done again, and not reported.
+    is_cut_off: bool,
     /// Copies whose files were found to be lost, until the shard has been told.
     lost: BTreeSet<u64>,
 }
@@ -92,7 +95,8 @@ struct Queue {
 impl Queue {
     /// Marks a chore as under way, unless it is so already, is done, or has to wait.
     fn begin(&mut self, chore: &Chore) -> bool {
-        if self.unreported.contains(&chore.number) || self.under_way.contains_key(&chore.number) {
+        let is_done = self.unreported.contains(&(chore.number, chore.file));
+        if is_done || self.under_way.contains_key(&chore.number) {
             return false;
         }
         // A copy that is overtaken by its file's erasure would leave its blocks behind.
@@ -103,6 +107,22 @@ impl Queue {
         }
         self.under_way.insert(chore.number, chore.file);
         true
+    }
+
+    /// The chores to report next, if a report is due. One of none finds out whether the shard can be reached.
+    fn next_report(&self) -> Option<Vec<(u64, FileId)>> {
+        let most = if self.is_cut_off { 0 } else { MAX_REPORTED };
+        (!self.unreported.is_empty()).then(|| self.unreported.iter().copied().take(most).collect())
+    }
+
+    fn handle_report(&mut self, chores: &[(u64, FileId)], is_logged: bool) {
+        if is_logged && self.is_cut_off {
+            self.unreported.clear();
+            self.fail(0);
+        } else if is_logged {
+            chores.iter().for_each(|chore| _ = self.unreported.remove(chore));
+        }
+        self.is_cut_off = !is_logged;
     }
 
     fn fail(&mut self, number: u64) {
@@ -301,11 +321,7 @@ impl Follower {
             env.spawn(async move {
                 let done = follower.keeper.erase_purged(&erasures).await;
                 for (chore, done) in erasures.iter().zip(done) {
-                    follower.finish(
-                        shard,
-                        chore.number,
-                        if done { Ending::Done } else { Ending::Failed },
-                    );
+                    follower.finish(shard, chore, if done { Ending::Done } else { Ending::Failed });
                 }
                 drop(turn);
             });
@@ -313,20 +329,20 @@ impl Follower {
         for chore in copies {
             let (follower, turn) = (self.clone(), allowance.clone().acquire_owned().await);
             env.spawn(async move {
-                follower.finish(shard, chore.number, follower.keeper.copy(&chore).await);
+                follower.finish(shard, &chore, follower.keeper.copy(&chore).await);
                 drop(turn);
             });
         }
     }
 
-    fn finish(&self, shard: ShardId, number: u64, ending: Ending) {
+    fn finish(&self, shard: ShardId, &Chore { number, file, .. }: &Chore, ending: Ending) {
         if let Some(queue) = self.queues.lock().get_mut(&shard) {
             queue.under_way.remove(&number);
             if ending == Ending::Lost && queue.lost.len() < MAX_REPORTED {
                 queue.lost.insert(number);
             }
             if ending == Ending::Done && queue.unreported.len() < MAX_UNREPORTED {
-                queue.unreported.insert(number);
+                queue.unreported.insert((number, file));
             } else {
                 queue.fail(number);
             }
@@ -354,20 +370,15 @@ impl Follower {
     async fn report(&self) {
         let Keeper { client, region, .. } = &*self.keeper;
         loop {
-            let done: Vec<(ShardId, Vec<u64>)> = (self.queues.lock().iter())
-                .filter(|(_, queue)| !queue.unreported.is_empty())
-                .map(|(&shard, queue)| {
-                    (shard, queue.unreported.iter().copied().take(MAX_REPORTED).collect())
-                })
-                .collect();
-            let is_behind = done.iter().any(|(_, numbers)| numbers.len() == MAX_REPORTED);
-            let count = done.iter().map(|(_, numbers)| numbers.len()).sum();
-            let log = |(shard, numbers): (ShardId, Vec<u64>)| async move {
-                let call = Upkeep { shard, task: Task::Done(*region, numbers.clone()) };
-                if client.call_leader(shard.into(), &call).await.is_ok()
-                    && let Some(queue) = self.queues.lock().get_mut(&shard)
-                {
-                    numbers.iter().for_each(|number| _ = queue.unreported.remove(number));
+            let due = |(&shard, queue): (&ShardId, &Queue)| Some((shard, queue.next_report()?));
+            let done: Vec<_> = self.queues.lock().iter().filter_map(due).collect();
+            let is_behind = done.iter().any(|(_, chores)| chores.len() == MAX_REPORTED);
+            let count = done.iter().map(|(_, chores)| chores.len()).sum();
+            let log = |(shard, chores): (ShardId, Vec<_>)| async move {
+                let call = Upkeep { shard, task: Task::Done(*region, chores.clone()) };
+                let is_logged = client.call_leader(shard.into(), &call).await.is_ok();
+                if let Some(queue) = self.queues.lock().get_mut(&shard) {
+                    queue.handle_report(&chores, is_logged);
                 }
             };
             join_all(done.into_iter().map(log)).await;

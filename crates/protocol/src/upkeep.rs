@@ -72,8 +72,9 @@ call!(Upkeep => Vec<FileId>);
 /// A change to a shard that no user sees.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Task {
-    /// A region has done these chores.
-    Done(RegionId, Vec<u64>),
+    /// A region has done these chores. Each comes with its file, since a shard that is restored from a backup
+    /// gives out the same numbers again.
+    Done(RegionId, Vec<(u64, FileId)>),
     /// Makes sure that those of these files that have no record never get one. Their blocks may then
     /// be erased.
     Fence(Vec<FileId>),
@@ -94,7 +95,8 @@ impl Task {
     /// How many chores or files it names.
     pub fn items(&self) -> usize {
         match self {
-            Task::Done(_, chores) | Task::Lost(_, chores) => chores.len(),
+            Task::Done(_, chores) => chores.len(),
+            Task::Lost(_, chores) => chores.len(),
             Task::Fence(files) | Task::Purge(files) | Task::Found(files) => files.len(),
             Task::Pin(files, _) => files.len(),
         }

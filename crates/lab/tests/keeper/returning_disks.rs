@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use tidewater_lab::cluster::Node;
-use tidewater_lab::sim::{Death, Files};
+use tidewater_lab::sim::{Death, Files, Route, Trouble};
 use tidewater_protocol::volume::RegionHealth;
-use tidewater_protocol::{NodeKind, RegionId};
+use tidewater_protocol::{Method, NodeKind, RegionId};
 
 use crate::last_copies::{is_without_losses, swap_disks, until_health};
 use crate::shelf::{Shelf, violation};
@@ -121,6 +121,25 @@ fn what_older_disks_lack_is_fetched_from_another_region_unasked() {
         pass_s(30).await;
         assert_eq!(shelf.blocks(WEST), whole);
         until_health(shelf, WEST, is_sound).await
+    });
+}
+
+#[test]
+fn so_is_a_copy_that_they_lost_before_it_could_be_reported() {
+    check(0..3, shape(2, 4), async |shelf| {
+        let nodes = &shelf.nodes(WEST)[..3];
+        let older = snapshot(shelf, nodes);
+        let hindrance =
+            shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::Upkeep));
+        shelf.add(EAST, 60).await?;
+        pass_s(10).await;
+        let whole = shelf.blocks(WEST);
+        swap_disks(shelf, nodes, &older);
+        pass_s(40).await;
+        shelf.world.mend(hindrance);
+        shelf.client(WEST).sync_contents().await.map_err(violation)?;
+        assert_eq!(shelf.blocks(WEST).len(), whole.len());
+        Ok(())
     });
 }
 

@@ -88,7 +88,10 @@ fn a_move_leaves_nothing_to_purge_and_a_replace_does() {
     assert_eq!([is_kept(&world, file(1)), is_kept(&world, file(2))], [true, false]);
     assert_eq!(chores(&world, RegionId::PRIMARY), [(ChoreKind::Erase, file(2))]);
     assert_eq!(chores(&world, WEST), [(ChoreKind::Copy, file(1)), (ChoreKind::Erase, file(2))]);
-    world.on_shard(0, Command::Upkeep(Task::Done(WEST, vec![0, 0, 1])));
+    world.on_shard(0, Command::Upkeep(Task::Done(WEST, vec![(0, file(2))])));
+    assert_eq!(world.shard(0).files().backlog_bytes(), [0, 5000], "that is another file's number");
+    let done = vec![(0, file(1)), (0, file(1)), (1, file(2))];
+    world.on_shard(0, Command::Upkeep(Task::Done(WEST, done)));
     assert_eq!(world.shard(0).files().backlog_bytes(), [0, 0]);
 }
 
@@ -143,7 +146,7 @@ fn the_queue_of_a_region_that_is_away_shrinks_to_one_copy_for_each_file() {
 
     world.on_shard(0, Command::RetireRegion(WEST));
     world.run(save(at(A, "f"), file(601))).unwrap();
-    world.on_shard(0, Command::Upkeep(Task::Done(WEST, vec![0])));
+    world.on_shard(0, Command::Upkeep(Task::Done(WEST, vec![(0, file(0))])));
     world.on_shard(0, Command::ExpireChores(Time::ZERO));
     assert_eq!(chores(&world, WEST), []);
     assert_eq!(world.shard(0).files().backlog_bytes(), [0, 0]);

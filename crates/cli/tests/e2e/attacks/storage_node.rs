@@ -41,7 +41,7 @@ fn a_storage_node_touches_neither_the_tree_nor_another_regions_blocks() {
                 meta.call(&SetMap((*admin.map()).clone())).await.err(),
                 meta.call(&Vouch).await.err(),
                 meta.call(&upkeep(Task::Purge(vec![file]))).await.err(),
-                meta.call(&upkeep(Task::Done(region, vec![0]))).await.err(),
+                meta.call(&upkeep(Task::Done(region, vec![(0, file)]))).await.err(),
                 meta.call(&ConfirmSite { volume, region, epoch: Epoch(1) }).await.err(),
                 meta.call(&ReportLosses::new(region)).await.err(),
                 meta.call(&AcceptDisks(vec![DiskAt { node, disk }])).await.err(),

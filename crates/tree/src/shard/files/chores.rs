@@ -209,8 +209,10 @@ impl Files {
         state: &mut dyn State,
         region: RegionId,
         number: u64,
+        file: FileId,
     ) -> Result<(), Fault> {
-        if let Some(chore) = self.counted_chore(state, region, number)? {
+        let chore = self.counted_chore(state, region, number)?;
+        if let Some(chore) = chore.filter(|chore| chore.file == file) {
             CHORES.delete(state, &(region, number));
             self.leave_backlog(state, region, &chore);
             if chore.kind == ChoreKind::CopyLost {

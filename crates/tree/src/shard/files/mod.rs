@@ -256,10 +256,10 @@ impl Files {
         locks: &Locks,
     ) -> Result<Vec<FileId>, Fault> {
         match task {
-            Task::Done(region, numbers) => {
-                numbers
-                    .into_iter()
-                    .try_for_each(|number| self.drop_chore(state, region, number))?;
+            Task::Done(region, chores) => {
+                for (number, file) in chores {
+                    self.drop_chore(state, region, number, file)?;
+                }
             }
             Task::Purge(files) => {
                 files.into_iter().try_for_each(|file| self.purge(state, now, file))?
@@ -332,7 +332,7 @@ impl Files {
         RECORDS.delete(state, &file);
         self.spans_purged += record.layout.spans.len();
         for region in self.all_regions() {
-            self.drop_chore(state, region, record.chore)?;
+            self.drop_chore(state, region, record.chore, file)?;
         }
         self.add_chores(state, now, file, ChoreKind::Erase, &record.layout);
         Ok(())
