@@ -1,11 +1,13 @@
-# 986: a killed mount that cannot reach `fusectl` can leave a reader hanging
+# 986: a killed mount that could not reach `fusectl` left a reader hanging
 
-**Open.** It is what the fix of [892](892-killed-mount-left-callers-hanging.md) leaves. No data is lost.
+**Showed.** `killed-mount-without-fusectl-leaves-its-callers-hanging.py`, which runs the script of [892](892-killed-mount-left-callers-hanging.md) in a user namespace.
 
-**Showed.** `killed-mount-without-fusectl-leaves-its-callers-hanging.py`, which runs 892's script in a user namespace. With `fusectl` mounted outside that, it held.
+**Cause.** The guard needed the connection's `abort` file, and only root can mount `fusectl`.
 
-**Cause.** The guard needs the connection's `abort` file, and only root can mount `fusectl`.
+**Fix.** There the guard is a fork that keeps the connection (`mount/guard/stand_in.rs`). Once the mount is killed it has the kernel resend the open requests, and fails them and all later ones until the mount's last thread has ended.
 
-**Left to try.** A guard that keeps the connection, has the kernel resend the open requests (Linux 6.9), and fails them until the mount has ended. Nothing has been built.
+**Not covered.** Kernels before Linux 6.9, which cannot resend, and a kill of both processes at once.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script.
+
+**Cost.** One sleeping process for such a mount too, which keeps the memory that the mount had at its start.

@@ -242,6 +242,7 @@ impl Desk {
         let draft = Draft::begin_with(self, 0, outline, base, None, |outline, work| {
             outline.stat.size = note.spooled.end;
             (work.body.spool, work.unsettled) = (spool, unsettled);
+            work.body.spool.adopt();
             (work.lines, work.last_failure) =
                 (Lines::left_with(note.refused), Some(Error(libc::EROFS)));
         });

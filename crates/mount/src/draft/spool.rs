@@ -117,7 +117,8 @@ impl Room {
                 return None;
             };
             let (value, mut spool) = (read(note, len)?, Spool::new(room.clone()));
-            let name = Name { path, outlives: Some(Outlives::APowerCut), note: Vec::new() };
+            let name =
+                Name { path, outlives: Some(Outlives::APowerCut), note: Vec::new(), is_left: true };
             (spool.file, spool.name) = (Some(file.into()), Some(name));
             Some((value, spool))
         };
@@ -151,10 +152,15 @@ struct Name {
     outlives: Option<Outlives>,
     /// Empty unless it is certainly the one in the directory.
     note: Vec<u8>,
+    /// Whether an earlier mount has left it, and no draft has it yet. It then stays when it is dropped.
+    is_left: bool,
 }
 
 impl Drop for Name {
     fn drop(&mut self) {
+        if self.is_left {
+            return;
+        }
         drop(std::fs::remove_file(self.path.with_extension(NOTE)));
         drop(std::fs::remove_file(&self.path));
     }
@@ -227,7 +233,7 @@ impl Spool {
         if self.name.is_none() {
             file.try_lock()?;
             let path = self.link(&file, PENDING_PREFIX)?;
-            self.name = Some(Name { path, outlives: None, note: Vec::new() });
+            self.name = Some(Name { path, outlives: None, note: Vec::new(), is_left: false });
         }
         let name = self.name.as_mut().expect("it has just been named");
         if outlives == Outlives::TheMount && name.note == note {
@@ -284,8 +290,14 @@ impl Spool {
     pub fn leave(&mut self) -> Option<PathBuf> {
         let has_note =
             |it: &mut Name| it.outlives.is_some() && it.path.with_extension(NOTE).exists();
-        let name = self.name.take_if(has_note)?;
-        Some(std::mem::take(&mut std::mem::ManuallyDrop::new(name).path))
+        let mut name = self.name.take_if(has_note)?;
+        name.is_left = true;
+        Some(name.path.clone())
+    }
+
+    /// A draft answers from now on for what an earlier mount has left.
+    pub fn adopt(&mut self) {
+        self.name.iter_mut().for_each(|it| it.is_left = false);
     }
 
     fn link(&self, file: &File, prefix: &str) -> io::Result<PathBuf> {

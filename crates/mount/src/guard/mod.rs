@@ -2,9 +2,13 @@
 //!
 //! The kernel does that by itself once the mount's last thread has ended. But a thread that has it drop or store
 //! a page waits, unkillably, for any read of that page, and only the end of the connection would end that read.
+//! Where `fusectl` is out of reach the child cannot abort anything, and fails the reads itself: see [`stand_in`].
+
+mod stand_in;
 
 use std::fs::File;
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
@@ -20,13 +24,16 @@ pub struct Guard {
 
 impl Guard {
     /// Guards the mount of `device`, which is `major:minor`.
-    pub fn start(device: &str) -> io::Result<Guard> {
-        let abort = fusectl::open(device, "abort")?;
+    pub fn start(device: &str, connection: BorrowedFd) -> io::Result<Guard> {
+        let (abort, connection) =
+            (fusectl::open(device, "abort"), connection.try_clone_to_owned()?);
+        let spawn = move || abort.map_or_else(|_| stand_in::spawn(connection), spawn);
         let (_stop, stopped) = mpsc::channel();
-        // The child is signalled when the thread that started it ends, even if other threads cannot.
-        std::thread::Builder::new().name("guard".into()).spawn(move || match spawn(abort) {
+        // The child learns it when the thread that started it ends, even if other threads cannot.
+        std::thread::Builder::new().name("guard".into()).spawn(move || match spawn() {
             Ok(mut child) => {
                 _ = stopped.recv();
+                _ = child.kill();
                 _ = child.wait();
             }
             Err(error) => tracing::debug!(%error, "the mount has no guard"),
