@@ -8,7 +8,7 @@
 the pieces' length.
 
 **A hole in the first fix.** With `O_SYNC` each piece was saved at once ([305](305-o-sync.md)). Now only the last is, if the call can be seen. `large-synchronous-append-is-torn.py` shows it.
-Such an append that the kernel cuts short, at a bad address or at the limit on a file's size, is saved like any log's lines, within seconds.
+Such an append that the kernel cuts short, at a bad address or at the limit on a file's size, is saved at its short piece ([973](973-confirmed-and-not-saved.md)). If it is cut exactly between two pieces, or has several buffers, it is saved like any log's lines, within seconds.
 
 **Test.** `large-append-is-torn.py`.
 

@@ -9,6 +9,10 @@ a pipe and whose input no device when it opened the file, and that has since wri
 That would break M2, and no call has confirmed those bytes. So a filter that keeps only a selection, or whose input is a terminal, still saves nothing, as M2 says. The name stays as a rule of its own for `tee` with several
 files or a terminal.
 
+**A hole in that fix.** It saved the half file of a program that was sent SIGPIPE, got it from a socket, or wrote from memory while it printed as much (`sigpipe-saves-half-a-file.py`). Now the process must have died
+in a write to its standard output, if it has one thread, and must have read what it kept, but for the 64 KiB that it may have read before its open.
+No exact rule can replace this one. A filter and a program that prints a report of each piece that it converts can make the same calls with the same lengths, and the mount never sees what went down the pipe.
+
 **Test.** `tee_leaves_its_file_when_its_reader_has_had_enough`, and `filter-leaves-no-file-when-its-reader-has-had-enough.py`.
 
 **Cost.** An open to write looks at its caller's standard streams. Another program in such a pipeline, whose half file happens to be about as long as what it has printed, has it saved.

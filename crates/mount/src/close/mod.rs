@@ -245,6 +245,11 @@ impl Writers {
         }
     }
 
+    /// The process of a thread that has just written.
+    pub fn process_of(&self, thread: Pid) -> Pid {
+        self.known_threads.get(&thread).copied().unwrap_or(thread)
+    }
+
     /// Notes that a write of `len` bytes has succeeded.
     pub fn count_bytes(&mut self, thread: Pid, len: u64) {
         let writer = self.known_threads.get(&thread).and_then(|it| self.by_process.get_mut(it));
@@ -413,14 +418,6 @@ impl Writers {
         self.processes.has_open(thread, self.file, &WRITING) == Some(true)
     }
 
-    /// Whether the thread's process has unsaved writes, and is taken to have another descriptor from the open that it
-    /// has just closed one of. The draft may have `other_opens` to write.
-    pub fn has_closed_a_copy(&self, thread: Pid, other_opens: bool) -> bool {
-        let own = self.processes.thread(thread).and_then(|it| self.by_process.get(&it.process));
-        own.is_some_and(|it| it.has_unsaved_writes && !(other_opens && it.has_twin_opens))
-            && self.can_surely_write(thread)
-    }
-
     /// The writers that may still have the draft open, and have nothing unsaved in it.
     pub fn idle(&self) -> Vec<Pid> {
         let saved = self.by_process.iter().filter(|(_, it)| !it.has_unsaved_writes).map(|it| *it.0);
@@ -483,6 +480,12 @@ impl Writers {
                 Decision::Cancel
             }
         }
+    }
+
+    /// Whether the thread's process has unsaved writes, or an unsaved truncation.
+    pub fn is_changed_by(&self, thread: Pid) -> bool {
+        let own = self.processes.thread(thread).and_then(|it| self.by_process.get(&it.process));
+        own.is_some_and(|it| it.has_unsaved_writes || it.has_unsaved_truncation)
     }
 
     /// Whether a process other than the thread's has unsaved writes.

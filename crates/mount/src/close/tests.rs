@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::*;
-use crate::procfs::{Activity, Window};
+use crate::procfs::{Activity, Traffic, Window};
 
 const SHELL: Pid = b's' as Pid;
 
@@ -100,7 +100,7 @@ impl Processes for Table {
         false
     }
 
-    fn bytes_written(&self, _: Pid) -> Option<u64> {
+    fn traffic(&self, _: Pid) -> Option<Traffic> {
         None
     }
 

@@ -4,7 +4,6 @@
 //! ends is told nothing, and neither is a shell that takes back a redirection. Their lines are *owed*: the draft of
 //! a log outlives them, until it has been saved.
 
-use std::collections::HashMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -13,7 +12,7 @@ use super::spool::Spool;
 use super::{Draft, Work};
 use crate::error::{Error, Result};
 use crate::fs::Handle;
-use crate::procfs::{Life, Pid};
+use crate::procfs::{Life, Pid, Thread};
 
 /// A thread in `exec` does not show its system call until its close has been answered. A guess, far above the
 /// time that any other takes.
@@ -30,9 +29,9 @@ pub struct Lines {
     pub are_owed: bool,
 }
 
-/// Consecutive appends by one thread, through one open file.
+/// Consecutive appends by one process, through one open file.
 struct Run {
-    thread: Pid,
+    process: Pid,
     handle: Handle,
     bytes: Range<u64>,
     fate: Fate,
@@ -43,7 +42,7 @@ enum Fate {
     Open,
     /// An `fsync` was refused. They are saved only while their writer has the file open.
     Refused,
-    /// A close failed at this time. It withdraws them only if it was the open file's last: shells close copies.
+    /// A close failed at this time. It withdraws them only if it was the open file's last: programs close copies.
     Closed(Instant),
     Owed,
     /// They leave the draft, as soon as no save that is in doubt has them.
@@ -55,8 +54,16 @@ enum Fate {
 enum Closer {
     Untold,
     Told,
-    /// It has other descriptors, for this open file or another.
+    /// It may have other descriptors for this open file.
     ToldOfOne,
+}
+
+/// What has come of a close that failed.
+pub struct FailedClose {
+    /// Whether its caller hears of that.
+    pub is_told: bool,
+    /// Whether its caller's lines may be saved all the same. It must then not hear that they were refused.
+    pub may_be_saved: bool,
 }
 
 /// Who waits for the save of a log, and so would outlive a mount that died now.
@@ -69,16 +76,16 @@ pub enum Waiter {
 
 impl Lines {
     /// Notes an append. The bytes before `in_doubt` are part of a save.
-    pub fn add(&mut self, thread: Pid, handle: Handle, bytes: Range<u64>, in_doubt: u64) {
+    pub fn add(&mut self, process: Pid, handle: Handle, bytes: Range<u64>, in_doubt: u64) {
         match self.runs.last_mut() {
             Some(last)
-                if (last.thread, last.handle, last.fate) == (thread, handle, Fate::Open)
+                if (last.process, last.handle, last.fate) == (process, handle, Fate::Open)
                     && last.bytes.end == bytes.start
                     && bytes.start != in_doubt =>
             {
                 last.bytes.end = bytes.end;
             }
-            _ => self.runs.push(Run { thread, handle, bytes, fate: Fate::Open }),
+            _ => self.runs.push(Run { process, handle, bytes, fate: Fate::Open }),
         }
     }
 
@@ -95,32 +102,28 @@ impl Lines {
 
     /// Those that an earlier mount has left.
     pub fn left_with(refused: Vec<Range<u64>>) -> Lines {
-        let run = |bytes| Run { thread: 0, handle: 0, bytes, fate: Fate::Withdrawn };
+        let run = |bytes| Run { process: 0, handle: 0, bytes, fate: Fate::Withdrawn };
         Lines { runs: refused.into_iter().map(run).collect(), are_owed: true }
     }
 
-    fn sync_failed(&mut self, mut is_own: impl FnMut(Pid) -> bool) {
-        let own = self
-            .runs
-            .iter_mut()
-            .filter(|run| matches!(run.fate, Fate::Open | Fate::Closed(_)) && is_own(run.thread));
+    fn sync_failed(&mut self, is_own: impl Fn(&Run) -> bool) {
+        let is_unrefused = |run: &Run| matches!(run.fate, Fate::Open | Fate::Closed(_));
+        let own = self.runs.iter_mut().filter(|run| is_unrefused(run) && is_own(run));
         own.for_each(|run| run.fate = Fate::Refused);
     }
 
-    fn reopen_refused(&mut self, handle: Handle, mut is_own: impl FnMut(Pid) -> bool) {
-        let is_refused = |run: &&mut Run| (run.fate, run.handle) == (Fate::Refused, handle);
-        let own = self.runs.iter_mut().filter(is_refused).filter(|run| is_own(run.thread));
+    /// A writer that appends after a refused `fsync` has not given its earlier lines up. To save only the later ones
+    /// would leave a hole in its log.
+    pub fn reopen_refused(&mut self, process: Pid, handle: Handle) {
+        let refused = (Fate::Refused, process, handle);
+        let own = self.runs.iter_mut().filter(|run| (run.fate, run.process, run.handle) == refused);
         own.for_each(|run| run.fate = Fate::Open);
     }
 
-    fn close_failed(
-        &mut self,
-        handle: Handle,
-        mut is_own: impl FnMut(Pid) -> bool,
-        closer: Closer,
-    ) {
+    /// Returns whether any of the closer's appends may yet be saved.
+    fn close_failed(&mut self, is_own: impl Fn(&Run) -> bool, closer: Closer) -> bool {
         let mut has_heard = closer != Closer::Untold;
-        for run in self.runs.iter_mut().filter(|run| run.handle == handle && is_own(run.thread)) {
+        for run in self.runs.iter_mut().filter(|run| is_own(run)) {
             has_heard |= run.fate == Fate::Refused;
             run.fate = match (run.fate, closer) {
                 (Fate::Owed, _) | (Fate::Open | Fate::Closed(_), Closer::Untold) => Fate::Owed,
@@ -129,11 +132,12 @@ impl Lines {
             };
         }
         self.are_owed |= !has_heard || self.runs.iter().any(|run| run.fate == Fate::Owed);
+        self.runs.iter().any(|run| is_own(run) && run.fate != Fate::Withdrawn)
     }
 
     /// Notes that an open file has gone without a flush, and that its appends could not be saved.
     pub fn release_failed(&mut self, handle: Handle) {
-        self.close_failed(handle, |_| true, Closer::Untold);
+        self.close_failed(|run| run.handle == handle, Closer::Untold);
     }
 
     /// Withdraws what a failed close has left in files that are no longer open. Returns whether such a close is too
@@ -170,16 +174,14 @@ impl Lines {
 impl Draft {
     /// The bytes that must not be saved once the mount is gone.
     pub(super) fn refused(&self, work: &Work) -> Vec<Range<u64>> {
-        let mut told = match work.waiter {
-            Some(Waiter::Told(thread, handle)) => Some((self.of_same_process(thread), handle)),
+        let told = match work.waiter {
+            Some(Waiter::Told(thread, handle)) => Some(self.made_by(thread, handle)),
             _ => None,
         };
-        let is_refused = |run: &&Run| match (run.fate, &mut told) {
+        let is_refused = |run: &&Run| match (run.fate, &told) {
             (Fate::Refused | Fate::Withdrawn, _) => true,
             (Fate::Owed, _) | (_, None) => false,
-            (_, Some((is_own, handle))) => {
-                handle.is_none_or(|it| it == run.handle) && is_own(run.thread)
-            }
+            (_, Some(is_own)) => is_own(run),
         };
         work.lines.runs.iter().filter(is_refused).map(|run| run.bytes.clone()).collect()
     }
@@ -192,56 +194,59 @@ impl Draft {
         if is_told { Waiter::Told(thread, handle) } else { Waiter::Untold }
     }
 
-    /// A writer that appends after a refused `fsync` has not given its earlier lines up. To save only the later ones
-    /// would leave a hole in its log.
-    pub(super) fn note_going_on(&self, work: &mut Work, thread: Pid, handle: Handle) {
-        if work.last_failure.is_some() {
-            work.lines.reopen_refused(handle, self.of_same_process(thread));
-        }
-    }
-
     pub(super) async fn note_failed_sync(&self, work: &mut Work, thread: Pid) {
-        work.lines.sync_failed(self.of_same_process(thread));
+        work.lines.sync_failed(self.made_by(thread, None));
         self.keep_pending(work).await;
     }
 
-    /// Returns whether its caller hears of it. Nothing if that cannot be seen, and a log's lines are kept in case it does not.
+    /// Where it cannot be seen whether the caller hears of it, a log's lines are kept in case it does not.
     pub(super) async fn note_failed_close(
         &self,
         work: &mut Work,
         thread: Pid,
         handle: Handle,
-    ) -> Option<bool> {
-        let hears = self.hears_of_close(thread).await;
-        let hears = hears.or((!self.is_pending(work)).then_some(true));
-        let is_told = hears == Some(true);
+    ) -> FailedClose {
+        let is_pending = self.is_pending(work);
+        let is_told = self.hears_of_close(thread).await.unwrap_or(!is_pending);
         let closer = match is_told {
             false => Closer::Untold,
-            true if self.writers.lock().may_still_write(thread) => Closer::ToldOfOne,
+            true if self.may_have_closed_a_copy(thread, handle) => Closer::ToldOfOne,
             true => Closer::Told,
         };
-        work.lines.close_failed(handle, self.of_same_process(thread), closer);
+        // Of the closes that a process's end makes, only the first tries to save.
+        let goes_on = |it: Thread| matches!(it.life, Life::Running | Life::Doomed);
+        let closed = self.desk.processes.thread(thread).is_none_or(goes_on).then_some(handle);
+        let keeps_appends = work.lines.close_failed(self.made_by(thread, closed), closer);
         self.take_out_withdrawn(work).await;
-        let outdated = self.outline.lock().seen.filter(|seen| !is_told || seen.size == 0);
-        if let Some((place, version)) = self.place().zip(outdated).filter(|_| self.is_dirty()) {
-            self.desk.note_outdated(place, version);
+        let (seen, is_lost) = (self.outline.lock().seen, !is_told && !is_pending);
+        let is_outdated = is_lost || seen.is_some_and(|seen| !is_told || seen.size == 0);
+        if let Some(place) = self.place().filter(|_| is_outdated && self.is_dirty()) {
+            self.desk.note_outdated(place, seen, is_lost);
         }
         self.keep_pending(work).await;
-        hears
+        FailedClose { is_told, may_be_saved: is_pending && (keeps_appends || !is_told) }
     }
 
-    /// A thread that is gone was one of a process that lives, since the end of a process is a close.
-    fn of_same_process(&self, thread: Pid) -> impl FnMut(Pid) -> bool {
-        let process = |thread| self.desk.processes.thread(thread).map(|it| it.process);
-        let (own, mut known) = (process(thread), HashMap::new());
-        move |it| *known.entry(it).or_insert_with(|| process(it).is_none_or(|it| Some(it) == own))
+    /// `/proc` does not show which open a descriptor is from. A process is taken to have one for each of its other opens.
+    fn may_have_closed_a_copy(&self, thread: Pid, handle: Handle) -> bool {
+        let processes = &self.desk.processes;
+        let other_opens = |it: Thread| self.readers.lock().opens_besides(handle, it.process);
+        let other_opens = processes.thread(thread).map_or(0, other_opens);
+        self.writers.lock().may_still_write(thread)
+            && !(1..=other_opens).contains(&processes.descriptors_of(thread, self.ino).len())
+    }
+
+    /// Picks the appends of the thread's process: those through `handle`, or else all.
+    fn made_by(&self, thread: Pid, handle: Option<Handle>) -> impl Fn(&Run) -> bool + use<> {
+        let process = self.desk.processes.thread(thread).map(|it| it.process);
+        move |run| Some(run.process) == process && handle.is_none_or(|it| it == run.handle)
     }
 
     /// Whether the result of the thread's close reaches anybody. Nothing if that cannot be seen.
     async fn hears_of_close(&self, thread: Pid) -> Option<bool> {
         let closer = self.desk.processes.thread(thread);
         if closer.is_some_and(|it| it.life != Life::Running || it.is_in_exec)
-            || self.desk.processes.ignores_closes(thread)
+            || self.desk.processes.is_shell(thread)
         {
             return Some(false);
         }
@@ -319,19 +324,20 @@ fn pieces(Range { start, end }: Range<u64>) -> impl Iterator<Item = (u64, u64)> 
 #[test]
 fn only_the_appends_of_a_writer_that_was_told_are_withdrawn() {
     let mut lines = Lines::default();
-    for (thread, handle, start) in
+    for (process, handle, start) in
         [(1, 1, 0), (2, 1, 5), (1, 2, 10), (3, 3, 15), (1, 1, 20), (4, 4, 25)]
     {
-        lines.add(thread, handle, start..start + 5, 0);
+        lines.add(process, handle, start..start + 5, 0);
     }
-    lines.close_failed(1, |thread| thread == 1, Closer::Told);
+    let of = |process: Pid| move |run: &Run| (run.process, run.handle) == (process, process.into());
+    assert!(!lines.close_failed(of(1), Closer::Told));
     assert!(!lines.are_owed);
-    lines.sync_failed(|thread| thread == 4);
-    lines.close_failed(4, |thread| thread == 4, Closer::Untold);
+    lines.sync_failed(of(4));
+    lines.close_failed(of(4), Closer::Untold);
     assert!(!lines.are_owed, "its fsync had told it");
-    lines.close_failed(3, |thread| thread == 3, Closer::ToldOfOne);
-    lines.close_failed(3, |thread| thread == 3, Closer::Untold);
-    lines.close_failed(3, |thread| thread == 3, Closer::Told);
+    for closer in [Closer::ToldOfOne, Closer::Untold, Closer::Told] {
+        assert!(lines.close_failed(of(3), closer));
+    }
     assert!(lines.are_owed);
     assert_eq!(lines.take_withdrawn(5), [20..25, 25..30], "a save in doubt has the first");
     assert_eq!(lines.take_withdrawn(0).pop(), Some(0..5));

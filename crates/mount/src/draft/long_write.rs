@@ -39,6 +39,8 @@ pub struct LongWrite {
     thread: Pid,
     left: u64,
     is_seen: bool,
+    /// Whether any piece may be short. Otherwise one that is shows that the kernel has cut the write short.
+    is_scattered: bool,
     _turn: OwnedMutexGuard<()>,
 }
 
@@ -56,20 +58,22 @@ impl LongWrites {
             return paused.map(|(it, _)| it);
         }
         let seen = match processes.window(thread) {
-            Some(window) => window.write_len().await.map(|it| it.min(MAX_WRITE_BYTES)),
+            Some(window) => window.write_len().await,
             None => None,
         };
-        let left = seen.unwrap_or(if len < FULL_PIECE_BYTES { len } else { UNSEEN_BYTES });
-        if left <= len {
+        let is_scattered = matches!(seen, Some((_, false)));
+        let left = seen.map_or(UNSEEN_BYTES, |(it, _)| it.min(MAX_WRITE_BYTES));
+        if left <= len || (len < FULL_PIECE_BYTES && !is_scattered) {
             return None;
         }
         let _turn = self.turn.clone().lock_owned().await;
-        Some(LongWrite { thread, left, is_seen: seen.is_some(), _turn })
+        Some(LongWrite { thread, left, is_seen: seen.is_some(), is_scattered, _turn })
     }
 
     /// A piece of `len` bytes has been written.
     pub fn pause(&self, write: Option<LongWrite>, len: u64) {
-        let goes_on = |it: &LongWrite| it.left > len && (it.is_seen || len >= FULL_PIECE_BYTES);
+        let goes_on =
+            |it: &LongWrite| it.left > len && (it.is_scattered || len >= FULL_PIECE_BYTES);
         let rest = |it: LongWrite| (LongWrite { left: it.left - len, ..it }, Instant::now());
         *self.paused.lock() = write.filter(goes_on).map(rest);
     }

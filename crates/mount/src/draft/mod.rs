@@ -43,6 +43,7 @@ use save::Unsettled;
 pub use spool::Room;
 pub use table::Desk;
 use tidewater_client::{Claim, Found, No, Timed};
+use tidewater_protocol::Entry;
 use upload::Upload;
 
 use crate::attributes::Attributes;
@@ -312,11 +313,14 @@ impl Draft {
         // Not every program checks its writes, and none wants a file with a piece missing.
         written.map_err(|error| self.fail(&mut work, error))?;
         self.writers.lock().count_bytes(thread, len);
-        self.note_going_on(&mut work, thread, handle);
+        let process = self.writers.lock().process_of(thread);
+        if work.last_failure.is_some() {
+            work.lines.reopen_refused(process, handle);
+        }
         let in_doubt = work.in_doubt();
         let Work { upload, body, lines, .. } = &mut *work;
         match appends {
-            true => lines.add(thread, handle, offset..offset + len, in_doubt),
+            true => lines.add(process, handle, offset..offset + len, in_doubt),
             false => lines.forget(),
         }
         upload.follow(self, body, offset, len).await;
@@ -333,6 +337,22 @@ impl Draft {
             copy => copy.map(Some),
         };
         self.desk.outages.ride_out(thread, attempt).await?.ok_or(Error(libc::EROFS))
+    }
+
+    /// A truncation to the draft's own `size` leaves nothing to save. So no save would find that another has changed
+    /// the file's size since.
+    pub async fn require_true_size(&self, size: u64) -> Result<()> {
+        let _work = self.work.lock().await;
+        let Some(place) = self.place().filter(|_| size == self.size() && !self.is_dirty()) else {
+            return Ok(());
+        };
+        match self.desk.client.lookup(&place).await.map(|found| found.value.entry) {
+            Ok(Entry::File(file)) if self.outline.lock().is_of(&file) && file.size() != size => {
+                Err(Error::CONFLICT)
+            }
+            Ok(_) | Err(tidewater_client::Error::No(..)) => Ok(()),
+            Err(error) => Err(error.before_write().into()),
+        }
     }
 
     /// Gives it the size that `new_size` makes of the present one.

@@ -3,7 +3,7 @@
 //! Where a log's unsaved bytes will lie is not known, since another machine's may come first. So a read that reaches
 //! them saves them. If that fails it gets them all the same, and is refused later if they have not stayed there.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,9 +24,9 @@ const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
 /// Who has a draft open.
 #[derive(Default)]
 pub struct Readers {
-    /// The open files that can only read, and those that can write.
+    /// The open files that can only read, and those that can write, with the processes that opened them.
     reading: HashSet<Handle>,
-    writing: HashSet<Handle>,
+    writing: HashMap<Handle, Pid>,
     last_followed: Option<(Instant, Stamp)>,
     /// Those that have been given unsaved bytes of a log.
     early: HashSet<Handle>,
@@ -39,11 +39,16 @@ pub struct Readers {
 
 impl Readers {
     pub fn is_writing(&self, handle: Handle) -> bool {
-        self.writing.contains(&handle)
+        self.writing.contains_key(&handle)
     }
 
     pub fn has_writer_besides(&self, handle: Handle) -> bool {
-        self.writing.iter().any(|&it| it != handle)
+        self.writing.keys().any(|&it| it != handle)
+    }
+
+    /// How many others that can write the `process` has opened.
+    pub fn opens_besides(&self, handle: Handle, process: Pid) -> usize {
+        self.writing.iter().filter(|&(&it, &opener)| it != handle && opener == process).count()
     }
 
     /// Notes that the unsaved bytes have been saved or dropped, and whether they `stayed` where they were read.
@@ -54,14 +59,18 @@ impl Readers {
 }
 
 impl Draft {
-    pub fn note_open(&self, handle: Handle, can_write: bool) {
+    pub fn note_open(&self, handle: Handle, opener: Pid, can_write: bool) {
         let Readers { reading, writing, .. } = &mut *self.readers.lock();
-        if can_write { writing } else { reading }.insert(handle);
+        match can_write {
+            true => _ = writing.insert(handle, opener),
+            false => _ = reading.insert(handle),
+        }
     }
 
     pub fn note_release(&self, handle: Handle) {
         let Readers { reading, writing, early, misled, .. } = &mut *self.readers.lock();
-        for handles in [reading, writing, early, misled] {
+        writing.remove(&handle);
+        for handles in [reading, early, misled] {
             handles.remove(&handle);
         }
     }

@@ -13,6 +13,7 @@ use tidewater_client::{
 use tidewater_protocol::{Entry, Failure};
 
 use super::body::Base;
+use super::lines::FailedClose;
 use super::merge::Carrying;
 use super::spool::Spool;
 use super::upload::Sending;
@@ -50,21 +51,16 @@ impl Draft {
         let other_opens = self.readers.lock().has_writer_besides(handle);
         let remains = (outcome == Err(Error(libc::EROFS)))
             .then(|| self.writers.lock().remains_of(thread, other_opens));
-        // The close of a copy takes no appends back, so it must not say that they were refused.
-        let is_of_copy = outcome == Err(Error(libc::EROFS))
-            && self.writers.lock().has_closed_a_copy(thread, other_opens);
         self.writers.lock().closed_by(thread, outcome.is_err());
         if outcome.is_ok() || decision != Decision::Save || work.failure.is_some() {
             return outcome;
         }
-        let Some(is_told) = self.note_failed_close(&mut work, thread, handle).await else {
-            // Its lines may yet be saved, so it must not hear that they were refused.
-            return Err(Error(libc::ETIMEDOUT));
-        };
+        let FailedClose { is_told, may_be_saved } =
+            self.note_failed_close(&mut work, thread, handle).await;
         match remains.flatten().filter(|_| is_told) {
+            _ if may_be_saved => Err(Error(libc::ETIMEDOUT)),
             Some(Remains::GoWithOthers) => Err(Error(libc::ETIMEDOUT)),
             Some(Remains::AreVoid) => Err(self.fail(&mut work, Error(libc::EROFS))),
-            None if is_told && self.is_pending(&work) && is_of_copy => Err(Error(libc::ETIMEDOUT)),
             None => outcome,
         }
     }
@@ -172,6 +168,14 @@ impl Draft {
             let _ = self.act_on(Decision::Save, &mut work).await;
         }
         self.is_ticking.store(false, super::SeqCst);
+    }
+
+    pub fn is_changed_by(&self, thread: Pid) -> bool {
+        self.is_dirty() && self.writers.lock().is_changed_by(thread)
+    }
+
+    pub fn is_log(&self) -> bool {
+        self.writers.lock().is_log()
     }
 
     pub fn is_dirty(&self) -> bool {
@@ -376,7 +380,7 @@ impl Draft {
         let (Attempt { place, onto, from, size, is_dated }, Timed { time, value: version }) =
             (attempt, saved);
         self.desk.stats.count_save(size - from);
-        self.desk.note_saved(&place);
+        self.desk.note_saved(&place, matches!(onto, Onto::Append(_)));
         self.desk.locks.note_saved(Timed { time, value: version });
         if let Some(claim) = work.claim.take() {
             claim.saved();

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_client::{Client, DirId, Inode, Located, Name, Time, Version};
-use tidewater_protocol::Entry;
+use tidewater_protocol::{Entry, File};
 use tokio::runtime::Handle as Runtime;
 
 use super::occupancy::Occupancies;
@@ -35,8 +35,7 @@ pub struct Desk {
     pub drafts: Mutex<Drafts>,
     /// Those that are still open but can never be saved. No name leads to them.
     pub(super) failed: Mutex<Drafts>,
-    /// The versions that a close was to replace and failed to, with when that was.
-    outdated: Mutex<HashMap<Place, (Version, Instant)>>,
+    outdated: Mutex<HashMap<Place, Outdated>>,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
     pub locks: Arc<Locks>,
@@ -47,6 +46,25 @@ pub struct Desk {
     pub stats: Arc<Counters>,
     pub(super) runtime: Runtime,
     pub(super) turns: Turns,
+}
+
+/// What a name held when a close failed to replace that.
+#[derive(Clone, Copy)]
+struct Outdated {
+    version: Option<Version>,
+    /// Whether the close's bytes are lost unheard, so that the file lacks them whatever is appended to it.
+    is_lost: bool,
+    since: Instant,
+}
+
+impl Outdated {
+    fn includes(&self, file: &File) -> bool {
+        match self.version {
+            Some(version) if self.is_lost => file.version().id == version.id,
+            Some(version) => file.version() == version,
+            None => file.appended == file.size() && file.appended > 0 && file.moved_size == 0,
+        }
+    }
 }
 
 impl Desk {
@@ -121,22 +139,29 @@ impl Desk {
         drafts.values().flatten().any(|it| !it.is_listed() && is_wanted(it))
     }
 
-    pub(super) fn note_outdated(&self, place: Place, version: Version) {
-        self.outdated.lock().insert(place, (version, Instant::now()));
+    pub(super) fn note_outdated(&self, place: Place, version: Option<Version>, is_lost: bool) {
+        let mut outdated = self.outdated.lock();
+        if is_lost || !outdated.get(&place).is_some_and(|it| it.is_lost) {
+            outdated.insert(place, Outdated { version, is_lost, since: Instant::now() });
+        }
     }
 
-    pub(super) fn note_saved(&self, place: &Place) {
-        self.outdated.lock().remove(place);
+    pub(super) fn note_saved(&self, place: &Place, is_append: bool) {
+        let mut outdated = self.outdated.lock();
+        if outdated.get(place).is_some_and(|it| !(it.is_lost && is_append)) {
+            outdated.remove(place);
+        }
+        drop(outdated);
         self.changes.note(place);
     }
 
     /// Refuses to publish a version that a failed close was to replace. `job > tmp && mv tmp final` hears of
     /// no close, and would put an empty file in the place of a good one.
     pub async fn require_not_outdated(&self, place: &Place) -> Result<()> {
-        let Some((version, _)) = self.outdated.lock().get(place).copied() else { return Ok(()) };
+        let Some(outdated) = self.outdated.lock().get(place).copied() else { return Ok(()) };
         let found = self.client.lookup(place).await.map_err(|error| error.before_write())?;
         match found.value.entry {
-            Entry::File(file) if file.version() == version => Err(Error::NOT_SAVED),
+            Entry::File(file) if outdated.includes(&file) => Err(Error::NOT_SAVED),
             _ => Ok(()),
         }
     }
@@ -155,7 +180,7 @@ impl Desk {
 
     /// Begins to save each log that has grown, and keeps the date and the saved bytes at hand for files that stay open.
     pub fn tend_drafts(&self) {
-        self.outdated.lock().retain(|_, (_, since)| since.elapsed() < KEEP_FOR);
+        self.outdated.lock().retain(|_, it| it.since.elapsed() < KEEP_FOR);
         let (drafts, client) = (self.drafts.lock().all(), self.client.clone());
         if !drafts.is_empty() {
             self.runtime.spawn(async move { client.refresh_date().await });

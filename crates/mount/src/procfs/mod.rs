@@ -63,6 +63,12 @@ pub struct Activity {
     pub processor_time: Duration,
 }
 
+#[derive(Debug, Clone, Copy)]
+pub struct Traffic {
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+}
+
 /// Tells how one process has ended, even after it has left `/proc`.
 pub trait Fate: Send {
     /// False while it lives, and if that cannot be seen.
@@ -110,8 +116,8 @@ pub trait Processes: Send + Sync {
     /// Whether the thread's standard output is a pipe, and its input is no device such as a terminal or `/dev/null`.
     fn is_filter(&self, thread: Pid) -> bool;
 
-    /// How many bytes the process has written so far, to anything. This waits for a process that is in `exec`.
-    fn bytes_written(&self, process: Pid) -> Option<u64>;
+    /// How many bytes the process has read and written so far, of anything. This waits for a process that is in `exec`.
+    fn traffic(&self, process: Pid) -> Option<Traffic>;
 
     /// Keeps one of the mount's descriptors for as long as it lives.
     fn fate(&self, process: Pid) -> Option<Box<dyn Fate>>;
@@ -124,8 +130,8 @@ pub trait Processes: Send + Sync {
         false
     }
 
-    /// Whether the thread is seen to run a shell that takes back a redirection by `close`, and drops its error.
-    fn ignores_closes(&self, _thread: Pid) -> bool {
+    /// Whether the thread is seen to run a shell, which drops the error of every close.
+    fn is_shell(&self, _thread: Pid) -> bool {
         false
     }
 

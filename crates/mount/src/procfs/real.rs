@@ -14,7 +14,9 @@ use std::time::Duration;
 
 use super::descriptor::Descriptor;
 use super::pidfd::Pidfd;
-use super::{Activity, Fate, Life, Mode, Numbers, Pid, Processes, Thread, WRITING, Window};
+use super::{
+    Activity, Fate, Life, Mode, Numbers, Pid, Processes, Thread, Traffic, WRITING, Window,
+};
 
 /// The bits of a wait status that hold the fatal signal.
 pub(super) const SIGNAL_BITS: u32 = 0x7f;
@@ -32,9 +34,11 @@ const MAX_DESCRIPTORS: usize = 1024;
 /// After this long, a look at a process in `exec` is taken to be waiting for it. A guess, far above a look's time.
 const EXEC_PATIENCE: Duration = Duration::from_secs(5);
 
-/// The shells that `strace` shows to take back a redirection by `close`. Others use `dup2`. Only its name tells such
-/// a shell from a program that checks its close.
-const CLOSING_SHELLS: [&str; 4] = ["fish", "ksh", "ksh93", "tcsh"];
+/// Only its name tells a shell from a program that checks its close.
+const SHELLS: [&str; 16] = [
+    "ash", "bash", "bsd-csh", "busybox", "csh", "dash", "fish", "ksh", "lksh", "mksh", "oksh",
+    "posh", "sh", "tcsh", "yash", "zsh",
+];
 
 /// Positions in `/proc/PID/stat`, counted from the field after the name.
 const FLAGS_FIELD: usize = 6;
@@ -154,8 +158,9 @@ impl Processes for Procfs {
             && stream(0).is_some_and(|it| !it.starts_with("/dev"))
     }
 
-    fn bytes_written(&self, process: Pid) -> Option<u64> {
-        number(&read_text(&format!("/proc/{process}/io")).ok()?, "wchar:")
+    fn traffic(&self, process: Pid) -> Option<Traffic> {
+        let io = read_text(&format!("/proc/{process}/io")).ok()?;
+        Some(Traffic { read_bytes: number(&io, "rchar:")?, written_bytes: number(&io, "wchar:")? })
     }
 
     fn fate(&self, process: Pid) -> Option<Box<dyn Fate>> {
@@ -175,10 +180,13 @@ impl Processes for Procfs {
         read_text(&format!("/proc/{thread}/comm")).is_ok_and(|it| it.trim_end() == name)
     }
 
-    fn ignores_closes(&self, thread: Pid) -> bool {
+    fn is_shell(&self, thread: Pid) -> bool {
         // A script's own name is that of its file.
         let program = read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
-        program.file_name().is_some_and(|name| CLOSING_SHELLS.iter().any(|it| name == *it))
+        let name = program.file_name().unwrap_or_default().to_string_lossy();
+        // An upgrade removes the program of a shell that is running, and some names end in a version.
+        let name = name.trim_end_matches(" (deleted)").trim_end_matches("-static");
+        SHELLS.contains(&name.trim_end_matches(|it: char| !it.is_ascii_alphabetic()))
     }
 
     fn forebear(&self, process: Pid) -> Option<(super::Forebear, Pid)> {

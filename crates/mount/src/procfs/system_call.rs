@@ -143,31 +143,41 @@ impl Window {
     /// Whether the thread closes a descriptor by a call that does not say how that went. Nothing if
     /// its call cannot be seen. This blocks for as long as the thread is in `exec`.
     pub fn closes_in_passing(&self) -> Option<bool> {
+        let call = number(&self.wait_for_registers()?);
+        Some(call.is_some_and(|it| SILENTLY_CLOSING_CALLS.contains(&it)))
+    }
+
+    /// Whether the last call of a thread that is dying wrote to its standard output. Nothing if that cannot be seen.
+    pub fn has_died_printing(&self) -> Option<bool> {
+        let registers = self.wait_for_registers()?;
+        let is_write = matches!(number(&registers), Some(libc::SYS_write | libc::SYS_writev));
+        Some(is_write && argument(&registers, 0) == Some(libc::STDOUT_FILENO as usize))
+    }
+
+    fn wait_for_registers(&self) -> Option<String> {
         for _ in 0..MAX_SLEEP_PAUSES / 5 {
             if let Some(registers) = self.registers() {
-                let call = number(&registers);
-                return Some(call.is_some_and(|it| SILENTLY_CLOSING_CALLS.contains(&it)));
+                return Some(registers);
             }
-            if self.file.read_at(&mut [0], 0).is_err() {
-                break;
-            }
+            self.file.read_at(&mut [0], 0).ok()?;
             std::thread::sleep(SLEEP_PAUSE);
         }
         None
     }
 
-    /// How many bytes the thread has asked to write, if it is seen to be writing.
-    pub async fn write_len(&self) -> Option<u64> {
+    /// How many bytes the thread has asked to write, if it is seen to be writing, and whether from one buffer.
+    pub async fn write_len(&self) -> Option<(u64, bool)> {
         let registers = self.once_asleep().await?;
         let (base, count) = (argument(&registers, 1)?, argument(&registers, 2)?);
         match number(&registers)? {
-            libc::SYS_write | libc::SYS_pwrite64 => Some(count as u64),
+            libc::SYS_write | libc::SYS_pwrite64 => Some((count as u64, true)),
             libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
                 let (turn, thread) = (MEMORY_READERS.try_acquire().ok()?, self.thread);
                 let (tell, told) = oneshot::channel();
                 let read = move || drop((tell.send(total_len(thread, base, count)), turn));
                 std::thread::Builder::new().spawn(read).ok()?;
-                tokio::time::timeout(MEMORY_PATIENCE, told).await.ok()?.ok()?
+                let len = tokio::time::timeout(MEMORY_PATIENCE, told).await.ok()?.ok()??;
+                Some((len, count == 1))
             }
             _ => None,
         }
