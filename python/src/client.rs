@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidewater_client::{Client as Connected, ClusterFile, Error, RegionId, Result};
+use tidewater_client::{Client as Connected, ClusterFile, Error, Result};
 
 use crate::errors::{about, value_or_error};
 use crate::info::{self, Info};
@@ -98,9 +98,7 @@ impl Client {
     fn check_saves(&self, py: Python<'_>, saves: Vec<(OsString, bool)>) -> PyResult<()> {
         let Some((first, _)) = saves.first() else { return Ok(()) };
         let client = &self.writing(py, first)?;
-        if client.region() != RegionId::PRIMARY {
-            wait(py, client.sync())?.map_err(Error::before_write).map_err(about(first))?;
-        }
+        call(py, first, client.catch_up())?;
         let check = |(path, replace): (OsString, bool)| async move {
             client.check_save(path.as_bytes(), replace).await.map_err(about(&path))
         };
@@ -143,6 +141,11 @@ impl Client {
 
     fn chmod(&self, py: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {
         call(py, &path, self.writing(py, &path)?.chmod(path.as_bytes(), mode)).map(drop)
+    }
+
+    /// For the reads that prepare a write at `path`.
+    fn catch_up(&self, py: Python<'_>, path: OsString) -> PyResult<()> {
+        call(py, &path, self.writing(py, &path)?.catch_up())
     }
 
     fn sync(&self, py: Python<'_>) -> PyResult<()> {

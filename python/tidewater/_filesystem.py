@@ -5,7 +5,8 @@ import os
 import posixpath
 import shutil
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from datetime import UTC, datetime, timedelta
 from functools import cache, lru_cache
 from glob import has_magic
@@ -31,6 +32,9 @@ Info = dict[str, Any]
 Offsets = Sequence[int | None] | int | None
 
 MAX_SHARED_CLIENTS = 16
+
+# The client that has caught up with the primary since the outermost call under way began.
+_caught_up: ContextVar[_native.Client | None] = ContextVar("caught_up", default=None)
 
 
 @lru_cache(MAX_SHARED_CLIENTS)
@@ -87,6 +91,18 @@ class TidewaterFileSystem(AbstractFileSystem):
     def _writer_of(self, path: str) -> _native.Client:
         """The client that changes `path`. It follows no link below what the caller named."""
         return self._client.without_links_in_last(depth_below_target(path))
+
+    @contextmanager
+    def _up_to_date(self, path: Any) -> Iterator[None]:
+        """For a write at `path` that goes by what it reads: this region's past must not decide."""
+        if _caught_up.get() is not self._client and path != []:
+            first = path[0] if isinstance(path, list) else path
+            self._client.catch_up(self._strip_protocol(first))
+        before = _caught_up.set(self._client)
+        try:
+            yield
+        finally:
+            _caught_up.reset(before)
 
     def sync(self) -> None:
         """Waits until this region shows all that the primary had at the call."""
@@ -290,10 +306,16 @@ class TidewaterFileSystem(AbstractFileSystem):
         # This only spares the caller the work of writing. The save decides, atomically.
         with before_write():
             if mode == "xb" and self.lexists(path):
-                raise os_error(errno.EEXIST, path)
+                with self._up_to_date(path):
+                    if self.lexists(path):
+                        raise os_error(errno.EEXIST, path)
         if self.auto_mkdir:
             self._make_parents(path)
         return FileWriter(self, path, mode, autocommit, source_mode)
+
+    def touch(self, path: Path, truncate: bool = True, **options: Any) -> None:
+        with self._up_to_date(path), before_write():
+            super().touch(path, truncate, **options)
 
     def pipe_file(
         self, path: Path, value: "ReadableBuffer", mode: str = "overwrite", **_: Any
@@ -368,7 +390,11 @@ class TidewaterFileSystem(AbstractFileSystem):
                     raise
         super().get_file(rpath, lpath, callback, outfile, **options)
 
-    pipe = in_steps(AbstractFileSystem.pipe)
+    @in_steps
+    def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
+        """Writes one file, or a dictionary of them."""
+        with self._up_to_date(list(path) if isinstance(path, dict) else path):
+            super().pipe(path, value, **options)
 
     @in_steps
     def put(self, lpath: Any, rpath: Any, *arguments: Any, **options: Any) -> None:
@@ -378,13 +404,13 @@ class TidewaterFileSystem(AbstractFileSystem):
             for half in lpath:
                 os.remove(half)
             raise object_to_silence(cause, rpath[0])
-        with copying(self._strip_protocol(rpath)):
+        with self._up_to_date(rpath), copying(self._strip_protocol(rpath)):
             super().put(lpath, rpath, *arguments, **options)
 
     @in_steps
     def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
         """Copies files within the cluster. No link below `path2` is followed."""
-        with copying(self._strip_protocol(path2)):
+        with self._up_to_date(path2), copying(self._strip_protocol(path2)):
             super().copy(path1, path2, *arguments, **options)
 
     def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
@@ -415,15 +441,23 @@ class TidewaterFileSystem(AbstractFileSystem):
         if not exist_ok:
             return self.mkdir(path)
         # Libraries call this before each file. A read is cheaper than a mkdir that says "exists".
-        with before_write():
+        with self._up_to_date(path), before_write():
             if not self.isdir(path):
                 name = self._strip_protocol(path)
                 self._writer_of(name).make_dir_all(name, _masked(0o777))
 
     def _make_parents(self, path: Path) -> None:
-        # If a file is in the way, the call that follows says so, with the right errno.
-        with suppress(FileExistsError):
-            self.makedirs(self._parent(path), exist_ok=True)
+        parent = self._parent(path)
+        try:
+            self.makedirs(parent, exist_ok=True)
+        except FileExistsError:
+            # A file is in the way. The call that follows says so, with the right errno.
+            pass
+        except OSError as error:
+            # A file may be opened in an outage that is over by its close.
+            with before_write():
+                if error.errno != errno.EROFS or not self.isdir(parent):
+                    raise
 
     def rmdir(self, path: Path) -> None:
         name = self._strip_protocol(path)
@@ -439,7 +473,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         self, path: Path | list[Path], recursive: bool = False, maxdepth: int | None = None
     ) -> None:
         """Removes links, and never what they lead to. A pattern does not go through them either."""
-        with before_write():
+        with self._up_to_date(path), before_write():
             paths = self.expand_path(path, False, maxdepth, follow_links=False) if path != [] else []
             if recursive and maxdepth is None:
                 paths = self._tops(paths)
@@ -500,7 +534,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         """Moves as `mv` does: into `path2` if that is a directory. Each move is one `rename`."""
         if maxdepth is not None:
             raise ValueError("a directory moves whole, so there is no maxdepth")
-        with before_write():
+        with self._up_to_date(path1), before_write():
             moves = self._moves(path1, path2)
         # A target may be used again once its file has moved on.
         taken = set()

@@ -13,7 +13,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_protocol::node::CatchUp;
 use tidewater_protocol::read::{Answer, Found, Lookup, Resolve, Scope, StatDir};
 use tidewater_protocol::write::{Detour, Mutate};
 use tidewater_protocol::{
@@ -24,7 +23,6 @@ use tokio::time::Instant;
 
 use crate::error::{IsNo, answered};
 use crate::path::{Ending, Path};
-use crate::retrace::without_doubt;
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
 
@@ -342,13 +340,10 @@ impl<'a> Walk<'a> {
         Ok(stands)
     }
 
-    /// Waits until the region shows all that the primary has, for a write that goes by what it reads.
-    /// Where a write would be refused, so is this.
+    /// Does [`Client::catch_up`], once.
     pub async fn catch_up(&mut self) -> Result<()> {
         if self.may_lag {
-            let (client, group) = (self.client, GroupId::Coordinator);
-            let time = client.call(Purpose::Write, group, &CatchUp, self.deadline).await;
-            client.shared.clock.saw(time.map_err(without_doubt)?);
+            self.client.catch_up_by(self.deadline).await?;
             self.may_lag = false;
         }
         Ok(())
