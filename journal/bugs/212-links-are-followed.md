@@ -19,3 +19,6 @@ That compared each path with every path that the caller had named, which took 10
 
 `get -r /a /b out` wrote through a link `out/a`, and `get /a /b out` put the first file inside a directory `out/a`. Only the target that the user has named is now followed or entered:
 `transfers::get_of_several_paths_stays_in_its_target_and_gives_no_two_one_name`.
+
+**A regression.** Python's `put` and `copy` of a pattern gave `ENOTDIR` if the target itself was reached through a link and two directories had to be made. Each directory on the way was held to the count of
+names that had been meant for the last: `test_a_copy_makes_directories_in_a_target_behind_a_link`.

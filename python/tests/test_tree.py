@@ -87,6 +87,14 @@ def test_a_copy_follows_no_link_below_its_target(fs, tree, tmp_path, how):
     assert fs.cat(f"{tree}/dir/a") == b"new"
 
 
+def test_a_copy_makes_directories_in_a_target_behind_a_link(fs, tree):
+    fs.pipe({f"{tree}/new/a/b/f": b"deep", f"{tree}/new/g": b"top"})
+    fs.mkdir(f"{tree}/real")
+    fs.symlink("real", f"{tree}/latest")
+    fs.copy(f"{tree}/new/**/[fg]", f"{tree}/latest/")
+    assert fs.cat(f"{tree}/real/a/b/f") == b"deep"
+
+
 @pytest.mark.parametrize("how", ["put", "copy", "rm", "rm by pattern"])
 def test_a_link_that_takes_a_directorys_place_during_a_call_is_not_followed(
     fs, tree, tmp_path, monkeypatch, how

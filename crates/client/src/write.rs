@@ -43,6 +43,9 @@ impl Client {
         }
         let (steps, path, mut made) = (self.in_steps(), Path::new(path)?, whole);
         for component in path.components(0..path.end()) {
+            // The names that may not be links are counted from the end of the whole path.
+            let names_left = path.components(component.end..path.end()).count();
+            let steps = steps.without_links_in_last(self.plain_names.saturating_sub(names_left));
             let mode = if component.end == path.end() { mode } else { parents_mode | 0o300 };
             let dir = steps.ensure_dir((path.base, path.prefix(component.end - 1)), mode).await;
             made = Ok(dir.map_err(|error| steps.after_steps(error))?);
