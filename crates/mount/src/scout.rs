@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use crate::caller::Caller;
 use crate::changes::{Changes, Stamp};
 use crate::inodes::Place;
-use crate::procfs::{Pid, SystemCall, Window};
+use crate::procfs::{Pid, SystemCall, Window, WritingCall};
 
 /// If a trace takes longer, each name is asked for in turn, so an error comes at the right one.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -36,6 +36,7 @@ pub struct Scout {
     trails: Mutex<HashMap<Pid, Trail>>,
     /// Reading a caller's memory can wait for a file system, this one even. So some threads never do.
     readers: Semaphore,
+    is_on: bool,
 }
 
 /// The lookups that a thread's system call has yet to make, with their answers.
@@ -50,7 +51,7 @@ pub struct Trail {
 impl Scout {
     /// At most `readers` threads read the memory of callers at a time. With none, the scout is off.
     pub fn new(readers: usize) -> Scout {
-        Scout { trails: Mutex::default(), readers: Semaphore::new(readers) }
+        Scout { trails: Mutex::default(), readers: Semaphore::new(readers), is_on: readers > 0 }
     }
 
     /// Takes away a thread's trail, because it has made another request.
@@ -93,6 +94,14 @@ impl Scout {
     /// The system call that the caller is in, if that can be read now.
     pub fn call_of(&self, caller: &Caller) -> Option<SystemCall> {
         self.call_in(&caller.window()?)
+    }
+
+    /// The caller's system call, if that writes by a path. An answer rests on this, so it waits for its turn to read.
+    pub async fn writing_call_of(&self, caller: &Caller) -> Option<WritingCall> {
+        let window = self.is_on.then(|| caller.window())??;
+        let registers = window.if_writing().await?;
+        let _reading = tokio::time::timeout(PATIENCE, self.readers.acquire()).await.ok()?;
+        window.writing_call(&registers)
     }
 
     fn call_in(&self, window: &Window) -> Option<SystemCall> {

@@ -34,6 +34,11 @@ pub struct Detour {
     began: Instant,
 }
 
+/// Whether opens with these flags are led to the same draft. The kernel passes on other flags than it was given.
+pub fn are_alike(one: i32, other: i32) -> bool {
+    (one ^ other) & (libc::O_ACCMODE | libc::O_TRUNC | libc::O_APPEND) == 0
+}
+
 impl Detours {
     pub fn new(lifetime: Duration) -> Detours {
         Detours { lifetime, by_thread: Mutex::default() }

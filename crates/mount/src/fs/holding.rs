@@ -79,7 +79,7 @@ impl FileSystem {
         }
         self.desk.inodes.lock().forget(ino, 1);
         self.scout.take(caller.thread);
-        self.walks.refuse(caller.thread);
+        self.walks.refuse(caller.thread, place.name.clone());
         Err(Error::WALK_AGAIN)
     }
 

@@ -12,7 +12,7 @@ use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use tidewater_protocol::Access;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::Pid;
+use super::{Action, Pid, WritingCall};
 
 /// No page is smaller, and no path is longer.
 const PAGE_BYTES: usize = 4096;
@@ -128,6 +128,22 @@ impl Window {
         let path = |&position: &usize| self.text_at(argument(&registers, position)?);
         let paths = path_arguments(number(&registers)?).iter().map(path).collect::<Option<_>>()?;
         Some(SystemCall { registers, paths })
+    }
+
+    /// The call that has these `registers`, if it writes by a path. Like [`Window::call`], this can block.
+    pub fn writing_call(&self, registers: &str) -> Option<WritingCall> {
+        let (action, positions) = writing_action(registers)?;
+        let action = match number(registers)? {
+            libc::SYS_openat2 => Action::of_open(self.flags_at(argument(registers, 2)?)?)?,
+            _ => action,
+        };
+        let path = |&position: &usize| self.text_at(argument(registers, position)?);
+        Some(WritingCall { action, paths: positions.iter().map(path).collect::<Option<_>>()? })
+    }
+
+    /// The registers of a thread that may be in a call which writes by a path. This reads none of its memory.
+    pub async fn if_writing(&self) -> Option<String> {
+        self.once_asleep().await.filter(|registers| writing_action(registers).is_some())
     }
 
     /// False only if the thread is seen to wait in some other system call.
@@ -248,6 +264,14 @@ impl Window {
         None
     }
 
+    /// The flags of the `open_how` at `address`.
+    fn flags_at(&self, address: usize) -> Option<i32> {
+        let (mut flags, thread) = ([0; 8], nix::unistd::Pid::from_raw(self.thread.cast_signed()));
+        let remote = RemoteIoVec { base: address, len: flags.len() };
+        process_vm_readv(thread, &mut [IoSliceMut::new(&mut flags)], &[remote]).ok()?;
+        Some(u64::from_ne_bytes(flags) as i32)
+    }
+
     /// Touches only the pages that the kernel has just read the same text from.
     fn text_at(&self, address: usize) -> Option<Vec<u8>> {
         let (mut text, mut page) = (Vec::new(), [0; PAGE_BYTES]);
@@ -295,6 +319,44 @@ fn path_arguments(call: libc::c_long) -> &'static [usize] {
         SYS_rename => &[0, 1],
         _ => &[],
     }
+}
+
+/// What a call that writes by a path does, and which of its arguments are paths to walk.
+fn writing_action(registers: &str) -> Option<(Action, &'static [usize])> {
+    use libc::*;
+    let has =
+        |position, flag| argument(registers, position).is_some_and(|it| it as i32 & flag != 0);
+    let rename = |keeps_target| Action::Rename { keeps_target };
+    #[allow(non_upper_case_globals)]
+    Some(match number(registers)? {
+        SYS_openat => (Action::of_open(open_flags(registers)?)?, &[1]),
+        // Its flags are in memory.
+        SYS_openat2 => (Action::Open(O_RDWR), &[1]),
+        SYS_mkdirat | SYS_mknodat => (Action::Make, &[1]),
+        SYS_symlinkat => (Action::Make, &[2]),
+        SYS_unlinkat if has(2, AT_REMOVEDIR) => (Action::RemoveDir, &[1]),
+        SYS_unlinkat => (Action::Unlink, &[1]),
+        SYS_renameat => (rename(false), &[1, 3]),
+        SYS_renameat2 => (rename(has(4, RENAME_NOREPLACE as i32)), &[1, 3]),
+        SYS_truncate => (Action::Truncate, &[0]),
+        SYS_fchmodat | SYS_fchownat | SYS_utimensat => (Action::Change, &[1]),
+        SYS_setxattr | SYS_lsetxattr | SYS_removexattr | SYS_lremovexattr => (Action::Change, &[0]),
+        #[cfg(target_arch = "x86_64")]
+        call => match call {
+            SYS_open => (Action::of_open(open_flags(registers)?)?, &[0]),
+            SYS_creat => (Action::Open(O_WRONLY | O_CREAT | O_TRUNC), &[0]),
+            SYS_mkdir | SYS_mknod => (Action::Make, &[0]),
+            SYS_symlink => (Action::Make, &[1]),
+            SYS_rmdir => (Action::RemoveDir, &[0]),
+            SYS_unlink => (Action::Unlink, &[0]),
+            SYS_rename => (rename(false), &[0, 1]),
+            SYS_chmod | SYS_chown | SYS_lchown | SYS_utime | SYS_utimes => (Action::Change, &[0]),
+            SYS_fchmodat2 | SYS_futimesat => (Action::Change, &[1]),
+            _ => return None,
+        },
+        #[cfg(not(target_arch = "x86_64"))]
+        _ => return None,
+    })
 }
 
 /// Nothing for a worker of an `io_uring`. It shows whichever call its creator was in, and no instruction pointer.
