@@ -80,6 +80,8 @@ struct Work {
     guards: Guards,
     /// Why the last save failed, if it did.
     last_failure: Option<Error>,
+    /// When that save ended.
+    tried_at: Option<Instant>,
     /// Why the draft can never be saved.
     failure: Option<Error>,
     /// Whether a lock has been granted on it, and its file may have a later version that cannot be found.
@@ -168,6 +170,7 @@ impl Draft {
             waiter: None,
             guards: Guards::default(),
             last_failure,
+            tried_at: None,
             failure,
             is_outdated,
         };

@@ -112,10 +112,14 @@ impl Draft {
         })
     }
 
-    /// Like [`Draft::sync`], unless a close has just failed to save it and said so.
-    pub async fn sync_unless_failed(&self, thread: Pid) -> Result<()> {
+    /// Like [`Draft::sync`], unless a save has failed since a lock was taken, or at the thread's last close.
+    pub async fn sync_unless_failed(&self, thread: Pid, locked_at: Instant) -> Result<()> {
         let mut work = self.work.lock().await;
-        work.last_failure.map_or(Ok(()), Err)?;
+        if let Some(failure) = work.last_failure
+            && (work.tried_at >= Some(locked_at) || !self.writers.lock().can_surely_write(thread))
+        {
+            return Err(failure);
+        }
         self.sync_with(thread, &mut work).await
     }
 
@@ -208,7 +212,7 @@ impl Draft {
                 tracing::warn!(path = self.path(), %error, "a save failed");
             }
         }
-        work.last_failure = outcome.err();
+        (work.last_failure, work.tried_at) = (outcome.err(), Some(Instant::now()));
         self.keep_pending(work).await;
         self.finish_if_left(work).await;
         outcome

@@ -50,7 +50,7 @@ impl FileSystem {
         let mut drafts = self.drafts_of_file(open.file_number());
         drafts.retain(|draft| draft.is_kin(thread));
         for draft in open.draft().into_iter().chain(&drafts) {
-            saved = saved.and(draft.sync_unless_failed(thread).await);
+            saved = saved.and(draft.sync_unless_failed(thread, ending.since).await);
         }
         saved
     }
@@ -72,7 +72,7 @@ impl FileSystem {
         let _ = self.save_other_files((closer, false), open.file_number(), locked_at).await;
         for draft in self.drafts_of_file(open.file_number()) {
             if draft.has_changes_of(closer.process, locked_at) && !is_killed(closer) {
-                let _ = draft.sync_unless_failed(closer.id).await;
+                let _ = draft.sync_unless_failed(closer.id, locked_at).await;
             }
         }
     }
