@@ -14,5 +14,5 @@ heartbeats, and so is rebuilt after `repair_grace`. One that hangs refuses all w
 **A hole, since mended.** A disk stopped counting as failed when its next trial began, and not when that passed. So while a device took seconds over each failure, other heartbeats reported it as sound.
 See `a_device_that_is_slow_to_fail_does_not_pass_for_sound_meanwhile`.
 
-**Another.** A device that took 40 s over everything counted as sound for the first 20 s of each probe, so its `repair_grace` never ran out. After a late probe it now counts as failed
-until one ends in time. See `a_disk_that_takes_most_of_a_minute_over_everything_is_given_up`.
+**Another.** By reading, a device that took 40 s over each probe counted as sound for the first 20 s of each probe, so its `repair_grace` never ran out. After a late probe it now counts as failed
+until one ends in time. See `a_device_that_is_always_late_does_not_pass_for_sound_between_its_probes`. A test in the simulator passed without the fix too, since there the heartbeat is slowed with the probe.

@@ -38,18 +38,11 @@ impl Probes {
         if matches!(*state, State::Ended(at) if at.elapsed() >= PERIOD) {
             *state = State::Began(Instant::now());
             let (state, disk, blocker) = (self.0.clone(), disk.clone(), env.clone());
-            env.spawn(async move {
-                loop {
-                    let (began, disk) = (Instant::now(), disk.clone());
-                    // The disk itself remembers a failure.
-                    _ = blocker.blocking(move || disk.probe()).await;
-                    if began.elapsed() < PATIENCE {
-                        break;
-                    }
-                    *state.lock() = State::Late;
-                }
-                *state.lock() = State::Ended(Instant::now());
-            });
+            env.spawn(until_in_time(state, move || {
+                let (disk, blocker) = (disk.clone(), blocker.clone());
+                // The disk itself remembers a failure.
+                async move { _ = blocker.blocking(move || disk.probe()).await }
+            }));
         }
     }
 
@@ -61,4 +54,36 @@ impl Probes {
             State::Late => true,
         }
     }
+}
+
+/// Probes until one ends in time.
+async fn until_in_time<F: Future<Output = ()>>(
+    state: Arc<Mutex<State>>,
+    mut probe: impl FnMut() -> F,
+) {
+    loop {
+        let began = Instant::now();
+        probe().await;
+        if began.elapsed() < PATIENCE {
+            break;
+        }
+        *state.lock() = State::Late;
+    }
+    *state.lock() = State::Ended(Instant::now());
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_device_that_is_always_late_does_not_pass_for_sound_between_its_probes() {
+    let sleep_s = |seconds| tokio::time::sleep(Duration::from_secs(seconds));
+    let probes = Probes(Arc::new(Mutex::new(State::Began(Instant::now()))));
+    let mut lengths_s = [40, 40, 2].into_iter();
+    let probing = until_in_time(probes.0.clone(), || sleep_s(lengths_s.next().unwrap()));
+    let watching = async {
+        for (pause_s, hangs) in [(10, false), (15, true), (16, true), (40, true), (2, false)] {
+            sleep_s(pause_s).await;
+            assert_eq!(probes.hangs(), hangs);
+        }
+    };
+    tokio::join!(probing, watching);
 }

@@ -227,19 +227,3 @@ fn but_not_long_for_one_that_hangs() {
         require_open_file(shelf).await
     });
 }
-
-#[test]
-fn a_disk_that_takes_most_of_a_minute_over_everything_is_given_up() {
-    let mut shape = shape(2, 4);
-    shape.care.repair_grace = Duration::from_secs(60);
-    check(0..1, shape, async |shelf| {
-        let slow = &shelf.nodes(WEST)[0];
-        slow.machine.set_disk_latency(40_000..=40_000);
-        pass_s(150).await;
-        let admin = shelf.cluster.caller_as(EAST, Role::Admin).await?.client;
-        let disks = admin.call_replica(GroupId::Registry, &ListDisks(WEST)).await;
-        assert!(disks.map_err(violation)?.iter().all(|disk| disk.at.node != slow.id));
-        slow.machine.set_disk_latency(1..=3);
-        Ok(())
-    });
-}
