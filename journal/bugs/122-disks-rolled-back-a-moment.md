@@ -13,5 +13,5 @@ for by [its close](102-open-files-across-a-repair.md).
 **Cost.** After a power cut of a whole region, one node looks for the blocks of the last 30 hours' files, with the default `abandon_after`. Until it is done `status` says DEGRADED
 and `sync --contents` waits. That has not been timed on a large cluster. There is a new call, and a new field in the registry's log and table of losses.
 
-**A hole, since mended.** A span that vanished from all of its running disks left the scrub nothing to find, so `status` said OK even after a read had failed. A reader in the region that wrote the file now tells those disks,
-which fetch the span from another region or report it as lost. See `a_span_that_has_vanished_from_all_its_disks_is_lost_once_a_reader_has_missed_it`.
+**A hole, since mended.** A span that vanished from all of its running disks left the scrub nothing to find, so `status` said OK even after a read had failed. A reader now tells those in its region,
+which fetch the span from another region or report it as lost, unless their region has yet to copy it. See `a_span_that_has_vanished_from_all_its_disks_is_lost_once_a_reader_has_missed_it`, and the test after it.

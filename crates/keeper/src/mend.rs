@@ -33,7 +33,7 @@ impl Keeper {
         let place = Place { volume: span.volume, index, disk };
         let Err(nearby) = self.mend_from_nearby(place, span, None).await else { return Ok(()) };
         let origin = self.origin_if_saved(span).await?.ok_or(Setback::TooFewBlocks)?;
-        if origin != self.region {
+        if origin != self.region && !self.was_copied(span.file).await? {
             // A block that is merely missing may not have arrived yet, and is the courier's to bring.
             self.on_disk(disk, move |disk| disk.confirm(block, Epoch::ANY)).await?;
         }

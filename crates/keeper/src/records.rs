@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use tidewater_protocol::block::SpanId;
+use tidewater_protocol::losses::ListRecords;
 use tidewater_protocol::upkeep::Fates;
-use tidewater_protocol::{FileId, Layout, RegionId, ShardId};
+use tidewater_protocol::{FileId, Layout, RegionId, ShardId, Time};
 
 use crate::keeper::{Keeper, Setback};
 
@@ -20,6 +21,13 @@ impl Keeper {
     pub async fn origin_if_saved(&self, span: SpanId) -> Result<Option<RegionId>, Setback> {
         let records = self.records(vec![span.file]).await?;
         Ok(records.get(&span.file).filter(|layout| names(layout, span)).map(|layout| layout.origin))
+    }
+
+    /// Whether this region's copy of a saved file has been logged as done.
+    pub async fn was_copied(&self, file: FileId) -> Result<bool, Setback> {
+        let call = ListRecords { shard: file.home(), seen: Time::ZERO, from: Some(file) };
+        let page = self.client.call_replica(file.home().into(), &call).await?;
+        Ok(page.files.first().is_some_and(|&(first, _)| first == file))
     }
 
     /// The layouts of those of `files` that have a record, as far as this region knows.

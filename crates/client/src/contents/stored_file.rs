@@ -60,12 +60,12 @@ impl StoredFile {
         }
     }
 
-    /// Tells the disks that a span was written to that it can be read nowhere, so that `status` comes to know.
+    /// Tells a span's disks in this region that it can be read nowhere, so that `status` comes to know.
     /// Blocks that have all vanished leave the scrub nothing to find.
     async fn report_loss(&self, number: usize, deadline: Instant) {
         let (client, span) = (&self.client, self.layout.spans[number]);
         let Ok(Some(volume)) = client.volume(span.volume, deadline).await else { return };
-        let Some(site) = volume.sites.get(&self.layout.origin) else { return };
+        let Some(site) = volume.sites.get(&client.region()) else { return };
         let (map, span) = (client.map(), SpanId::new(self.id, number, span, volume.geometry));
         for (index, at) in site.disks.iter().enumerate() {
             let report = ReportDamage { disk: at.disk, block: span.block(index) };

@@ -340,6 +340,22 @@ fn a_span_that_has_vanished_from_all_its_disks_is_lost_once_a_reader_has_missed_
 }
 
 #[test]
+fn so_it_is_if_the_reader_is_in_a_region_that_had_copied_it() {
+    check(0..2, forgetful(shape(2, 3)), async |shelf| {
+        shelf.client(EAST).put("/gone", contents(2)).await.map_err(violation)?;
+        shelf.client(WEST).sync_contents().await.map_err(violation)?;
+        for node in [shelf.nodes(EAST), shelf.nodes(WEST)].concat() {
+            let disk = shelf.disk(&node);
+            disk.blocks().iter().for_each(|path| disk.harm(path, Harm::Lost));
+        }
+        assert!(shelf.client(WEST).get("/gone").await.is_err());
+        until_health(shelf, WEST, |health| health.lost_spans == 1).await?;
+        shelf.client(EAST).remove("/gone").await.map_err(violation)?;
+        until_health(shelf, WEST, is_without_losses).await
+    });
+}
+
+#[test]
 fn check_reports_a_rotten_block_whose_disk_missed_its_first_pass() {
     check(0..2, shape(1, 3), async |shelf| {
         shelf.client(EAST).put("/rotten", contents(2)).await.map_err(violation)?;
