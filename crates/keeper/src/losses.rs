@@ -70,16 +70,33 @@ impl Keeper {
 
     /// Returns whether it audited any volumes, and left nothing wrong with them.
     async fn pass_over_losses(&self) -> Result<bool, Setback> {
-        let Timed { time, value: Losses { spans, mut suspect, lost_everywhere } } =
+        let Timed { time, value: Losses { spans, mut suspect, lost_everywhere, incomplete } } =
             self.client.call_replica(GroupId::Registry, &ListLosses(self.region)).await?;
         let mut report = ReportLosses::new(self.region);
         let retry = |span| async move { (span, self.recover(span).await) };
-        let mut retries = stream::iter(spans).map(retry).buffer_unordered(SPANS_AT_ONCE);
+        let may_be_completed = |span: &SpanId| {
+            let site = self.mirror.site(span.volume, self.region);
+            site.is_ok_and(|(_, site)| {
+                site.holders().all(|(_, at)| !self.mirror.is_silent(at.node))
+            })
+        };
+        let mut due = spans.clone();
+        due.extend(incomplete.iter().copied().filter(may_be_completed));
+        let mut retries = stream::iter(due).map(retry).buffer_unordered(SPANS_AT_ONCE);
         let mut beyond_repair = BTreeSet::new();
         while let Some((span, outcome)) = retries.next().await {
+            let (is_lost, is_incomplete) = (spans.contains(&span), incomplete.contains(&span));
             match outcome {
-                Ok(()) => _ = report.cleared.spans.insert(span),
-                Err(Setback::BeyondRepair) => _ = beyond_repair.insert(span),
+                Ok(is_whole) => {
+                    report.cleared.spans.extend(is_lost.then_some(span));
+                    report.cleared.incomplete.extend((is_whole && is_incomplete).then_some(span));
+                    report.incomplete.extend((!is_whole && !is_incomplete).then_some(span));
+                }
+                Err(Setback::BeyondRepair) => {
+                    beyond_repair.insert(span);
+                    report.lost.extend((!is_lost).then_some(span));
+                    report.cleared.incomplete.extend(is_incomplete.then_some(span));
+                }
                 Err(_) => {}
             }
         }
@@ -107,11 +124,12 @@ impl Keeper {
 
     /// Succeeds if the span can be read here and every disk that answers now holds a sound block of it, or
     /// if no file has the span. It is beyond repair if the other regions say that they lack it too.
-    pub async fn recover(&self, id: SpanId) -> Result<(), Setback> {
+    /// Returns whether no disk is left that may lack its block.
+    pub async fn recover(&self, id: SpanId) -> Result<bool, Setback> {
         let Some(origin) = self.origin_if_saved(id).await? else {
             // A replica that is behind lacks the record too. Only the file's home can tell.
             let is_purged = self.dead_among(vec![id]).await?.contains(&id);
-            return if is_purged { Ok(()) } else { Err(Setback::TooFewBlocks) };
+            return if is_purged { Ok(true) } else { Err(Setback::TooFewBlocks) };
         };
         let (_, site) = self.mirror.site(id.volume, self.region)?;
         let work = async {
@@ -132,16 +150,17 @@ impl Keeper {
                     Ok(_) | Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => {
                         self.replace_block(at, right).await.map(|()| Some(index))
                     }
-                    // The volume counts as degraded for as long as that disk is away.
                     Err(Setback::Disk(_)) => Ok(None),
                     Err(_) if self.mirror.is_silent(at.node) => Ok(None),
                     Err(setback) => Err(setback),
                 }
             };
             let held = join_all(site.holders().map(restore)).await.into_iter();
-            let held: BTreeSet<_> = held.filter_map(Result::transpose).collect::<Result<_, _>>()?;
-            // A disk that was only out of reach does not look for what it lacks when it is back.
-            if held.len() >= id.geometry.data() { Ok(()) } else { Err(Setback::TooFewDisks) }
+            let held: Vec<_> = held.collect::<Result<_, _>>()?;
+            match BTreeSet::from_iter(held.iter().flatten()).len() >= id.geometry.data() {
+                true => Ok(!held.contains(&None)),
+                false => Err(Setback::TooFewDisks),
+            }
         };
         self.pace.at_once(id, work).await
     }

@@ -25,6 +25,9 @@ pub struct Losses {
     pub suspect: BTreeMap<VolumeId, Suspicion>,
     /// Those of the `spans` that the other regions, when last asked, said that they lack too.
     pub lost_everywhere: BTreeSet<SpanId>,
+    /// Spans that came back while some of their disks were away. A disk that was only out of reach does not
+    /// look for what it lacks when it returns, so their volumes are degraded until every disk has been given them.
+    pub incomplete: BTreeSet<SpanId>,
 }
 
 /// The last report that a volume is suspect. An audit that began before it does not clear it.
@@ -102,14 +105,16 @@ pub struct ReportLosses {
     pub restarted: BTreeMap<VolumeId, Time>,
     /// A new [`Losses::lost_everywhere`].
     pub lost_everywhere: Option<BTreeSet<SpanId>>,
+    /// Spans that have become [`Losses::incomplete`].
+    pub incomplete: BTreeSet<SpanId>,
 }
 call!(ReportLosses => ());
 
 impl ReportLosses {
     /// A report of nothing.
     pub fn new(region: RegionId) -> ReportLosses {
-        let (lost, suspect, cleared, restarted) = Default::default();
-        ReportLosses { region, lost, suspect, cleared, restarted, lost_everywhere: None }
+        let (lost, suspect, cleared, restarted, lost_everywhere, incomplete) = Default::default();
+        ReportLosses { region, lost, suspect, cleared, restarted, lost_everywhere, incomplete }
     }
 
     /// Names a lost span, or if there are too many, its volume.

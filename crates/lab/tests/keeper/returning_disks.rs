@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_lab::cluster::Node;
-use tidewater_lab::sim::{Death, Files, Route, Trouble};
+use tidewater_lab::sim::{Death, Files, Route, Side, Trouble};
 use tidewater_protocol::volume::RegionHealth;
 use tidewater_protocol::{Method, NodeKind, RegionId};
 
@@ -139,6 +139,32 @@ fn so_is_a_copy_that_they_lost_before_it_could_be_reported() {
         shelf.world.mend(hindrance);
         shelf.client(WEST).sync_contents().await.map_err(violation)?;
         assert_eq!(shelf.blocks(WEST).len(), whole.len());
+        Ok(())
+    });
+}
+
+#[test]
+fn disks_that_were_out_of_reach_when_a_lost_span_came_back_are_given_it_too() {
+    let mut shape = shape(2, 3);
+    shape.care.scrub_period = std::time::Duration::from_secs(14 * 24 * 60 * 60);
+    check(0..2, shape, async |shelf| {
+        let (east, west) = (shelf.nodes(EAST), shelf.nodes(WEST));
+        let older = snapshot(shelf, &west);
+        shelf.add(EAST, 6).await?;
+        shelf.client(WEST).sync_contents().await.map_err(violation)?;
+        let whole = shelf.blocks(WEST);
+        east.iter().for_each(|node| node.machine.stop(Death::Kill));
+        swap_disks(shelf, &west, &older);
+        until_health(shelf, WEST, |it| it.lost_spans == 6).await?;
+        until_health(shelf, WEST, |it| (it.degraded_volumes, it.suspect_volumes) == (0, 0)).await?;
+
+        let away = Side::of(west[..2].iter().map(|node| &node.machine));
+        let cut = shelf.world.afflict(Route::around(away), Trouble::Cut);
+        east.iter().for_each(Node::start);
+        until_health(shelf, WEST, is_without_losses).await?;
+        shelf.world.mend(cut);
+        until_health(shelf, WEST, is_sound).await?;
+        assert_eq!(shelf.blocks(WEST), whole);
         Ok(())
     });
 }

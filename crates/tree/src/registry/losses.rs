@@ -12,6 +12,7 @@ use crate::table::Table;
 
 const LOST: Table<RegionId, BTreeSet<SpanId>> = Table::new(b'l');
 const LOST_EVERYWHERE: Table<RegionId, BTreeSet<SpanId>> = Table::new(b'e');
+const INCOMPLETE: Table<RegionId, BTreeSet<SpanId>> = Table::new(b'i');
 const SUSPECT: Table<(RegionId, VolumeId), Suspicion> = Table::new(b's');
 
 /// The losses of every region that has any.
@@ -29,6 +30,10 @@ impl LossTable {
             let (region, spans) = row?;
             regions.entry(region).or_default().lost_everywhere = spans;
         }
+        for row in INCOMPLETE.all(state) {
+            let (region, spans) = row?;
+            regions.entry(region).or_default().incomplete = spans;
+        }
         for row in SUSPECT.all(state) {
             let ((region, volume), suspicion) = row?;
             regions.entry(region).or_default().suspect.insert(volume, suspicion);
@@ -41,6 +46,7 @@ impl LossTable {
             spans: BTreeSet::new(),
             suspect: BTreeMap::new(),
             lost_everywhere: BTreeSet::new(),
+            incomplete: BTreeSet::new(),
         };
         self.0.get(&region).unwrap_or(&NONE)
     }
@@ -49,10 +55,26 @@ impl LossTable {
     pub fn apply(
         &mut self,
         state: &mut dyn State,
-        ReportLosses { region, lost, mut suspect, cleared, restarted, lost_everywhere }: ReportLosses,
+        report: ReportLosses,
         epoch_of: impl Fn(VolumeId) -> Option<Epoch>,
     ) {
+        let ReportLosses {
+            region,
+            lost,
+            mut suspect,
+            cleared,
+            restarted,
+            lost_everywhere,
+            incomplete,
+        } = report;
         let losses = self.0.entry(region).or_default();
+        if !(incomplete.is_empty() && cleared.incomplete.is_empty()) {
+            losses.incomplete.retain(|span| !cleared.incomplete.contains(span));
+            // Any more are left to the scrub.
+            let room = Losses::MAX_SPANS - losses.incomplete.len();
+            losses.incomplete.extend(incomplete.into_iter().take(room));
+            INCOMPLETE.put(state, &region, &losses.incomplete);
+        }
         if !(lost.is_empty() && cleared.spans.is_empty()) {
             losses.spans.retain(|span| !cleared.spans.contains(span));
             for span in lost {
@@ -93,8 +115,9 @@ impl LossTable {
             self.0.remove(&region);
             LOST.delete(state, &region);
             LOST_EVERYWHERE.delete(state, &region);
+            INCOMPLETE.delete(state, &region);
         }
     }
 }
 
-pin_tables!(LOST, SUSPECT, LOST_EVERYWHERE);
+pin_tables!(LOST, SUSPECT, LOST_EVERYWHERE, INCOMPLETE);

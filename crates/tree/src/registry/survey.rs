@@ -269,6 +269,7 @@ impl Survey<'_> {
         let (restarted, suspect): (Vec<_>, Vec<_>) =
             self.catalog.losses(region).suspect.iter().partition(|(_, it)| it.born_from.is_some());
         degraded.extend(restarted.into_iter().map(|(&id, _)| id));
+        degraded.extend(self.catalog.losses(region).incomplete.iter().map(|span| span.volume));
         let margins = degraded.iter().filter_map(|&id| self.margin(id, region, answers));
         let (margins, code): (Vec<_>, _) = (margins.collect(), self.code());
         RegionHealth {
