@@ -11,4 +11,12 @@ which is set aside unchanged (`store/src/disk/rebuild.rs`). The data counts as w
 
 **Cost.** None.
 
-**Left.** Damage to a manifest, to fjall's catalog or to the 33 bytes of an index's head still costs the node its store. That is a lost disk, which P1 allows for a minority.
+**Holes, found later** by damaging each file of a small store in turn, at thousands of places. None gave a wrong key or deleted a table, but three cost more than they had to:
+
+- fjall's catalog and its file `version` cost the whole store. They are the same in every store, so the successor now gets new ones.
+- So did a flipped bit in `current`, which names the manifest. It is now mended if two of its three fields fit a manifest (`store/src/disk/manifest.rs`).
+- A flipped bit in a table's count of sections had fjall ask for up to 171 GB, which ended the process at every start. The count is now checked first, which costs a start two small reads of each table.
+
+The tests are `damage_to_the_catalog_or_the_version_costs_nothing` and the two after it.
+
+**Left.** Damage to the manifest, to all of `current`, to the 33 bytes of an index's head, or to both the data and the index of one table still costs the node its store. That is a lost disk, which P1 allows for a minority.

@@ -60,11 +60,15 @@ fn a_manifest_that_was_overwritten_before_it_took_effect_costs_nothing() {
     let ward = Ward::new(directory.path().join("store"));
     let keyspace = directory.path().join("store/keyspaces/1");
     fill(&ward, 50);
-    let (number, checksum) = current_manifest(&keyspace);
-    let next = [&(number + 1).to_le_bytes()[..], &checksum].concat();
-    fs::write(keyspace.join("current"), next).unwrap();
-    fs::write(keyspace.join(format!("v{}", number + 1)), "torn").unwrap();
-    assert_eq!(keys_in(&ward), 50);
+    // The overwritten one may have listed the same tables as the one before, or others.
+    for change in [0, 1] {
+        let (number, checksum) = current_manifest(&keyspace);
+        let checksum = checksum.iter().map(|byte| byte ^ change);
+        let next = Vec::from_iter((number + 1).to_le_bytes().into_iter().chain(checksum));
+        fs::write(keyspace.join("current"), next).unwrap();
+        fs::write(keyspace.join(format!("v{}", number + 1)), "torn").unwrap();
+        assert_eq!(keys_in(&ward), 50);
+    }
 }
 
 #[test]
@@ -281,4 +285,61 @@ fn a_flipped_bit_behind_the_data_of_a_table_costs_nothing() {
         }
     }
     assert!(rebuilt > 5);
+}
+
+/// Harms one file or directory of a store, and checks that every key is left.
+fn costs_nothing(name: &str, harm: impl Fn(&Path)) {
+    let directory = TempDir::new().unwrap();
+    let ward = Ward::new(directory.path().join("store"));
+    let row = |key: u8| (vec![key].into(), Some(vec![key; 500].into()));
+    let store = DiskStore::open(ward.clone(), 1 << 20).unwrap();
+    store.write((0..10).map(row).collect(), true).and_then(|()| store.settle()).unwrap();
+    store.write((10..20).map(row).collect(), true).unwrap();
+    drop(store);
+    harm(&directory.path().join("store").join(name));
+    for keys in [20, 21] {
+        let store = DiskStore::open_or_salvage(ward.clone(), 1 << 20, |_| Ok(())).unwrap();
+        let found = store.scan(&[], &[0xff]).map(|it| it.map(|(key, value)| (key, Some(value))));
+        assert!(found.map(Result::unwrap).eq((0..keys).map(row)), "{name}");
+        store.write(vec![row(keys)], true).unwrap();
+    }
+}
+
+fn change(path: &Path, edit: impl FnOnce(&mut [u8])) {
+    let mut bytes = fs::read(path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn damage_to_the_catalog_or_the_version_costs_nothing() {
+    for name in ["version", "keyspaces/0/current", "keyspaces/0/tables/0"] {
+        costs_nothing(name, |path| change(path, |bytes| bytes.fill(0)));
+        costs_nothing(name, |path| fs::remove_file(path).unwrap());
+    }
+    costs_nothing("keyspaces/0", |path| fs::remove_dir_all(path).unwrap());
+    costs_nothing("keyspaces/0", |path| {
+        change(&path.join(format!("v{}", current_manifest(path).0)), |bytes| bytes[9] ^= 1);
+    });
+}
+
+#[test]
+fn nor_does_a_flipped_bit_in_the_name_of_the_manifest() {
+    for at in [0, 7, 8, 23, 24] {
+        costs_nothing("keyspaces/1/current", |path| {
+            // A store that has run for a while has no older manifest to go back to.
+            _ = fs::remove_file(path.with_file_name("v0"));
+            change(path, |bytes| bytes[at] ^= 1);
+        });
+    }
+}
+
+#[test]
+fn nor_does_a_table_that_claims_more_sections_than_fit_in_memory() {
+    costs_nothing("keyspaces/1/tables/0", |path| {
+        change(path, |bytes| {
+            let contents = bytes.windows(4).rposition(|it| it == b"TOC!").unwrap();
+            bytes[contents + 7] = 0xff;
+        });
+    });
 }

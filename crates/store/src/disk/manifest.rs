@@ -32,18 +32,40 @@ pub fn recover_manifest(keyspace: &Path, may_go_back: bool) -> Result<bool, Trou
     };
     let damage = || Trouble::damage(format!("the manifest in {} is wrong", keyspace.display()));
     let number = u64::from_le_bytes(*current.first_chunk().ok_or_else(damage)?);
-    let listed = fs::read(manifest(keyspace, number))?;
-    if current == pointer_to(number, &listed) {
+    let is_there = manifest(keyspace, number).try_exists()?;
+    let listed = if is_there { fs::read(manifest(keyspace, number))? } else { Vec::new() };
+    if is_there && current == pointer_to(number, &listed) {
         // It may have been overwritten with the same bytes, which are not yet synced.
         write_again(&File::options().write(true).open(manifest(keyspace, number))?, &listed)?;
         return Ok(true);
     }
-    let before = number.checked_sub(1).filter(|_| may_go_back).ok_or_else(damage)?;
+    if let Some(number) = meant_by(keyspace, &current)? {
+        tracing::warn!(keyspace = %keyspace.display(), number, "mending the file `current`");
+        return Ok(set_current(keyspace, number).map(|()| true)?);
+    }
+    let before = number.checked_sub(1).filter(|_| may_go_back && is_there).ok_or_else(damage)?;
     if !manifest(keyspace, before).try_exists()? {
         return Err(damage());
     }
     tracing::warn!(keyspace = %keyspace.display(), number, "going back from a torn manifest");
     Ok(set_current(keyspace, before).map(|()| true)?)
+}
+
+/// The manifest that a `current` with one damaged field still names by the others. Those include half of the
+/// checksum at least, which a damaged manifest would not match.
+fn meant_by(keyspace: &Path, current: &[u8]) -> io::Result<Option<u64>> {
+    let mut meant = None;
+    for entry in fs::read_dir(keyspace)? {
+        let name = entry?.file_name();
+        let number = name.to_str().and_then(|it| it.strip_prefix('v')?.parse().ok());
+        let Some(number) = number else { continue };
+        let sound = pointer_to(number, &fs::read(manifest(keyspace, number))?);
+        let fields = sound.chunks(8).zip(current.chunks(8)).take(3);
+        if fields.filter(|(sound, found)| sound == found).count() >= 2 {
+            meant = meant.max(Some(number));
+        }
+    }
+    Ok(meant)
 }
 
 fn manifest(keyspace: &Path, number: u64) -> PathBuf {

@@ -10,7 +10,7 @@ use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistM
 
 use super::compactor::Compactor;
 use super::manifest::recover_manifest;
-use super::{SERIAL_PREFIX, journal, plan, serial_key, trouble};
+use super::{SERIAL_PREFIX, journal, plan, rebuild, serial_key, trouble};
 use crate::{Trouble, write_again};
 
 /// Small enough that replaying the journal at start takes about a second.
@@ -84,7 +84,11 @@ fn prepare(directory: &Path) -> Result<(), Trouble> {
         last_number = journal::check_numbers(&used, last_number)?;
     }
     for keyspace in &keyspaces {
-        has_writes |= !keyspace.ends_with(CATALOG) && !list(&keyspace.join("tables"))?.is_empty();
+        let tables = list(&keyspace.join("tables"))?;
+        has_writes |= !keyspace.ends_with(CATALOG) && !tables.is_empty();
+        if let Some(table) = tables.iter().find(|it| rebuild::has_too_many_sections(it)) {
+            return Err(Trouble::damage(format!("the end of {} is wrong", table.display())));
+        }
     }
     for keyspace in &keyspaces {
         if recover_manifest(keyspace, !(has_writes && keyspace.ends_with(CATALOG)))? {

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 
-use super::rebuild::{self, Journals};
+use super::rebuild::{self, LeftOut};
 use super::recovery::{Workers, recover};
 use super::{DiskStore, trouble};
 use crate::{Batch, Trouble, Ward};
@@ -90,17 +90,19 @@ impl Salvage {
 
 /// Makes a store in `draft` of the files of the ward's, which does not open.
 fn rebuild(ward: &Ward, draft: &Path, memory_bytes: u64) -> Result<(), Trouble> {
-    let attempt = |journals| {
+    let attempt = |left_out| {
         ward.judge(|old| {
             if draft.try_exists().map_err(Trouble::other)? {
                 fs::remove_dir_all(draft).map_err(Trouble::other)?;
             }
-            rebuild::copy(old, draft, journals)?;
-            recover(draft, memory_bytes, Workers::None).map(drop)
+            rebuild::copy_store(old, draft, left_out, memory_bytes)
         })
     };
-    match attempt(Journals::Kept) {
-        Err(trouble) if trouble.is_damage() => attempt(Journals::LeftOut),
-        outcome => outcome,
+    for left_out in [LeftOut::Nothing, LeftOut::Journals] {
+        match attempt(left_out) {
+            Err(trouble) if trouble.is_damage() => {}
+            outcome => return outcome,
+        }
     }
+    attempt(LeftOut::Catalog)
 }
