@@ -61,6 +61,8 @@ impl From<io::Error> for Trouble {
     fn from(error: io::Error) -> Trouble {
         use ErrorKind::{AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof};
         let blame = match (error.kind(), error.raw_os_error()) {
+            // A sync can fail like this.
+            (_, Some(libc::EINVAL)) => Blame::Machine,
             // A file that is in the way was left by a creation that was cut short.
             (AlreadyExists | InvalidData | InvalidInput | NotFound | UnexpectedEof, _) => {
                 Blame::Files

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
+use nix::errno::Errno;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use supply::{Cut, Supply};
@@ -172,17 +173,26 @@ fn a_store_keeps_all_that_was_synced_though_its_writer_is_killed_again_and_again
 
 #[test]
 fn syncs_that_fail_at_random_cost_a_data_directory_nothing() {
+    fail_syncs_at_random(Errno::EIO);
+}
+
+#[test]
+fn nor_if_they_fail_like_a_read_at_a_damaged_offset() {
+    fail_syncs_at_random(Errno::EINVAL);
+}
+
+fn fail_syncs_at_random(error: Errno) {
     let (supply, cluster) = (Supply::new(0), ClusterId(rand::random()));
     let data = supply.path().join("data");
     let Disks { log, store, .. } = open(supply.path(), cluster);
     append(&*log, 1).and_then(|()| put(&*store, 1, true)).unwrap();
     drop((log, store));
-    supply.set_flakiness(0.2);
+    supply.set_flakiness(0.2, error);
     for _ in 0..40 {
         drop(tidewater_consensus::open(&data, cluster, NodeId(1), CACHE_BYTES, 256 << 20));
         supply.confirm(0);
     }
-    supply.set_flakiness(0.0);
+    supply.set_flakiness(0.0, error);
     let Disks { log, store, .. } = open(supply.path(), cluster);
     assert_eq!((last_in_log(&*log), last_in_store(&*store)), (1, 1));
 }

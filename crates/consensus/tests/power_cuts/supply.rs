@@ -52,8 +52,8 @@ struct Disk {
     syncs: u64,
     /// The numbers of the syncs that fail.
     failing: Range<u64>,
-    /// The chance that any other fails, with `EIO`.
-    flakiness: f64,
+    /// The chance that any other fails, and how.
+    flakiness: (f64, Errno),
     /// The thread of the test.
     owner: ThreadId,
 }
@@ -75,8 +75,8 @@ struct Contents(Vec<u8>, u64);
 impl Supply {
     pub fn new(seed: u64) -> Supply {
         let (directory, rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(seed));
-        let (inodes, cuts, confirmed, syncs, failing, flakiness) = Default::default();
-        let owner = thread::current().id();
+        let (inodes, cuts, confirmed, syncs, failing) = Default::default();
+        let (flakiness, owner) = ((0.0, Errno::EIO), thread::current().id());
         let disk = Disk { inodes, rng, confirmed, cuts, syncs, failing, flakiness, owner };
         DISKS.lock().insert(directory.path().to_owned(), disk);
         Supply(directory)
@@ -100,8 +100,8 @@ impl Supply {
         self.with_disk(|disk| (disk.syncs, disk.failing) = (0, failing));
     }
 
-    pub fn set_flakiness(&self, chance: f64) {
-        self.with_disk(|disk| disk.flakiness = chance);
+    pub fn set_flakiness(&self, chance: f64, error: Errno) {
+        self.with_disk(|disk| disk.flakiness = (chance, error));
     }
 
     fn with_disk<T>(&self, work: impl FnOnce(&mut Disk) -> T) -> T {
@@ -130,7 +130,8 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
     disk.cut(root);
     let fails = disk.failing.contains(&disk.syncs);
     disk.syncs += 1;
-    if fails || (disk.flakiness > 0.0 && disk.rng.random_bool(disk.flakiness)) {
+    let (chance, error) = disk.flakiness;
+    if fails || (chance > 0.0 && disk.rng.random_bool(chance)) {
         // Only journals and segments are written to again after a restart. fjall's workers are left
         // out, since another thread's sync can succeed before they have made their error known.
         let is_appended = path.extension().is_some_and(|it| it == "jnl")
@@ -138,7 +139,7 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
         if is_appended && thread::current().id() == disk.owner {
             disk.drop_unsynced(&link);
         }
-        if fails { Errno::ENOSPC } else { Errno::EIO }.set();
+        if fails { Errno::ENOSPC } else { error }.set();
         return -1;
     }
     disk.sync(&link);

@@ -120,6 +120,10 @@ fn serial_key(serial: u64) -> Vec<u8> {
 fn trouble(error: fjall::Error) -> Trouble {
     use fjall::Error::{Io, Locked, Poisoned, Storage};
     match error {
+        // A table is too short, or has an offset that no file can have.
+        Storage(fjall::LsmError::Io(error)) if error.raw_os_error() == Some(libc::EINVAL) => {
+            Trouble::damage(error)
+        }
         Io(error) | Storage(fjall::LsmError::Io(error)) => error.into(),
         Locked => Trouble::other("another process has it open"),
         Poisoned => Trouble::other("a write in the background failed; is the disk full?"),
