@@ -50,7 +50,7 @@ an empty one look exactly like two whole disks and an empty one, so reads cannot
 until the primary is back or an operator vouches, and so does a third disk that knows that it is damaged.
 
 What is left cannot be told from a power cut: the primary is silent, and every node that knew of a write has rebooted with a disk that
-does not show it, [nor do the storage nodes'](bugs/886-a-rollback-without-witnesses.md). (A disk shows it within 200 ms, or at once if most of the set's disks are current. Storage nodes that are up [store it before the write is answered](bugs/881-the-last-second-of-a-region.md).) `simulated/old_regions.rs` has the rest.
+does not show it, [nor do the storage nodes'](bugs/886-a-rollback-without-witnesses.md). (A disk shows it within 200 ms, or at once if most of the set's disks are current. Storage nodes that are up [store it before the write is answered](bugs/881-the-last-second-of-a-region.md), and otherwise [most of every set do](bugs/993-one-old-disk-and-one-that-lags.md).) `simulated/old_regions.rs` has the rest.
 
 ## Visible to the whole region
 

@@ -10,7 +10,7 @@ So it waits for slow nodes, up to the 5 s that any call between nodes gets, and 
 **Why it is right.** Nodes that go by their disks have heard half of the storage nodes since their start, and so one of any majority. That one has a mark beyond the write, and they read at no lower mark.
 A mark is told only once it is visible, when most replicas of every set have it on their disks. So sound disks are never behind it, and a cut-off region still reads after a power cut (P5).
 
-**Not covered.** Writes that were answered while most storage nodes were down: [886](886-a-rollback-without-witnesses.md). A write of *another* region that a client here has only read is stored within two seconds, as before. A rollback can hide that
+**Not covered.** Writes that were answered while most storage nodes were down outlast [only a minority](993-one-old-disk-and-one-that-lags.md) of old disks: [886](886-a-rollback-without-witnesses.md). A write of *another* region that a client here has only read is stored within two seconds, as before. A rollback can hide that
 from new clients, which breaks no promise: the region lags, and the client that saw it is told to retry.
 
 **Test.** `region-rolled-back-right-after-a-write.py`, and in `simulated/witnesses.rs` `and_that_of_the_last_moment` and those after it.

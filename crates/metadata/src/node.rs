@@ -29,7 +29,7 @@ use crate::paths::KnownPaths;
 use crate::primary::Regions;
 use crate::routing::Leaders;
 use crate::seals::Seals;
-use crate::tide::{Telling, Tide};
+use crate::tide::{Floors, Telling, Tide};
 use crate::transactions::Requests;
 use crate::uptime::UnloggedUptime;
 use crate::vitals::ShardCounts;
@@ -60,6 +60,7 @@ pub struct Node {
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
     pub telling: Telling,
+    pub floors: Floors,
     pub witnesses: Witnesses,
     pub followed_leaps: FollowedLeaps,
     pub requests: Requests,
@@ -112,6 +113,7 @@ impl Node {
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
             telling: Telling::default(),
+            floors: Floors::default(),
             witnesses,
             followed_leaps,
             requests: Requests::default(),

@@ -40,7 +40,7 @@ impl Node {
     async fn catch_up(self: Arc<Self>, _: Context, _: CatchUp) -> Result<Time, Failure> {
         let time = self.caught_up().await?;
         if !self.is_primary() {
-            self.until_witnessed(time).await;
+            self.until_witnessed(time).await.map_err(|_| Failure::Behind)?;
         }
         Ok(time)
     }

@@ -241,10 +241,6 @@ fn storage_nodes_cannot_speak_for_a_dead_metadata_node() {
             let absent = || storage.iter().chain([&nodes[2]]);
             absent().for_each(|node| node.machine.stop(Death::Kill));
             writer.must("mkdir /saved").await?;
-            // A power cut before the floor is stored is bug 993.
-            if region == WEST {
-                sleep(Duration::from_secs(1)).await;
-            }
 
             let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
             nodes[..2].iter().for_each(|node| node.machine.stop(Death::PowerCut));
@@ -260,25 +256,31 @@ fn storage_nodes_cannot_speak_for_a_dead_metadata_node() {
     }
 }
 
-// Bug 993 is open.
+/// One node of each set lags, and another comes back with an old disk.
 #[test]
-#[should_panic(expected = "the west denies a saved file")]
 fn one_current_disk_is_enough_for_a_write_that_no_storage_node_has_heard_of() {
-    check(0..8, shape(2, 0), async |cluster| {
-        let (nodes, writer) = (cluster.nodes(WEST, NodeKind::Meta), cluster.caller(WEST).await?);
-        let old = image(cluster, &nodes[1]);
-        nodes[2].machine.stop(Death::PowerCut);
-        writer.script(&["mkdir /first", "mkdir /saved"]).await?;
+    for (learner_sets, storage_nodes) in [(1, 0), (2, 0), (1, 3)] {
+        check(0..8, Shape { learner_sets, ..shape(2, storage_nodes) }, async |cluster| {
+            let (map, writer) = (cluster.map(), cluster.caller(WEST).await?);
+            // A disk that has no safe time yet counts as empty.
+            sleep(Duration::from_secs(1)).await;
+            let nth = |at: usize| {
+                Vec::from_iter(map.sets(WEST).iter().map(|set| cluster.node(set[at]).clone()))
+            };
+            let old = Vec::from_iter(nth(1).iter().map(|node| image(cluster, node)));
+            let storage = cluster.nodes(WEST, NodeKind::Storage);
+            nth(2).iter().chain(&storage).for_each(|node| node.machine.stop(Death::PowerCut));
+            writer.script(&["mkdir /first", "mkdir /saved"]).await?;
 
-        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
-        nodes[..2].iter().for_each(|node| node.machine.stop(Death::PowerCut));
-        reboot_with(cluster, &nodes[1..2], [old]);
-        nodes.iter().for_each(Node::start);
-        let read = cluster.caller(WEST).await?.client.stat("/saved").await;
-        assert!(!read.is_err_and(|error| error.is(No::NotFound)), "the west denies a saved file");
-        cluster.world.mend(cut);
-        Ok(())
-    });
+            let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+            nth(0).iter().for_each(|node| node.machine.stop(Death::PowerCut));
+            reboot_with(cluster, &nth(1), old);
+            nth(0).iter().chain(&nth(2)).chain(&storage).for_each(Node::start);
+            cluster.caller(WEST).await?.must("stat /saved").await?;
+            cluster.world.mend(cut);
+            Ok(())
+        });
+    }
 }
 
 #[test]

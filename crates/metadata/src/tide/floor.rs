@@ -2,20 +2,38 @@
 //!
 //! The mark can be found again from safe times only while most of the replicas that had reached it are
 //! back. One node that remembers is enough to make the rest say "retry" instead of showing an older
-//! tree. It is written in the background, so no write waits for it.
+//! tree. It is written in the background, and a write waits for it only if most storage nodes have failed to
+//! [witness](super::testimony) that write.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use tidewater_consensus::SERVER_KEY;
-use tidewater_protocol::{Time, codec};
+use tidewater_protocol::witness::{TellWitness, Testimony};
+use tidewater_protocol::{Failure, NodeId, Time, codec};
 use tidewater_store::{Fault, Store};
-use tokio::time::sleep;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout};
 
-use crate::node::Node;
+use super::PATIENCE;
+use crate::node::{Node, within};
 
-/// The shortest time between two writes.
+/// The shortest time between two writes that no answer waits for.
 const PERIOD: Duration = Duration::from_millis(200);
+
+/// The floors that answers wait for.
+#[derive(Default)]
+pub struct Floors {
+    /// The latest that this node has been asked to store, and the latest that it has stored.
+    wanted: watch::Sender<Time>,
+    stored: watch::Sender<Time>,
+    /// The latest that most of every set are known to have stored. It is locked while they are asked, so
+    /// one round of calls speaks for all the answers that wait when it begins.
+    shared: Mutex<Time>,
+}
 
 pub fn load(store: &dyn Store) -> Result<Time, Fault> {
     let stored = store.get(SERVER_KEY)?.map(|bytes| codec::decode(&bytes)).transpose();
@@ -25,18 +43,67 @@ pub fn load(store: &dyn Store) -> Result<Time, Fault> {
 impl Node {
     /// Stores what has been answered in the region, which most replicas can serve.
     pub async fn store_floor(self: Arc<Self>, store: Arc<dyn Store>) {
-        let (mut tide, mut stored) = (self.tide.subscribe(), self.tide.borrow().floor);
-        while let Ok(visible) =
-            tide.wait_for(|it| it.mark.visible() > stored).await.map(|it| it.mark.visible())
-        {
-            let (store, row) =
-                (store.clone(), (SERVER_KEY.into(), Some(codec::encode(&visible).into())));
-            // A store that fails will stop the host, which reports it.
-            if self.env.blocking(move || store.write(vec![row], true)).await.is_ok() {
-                stored = visible;
+        let (mut tide, mut wanted) = (self.tide.subscribe(), self.floors.wanted.subscribe());
+        let mut stored = tide.borrow().floor;
+        loop {
+            self.floors.stored.send_replace(stored);
+            let is_due = async {
+                sleep(PERIOD).await;
+                _ = tide.wait_for(|it| it.mark.visible() > stored).await;
+            };
+            tokio::select! {
+                biased;
+                _ = wanted.wait_for(|&wanted| wanted > stored) => {}
+                () = is_due => {}
             }
-            sleep(PERIOD).await;
+            let floor = self.shown_everywhere().max(*wanted.borrow());
+            let (store, row) =
+                (store.clone(), (SERVER_KEY.into(), Some(codec::encode(&floor).into())));
+            if let Err(fault) = self.env.blocking(move || store.write(vec![row], true)).await {
+                self.stop(fault);
+                return;
+            }
+            stored = floor;
         }
+    }
+
+    /// Returns once this node has stored a floor at `mark`, which must be visible, or later.
+    pub async fn raise_floor(&self, mark: Time) -> Result<(), Failure> {
+        self.floors.wanted.send_modify(|wanted| *wanted = mark.max(*wanted));
+        let mut stored = self.floors.stored.subscribe();
+        let waited = timeout(PATIENCE, stored.wait_for(|&stored| stored >= mark)).await;
+        waited.map(drop).map_err(|_| Failure::Busy)
+    }
+
+    /// Returns once most of every set have. Nodes that go by their disks have heard all of some set, and so
+    /// one of those whose disk is not old.
+    pub async fn raise_floors(&self, time: Time) -> Result<(), Failure> {
+        let raise = async {
+            let mut shared = self.floors.shared.lock().await;
+            if *shared < time {
+                let (map, mark) = (self.map(), time.max(self.shown_everywhere()));
+                let sets = map.sets(self.region).iter();
+                try_join_all(sets.map(|set| self.raise_floors_of_most(set, mark))).await?;
+                *shared = mark;
+            }
+            Ok(())
+        };
+        within(PATIENCE, Failure::Lost, raise).await
+    }
+
+    async fn raise_floors_of_most(&self, set: &[NodeId], tide_mark: Time) -> Result<(), Failure> {
+        let call = &TellWitness(Testimony { tide_mark, ..Testimony::default() });
+        let tell = |&node: &NodeId| async move {
+            match node == self.id {
+                true => self.raise_floor(tide_mark).await,
+                false => self.call_node(node, call).await,
+            }
+        };
+        let (mut calls, mut stored) = (FuturesUnordered::from_iter(set.iter().map(tell)), 0);
+        while stored <= set.len() / 2 {
+            stored += usize::from(calls.next().await.ok_or(Failure::Lost)?.is_ok());
+        }
+        Ok(())
     }
 }
 

@@ -3,7 +3,7 @@
 //! Metadata nodes that reboot in a cut cannot tell their disks from those of a moment earlier. Half of the
 //! storage nodes can (`doubt`), if most have stored a mark that covers all that was answered. So an answer
 //! waits for those, also if they are slow. A write needs no storage node, though, so it does not wait for
-//! those that are down.
+//! those that are down. The metadata nodes' [floors](super::floor) then stand in, of which one is enough.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,11 +21,18 @@ use crate::node::Node;
 /// stalls of a busy machine.
 const MAX_SILENCE: Duration = Duration::from_millis(1500);
 
-/// The latest time that an answer waits for, and the latest that need wait no more.
+/// The latest time that an answer waits for, and how far the storage nodes have been told.
 #[derive(Default)]
 pub struct Telling {
     wanted: watch::Sender<Time>,
-    told: watch::Sender<Time>,
+    told: watch::Sender<Told>,
+}
+
+/// The latest mark that most of the witnesses have stored, and the latest that all have been tried with.
+#[derive(Default, Clone, Copy)]
+struct Told {
+    to_most: Time,
+    tried: Time,
 }
 
 /// One storage node. It is sent one call at a time, so a slow one gets no backlog.
@@ -39,11 +46,13 @@ struct Witness {
 
 impl Node {
     /// Waits until the mark of `time`, which must be visible, would outlast a rollback of the region's
-    /// metadata nodes. That takes two calls to a storage node at most.
-    pub async fn until_witnessed(&self, time: Time) {
+    /// metadata nodes, or at least of a minority of each set. That takes two calls to a storage node at most.
+    pub async fn until_witnessed(&self, time: Time) -> Result<(), Failure> {
         let Telling { wanted, told } = &self.telling;
         wanted.send_modify(|wanted| *wanted = time.max(*wanted));
-        _ = told.subscribe().wait_for(|&told| told >= time).await;
+        _ = told.subscribe().wait_for(|it| it.to_most.max(it.tried) >= time).await;
+        let is_witnessed = told.borrow().to_most >= time;
+        if is_witnessed { Ok(()) } else { self.raise_floors(time).await }
     }
 
     /// One call speaks for all the answers that wait when it begins.
@@ -61,7 +70,7 @@ impl Node {
                 }
                 current.push(*witness);
             }
-            self.telling.told.send_replace(told(current).min(goal));
+            self.telling.told.send_replace(told(current, goal));
             tokio::select! {
                 biased;
                 Some((node, reply)) = calls.next() => {
@@ -83,9 +92,10 @@ impl Node {
     }
 }
 
-/// The latest mark that most of the witnesses have stored, or else all that could.
-fn told(mut witnesses: Vec<Witness>) -> Time {
+fn told(mut witnesses: Vec<Witness>, goal: Time) -> Told {
     witnesses.sort_unstable_by_key(|it| std::cmp::Reverse(it.stored));
-    let by_most = witnesses.get(witnesses.len() / 2).map_or(Time::ZERO, |it| it.stored);
-    by_most.max(witnesses.iter().map(|it| it.tried).min().unwrap_or(Time::MAX))
+    Told {
+        to_most: witnesses.get(witnesses.len() / 2).map_or(Time::ZERO, |it| it.stored),
+        tried: witnesses.iter().map(|it| it.tried).fold(goal, Time::min),
+    }
 }
