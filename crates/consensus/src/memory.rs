@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_protocol::{GroupId, Time};
-use tidewater_store::{Batch, Fault, MemoryState, Scan, Source, State, Store, Write};
+use tidewater_store::{Batch, Fault, MemoryState, Scan, Source, State, Store, Write, Writes};
 
 use crate::{Disks, Entry, HighWater, Log, LogWrite, Mark, Recovered};
 
@@ -42,6 +42,8 @@ struct Logged {
 struct Hardware {
     image: Image,
     log_size: Option<u64>,
+    /// If the store has a journal: how far its writes have come, and what it would be without that.
+    journal: Option<(Writes, MemoryState)>,
     mark: Option<Mark>,
     time: Option<Time>,
     full: bool,
@@ -95,6 +97,21 @@ impl MemoryDisks {
     pub fn restore_store(&self, Image { store, undo, .. }: Image) {
         let image = &mut self.evict().image;
         (image.store, image.undo) = (store, undo);
+    }
+
+    /// From now on, writes to the store settle only when it is asked to settle them.
+    pub fn keep_journal(&self) {
+        let Hardware { image, journal, .. } = &mut *self.0.lock();
+        *journal = Some((Writes::default(), image.store.clone()));
+    }
+
+    /// Loses the writes that have not settled, as damage to the journal does.
+    pub fn lose_journal(&self) {
+        let Hardware { image, journal, .. } = &mut *self.evict();
+        if let Some((writes, settled)) = journal {
+            (image.store, image.undo, writes.last) =
+                (settled.clone(), Batch::new(), writes.settled);
+        }
     }
 
     /// Makes the log a ring of that size, which overflows as the real one does.
@@ -257,7 +274,8 @@ impl Source for Tenant {
 
 impl Store for Tenant {
     fn write(&self, batch: Batch, sync: bool) -> Result<(), Fault> {
-        let image = &mut self.lock_to_write()?.image;
+        let Hardware { image, journal, .. } = &mut *self.lock_to_write()?;
+        journal.iter_mut().for_each(|(writes, _)| writes.last += 1);
         for (key, value) in batch {
             image.undo.push((key.clone(), image.store.get(&key)?));
             set(&mut image.store, key, value);
@@ -272,6 +290,19 @@ impl Store for Tenant {
         let copy = MemoryDisks::default();
         copy.restore_store(Image { store: self.lock().image.store.clone(), ..Image::default() });
         copy.open().store
+    }
+
+    fn writes(&self) -> Writes {
+        self.lock().journal.as_ref().map(|(writes, _)| *writes).unwrap_or_default()
+    }
+
+    fn settle(&self) -> Result<(), Fault> {
+        let Hardware { image, journal, .. } = &mut *self.lock_to_write()?;
+        if let Some((writes, settled)) = journal {
+            (writes.settled, *settled) = (writes.last, image.store.clone());
+            image.undo.clear();
+        }
+        Ok(())
     }
 }
 

@@ -12,7 +12,7 @@ use tidewater_store::{Changes, Fault};
 use super::{Context, Replica};
 use crate::Machine;
 use crate::group::Contents;
-use crate::layout::Checkpoint;
+use crate::layout::{Checkpoint, FOUNDING};
 
 /// How far the state has come on its way to the store.
 pub struct Flushes {
@@ -67,6 +67,11 @@ impl<M: Machine> Replica<M> {
     /// How far the store has synced the state.
     pub(super) fn flushed_index(&self) -> u64 {
         self.flushes.synced_index
+    }
+
+    /// Whether only the store's journal has a part of the state. So it is after a snapshot, or a salvage.
+    pub fn is_only_in_journal(&mut self, cx: &Context<M>) -> bool {
+        self.settled_index(cx).max(FOUNDING.index) < self.tail().cut().index
     }
 
     /// How far the state has settled. The log is never cut beyond this.
