@@ -29,6 +29,9 @@ const TOTAL_PATIENCE: Duration = Duration::from_secs(6);
 /// A file is usually copied within a second or two. This is a guess at what no passing load explains.
 pub const OVERDUE_COPY: Duration = Duration::from_secs(60);
 
+/// An intent is usually settled within milliseconds, and within a second or two if a leader dies.
+const OVERDUE_INTENT: Duration = Duration::from_secs(10);
+
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A wait for contents lasts at least until every disk that works has sent a heartbeat.
@@ -166,6 +169,38 @@ impl ClusterStatus {
     /// The leader of `group` in the latest term that any node has seen.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         self.replicas(group).map(|replica| (replica.term, replica.leader)).max()?.1
+    }
+
+    /// Whether a node that answers takes no part in some group, while most of its replica set do: it hears
+    /// no leader, or the leader has not heard it for so long that it has suspended it.
+    pub fn is_out_of_touch(&self, id: NodeId) -> bool {
+        let (Some(said), Some(node)) = (self.nodes.get(&id), self.map.nodes.get(&id)) else {
+            return false;
+        };
+        let replica =
+            |node, group| self.nodes.get(node)?.replicas.iter().find(|it| it.group == group);
+        said.replicas.iter().any(|own| {
+            let set = self.map.replicas(own.group, node.region);
+            let is_led = |node| replica(node, own.group).is_some_and(|it| it.leader.is_some());
+            let is_left_out = match &own.leader {
+                Some(leader) => {
+                    replica(leader, own.group).is_some_and(|it| it.suspended == Some(id))
+                }
+                None => true,
+            };
+            is_left_out
+                && set.contains(&id)
+                && 2 * set.iter().filter(|&it| is_led(it)).count() > set.len()
+        })
+    }
+
+    /// The oldest intent's age and shard, if it has locked a name for worryingly long.
+    pub fn overdue_intent(&self) -> Option<(Duration, GroupId)> {
+        let ages = self.nodes.iter().flat_map(|(&id, node)| {
+            let led = node.replicas.iter().filter(move |replica| replica.leader == Some(id));
+            led.filter_map(|it| Some((node.clock.since(it.oldest_intent?), it.group)))
+        });
+        ages.max().filter(|&(age, _)| age > OVERDUE_INTENT)
     }
 
     /// Whether each replica set of the region has a node that can read at the tide mark.

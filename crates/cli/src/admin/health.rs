@@ -92,6 +92,8 @@ fn node_trouble(status: &ClusterStatus, id: NodeId, goals: &Goals) -> Option<&'s
         Some("has a disk that takes no writes")
     } else if is_behind || !said.catching_up(id, &status.map).is_empty() {
         Some("is catching up")
+    } else if status.is_out_of_touch(id) {
+        Some("is out of touch with a leader")
     } else {
         said.replicas.iter().any(|it| it.leader.is_none()).then_some("has a group without a leader")
     }

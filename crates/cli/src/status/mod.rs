@@ -99,13 +99,18 @@ impl Status {
 /// A group that is being handed over has no leader for a few round trips, which is no failure. A guess.
 const HAND_OVER_TIME: Duration = Duration::from_secs(1);
 
+/// Nor is it one if a node hears of the new leader a little later, or if intents have waited for it. A guess.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
+
 /// The cluster's status, with each region's storage nodes asked as well.
 pub async fn ask(client: &Client) -> tidewater_client::Result<(ClusterStatus, Vec<Storage>)> {
     let began = Instant::now();
     loop {
         let (status, storage) = ask_once(client).await?;
         let are_all_led = status.map.shards.groups().all(|group| status.leader(group).is_some());
-        if are_all_led || began.elapsed() >= HAND_OVER_TIME {
+        if (are_all_led || began.elapsed() >= HAND_OVER_TIME)
+            && (!troubles::may_pass(&status) || began.elapsed() >= SETTLING_TIME)
+        {
             return Ok((status, storage));
         }
         sleep(HAND_OVER_TIME / 10).await;

@@ -62,6 +62,7 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
         if region == RegionId::PRIMARY {
             doctor.diverged_voters();
             doctor.leaders();
+            doctor.intents();
         } else {
             doctor.secondary(region);
         }
@@ -76,6 +77,12 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
     }
     doctor.troubles.sort_by_key(|trouble| std::cmp::Reverse(trouble.verdict));
     doctor.troubles
+}
+
+/// Whether there is a trouble that a change of leader also shows for a moment.
+pub fn may_pass(status: &ClusterStatus) -> bool {
+    let doctor = Doctor { status, troubles: Vec::new() };
+    doctor.stuck_intent().is_some() || status.nodes.keys().any(|&node| doctor.is_out_of_touch(node))
 }
 
 impl Doctor<'_> {
@@ -227,6 +234,19 @@ impl Doctor<'_> {
         }
     }
 
+    /// A group without a leader explains it, and that has been said.
+    fn stuck_intent(&self) -> Option<(Duration, GroupId)> {
+        self.status.overdue_intent().filter(|_| self.leaderless().next().is_none())
+    }
+
+    fn intents(&mut self) {
+        if let Some((age, group)) = self.stuck_intent() {
+            let what = format!("A transaction has locked a name on {group} for {}.", in_words(age));
+            let remedy = "Check that the primary's replica sets can reach each other. If they can, restart the coordinator's leader.";
+            self.note(Failing, "a-stuck-name", what, remedy);
+        }
+    }
+
     fn remedy_for_leaderless(&self, set: &[NodeId], groups: &[GroupId]) -> String {
         let (present, absent): (Vec<_>, Vec<_>) = set.iter().partition(|node| self.answers(node));
         let waiting = self.names(present.iter().copied().filter(|&it| self.is_catching_up(it)));
@@ -301,6 +321,14 @@ impl Doctor<'_> {
             && !said.is_some_and(|said| said.disk.is_stalled)
     }
 
+    /// Unless a trouble of its own explains that.
+    fn is_out_of_touch(&self, node: NodeId) -> bool {
+        let status = self.status;
+        status.is_out_of_touch(node)
+            && status.nodes[&node].catching_up(node, &status.map).is_empty()
+            && !status.diverged.contains_key(&node)
+    }
+
     fn secondary(&mut self, region: RegionId) {
         let name = self.name(region);
         let diverged =
@@ -354,6 +382,12 @@ impl Doctor<'_> {
                 "Restart what is down. If a machine is gone for good, add another and run `tidewater admin replace {first} NEW`."
             );
             let what = format!("No answer from {}.", some_of(&absent));
+            self.note(Degraded, "a-dead-metadata-node", what, remedy);
+        }
+        let apart = self.names(self.meta(region).filter(|&node| self.is_out_of_touch(node)));
+        if !apart.is_empty() {
+            let what = format!("Running, but out of touch with a leader: {}.", some_of(&apart));
+            let remedy = "Mend the network between those nodes and the primary's metadata nodes, both ways. Stop no other metadata node meanwhile.";
             self.note(Degraded, "a-dead-metadata-node", what, remedy);
         }
         let behind = self.names(self.meta(region).filter(|&node| self.is_catching_up(node)));

@@ -1,14 +1,10 @@
 //! What is slow?
 
-use std::time::Duration;
-
 use super::Level::{Down, Good, Risk, Warn};
 use super::{Finding, Verdict};
 use crate::region::Region;
 use crate::sample::Sample;
 use crate::traffic::Calls;
-
-const MAX_INTENT_AGE: Duration = Duration::from_secs(10);
 
 pub fn speed(sample: &Sample, regions: &[Region]) -> Verdict {
     let mut found = Vec::from_iter(intents(sample));
@@ -41,10 +37,6 @@ fn waits(region: &str, calls: &Calls) -> Option<Finding> {
 }
 
 fn intents(sample: &Sample) -> Option<Finding> {
-    let ages = sample.status.nodes.iter().flat_map(|(&id, node)| {
-        let led = node.replicas.iter().filter(move |replica| replica.leader == Some(id));
-        led.filter_map(|replica| Some((node.clock.since(replica.oldest_intent?), replica.group)))
-    });
-    let (age, group) = ages.max().filter(|&(age, _)| age > MAX_INTENT_AGE)?;
+    let (age, group) = sample.status.overdue_intent()?;
     Some(Risk.says(format!("An intent on {group} has locked a name for {age:.0?}.")))
 }
