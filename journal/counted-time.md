@@ -86,7 +86,7 @@ then purged, with a retention of 300 s.
 | Log each leap. | The leader can die between the leap and that entry, and a gap in a log looks just like an idle shard. |
 | **Log the time that was served.** | Chosen. Whatever is not logged does not count, so a crash can only keep history for longer. |
 
-A leader adds up steps of half a second, and leaves out any that took over 1.5 s. While its shard has history, it logs the sum once a minute, or 64 times in a shorter retention.
+A leader adds up steps of half a second, and leaves out any that took over 1.5 s, or in which another set was down. While its shard has history, it logs the sum once a minute, or 64 times in a shorter retention.
 The shard keeps 128 readings. Between two it takes any outage to have come last. In a unit test of ten days with outages, a day's retention ends less than an hour late. Each change of leader adds up to a minute.
 A reading also has the lowest tide mark, so retention is counted from when every region showed a removal.
 

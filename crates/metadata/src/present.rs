@@ -79,6 +79,16 @@ impl Node {
         Ok(time)
     }
 
+    /// Whether each replica set of the primary besides the registry's has a majority, by one of its shards.
+    pub async fn do_other_sets_serve(&self) -> bool {
+        let map = self.map();
+        let firsts = map.shards.all().take(map.sets(RegionId::PRIMARY).len()).skip(1);
+        let asks = firsts.map(GroupId::from).map(async |group| {
+            self.call_any(map.replicas(group, RegionId::PRIMARY), &LogTime(vec![group])).await
+        });
+        try_join_all(asks).await.is_ok()
+    }
+
     /// Waits until this node's clock is past every decision that the coordinator has answered.
     pub async fn pass_decisions(&self) -> Result<(), Failure> {
         let map = self.map();

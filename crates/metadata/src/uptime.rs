@@ -1,8 +1,8 @@
 //! Counting for how long each shard has been up, which is what its history ages by.
 //!
 //! A leader adds up small steps of cluster time, and logs the sum now and then. It leaves out a long
-//! step, which is a leap to the time of another replica set. What it has not logged when it stops
-//! leading is forgotten, so every error keeps history for longer.
+//! step, which is a leap to the time of another replica set, and the time for which another set is down.
+//! What it has not logged when it stops leading is forgotten, so every error keeps history for longer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -56,6 +56,14 @@ impl Node {
                 _ => None,
             });
             *unlogged = counts.collect();
+        }
+    }
+
+    /// Takes back what has been counted of an outage elsewhere in the primary.
+    pub fn discount_uptime(&self, outage: Duration) {
+        let now = self.now();
+        for count in self.uptime.0.lock().values_mut() {
+            *count = Count { sum: count.up_to(now).sum.saturating_sub(outage), until: now };
         }
     }
 

@@ -261,6 +261,32 @@ fn the_outage_of_one_set_does_not_count_toward_the_retention_of_its_files() {
     }
 }
 
+/// Without the first set nothing can be restored, and without the second no directory of its own.
+#[test]
+fn nor_toward_that_of_the_files_of_another_set() {
+    for (own, other) in [(0, 1), (1, 0)] {
+        let shape = Shape { sets: 2, shards: 2, retention: 60 * SECOND, ..Shape::default() };
+        check(0..1, shape, async |cluster| {
+            let caller = cluster.caller(EAST).await?;
+            caller.mkdir_on("/d", ShardId(own)).await?;
+            let (client, set) = (&caller.client, cluster.voters(ShardId(other).into()));
+            for path in ["/d/kept", "/d/gone"] {
+                client.put(path, "1").await.map_err(violation)?;
+                client.remove(path).await.map_err(violation)?;
+            }
+            sleep(30 * SECOND).await;
+            set.iter().for_each(|node| node.machine.stop(Death::Kill));
+            sleep(120 * SECOND).await;
+            set.iter().for_each(Node::start);
+            sleep(25 * SECOND).await;
+            client.restore("/d/kept").await.map_err(violation)?;
+            sleep(20 * SECOND).await;
+            assert!(client.restore("/d/gone").await.is_err_and(|error| error.is(No::NotFound)));
+            client.remove("/d/kept").await.map(drop).map_err(violation)
+        });
+    }
+}
+
 /// Two voters of three have lost power, and wait for the third. They hear each other, and serve nothing.
 #[test]
 fn an_outage_without_a_leader_does_not_count_either() {
