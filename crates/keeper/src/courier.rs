@@ -42,6 +42,9 @@ const KEPT_SPANS: Limits = Limits { age: Duration::from_secs(5), bytes: 192 << 2
 const READER_PATIENCE: Duration = Duration::from_secs(1);
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
 
+/// How long a reader is held up by a local disk that hangs, before its span is read without that. A guess.
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
+
 /// A trip that has queued for longer asks the disks again. Another node may have brought its span.
 const HOLDING_AGES: Duration = Duration::from_millis(100);
 
@@ -204,7 +207,13 @@ impl Keeper {
     /// Returns whether every local disk now holds its block.
     async fn bring(&self, id: SpanId, origin: RegionId, trip: &Trip) -> bool {
         let is_wanted = |holding: &Holding| trip.borrow().urgent || holding.is_worth_filling(id);
-        let mut holding = self.holding(id, self.region).await;
+        let look = || {
+            self.holding_until(id, self.region, async {
+                _ = trip.subscribe().wait_for(|progress| progress.urgent).await;
+                sleep(DISK_PATIENCE).await;
+            })
+        };
+        let mut holding = look().await;
         if !is_wanted(&holding) {
             return holding.is_whole();
         }
@@ -214,7 +223,7 @@ impl Keeper {
         let queued = Instant::now();
         let _turn = if sources.is_empty() { None } else { self.courier.turn(id, trip).await };
         if queued.elapsed() > HOLDING_AGES {
-            holding = self.holding(id, self.region).await;
+            holding = look().await;
             if !is_wanted(&holding) {
                 return holding.is_whole();
             }

@@ -1,10 +1,11 @@
 //! What a region's disks hold of one span, and giving them what they lack.
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join_all, pending};
 use tidewater_blocks::CodedSpan;
-use tidewater_protocol::RegionId;
 use tidewater_protocol::block::{BlockId, ConfirmBlock, Refusal, SpanId};
 use tidewater_protocol::volume::{DiskAt, Epoch};
+use tidewater_protocol::{Failure, RegionId};
 use tokio::time::sleep;
 
 use crate::keeper::{Keeper, Setback};
@@ -59,14 +60,29 @@ impl Holding {
 impl Keeper {
     /// Asks each of a region's disks whether it holds its block.
     pub async fn holding(&self, id: SpanId, region: RegionId) -> Holding {
+        self.holding_until(id, region, pending()).await
+    }
+
+    /// The same, but disks that have not answered when `time_is_up` count as unable to.
+    pub async fn holding_until(
+        &self,
+        id: SpanId,
+        region: RegionId,
+        time_is_up: impl Future<Output = ()>,
+    ) -> Holding {
         let Ok((_, site)) = self.mirror.site(id.volume, region) else {
             return Holding { unable: id.geometry.width(), ..Holding::default() };
         };
         // Blocks that are only to be read are good under any epoch.
         let epoch = if region == self.region { site.epoch } else { Epoch::ANY };
+        let time_is_up = &time_is_up.shared();
         let confirm = |(index, at): (usize, DiskAt)| async move {
             let call = ConfirmBlock { disk: at.disk, epoch, block: id.block(index) };
-            (index, at, self.ask(at.node, call).await)
+            tokio::select! {
+                biased;
+                confirmed = self.ask(at.node, call) => (index, at, confirmed),
+                () = time_is_up.clone() => (index, at, Err(Failure::Lost.into())),
+            }
         };
         let mut holding = Holding { epoch, ..Holding::default() };
         for (index, at, confirmed) in join_all(site.holders().map(confirm)).await {

@@ -69,6 +69,8 @@ pub(super) struct Patience {
     pub write_silence: Duration,
     /// No call is waited for longer than this, unless it is the network that holds it up.
     pub call: Duration,
+    /// A span of which a block is missing is given up after this long, if only late disks could still give it.
+    pub after_missing: Duration,
 }
 
 impl Patience {
@@ -77,6 +79,7 @@ impl Patience {
         read_silence: crate::retry::SILENCE_LIMIT,
         write_silence: Duration::from_secs(1),
         call: Duration::from_secs(15),
+        after_missing: Duration::MAX,
     };
 
     const UNHURRIED: Patience = Patience {
@@ -84,6 +87,7 @@ impl Patience {
         read_silence: Duration::from_secs(1),
         write_silence: Duration::from_secs(2),
         call: Duration::from_secs(60),
+        after_missing: Duration::MAX,
     };
 }
 

@@ -107,6 +107,14 @@ impl BlockIo {
                 return Some(assembly);
             }
             gather.ask_more();
+            if errors.iter().any(|(_, error)| *error == Refusal::Missing.into())
+                && sent[0].at.elapsed() >= self.patience.after_missing
+                && gather.asks.iter().all(|ask| !ask.is_open() || ask.state == State::Late)
+            {
+                let late = gather.asks.iter().filter(|ask| ask.is_open());
+                errors.extend(late.map(|ask| (ask.index, Failure::Lost.into())));
+                return None;
+            }
             if gather.asks.len() == sent.len()
                 && let Ok(answer) = timeout_at(look, answers.next()).await
             {

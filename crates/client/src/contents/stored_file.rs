@@ -21,6 +21,9 @@ use crate::{Client, Error, Result};
 /// not to be here, and no other region has them to give, the reader is told so after this long.
 const LOSS_PATIENCE: Duration = Duration::from_secs(3);
 
+/// How long the first round waits for a disk that hangs, when another says that the span has not been copied here. A guess.
+const UNCOPIED_PATIENCE: Duration = Duration::from_secs(2);
+
 /// A courier that is still at work is not asked again sooner than this.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -44,7 +47,10 @@ impl StoredFile {
         let (began, deadline) = (Instant::now(), deadline_after(self.client.timeout));
         let mut retry = self.client.retry(Purpose::Read, deadline);
         let unreadable = Error::RetryLater(Failure::Unreadable);
-        let (io, progress) = self.client.shared.contents.io.watched();
+        let (mut io, progress) = self.client.shared.contents.io.watched();
+        if self.layout.origin != self.client.region() {
+            io.patience.after_missing = UNCOPIED_PATIENCE;
+        }
         loop {
             let round = self.round(&io, number, range.clone(), deadline);
             match progress.wait(deadline, self.client.timeout, round).await.transpose()? {
@@ -56,6 +62,7 @@ impl StoredFile {
                 Some(Err(_)) => self.client.refresh_aside(),
                 None => return Err(unreadable),
             }
+            io.patience.after_missing = Duration::MAX;
             retry.recover(Failure::Unreadable, 1).await?;
         }
     }

@@ -246,3 +246,22 @@ fn a_courier_without_a_route_abroad_leaves_its_spans_to_the_next() {
         });
     }
 }
+
+#[test]
+fn a_reader_gets_files_from_abroad_while_a_disk_of_its_region_hangs() {
+    check(0..2, shape(2, 3), async |shelf| {
+        let machine = shelf.world.pick(&shelf.nodes(WEST)).machine;
+        machine.set_disk_latency(60_000..=60_000);
+        for _ in 0..3 {
+            let number = shelf.try_add(shelf.client(EAST)).await.map_err(violation)?;
+            shelf.client(WEST).sync().await.map_err(violation)?;
+            let (path, began) = (shelf.files.borrow()[&number].clone(), shelf.world.now());
+            shelf.read(WEST, &path).await.map_err(violation)?;
+            let took = shelf.world.now() - began;
+            assert!(took < Duration::from_secs(6), "the read took {took:?}");
+        }
+        machine.set_disk_latency(shelf.cluster.shape.disk_latency_ms.clone());
+        pass_s(60).await;
+        Ok(())
+    });
+}
