@@ -12,3 +12,5 @@ and then asks the disks about those files once more before it reports them.
 **Test.** `restored-primary-takes-old-copies-for-new-ones.py`, `so_is_a_copy_that_they_lost_before_it_could_be_reported`, and one more step in a test of `tree/tests/tree/reaping.rs`.
 
 **Cost.** `Task::Done` takes 16 bytes more for each chore, on the wire and in the log. After a cut, each block that was copied during it is confirmed once more, which delays the report by some seconds.
+
+**Since.** A report that a file is lost names its file too. `new_files_are_not_taken_for_copied` goes through the runbook's restore, after which a real cluster had called 20 new files copied that the west had no block of.

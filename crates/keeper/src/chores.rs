@@ -89,7 +89,7 @@ struct Queue {
     /// audit looks for a file whose chore is still queued. So those chores are then done again, and not reported.
     is_cut_off: bool,
     /// Copies whose files were found to be lost, until the shard has been told.
-    lost: BTreeSet<u64>,
+    lost: BTreeSet<(u64, FileId)>,
 }
 
 impl Queue {
@@ -339,7 +339,7 @@ impl Follower {
         if let Some(queue) = self.queues.lock().get_mut(&shard) {
             queue.under_way.remove(&number);
             if ending == Ending::Lost && queue.lost.len() < MAX_REPORTED {
-                queue.lost.insert(number);
+                queue.lost.insert((number, file));
             }
             if ending == Ending::Done && queue.unreported.len() < MAX_UNREPORTED {
                 queue.unreported.insert((number, file));
@@ -357,9 +357,9 @@ impl Follower {
             let calls: Vec<_> = (self.queues.lock().iter_mut())
                 .filter(|(_, queue)| !queue.lost.is_empty())
                 .map(|(&shard, queue)| {
-                    let numbers =
+                    let chores =
                         std::mem::take(&mut queue.lost).into_iter().take(MAX_REPORTED).collect();
-                    Upkeep { shard, task: Task::Lost(*region, numbers) }
+                    Upkeep { shard, task: Task::Lost(*region, chores) }
                 })
                 .collect();
             join_all(calls.iter().map(|call| client.call_leader(call.shard.into(), call))).await;

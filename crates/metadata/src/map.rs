@@ -8,6 +8,7 @@ use tidewater_consensus::Placement;
 use tidewater_net::Peer;
 use tidewater_protocol::node::{ConfirmMap, Hello};
 use tidewater_protocol::{ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, codec};
+use tidewater_tree::registry;
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
@@ -32,7 +33,20 @@ impl Node {
                 *self.map.write() = Arc::new(map);
                 self.place_groups().await;
             }
+            self.give_back_map().await;
             sleep(POLL_PERIOD).await;
+        }
+    }
+
+    /// A registry that was restored from a backup can have an older map than the nodes go by. Its leader logs theirs.
+    async fn give_back_map(&self) {
+        let map = self.map();
+        let leads = self.host.seats().borrow().get(&GroupId::Registry).is_some_and(|it| it.leading);
+        if leads
+            && self.read(TheRegistry, |it, _, _| Ok(it.map().version < map.version)) == Ok(true)
+        {
+            let command = registry::Command::SetMap((*map).clone());
+            drop(timeout(POLL_PERIOD, self.propose(TheRegistry, &command)).await);
         }
     }
 

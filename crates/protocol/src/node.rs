@@ -211,7 +211,7 @@ call!(ConfirmMap => u64);
 /// Why the registry did not take a map.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum BadMap {
-    /// It was not made from the registry's map, which has this version.
+    /// It was made from an older map than the registry's, which has this version.
     #[error("the map has changed meanwhile, and is at version {0}")]
     Outdated(u64),
     /// It makes no sense, for this reason.

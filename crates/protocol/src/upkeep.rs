@@ -81,7 +81,7 @@ pub enum Task {
     /// The history that owned these files has let them go.
     Purge(Vec<FileId>),
     /// A region has found that the files of these copy chores are lost.
-    Lost(RegionId, Vec<u64>),
+    Lost(RegionId, Vec<(u64, FileId)>),
     /// These files may not be lost after all, so every region's copy of them is waited for again.
     Found(Vec<FileId>),
     /// These files are open. The purge of each is put off, but for no longer than this.
@@ -95,8 +95,7 @@ impl Task {
     /// How many chores or files it names.
     pub fn items(&self) -> usize {
         match self {
-            Task::Done(_, chores) => chores.len(),
-            Task::Lost(_, chores) => chores.len(),
+            Task::Done(_, chores) | Task::Lost(_, chores) => chores.len(),
             Task::Fence(files) | Task::Purge(files) | Task::Found(files) => files.len(),
             Task::Pin(files, _) => files.len(),
         }

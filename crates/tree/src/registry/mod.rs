@@ -34,7 +34,7 @@ const CALENDAR: Cell<Calendar> = Table::new(b'C');
 /// An entry in the registry's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Replaces the map with its next version.
+    /// Replaces the map with a later version.
     SetMap(ClusterMap),
     /// Changes disks and volumes.
     Amend(Vec<Amendment>),
@@ -105,7 +105,8 @@ impl Registry {
 
     fn set_map(&mut self, state: &mut dyn State, map: ClusterMap) -> Result<(), BadMap> {
         if map != self.map {
-            if map.version != self.map.version + 1 {
+            // It skips versions only if it was made from a map that this registry has lost.
+            if map.version <= self.map.version {
                 return Err(BadMap::Outdated(self.map.version));
             }
             check_successor(&self.map, &map).map_err(BadMap::Invalid)?;

@@ -40,19 +40,34 @@ const MAX_PAGE_EXTENTS: usize = 1024;
 const MAX_PAGE_BYTES: usize = 256 << 10;
 
 /// Begins the tail of `file`. Bytes that are `moved` here from its entry were in every version.
-pub fn begin(state: &mut dyn State, file: FileId, tail: Tail, moved: Option<Extent>) {
+pub fn begin(
+    state: &mut dyn State,
+    file: FileId,
+    tail: Tail,
+    moved: Option<Extent>,
+) -> Result<(), Fault> {
     assert_eq!(file.home(), tail.id.home(), "a tail is kept at its file's home");
     TAIL_OF.put(state, &file, &tail.id);
     FILE_OF.insert(state, &tail.id, &file);
-    if let Some(extent) = moved {
-        extend(state, Time::ZERO, tail, extent);
-    }
+    moved.map_or(Ok(()), |extent| extend(state, Time::ZERO, tail, extent))
 }
 
 /// Adds `extent`, with which `tail` ends.
-pub fn extend(state: &mut dyn State, time: Time, tail: Tail, extent: Extent) {
+///
+/// Others are in its place only if the shard of the file's entry has lost their appends, as in a restore.
+pub fn extend(state: &mut dyn State, time: Time, tail: Tail, extent: Extent) -> Result<(), Fault> {
     assert!((1..=tail.len).contains(&extent.size()), "an extent is a part of its tail");
+    let mut lost = Vec::new();
+    for row in after(state, tail.id, tail.len - extent.size()) {
+        let (end, other) = row?;
+        if end.saturating_sub(other.size()) >= tail.len {
+            break;
+        }
+        lost.push(end);
+    }
+    lost.into_iter().for_each(|end| EXTENTS.delete(state, &(tail.id, end)));
     EXTENTS.insert(state, &(tail.id, tail.len), &Appended { extent, key: tail.key, time });
+    Ok(())
 }
 
 /// The id of the tail of `file`, unless it has none or is purged.

@@ -221,14 +221,8 @@ impl Shard {
                 self.leases.end_claim(state, dir, &name);
                 dirs::amend(state, time, offset, dir, name, entry, Removed)
             }
-            Effect::BeginTail(file, tail, moved) => {
-                tails::begin(state, file, tail, moved);
-                Ok(())
-            }
-            Effect::Extend(tail, extent) => {
-                tails::extend(state, time, tail, extent);
-                Ok(())
-            }
+            Effect::BeginTail(file, tail, moved) => tails::begin(state, file, tail, moved),
+            Effect::Extend(tail, extent) => tails::extend(state, time, tail, extent),
             Effect::Lease(on, grant) => {
                 self.leases.set(state, on, grant);
                 Ok(())

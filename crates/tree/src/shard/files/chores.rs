@@ -226,10 +226,10 @@ impl Files {
         &mut self,
         state: &mut dyn State,
         region: RegionId,
-        number: u64,
+        (number, file): (u64, FileId),
     ) -> Result<(), Fault> {
         let chore = self.counted_chore(state, region, number)?;
-        if let Some(chore) = chore.filter(|chore| chore.kind == ChoreKind::Copy) {
+        if let Some(chore) = chore.filter(|it| it.file == file && it.kind == ChoreKind::Copy) {
             self.leave_backlog(state, region, &chore);
             self.change_queue(state, region, |queue| queue.lost_files += 1);
             CHORES.put(state, &(region, number), &Chore { kind: ChoreKind::CopyLost, ..chore });

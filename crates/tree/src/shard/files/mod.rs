@@ -264,8 +264,8 @@ impl Files {
             Task::Purge(files) => {
                 files.into_iter().try_for_each(|file| self.purge(state, now, file))?
             }
-            Task::Lost(region, numbers) => {
-                numbers.into_iter().try_for_each(|number| self.note_lost(state, region, number))?;
+            Task::Lost(region, chores) => {
+                chores.into_iter().try_for_each(|chore| self.note_lost(state, region, chore))?;
             }
             Task::Found(files) => {
                 for file in files {

@@ -1,0 +1,111 @@
+//! Replica sets of the primary come back from a backup. What they have lost must not harm what is done afterwards.
+
+use std::time::Duration;
+
+use tidewater_consensus::memory::Image;
+use tidewater_lab::cluster::{Cluster, Node, Shape};
+use tidewater_lab::sim::Death;
+use tidewater_protocol::node::{BadMap, SetMap, Vouch};
+use tidewater_protocol::{ClusterMap, GroupId, NodeKind, ShardId};
+
+use crate::appending::append;
+use crate::{EAST, Outcome, WEST, check, pass_s, shape};
+
+type Backup = Vec<(Node, Image)>;
+
+fn back_up(cluster: &Cluster, nodes: Vec<Node>) -> Backup {
+    nodes.into_iter().map(|node| (node.clone(), cluster.meta_disks(node.id).image())).collect()
+}
+
+async fn restore(cluster: &Cluster, backup: Backup) {
+    let nodes: Vec<_> = backup.iter().map(|(node, _)| node.clone()).collect();
+    for (node, image) in backup {
+        node.machine.stop(Death::PowerCut);
+        cluster.meta_disks(node.id).restore(image);
+    }
+    nodes.iter().for_each(Node::start);
+    pass_s(6).await;
+    for node in nodes {
+        cluster.observer.call(node.machine.name(), &Vouch).await.unwrap();
+    }
+    pass_s(6).await;
+}
+
+async fn rebuild_the_west(cluster: &Cluster) -> Outcome {
+    let learners = cluster.nodes(WEST, NodeKind::Meta);
+    learners.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+    learners.iter().for_each(|node| cluster.meta_disks(node.id).restore(Image::default()));
+    learners.iter().for_each(Node::start);
+    cluster.until_caught_up().await
+}
+
+/// The diverged region goes on reporting its copies of the lost files, whose chores had the same numbers.
+#[test]
+fn new_files_are_not_taken_for_copied() {
+    check(0..2, shape(2, 3), async |shelf| {
+        let (cluster, voters) = (shelf.cluster, shelf.cluster.nodes(EAST, NodeKind::Meta));
+        let backup = back_up(cluster, voters.clone());
+        shelf.nodes(WEST).iter().for_each(|node| node.machine.set_paused(true));
+        shelf.add(EAST, 12).await?;
+        shelf.client(WEST).sync().await.unwrap();
+        voters.iter().for_each(|node| node.machine.stop(Death::Kill));
+        shelf.nodes(WEST).iter().for_each(|node| node.machine.set_paused(false));
+        pass_s(10).await;
+        restore(cluster, backup).await;
+        shelf.files.borrow_mut().clear();
+        shelf.add(EAST, 12).await?;
+        pass_s(15).await;
+        rebuild_the_west(cluster).await
+    });
+}
+
+#[test]
+fn the_registry_gets_back_the_map_that_the_nodes_go_by() {
+    check(0..2, shape(2, 3), async |shelf| {
+        let cluster = shelf.cluster;
+        let backup = back_up(cluster, cluster.nodes(EAST, NodeKind::Meta));
+        for hours in [48, 49] {
+            let retention = Duration::from_hours(hours);
+            cluster.set_map(ClusterMap { retention, ..cluster.map() }).await?;
+        }
+        pass_s(3).await;
+        restore(cluster, backup).await;
+        rebuild_the_west(cluster).await?;
+        let (admin, map) = (cluster.operator().await?, cluster.map());
+        let offer = async |version| {
+            let call = SetMap(ClusterMap { version, ..map.clone() });
+            admin.call_leader(GroupId::Registry, &call).await.unwrap()
+        };
+        assert_eq!(offer(0).await, Err(BadMap::Outdated(map.version)));
+        assert_eq!(offer(map.version + 1).await, Ok(()));
+        Ok(())
+    });
+}
+
+/// The file was moved, so its extents are in one set and its length in the other.
+#[test]
+fn appends_take_the_place_of_those_that_were_lost() {
+    check(0..2, Shape { sets: 2, ..shape(1, 3) }, async |shelf| {
+        let (cluster, client) = (shelf.cluster, shelf.client(EAST));
+        let caller = cluster.caller(EAST).await?;
+        caller.mkdir_on("/home", ShardId(0)).await?;
+        caller.mkdir_on("/away", ShardId(1)).await?;
+        append(shelf, EAST, "/home/log", b"one ").await;
+        append(shelf, EAST, "/home/log", b"two ").await;
+        client.rename("/home/log", "/away/log").await.unwrap();
+        cluster.until_at_rest().await?;
+        pass_s(1).await;
+        let backup = back_up(cluster, cluster.voters(ShardId(1).into()));
+        for _ in 0..4 {
+            append(shelf, EAST, "/away/log", b"lost ").await;
+        }
+        restore(cluster, backup).await;
+        let mut expected = b"one two ".to_vec();
+        for line in ["3 ", "and four ", "fiv ", "six! ", "seven "] {
+            append(shelf, EAST, "/away/log", line.as_bytes()).await;
+            expected.extend(line.as_bytes());
+            assert_eq!(client.get("/away/log").await.unwrap(), expected);
+        }
+        Ok(())
+    });
+}
