@@ -9,4 +9,4 @@
 **Test.** The script.
 
 **Cost.** Up to four lookups a second for a file that stays open, falling to one a minute while it does not grow, and 256 a second for a mount at most. So `sendfile` alone sees the first append after a long quiet late, which is [845](845-sendfile-lags.md).
-To look each second would take 800,000 lookups a second from 40,000 mounts with 20 open files each. A descriptor that shows a draft is not watched.
+To look each second would take 800,000 lookups a second from 40,000 mounts with 20 open files each. For a descriptor that shows a draft, see [836](836-reader-of-a-draft-misses-appends.md).

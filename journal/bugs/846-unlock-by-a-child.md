@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Limits.** A file that a living child of the holder still has open is saved by that child's close, as the documents say. To save it sooner would show half the output of each job that was started under a lock.
+
+**A hole.** An open file description's `fcntl` lock outlives the process that took it. Its close by another process saved nothing first. It now does, as for `flock`.
+Test: `the_close_of_a_lock_that_has_outlived_its_taker_saves_first`.

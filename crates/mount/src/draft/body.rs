@@ -97,6 +97,12 @@ impl Body {
         })
     }
 
+    /// The same for the bytes of a version that is not its base.
+    pub fn fetch_from(&self, version: Arc<Base>, offset: u64, saved_len: u64) -> Fetch {
+        let (client, spooled) = (self.client.clone(), Bytes::new());
+        Fetch { client, base: Some(version), offset, saved_len, spooled }
+    }
+
     /// Finds the base's entry, if that is yet to be done. Once the file has been moved and the retention has passed,
     /// nothing leads there.
     pub fn find_base(&self) -> Option<impl Future<Output = ()> + use<>> {
@@ -170,7 +176,7 @@ impl Base {
         }
     }
 
-    fn pin_if_found(&self, client: &Client) {
+    pub fn pin_if_found(&self, client: &Client) {
         if let Some(Entry::File(file)) = self.found.get().map(|found| &found.value.entry) {
             self.pin(client, file.id);
         }

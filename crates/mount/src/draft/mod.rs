@@ -5,11 +5,12 @@
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` keeps those that are local.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
-//! `reading`, `names`, `attributes` and `locking` are the calls that do not write bytes. `lines` and `pending` are what outages do to a log.
+//! `reading`, `following`, `names`, `attributes` and `locking` are the calls that do not write bytes. `lines` and `pending` are what outages do to a log.
 //! `occupancy` keeps the directory of a new file.
 
 mod attributes;
 mod body;
+mod following;
 mod lines;
 mod locking;
 mod long_write;
@@ -42,7 +43,7 @@ use reading::Readers;
 use save::Unsettled;
 pub use spool::Room;
 pub use table::Desk;
-use tidewater_client::{Claim, Found, No, Timed};
+use tidewater_client::{Claim, Found, No, Stat, Timed};
 use tidewater_protocol::Entry;
 use upload::Upload;
 
@@ -219,7 +220,8 @@ impl Draft {
     pub fn attributes(&self) -> Attributes {
         let outline = self.outline.lock();
         let has_name = outline.place.is_some() && !outline.is_displaced;
-        Attributes { has_name, ..Attributes::new(self.ino, outline.stat) }
+        let stat = Stat { size: outline.shown_size(), ..outline.stat };
+        Attributes { has_name, ..Attributes::new(self.ino, stat) }
     }
 
     pub fn size(&self) -> u64 {

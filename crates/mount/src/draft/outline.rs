@@ -1,6 +1,7 @@
 //! All that is known of a draft but for its bytes: its attributes, which version it follows, and what has
 //! changed since. From that follows how it is saved.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,7 @@ use tidewater_client::{
 use tidewater_protocol::permissions::{after_write, changed_access, changed_times};
 use tidewater_protocol::{Access, File, ShardId, Times};
 
+use super::Base;
 use crate::caller::Caller;
 use crate::error::Result;
 use crate::inodes::Place;
@@ -75,6 +77,8 @@ pub struct Outline {
     pub own_end: Option<u64>,
     /// Whether others' bytes have come after that, which a log's writer must not write over.
     pub is_overtaken: bool,
+    /// A version that others have appended to, if the draft's readers may follow those appends and its writers may not.
+    pub longer: Option<Arc<Base>>,
     /// How long the draft was when it was opened, or last saved.
     pub saved_len: u64,
     pub unsaved: Option<Unsaved>,
@@ -138,6 +142,7 @@ impl Outline {
             truncates_exactly: false,
             own_end: None,
             is_overtaken: false,
+            longer: None,
             saved_len: 0,
             unsaved: None,
             being_saved: None,
@@ -186,7 +191,7 @@ impl Outline {
     }
 
     pub fn follow(&mut self, origin: Origin) {
-        self.origin = origin;
+        (self.origin, self.longer) = (origin, None);
         self.seen = self.version();
         if let Some(version) = self.version() {
             (self.stat.id, self.stat.inherited) =
@@ -202,6 +207,21 @@ impl Outline {
             Origin::Free => None,
             Origin::Claimed(version) | Origin::Saved(version) => Some(version),
         }
+    }
+
+    /// Whether `version` is its own with more bytes on the end, and it has no changes that those would hide.
+    pub fn is_extended_by(&self, version: Version) -> bool {
+        let extends = |own: Version| own.id == version.id && own.size < version.size;
+        !self.is_dirty() && self.version().is_some_and(extends)
+    }
+
+    /// What is read in place of the draft, if anything.
+    pub fn longer_version(&self) -> Option<&Arc<Base>> {
+        self.longer.as_ref().filter(|it| self.is_extended_by(it.version))
+    }
+
+    pub fn shown_size(&self) -> u64 {
+        self.longer_version().map_or(self.stat.size, |it| it.version.size)
     }
 
     /// Whether the cluster is known to list its file.

@@ -1,38 +1,32 @@
-//! Reading a draft, and following the appends that others make to its file.
+//! Reading a draft.
 //!
 //! Where a log's unsaved bytes will lie is not known, since another machine's may come first. So a read that reaches
 //! them saves them. If that fails it gets them all the same, and is refused later if they have not stayed there.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidewater_protocol::Entry;
 
-use super::{Base, Draft, Origin, Work};
-use crate::changes::Stamp;
+use super::body::Fetch;
+use super::following::{FOLLOW_TIMEOUT, Following};
+use super::{Draft, Work};
 use crate::error::{Error, Result};
 use crate::fs::Handle;
-use crate::inodes::stat_of_found;
 use crate::procfs::Pid;
-
-/// As for the reader of a saved version: how long the length is trusted, and how long an answer is waited for.
-const TRUST_LENGTH_FOR: Duration = Duration::from_millis(500);
-const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Who has a draft open.
 #[derive(Default)]
 pub struct Readers {
     /// The open files that can only read, and those that can write, with the processes that opened them.
-    reading: HashSet<Handle>,
-    writing: HashMap<Handle, Pid>,
-    last_followed: Option<(Instant, Stamp)>,
+    pub(super) reading: HashSet<Handle>,
+    pub(super) writing: HashMap<Handle, Pid>,
+    pub(super) following: Following,
     /// Those that have been given unsaved bytes of a log.
     early: HashSet<Handle>,
     /// Those of them whose bytes are now elsewhere.
     misled: HashSet<Handle>,
-    /// Whether `sendfile` or a mapping has had the kernel cache its last page, and the least length that it had then.
+    /// Whether `sendfile` or a mapping has had the kernel cache a page, and the least length at which that was the last.
     is_cached: bool,
     cached_end: Option<u64>,
 }
@@ -83,8 +77,10 @@ impl Draft {
         len: u32,
     ) -> Result<Bytes> {
         let end = offset.saturating_add(len.into());
-        if end > self.size() {
-            self.follow_appends().await;
+        self.readers.lock().following.note_read();
+        if end > self.shown_size() {
+            // The kernel reads into its cache only up to the length that it has been told.
+            self.follow_for(is_direct.then_some(thread)).await?;
         }
         // The kernel lets a read run beside a truncation.
         let mut work = self.between_writes(thread).await;
@@ -99,19 +95,19 @@ impl Draft {
         if self.readers.lock().misled.contains(&handle) || work.is_outdated {
             return Err(Error::CONFLICT);
         }
-        let size = self.size();
-        if !is_direct && end > size {
+        let size = self.shown_size();
+        if !is_direct {
             let Readers { is_cached, cached_end, .. } = &mut *self.readers.lock();
-            (*is_cached, *cached_end) = (true, Some(size.min(cached_end.unwrap_or(size))));
+            let ends = cached_end.iter().copied().chain((end > size).then_some(size));
+            (*is_cached, *cached_end) = (true, ends.min());
         }
-        let len = size.saturating_sub(offset).min(len.into());
-        let fetch = work.body.begin_read(offset, len).await.map_err(|_| Error::GONE)?;
+        let fetch = self.begin_read(&work, offset, len.into()).await.map_err(|_| Error::GONE)?;
         // The wait has no limit, and a rename that waited behind it would keep the kernel's locks on directories.
         drop(work);
         self.desk.outages.ride_out(thread, || fetch.finish()).await
     }
 
-    /// Whether the kernel has ever cached its last page.
+    /// Whether the kernel has ever cached one of its pages.
     pub fn is_cached(&self) -> bool {
         self.readers.lock().is_cached
     }
@@ -124,10 +120,18 @@ impl Draft {
     /// One try to read a byte.
     pub async fn byte_at(&self, offset: u64) -> Option<Bytes> {
         let work = self.work.lock().await;
-        let len = self.size().saturating_sub(offset).min(1);
-        let fetch = work.body.begin_read(offset, len).await.ok()?;
+        let fetch = self.begin_read(&work, offset, 1).await.ok()?;
         drop(work);
         fetch.finish().await.ok()
+    }
+
+    async fn begin_read(&self, work: &Work, offset: u64, len: u64) -> Result<Fetch> {
+        let within = |size: u64| size.saturating_sub(offset).min(len);
+        let longer = self.outline.lock().longer_version().cloned();
+        match longer {
+            Some(it) => Ok(work.body.fetch_from(it.clone(), offset, within(it.version.size))),
+            None => work.body.begin_read(offset, within(self.size())).await,
+        }
     }
 
     /// Makes sure that its saved bytes can be found, whatever becomes of its name.
@@ -144,45 +148,5 @@ impl Draft {
         let reaches = outline.stat.size.min(end) > outline.saved_len && outline.only_grows();
         drop(outline);
         reaches && work.failure.is_none() && self.is_dirty() && self.writers.lock().is_log()
-    }
-
-    /// For `fstat`, by which `tail -f` sees that a file has grown.
-    pub async fn follow_for_readers(&self) {
-        if !self.readers.lock().reading.is_empty() {
-            self.follow_appends().await;
-        }
-    }
-
-    /// Takes in what others have appended. A writer that is not a log's must meet that as a conflict instead.
-    async fn follow_appends(&self) {
-        let may_follow = || {
-            let is_unwritten = self.readers.lock().writing.is_empty();
-            self.is_listed() && !self.is_dirty() && (is_unwritten || self.writers.lock().is_log())
-        };
-        let Some(place) = self.place() else { return };
-        let is_due = self.readers.lock().last_followed.is_none_or(|(at, stamp)| {
-            at.elapsed() >= TRUST_LENGTH_FOR || self.desk.changes.may_include(&place, stamp)
-        });
-        if !is_due || !may_follow() {
-            return;
-        }
-        let stamp = self.desk.changes.stamp();
-        let found = self.desk.client.with_timeout(FOLLOW_TIMEOUT).lookup(&place).await;
-        self.readers.lock().last_followed = Some((Instant::now(), stamp));
-        let (Ok(found), Ok(mut work)) = (found, self.work.try_lock()) else { return };
-        let Entry::File(file) = &found.value.entry else { return };
-        let version = file.version();
-        let own = self.outline.lock().version();
-        let is_longer = own.is_some_and(|it| it.id == version.id && it.size < version.size);
-        if is_longer && work.failure.is_none() && may_follow() {
-            let (mut outline, stat) = (self.outline.lock(), stat_of_found(&found));
-            outline.overtaken(version.size);
-            outline.follow(Origin::Saved(version));
-            (outline.saved_len, outline.is_overwrite) = (version.size, false);
-            (outline.stat.times, outline.stat.ctime) = (stat.times, stat.ctime);
-            outline.stat.as_of = stat.as_of;
-            work.body.reset(Some(Base::found(version, place, found.clone())));
-            work.upload.restart(version.size);
-        }
     }
 }

@@ -460,7 +460,8 @@ impl Draft {
             let has_bytes = self.size() > from && work.failure != Some(Error(libc::ENOSPC));
             self.keep_unsaved(Some(&mut work.body.spool).filter(|_| has_bytes), from, why).await;
         } else if let Some(place) = self.place().filter(|_| !self.is_dirty()) {
-            self.desk.inodes.lock().retire(self.ino, place, self.attributes().stat);
+            let stat = self.outline.lock().stat;
+            self.desk.inodes.lock().retire(self.ino, place, stat);
         }
         // Only the end of the mount leaves anyone to be told.
         work.failure = Some(Error(libc::ENOTCONN));

@@ -226,7 +226,11 @@ impl FileSystem {
         let closer = held_here.first().and_then(|_| self.desk.processes.thread(thread));
         let may_end_with_handle = |held: &Lock, process| match held.owner {
             Owner::Flock(_) => true,
-            Owner::Record(other) => other != owner && held.process == process,
+            // One that has outlived the process that took it belongs to the open file.
+            Owner::Record(other) => {
+                other != owner
+                    && (held.process == process || self.desk.processes.has_ended(held.process))
+            }
         };
         if let Some(closer) = closer
             && let Some(held) = (held_here.iter())

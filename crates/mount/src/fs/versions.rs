@@ -36,7 +36,7 @@ const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
 /// `tail -F` waits for a file to change by calling `fstat`, and takes a name that keeps its inode number for the same
 /// file. Only an error makes it open the name again. So `fstat` gives one once it has found the file rewritten this
 /// many times, half a second or more apart, with no read in between. A guess at what no reader of the old version does.
-const MAX_IDLE_LOOKS: u8 = 3;
+pub const MAX_IDLE_LOOKS: u8 = 3;
 
 /// The bits of a mode that let somebody write.
 const ANY_WRITE: u16 = 0o222;
@@ -251,9 +251,19 @@ impl FileSystem {
         let _ = tokio::time::timeout(self.client.timeout(), drop_it).await;
     }
 
+    /// Looks for appends to a draft that `sendfile` or a mapping has read. Those go by the kernel's length.
+    pub(super) async fn follow_draft(&self, draft: &Draft) -> Result<()> {
+        draft.follow_appends().await?;
+        let _alone = self.lock_length(draft.ino).await?;
+        match draft.take_untold_growth() {
+            Some(old_end) => self.show_draft_from(draft, old_end).await,
+            None => Ok(()),
+        }
+    }
+
     async fn show_draft_from(&self, draft: &Draft, first_changed: u64) -> Result<()> {
         self.drop_pages(draft.ino, first_changed).await?;
-        let Some(last) = draft.size().checked_sub(1) else { return Ok(()) };
+        let Some(last) = draft.shown_size().checked_sub(1) else { return Ok(()) };
         let is_read = self.files.all().iter().any(|it| it.ino == draft.ino && it.can_read());
         let byte = if is_read { draft.byte_at(last).await } else { None };
         // A zero will do if nobody can read the page.

@@ -12,6 +12,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::FileSystem;
+use super::files::Open;
+use crate::error::Result;
 use crate::inodes::Ino;
 
 /// How often the open files are gone through. With the time for which a length is trusted, that is under a second.
@@ -48,18 +50,30 @@ impl FileSystem {
                 }
                 _ = rounds.tick() => {
                     for ino in self.choose_due(&mut watches, MAX_LOOKS - looks.len()) {
-                        looks.push(async move { (fs.follow(ino, false).await, ino).1 });
+                        looks.push(async move { (fs.look_at(ino).await, ino).1 });
                     }
                 }
             }
         }
     }
 
+    async fn look_at(&self, ino: Ino) -> Result<()> {
+        match self.inode(ino)?.draft {
+            // A draft bypasses the page cache, so only one that is cached all the same has readers that do not ask.
+            Some(draft) if draft.is_cached() => self.follow_draft(&draft).await,
+            Some(draft) => draft.keep_trail().await,
+            None => self.follow(ino, false).await,
+        }
+    }
+
     /// Brings the `watches` up to date, and takes at most `count` of those that have been due the longest.
     fn choose_due(&self, watches: &mut HashMap<Ino, Watch>, count: usize) -> Vec<Ino> {
         let (now, open) = (Instant::now(), self.files.all());
-        let sizes: HashMap<_, _> =
-            open.iter().filter_map(|it| Some((it.ino, it.reading()?.size()))).collect();
+        let size = |it: &Open| match it.draft() {
+            Some(draft) => it.can_read().then(|| draft.shown_size()),
+            None => Some(it.reading()?.size()),
+        };
+        let sizes: HashMap<_, _> = open.iter().filter_map(|it| Some((it.ino, size(it)?))).collect();
         watches.retain(|ino, it| sizes.contains_key(ino) || it.looked_at.is_none());
         let longest = LONGEST_PAUSE.min(self.client.map().retention / LOOKS_IN_RETENTION);
         let mut due = Vec::new();

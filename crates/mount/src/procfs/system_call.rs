@@ -156,6 +156,11 @@ impl Window {
         self.may_be_in(OPENING_CALLS)
     }
 
+    /// Whether the thread is seen to wait in `lseek`.
+    pub fn is_seeking(&self) -> bool {
+        self.registers().and_then(|it| number(&it)) == Some(libc::SYS_lseek)
+    }
+
     /// Whether the thread closes a descriptor by a call that does not say how that went. Nothing if
     /// its call cannot be seen. This blocks for as long as the thread is in `exec`.
     pub fn closes_in_passing(&self) -> Option<bool> {

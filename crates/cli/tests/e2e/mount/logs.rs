@@ -236,6 +236,63 @@ const TWO_REGIONS: &str = "--regions 2 --storage-nodes 3 --shards 8";
 
 /// All have the log open before the cut, and share one draft.
 #[test]
+fn a_reader_beside_a_writer_follows_appends_by_any_call_and_after_a_move() {
+    Machine::new().python(
+        r#"
+        def by_sendfile(fd):
+            with open(os.memfd_create("copy"), "rb") as copy:
+                return os.pread(copy.fileno(), os.sendfile(copy.fileno(), fd, 0, 1 << 20), 0)
+
+        ways = by_sendfile, lambda fd: os.pread(fd, 1 << 20, 0), lambda fd: os.pread(fd, os.fstat(fd).st_size, 0)
+        old, new, readers = noise(1, 5000), noise(2, 5000), []
+        for n, (way, writer, moves) in enumerate((a, b, c) for a in ways for b in ("itself", "closed", "open") for c in (0, 1)):
+            write(f"b/{n}", old)
+            fd = kept = os.open(f"a/{n}", os.O_RDWR | os.O_APPEND * (writer == "itself"))
+            if writer != "itself":
+                fd = os.open(f"a/{n}", os.O_RDONLY)
+            assert way(fd) == old
+            writer == "closed" and os.close(kept), moves and os.rename(f"b/{n}", f"b/{n}.1")
+            with open(f"b/{n}.1" if moves else f"b/{n}", "ab") as file:
+                file.write(new)
+            readers.append((way, fd, kept if writer == "open" else None))
+        for way, fd, kept in readers:
+            eventually(lambda: way(fd) != old)
+            assert way(fd) == old + new
+            if kept:
+                # What the reader has followed is still a conflict to the writer.
+                with raises(errno.ESTALE):
+                    os.pwrite(kept, b"x", len(old)), os.fsync(kept)
+        "#,
+    );
+}
+
+#[test]
+fn a_reader_beside_a_writer_waits_for_the_length_and_learns_of_a_rewrite() {
+    Machine::new().python(
+        r#"
+        def is_stale():
+            try:
+                os.fstat(fd)
+            except OSError as error:
+                return error.errno == errno.ESTALE
+
+        write("b/f", b"1")
+        with open("a/f", "ab"):
+            fd = os.open("a/f", os.O_RDONLY)
+        with open("b/f", "ab") as file:
+            file.write(b"2")
+        voters = [it["pid"] for it in nodes() if it["role"] == "meta"]
+        [os.kill(it, signal.SIGSTOP) for it in voters]
+        reading = ThreadPoolExecutor().submit(os.pread, fd, 1, 1)
+        time.sleep(3), [os.kill(it, signal.SIGCONT) for it in voters]
+        assert reading.result() == b"2"
+        write("b/f", b"3"), eventually(is_stale)
+        assert os.pread(fd, 9, 0) == b"12"
+        "#,
+    );
+}
+
+#[test]
 fn what_becomes_of_a_line_in_a_cut_depends_on_whether_its_writer_was_told() {
     Machine::up(TWO_REGIONS, &["a", "b --region west"]).python(
         r#"

@@ -113,6 +113,26 @@ fn an_update_whose_bytes_are_out_of_reach_gives_up() {
 }
 
 #[test]
+fn a_seek_to_an_end_that_is_out_of_reach_gives_up_and_lets_a_rename_go_on() {
+    with_a_file(
+        r#"
+        fd, _ = os.open("b/f", os.O_RDONLY), signal.alarm(120)
+        storage = [it["pid"] for it in nodes() if it["role"] == "storage"]
+        os.read(fd, 1)
+        # The mount must not learn of the append before the outage.
+        os.kill(mount, signal.SIGSTOP)
+        with open("a/f", "ab") as file:
+            file.write(contents)
+        [os.kill(it, signal.SIGKILL) for it in storage]
+        time.sleep(1), os.kill(mount, signal.SIGCONT)
+        with raises(errno.EAGAIN):
+            os.lseek(fd, 0, os.SEEK_END)
+        os.rename("b/f", "b/g")
+        "#,
+    );
+}
+
+#[test]
 fn an_open_file_that_another_mount_has_moved_outlasts_the_retention() {
     Machine::up(&format!("{ONE_REGION} --retention 8s"), &["a", "b"]).python(
         r#"

@@ -1,0 +1,175 @@
+//! Following the appends that others make to a draft's file, as the reader of a saved version does.
+//!
+//! A draft with nothing unsaved takes them in. But a writer that is not a log's must meet them as a conflict. While there is
+//! one the draft stays on its version, and a longer one is only read in its place.
+
+use std::time::{Duration, Instant};
+
+use tidewater_client::{Error as ClientError, FileId, Found, Inode, Located, Time, Timed, Version};
+use tidewater_protocol::Entry;
+
+use super::{Base, Draft, Origin};
+use crate::changes::Stamp;
+use crate::error::{Error, Result};
+use crate::inodes::{Place, stat_of_found};
+use crate::procfs::Pid;
+
+/// As for the reader of a saved version: how long the length is trusted, and how long a call waits that must answer.
+const TRUST_LENGTH_FOR: Duration = Duration::from_millis(500);
+pub const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Following {
+    /// When the last look for appends that was answered began.
+    looked_at: Option<(Instant, Stamp)>,
+    /// Where and when the file was last found.
+    trail: Option<(Inode, Place, Time)>,
+    /// How many looks since the last read have found the file rewritten.
+    idle_looks: u8,
+    /// The length from which it has grown, if the kernel may not have heard of that.
+    grown_from: Option<u64>,
+}
+
+impl Following {
+    pub fn note_read(&mut self) {
+        self.idle_looks = 0;
+    }
+}
+
+impl Draft {
+    /// The length that its readers find.
+    pub fn shown_size(&self) -> u64 {
+        self.outline.lock().shown_size()
+    }
+
+    pub fn may_follow(&self) -> bool {
+        let has_reader = !self.readers.lock().reading.is_empty();
+        self.is_listed() && !self.is_dirty() && (has_reader || self.may_take_in())
+    }
+
+    fn may_take_in(&self) -> bool {
+        let is_unwritten = self.readers.lock().writing.is_empty();
+        is_unwritten || self.writers.lock().is_log()
+    }
+
+    /// A `reader` takes the length for the end of the file, so it waits for the true one. Any other call goes on without.
+    pub async fn follow_for(&self, reader: Option<Pid>) -> Result<()> {
+        match reader {
+            Some(thread) => self.desk.outages.ride_out(thread, || self.follow_appends()).await?,
+            None => _ = tokio::time::timeout(FOLLOW_TIMEOUT, self.follow_appends()).await,
+        }
+        Ok(())
+    }
+
+    /// Fails if nobody writes to it, and so many `looks` in a row have found its file rewritten. That is for `tail -F`.
+    pub fn require_in_use(&self, looks: u8) -> Result<()> {
+        let readers = self.readers.lock();
+        let is_idle = readers.writing.is_empty() && readers.following.idle_looks >= looks;
+        if is_idle { Err(Error::CONFLICT) } else { Ok(()) }
+    }
+
+    /// Where the bytes begin that it has followed since the last call.
+    pub fn take_untold_growth(&self) -> Option<u64> {
+        self.readers.lock().following.grown_from.take()
+    }
+
+    /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.
+    pub async fn follow_appends(&self) -> Result<()> {
+        self.look(true).await
+    }
+
+    /// Only looks where the file is. Once it has been moved and the retention has passed, nothing else leads there.
+    pub async fn keep_trail(&self) -> Result<()> {
+        self.look(false).await
+    }
+
+    async fn look(&self, follows: bool) -> Result<()> {
+        let (place, own, as_of) = {
+            let outline = self.outline.lock();
+            (outline.place.clone(), outline.version(), outline.stat.as_of)
+        };
+        let (Some(place), Some(own)) = (place, own) else { return Ok(()) };
+        let (looked_at, trail) = {
+            let following = &self.readers.lock().following;
+            (following.looked_at, following.trail.clone().filter(|it| it.0 == own.inode))
+        };
+        let (place, since) = trail.map_or((place, as_of), |(_, place, since)| (place, since));
+        let is_due = looked_at.is_none_or(|(at, stamp)| {
+            at.elapsed() >= TRUST_LENGTH_FOR || self.desk.changes.may_include(&place, stamp)
+        });
+        if !is_due || !self.may_follow() {
+            return Ok(());
+        }
+        let began = (Instant::now(), self.desk.changes.stamp());
+        let newest = self.locate((&place, since), own, None).await?;
+        if let Some(Located { found, place: Some((dir, name)) }) = newest.clone() {
+            self.readers.lock().following.trail =
+                Some((own.inode, Place { dir, name }, found.time));
+        }
+        if !follows {
+            return Ok(());
+        }
+        let is_rewritten =
+            newest.as_ref().and_then(|it| version_of(&it.found)).is_some_and(|it| it.id != own.id);
+        let last = match is_rewritten {
+            true => self.locate((&place, since), own, Some(own.id)).await?,
+            false => newest,
+        };
+        if let Some(last) = &last {
+            self.take_in(&place, &last.found).await;
+        }
+        let following = &mut self.readers.lock().following;
+        following.looked_at = Some(began);
+        following.idle_looks = following.idle_looks.saturating_add(1) * u8::from(is_rewritten);
+        Ok(())
+    }
+
+    async fn locate(
+        &self,
+        (place, since): (&Place, Time),
+        own: Version,
+        only: Option<FileId>,
+    ) -> Result<Option<Located>> {
+        // A draft's time is too late if a lock's grant has found its file elsewhere.
+        for since in [since, Time::ZERO] {
+            match self.desk.client.locate((place.dir, &place.name), since, own.inode, only).await {
+                Ok(located) => return Ok(Some(located)),
+                Err(ClientError::No(..) | ClientError::Forbidden) => {}
+                Err(_) => return Err(Error::OUT_OF_REACH),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn take_in(&self, place: &Place, found: &Timed<Found>) {
+        let is_news = |version: &Version| {
+            let outline = self.outline.lock();
+            outline.is_extended_by(*version) && outline.shown_size() < version.size
+        };
+        let Some(version) = version_of(found).filter(is_news) else { return };
+        let mut work = self.work.lock().await;
+        if work.failure.is_some() || !is_news(&version) {
+            return;
+        }
+        let (old_size, may_take_in) = (self.shown_size(), self.may_take_in());
+        self.readers.lock().following.grown_from.get_or_insert(old_size);
+        let base = Base::found(version, place.clone(), found.clone());
+        let (mut outline, stat) = (self.outline.lock(), stat_of_found(found));
+        if !may_take_in {
+            base.pin_if_found(&outline.client);
+            outline.longer = Some(base.into());
+            return;
+        }
+        outline.overtaken(version.size);
+        outline.follow(Origin::Saved(version));
+        (outline.saved_len, outline.is_overwrite) = (version.size, false);
+        (outline.stat.times, outline.stat.ctime) = (stat.times, stat.ctime);
+        outline.stat.as_of = stat.as_of;
+        work.body.reset(Some(base));
+        work.upload.restart(version.size);
+    }
+}
+
+fn version_of(found: &Timed<Found>) -> Option<Version> {
+    if let Entry::File(file) = &found.value.entry { Some(file.version()) } else { None }
+}
