@@ -194,6 +194,8 @@ impl Desk {
     /// Begins to set right the leases that an outage has left too wide or too narrow.
     pub fn tend_locks(&self) {
         for locks in self.locks.all() {
+            // One that had closed the file before it ended has sent no word of that.
+            locks.table.lock().forget_processes(|it| self.processes.has_ended(it));
             let stats = self.stats.clone();
             self.runtime.spawn(async move { locks.tend(&stats).await });
         }

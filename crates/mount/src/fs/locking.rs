@@ -14,7 +14,7 @@ use super::{FileSystem, Handle};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::locks::{Answer, END, FileLocks, Lock, Owner, cannot_ask};
-use crate::procfs::Pid;
+use crate::procfs::{Life, Pid};
 
 /// The kernel tells of a last close only after it has returned, so a lock that went with it lingers. A call that
 /// must not wait gives it this long. Guesses: `flock` locks always end so, and `fcntl` locks seldom do.
@@ -232,12 +232,12 @@ impl FileSystem {
                     && (held.process == process || self.desk.processes.has_ended(held.process))
             }
         };
-        if let Some(closer) = closer
+        if let Some(closer) = &closer
             && let Some(held) = (held_here.iter())
                 .filter(|held| may_end_with_handle(held, closer.process))
                 .min_by_key(|held| held.since)
         {
-            self.save_before_close(&closer, open, held.since).await;
+            self.save_before_close(closer, open, held.since).await;
         }
         // Another thread may lock through another descriptor once this one has decided to close, as SQLite's do, and
         // nothing shows how long ago that was. To keep such a lock does no harm, and it ends with its own descriptor.
@@ -247,6 +247,9 @@ impl FileSystem {
         };
         let is_chosen = |held: &Lock| held.owner == Owner::Record(owner) && was_held(held);
         let _ = self.give_up((thread, false), open, is_chosen, (0, END)).await;
+        if let Some(dead) = closer.filter(|it| !matches!(it.life, Life::Running | Life::Doomed)) {
+            locks.table.lock().forget_processes(|it| it == dead.process);
+        }
     }
 
     pub(super) async fn unlock_at_release(&self, handle: Handle, open: &Open) {

@@ -122,6 +122,12 @@ impl Table {
         self.0.iter_mut().for_each(|held| held.is_closed |= held.handle == handle);
     }
 
+    /// The lock of an open file outlives the processes that have `ended`, whose ids may then go to strangers.
+    pub fn forget_processes(&mut self, ended: impl Fn(Pid) -> bool) {
+        let ids = self.0.iter_mut().flat_map(|held| [&mut held.process, &mut held.opener]);
+        ids.filter(|id| ended(**id)).for_each(|id| *id = 0);
+    }
+
     /// What a lease must cover for the chosen locks, and for one that is `wanted`.
     pub fn ranges(&self, is_chosen: impl Fn(&Lock) -> bool, wanted: Option<&Lock>) -> Ranges {
         let chosen = self.0.iter().filter(|held| is_chosen(held));
