@@ -71,9 +71,9 @@ impl Scout {
         place: &Place,
         changes: &Changes,
     ) -> Option<Answer> {
-        let mut trail = match trail.filter(|trail| self.goes_on(trail, place)) {
-            Some(trail) => trail,
-            None => self.trace(caller, place, changes.stamp()).await?,
+        let mut trail = match trail {
+            Some(trail) if self.goes_on(caller, &trail, place).await => trail,
+            _ => self.trace(caller, place, changes.stamp()).await?,
         };
         let (_, answer) = trail.steps.pop_front()?;
         // The kernel knows of its own changes, and would take an older answer for a newer change.
@@ -86,32 +86,39 @@ impl Scout {
         Some(answer)
     }
 
-    fn goes_on(&self, trail: &Trail, place: &Place) -> bool {
+    async fn goes_on(&self, caller: &Caller, trail: &Trail, place: &Place) -> bool {
         trail.steps.front().is_some_and(|(next, _)| next == place)
-            && self.call_in(&trail.window).is_some_and(|call| call == trail.call)
+            && self.call_in(caller, &trail.window).await.is_some_and(|call| call == trail.call)
     }
 
     /// The system call that the caller is in, if that can be read now.
-    pub fn call_of(&self, caller: &Caller) -> Option<SystemCall> {
-        self.call_in(&caller.window()?)
+    pub async fn call_of(&self, caller: &Caller) -> Option<SystemCall> {
+        self.call_in(caller, &caller.window()?).await
     }
 
     /// The caller's system call, if that writes by a path. An answer rests on this, so it waits for its turn to read.
     pub async fn writing_call_of(&self, caller: &Caller) -> Option<WritingCall> {
         let window = self.is_on.then(|| caller.window())??;
         let registers = window.if_writing().await?;
+        if !caller.is_trusted() {
+            return window.writing_call_within(PATIENCE, registers).await;
+        }
         let _reading = tokio::time::timeout(PATIENCE, self.readers.acquire()).await.ok()?;
         window.writing_call(&registers)
     }
 
-    fn call_in(&self, window: &Window) -> Option<SystemCall> {
+    async fn call_in(&self, caller: &Caller, window: &Window) -> Option<SystemCall> {
+        // Another user could make that wait for ever on purpose.
+        if self.is_on && !caller.is_trusted() {
+            return window.call_in_time().await;
+        }
         let _reading = self.readers.try_acquire().ok()?;
         window.call()
     }
 
     async fn trace(&self, caller: &Caller, from: &Place, stamp: Stamp) -> Option<Trail> {
         let window = caller.window()?;
-        let call = self.call_in(&window)?;
+        let call = self.call_in(caller, &window).await?;
         let routes = routes(&call.paths, from.name.as_bytes());
         if routes.iter().all(|names| names.len() == 1) {
             return None;

@@ -16,7 +16,7 @@ use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Place, number_of};
-use crate::procfs::{Grip, Pid, tick};
+use crate::procfs::{Grip, Pid, SystemCall, tick};
 use crate::steps::{Steps, judge, note_outage, outwait_doubt, require_current, trace, up_to};
 use crate::visits::Visit;
 use crate::walks::Walked;
@@ -63,9 +63,9 @@ impl FileSystem {
             return found;
         }
         let may_be_last =
-            || self.scout.call_of(caller).is_none_or(|call| call.may_end_at(place.name.as_bytes()));
+            |call: Option<SystemCall>| call.is_none_or(|it| it.may_end_at(place.name.as_bytes()));
         let is_glimpse = match grip_of(caller).await {
-            Grip::ByPathOnly if may_be_last() => false,
+            Grip::ByPathOnly if may_be_last(self.scout.call_of(caller).await) => false,
             Grip::Unseen => true,
             _ => return found,
         };

@@ -32,6 +32,10 @@ const MAX_SLEEP_PAUSES: usize = 5000;
 static MEMORY_READERS: Semaphore = Semaphore::const_new(256);
 const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
 
+/// The same for paths, whose directory the kernel may have locked meanwhile.
+static PATH_READERS: Semaphore = Semaphore::const_new(256);
+const PATH_PATIENCE: Duration = Duration::from_millis(250);
+
 /// The flag of `pwritev2` that makes a write go to its offset in spite of `O_APPEND`.
 const RWF_NOAPPEND: usize = 0x20;
 
@@ -94,6 +98,12 @@ pub struct SystemCall {
 }
 
 impl SystemCall {
+    fn read(thread: Pid, registers: String) -> Option<SystemCall> {
+        let path = |&position: &usize| text_at(thread, argument(&registers, position)?);
+        let paths = path_arguments(number(&registers)?).iter().map(path).collect::<Option<_>>()?;
+        Some(SystemCall { registers, paths })
+    }
+
     /// Whether it is a rename whose paths end in these names.
     pub fn renames(&self, source: &[u8], target: &[u8]) -> bool {
         let last_names = self.paths.iter().map(|path| {
@@ -124,21 +134,33 @@ impl Window {
 
     /// Nothing if the mount may not trace the thread. This can block, if the thread's memory does.
     pub fn call(&self) -> Option<SystemCall> {
-        let registers = self.registers()?;
-        let path = |&position: &usize| self.text_at(argument(&registers, position)?);
-        let paths = path_arguments(number(&registers)?).iter().map(path).collect::<Option<_>>()?;
-        Some(SystemCall { registers, paths })
+        SystemCall::read(self.thread, self.registers()?)
+    }
+
+    /// Like [`Window::call`], but it gives up on memory that is slow.
+    pub async fn call_in_time(&self) -> Option<SystemCall> {
+        let (thread, registers) = (self.thread, self.registers()?);
+        read_aside(&PATH_READERS, PATH_PATIENCE, move || SystemCall::read(thread, registers)).await
     }
 
     /// The call that has these `registers`, if it writes by a path. Like [`Window::call`], this can block.
     pub fn writing_call(&self, registers: &str) -> Option<WritingCall> {
         let (action, positions) = writing_action(registers)?;
         let action = match number(registers)? {
-            libc::SYS_openat2 => Action::of_open(self.flags_at(argument(registers, 2)?)?)?,
+            libc::SYS_openat2 => Action::of_open(flags_at(self.thread, argument(registers, 2)?)?)?,
             _ => action,
         };
-        let path = |&position: &usize| self.text_at(argument(registers, position)?);
+        let path = |&position: &usize| text_at(self.thread, argument(registers, position)?);
         Some(WritingCall { action, paths: positions.iter().map(path).collect::<Option<_>>()? })
+    }
+
+    /// Like [`Window::writing_call`], but it gives up on memory that takes longer than `patience`.
+    pub async fn writing_call_within(
+        self,
+        patience: Duration,
+        registers: String,
+    ) -> Option<WritingCall> {
+        read_aside(&PATH_READERS, patience, move || self.writing_call(&registers)).await
     }
 
     /// The registers of a thread that may be in a call which writes by a path. This reads none of its memory.
@@ -193,12 +215,9 @@ impl Window {
         match number(&registers)? {
             libc::SYS_write | libc::SYS_pwrite64 => Some((count as u64, true)),
             libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
-                let (turn, thread) = (MEMORY_READERS.try_acquire().ok()?, self.thread);
-                let (tell, told) = oneshot::channel();
-                let read = move || drop((tell.send(total_len(thread, base, count)), turn));
-                std::thread::Builder::new().spawn(read).ok()?;
-                let len = tokio::time::timeout(MEMORY_PATIENCE, told).await.ok()?.ok()??;
-                Some((len, count == 1))
+                let thread = self.thread;
+                let read = move || total_len(thread, base, count);
+                Some((read_aside(&MEMORY_READERS, MEMORY_PATIENCE, read).await?, count == 1))
             }
             _ => None,
         }
@@ -268,32 +287,43 @@ impl Window {
         }
         None
     }
+}
 
-    /// The flags of the `open_how` at `address`.
-    fn flags_at(&self, address: usize) -> Option<i32> {
-        let (mut flags, thread) = ([0; 8], nix::unistd::Pid::from_raw(self.thread.cast_signed()));
-        let remote = RemoteIoVec { base: address, len: flags.len() };
-        process_vm_readv(thread, &mut [IoSliceMut::new(&mut flags)], &[remote]).ok()?;
-        Some(u64::from_ne_bytes(flags) as i32)
-    }
+/// The flags of the `open_how` at `address`.
+fn flags_at(thread: Pid, address: usize) -> Option<i32> {
+    let (mut flags, thread) = ([0; 8], nix::unistd::Pid::from_raw(thread.cast_signed()));
+    let remote = RemoteIoVec { base: address, len: flags.len() };
+    process_vm_readv(thread, &mut [IoSliceMut::new(&mut flags)], &[remote]).ok()?;
+    Some(u64::from_ne_bytes(flags) as i32)
+}
 
-    /// Touches only the pages that the kernel has just read the same text from.
-    fn text_at(&self, address: usize) -> Option<Vec<u8>> {
-        let (mut text, mut page) = (Vec::new(), [0; PAGE_BYTES]);
-        let thread = nix::unistd::Pid::from_raw(self.thread.cast_signed());
-        while text.len() < PAGE_BYTES {
-            let base = address.checked_add(text.len())?;
-            let rest = &mut page[base % PAGE_BYTES..];
-            let remote = RemoteIoVec { base, len: rest.len() };
-            process_vm_readv(thread, &mut [IoSliceMut::new(rest)], &[remote]).ok()?;
-            let end = rest.iter().position(|&byte| byte == 0);
-            text.extend_from_slice(&rest[..end.unwrap_or(rest.len())]);
-            if end.is_some() {
-                return Some(text);
-            }
+/// Reads a caller's memory on a thread that nothing else needs.
+async fn read_aside<T: Send + 'static>(
+    readers: &'static Semaphore,
+    patience: Duration,
+    read: impl FnOnce() -> Option<T> + Send + 'static,
+) -> Option<T> {
+    let (turn, (tell, told)) = (readers.try_acquire().ok()?, oneshot::channel());
+    std::thread::Builder::new().spawn(move || drop((tell.send(read()), turn))).ok()?;
+    tokio::time::timeout(patience, told).await.ok()?.ok()?
+}
+
+/// Touches only the pages that the kernel has just read the same text from.
+fn text_at(thread: Pid, address: usize) -> Option<Vec<u8>> {
+    let (mut text, mut page) = (Vec::new(), [0; PAGE_BYTES]);
+    let thread = nix::unistd::Pid::from_raw(thread.cast_signed());
+    while text.len() < PAGE_BYTES {
+        let base = address.checked_add(text.len())?;
+        let rest = &mut page[base % PAGE_BYTES..];
+        let remote = RemoteIoVec { base, len: rest.len() };
+        process_vm_readv(thread, &mut [IoSliceMut::new(rest)], &[remote]).ok()?;
+        let end = rest.iter().position(|&byte| byte == 0);
+        text.extend_from_slice(&rest[..end.unwrap_or(rest.len())]);
+        if end.is_some() {
+            return Some(text);
         }
-        None
     }
+    None
 }
 
 /// The sum of the lengths in a thread's list of buffers. This blocks for as long as its memory does.
