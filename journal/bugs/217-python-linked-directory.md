@@ -9,3 +9,5 @@
 **Test.** `python-data-set-leaves-out-a-linked-directory.py`, `test_find_goes_through_links_and_rm_does_not`.
 
 **Cost.** One more request for each `find`.
+
+**A hole.** A recursive `put` made an empty directory of a local link to one. It now enters the link, unless it is given a `maxdepth` or a list: `test_a_recursive_put_goes_through_local_links`.

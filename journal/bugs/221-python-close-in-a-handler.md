@@ -9,3 +9,6 @@
 **Test.** `python-close-in-a-signal-handler-hangs.py`.
 
 **Cost.** A lock for each `write`.
+
+**A hole.** A handler that closed or wrote a compressed file while its compressor was at work had a garbled file saved. That raises too now, and so does the close after any write that was cut short:
+`test_a_handler_that_interrupts_a_compressor_garbles_no_file`.

@@ -12,3 +12,7 @@
 
 **A hole.** A path was left out of the restore if only a directory further above it was named. Now any counts, in Python unless a link lies between:
 `test_one_rm_of_a_directory_and_something_deep_in_it_is_one_removal`, and another case of that script.
+
+**Another.** The paths were compared as they were spelt, so `d/a` was not below `/d`, nor in Python `/d/./a`. Both now are, with a case in each of those tests.
+
+**Limit.** A path that comes to the directory by a link or by `..` still counts as a removal of its own. `restore` of that path brings it back.

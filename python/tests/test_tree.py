@@ -138,7 +138,7 @@ def test_one_rm_of_a_directory_and_something_deep_in_it_is_one_removal(fs, clust
     files = {f"{home}/d/a/b/1": b"1", f"{home}/d/a/b/2": b"2"}
     fs.pipe(files | {f"{home}/outside": b""})
     fs.symlink(home, f"{home}/d/a/up")
-    fs.rm([f"{home}/d", f"{home}/d/a/b/1", f"{home}/d/a/up/outside"], recursive=True)
+    fs.rm([f"{home}/{it}" for it in ("d", "d/a/b/1", "d/./a/b/2", "d/a/up/outside")], recursive=True)
     assert fs.ls(home) == []
     cluster.run("restore", f"{home}/d")
     assert fs.cat(list(files)) == files
@@ -178,6 +178,16 @@ def test_find_goes_through_links_and_rm_does_not(fs, tree):
         assert below(tree, fs.find(tree, follow_links=False))[:2] == ["dir/a", "dir/deep/b"]
         if maxdepth is None:
             fs.symlink("../dir", f"{tree}/set/linked")
+
+
+@pytest.mark.parametrize("source", ["set/", "set/*", "link/"])
+def test_a_recursive_put_goes_through_local_links(fs, home, tmp_path, source):
+    for name in "set/a", "real/b", "real/deep/c":
+        (tmp_path / name).parent.mkdir(exist_ok=True), (tmp_path / name).write_text(name)
+    for link, target in ("set/linked", "real"), ("real/deep/back", "real"), ("link", "set"):
+        (tmp_path / link).symlink_to(tmp_path / target)
+    fs.put(f"{tmp_path}/{source}", f"{home}/", recursive=True, mode="create")
+    assert below(home, fs.find(home)) == ["a", "linked/b", "linked/deep/c"]
 
 
 def test_a_move_keeps_the_very_file(fs, tree):

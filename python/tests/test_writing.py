@@ -335,6 +335,24 @@ def test_a_file_in_a_cache_is_saved_by_its_close_and_not_by_a_dying_wrapper(
             assert file.read() == b"new"
 
 
+@pytest.mark.parametrize("handler", [lambda it: it.close(), lambda it: it.write(b"x")])
+def test_a_handler_that_interrupts_a_compressor_garbles_no_file(fs, path, handler):
+    def interrupt(frame, event, called):
+        if event == "c_return" and called.__name__ == "compress":
+            handler(file)
+
+    file = fs.open(path, "wb", compression="gzip")
+    with pytest.raises(RuntimeError, match="reentrant"):
+        sys.setprofile(interrupt)
+        try:
+            file.write(os.urandom(1 << 20))
+        finally:
+            sys.setprofile(None)
+    with pytest.raises(OSError):
+        file.close()
+    assert fs.cat(path) == b"old"
+
+
 @pytest.mark.parametrize("region", ["east", "west"])
 @pytest.mark.parametrize("how", ["taken", "directory", "moved", "closed", "sticky", "open"])
 def test_a_transaction_foresees_what_would_fail_it(cluster, fs, home, path, how, region):

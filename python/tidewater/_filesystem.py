@@ -329,8 +329,11 @@ class TidewaterFileSystem(AbstractFileSystem):
         rpath: Path,
         callback: Callback = DEFAULT_CALLBACK,
         mode: str = "overwrite",
+        targets: dict[str, str] | None = None,
         **_: Any,
     ) -> None:
+        if targets is not None:
+            targets[os.path.abspath(lpath)] = self._strip_protocol(rpath)
         if os.path.isdir(lpath):
             return self._copy_dir(rpath, os.stat(lpath).st_mode)
         take_target(os.path.abspath(lpath), self._strip_protocol(rpath))
@@ -397,7 +400,15 @@ class TidewaterFileSystem(AbstractFileSystem):
             super().pipe(path, value, **options)
 
     @in_steps
-    def put(self, lpath: Any, rpath: Any, *arguments: Any, **options: Any) -> None:
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Callback = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
         """Copies local files in. No link below `rpath` is followed."""
         if cause := cause_of_cached_close():
             # The cache would go on serving these halves.
@@ -405,7 +416,22 @@ class TidewaterFileSystem(AbstractFileSystem):
                 os.remove(half)
             raise object_to_silence(cause, rpath[0])
         with self._up_to_date(rpath), copying(self._strip_protocol(rpath)):
-            super().put(lpath, rpath, *arguments, **options)
+            targets: dict[str, str] = {}
+            super().put(lpath, rpath, recursive, callback, maxdepth, targets=targets, **options)
+            if recursive and maxdepth is None and not isinstance(lpath, list):
+                # fsspec makes an empty directory of a local link to one.
+                for link in filter(os.path.islink, list(targets)):
+                    self._put_below(link, targets, options)
+
+    def _put_below(self, local: str, targets: dict[str, str], options: dict[str, Any]) -> None:
+        """Copies what `local` holds that has no target yet, unless it is a directory on its own path."""
+        if not os.path.isdir(local) or any(os.path.samefile(local, it) for it in _above(local)):
+            return
+        for name in sorted(os.listdir(local)):
+            if (below := os.path.join(local, name)) not in targets:
+                target = posixpath.join(targets[local], name)
+                self.put_file(below, target, targets=targets, **options)
+                self._put_below(below, targets, options)
 
     @in_steps
     def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
@@ -494,7 +520,7 @@ class TidewaterFileSystem(AbstractFileSystem):
 
         def goes_along(path: str) -> bool:
             above = []
-            while posixpath.basename(path) not in ("", ".", ".."):
+            while posixpath.basename(path) not in ("", ".."):
                 above.append(path := posixpath.dirname(path))
                 if path in named:
                     return all(map(is_directory, above))
@@ -565,6 +591,11 @@ class TidewaterFileSystem(AbstractFileSystem):
 
     def chmod(self, path: Path, mode: int) -> None:
         self._client.chmod(self._strip_protocol(path), mode)
+
+
+def _above(local: str) -> Iterator[str]:
+    while (parent := os.path.dirname(local)) != local:
+        yield (local := parent)
 
 
 def _before_pattern(path: str) -> str:

@@ -264,18 +264,39 @@ class Compressing(io.BufferedIOBase):
 
     def __init__(self, file: FileWriter | CachedWriter, compress: Callable[[], BinaryIO]) -> None:
         self._file = file
+        self._is_in_call = self._is_cut_short = False
         self._compressor = compress()
 
     def writable(self) -> bool:
         return True
 
     def write(self, data: Any) -> int:
-        return self._compressor.write(data)
+        self._check_idle()
+        if self.closed:
+            raise ValueError("I/O operation on closed file")
+        memoryview(data).release()  # A wrong type spoils nothing.
+        try:
+            self._is_in_call = True
+            return self._compressor.write(data)
+        except BaseException:
+            self._is_cut_short = True
+            raise
+        finally:
+            self._is_in_call = False
 
     def close(self) -> None:
+        self._check_idle()
         with self._file:
             super().close()
             self._compressor.close()
+            if self._is_cut_short:
+                frame = unwinding_frame()
+                raise object_to_silence(exception_in(frame) if frame else None, self._file.path)
+
+    def _check_idle(self) -> None:
+        """In the middle of a write, the compressor has bytes that the file has not."""
+        if self._is_in_call:
+            raise RuntimeError(f"reentrant call inside a write of {self._file.path}")
 
     def __del__(self) -> None:
         if not (self.closed or self._file.closed):

@@ -45,6 +45,8 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 8) as c:
     check("named", "`tidewater rm -r` of some entries and then their directory")
     make("deep", FILES), c.run("rm", "-r", "/deep/z/1", "/deep/a/b/c", "/deep")
     check("deep", "`tidewater rm -r` of some entries and then a directory far above them")
+    make("spelt", FILES), c.run("rm", "-r", "spelt/z/1", "./spelt/a", "/spelt")
+    check("spelt", "`tidewater rm -r` of paths that are spelt in several ways")
 
     time.sleep(max(0, interrupted + 32 - time.monotonic()))  # The pause is what is tested.
     shell("rm -r twice"), check("twice", "two runs of `rm -r`")

@@ -110,10 +110,12 @@ pub struct Rm {
 
 impl Rm {
     pub async fn run(self, options: &Options) -> Result<()> {
-        let named: HashSet<_> = self.paths.iter().map(PathBuf::as_path).collect();
+        let from_root = |path: &Path| Path::new("/").join(path);
+        let named: HashSet<_> = self.paths.iter().map(|path| from_root(path)).collect();
         for_each(options, &self.paths, async |client, path| {
             // If a directory above it goes too, a restore of that must bring it back.
-            let below = path.ancestors().take_while(|it| it.file_name().is_some());
+            let whole = from_root(path);
+            let below = whole.ancestors().take_while(|it| it.file_name().is_some());
             let mut above = below.filter_map(|it| it.parent());
             let bulk = above.any(|it| named.contains(it)).then_some(Bulk::Surely);
             let removed = match self.recursive {
