@@ -8,7 +8,7 @@
 was told. A log that waits to be saved is saved first.
 
 **A hole in the first fix.** An append made the mount forget, so `job > tmp; echo end >> tmp; mv tmp final` published only the last line (`failed-save-then-append-and-mv.py`).
-If nobody heard of the failure, the refusal now outlasts appends. It also holds for a file that appends have created under a name that was free.
+If nobody heard of the failure, the refusal now outlasts appends. It also holds for a file that appends have created under a name that was free, until that file is removed (`file-made-anew-cannot-be-moved.py`).
 
 **Test.** `failed-save-then-mv-replaces-a-good-file.py`.
 

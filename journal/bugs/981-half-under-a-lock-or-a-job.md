@@ -16,4 +16,7 @@ Only the job knows which run it is in, and it says so by its exit status. 815 de
 
 We considered extending 815's rule for a sleeping job from `SIGKILL` to every signal, and did not build it. A job may send `SIGTERM` and fall asleep, and its worker then write all its output in a handler and raise the signal again. That output would be lost.
 
-**Test.** The script, which is expected to fail.
+**Why none for a broken pipe.** A filter that keeps a copy of its stream must leave that when its reader has had enough ([603](603-tee-and-head.md)). A program that converts its input and prints a report of each piece
+makes the same calls with the same lengths, and the mount never sees what went down the pipe. So its half file is saved too: `half-is-saved-when-a-pipe-breaks.py`.
+
+**Test.** The two scripts, which are expected to fail.

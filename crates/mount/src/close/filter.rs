@@ -12,6 +12,9 @@ const READ_AHEAD_BYTES: u64 = 64 << 10;
 /// By what factor the two may differ. At least one write has gone down the pipe, and either may be a write ahead.
 const MAX_RATIO: u64 = 2;
 
+/// The names of GNU awk. It ignores SIGPIPE, and sends it to itself once a write to its output has failed.
+const SELF_SIGNALLERS: [&str; 2] = ["awk", "gawk"];
+
 #[derive(Clone, Copy)]
 pub struct Filter {
     process: Pid,
@@ -39,6 +42,7 @@ impl Filter {
         // Of several threads, any may be the one that closes the file.
         let may_have_printed = || {
             dead.has_siblings
+                || SELF_SIGNALLERS.iter().any(|name| processes.is_named(dead.id, name))
                 || processes.window(dead.id).and_then(|it| it.has_died_printing()) != Some(false)
         };
         dead.fatal_signal == Some(libc::SIGPIPE)

@@ -155,6 +155,14 @@ impl Desk {
         self.changes.note(place);
     }
 
+    /// What appends create there from now on does not follow the bytes that a new file has lost.
+    pub fn note_removed(&self, place: &Place) {
+        let mut outdated = self.outdated.lock();
+        if outdated.get(place).is_some_and(|it| it.version.is_none()) {
+            outdated.remove(place);
+        }
+    }
+
     /// Refuses to publish a version that a failed close was to replace. `job > tmp && mv tmp final` hears of
     /// no close, and would put an empty file in the place of a good one.
     pub async fn require_not_outdated(&self, place: &Place) -> Result<()> {
