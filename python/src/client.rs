@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidewater_client::{Client as Connected, ClusterFile, Error, Result};
+use tidewater_client::{Client as Connected, ClusterFile, Error, RegionId, Result};
 
 use crate::errors::{about, value_or_error};
 use crate::info::{self, Info};
@@ -143,9 +143,10 @@ impl Client {
         call(py, &path, self.writing(py, &path)?.chmod(path.as_bytes(), mode)).map(drop)
     }
 
-    /// For the reads that prepare a write at `path`.
-    fn catch_up(&self, py: Python<'_>, path: OsString) -> PyResult<()> {
-        call(py, &path, self.writing(py, &path)?.catch_up())
+    /// For the reads that prepare a write at `path`. False in the primary, which is never behind.
+    fn catch_up(&self, py: Python<'_>, path: OsString) -> PyResult<bool> {
+        let client = self.writing(py, &path)?;
+        call(py, &path, client.catch_up()).map(|()| client.region() != RegionId::PRIMARY)
     }
 
     fn sync(&self, py: Python<'_>) -> PyResult<()> {

@@ -129,6 +129,19 @@ def test_a_region_that_is_cut_off_reads_and_refuses_writes(cluster, home, path):
         cluster.dev("heal")
 
 
+def test_a_directory_that_is_there_need_not_be_made_in_a_cut(cluster, home):
+    west = fsspec.filesystem("tidewater", region="west", timeout=3)
+    until_served(west.sync)
+    cluster.dev("cut", "west")
+    try:
+        until_served(lambda: west.ls(home))
+        west.makedirs(home, exist_ok=True)
+        refused = errno_of(lambda: west.makedirs(f"{home}/new", exist_ok=True))
+        assert refused in (errno.ETIMEDOUT, errno.EROFS)
+    finally:
+        cluster.dev("heal")
+
+
 def test_a_job_waits_until_its_files_are_in_a_second_region(cluster, fs, home, path):
     west = fsspec.filesystem("tidewater", region="west", timeout=3)
     # It is coded on six of the seven nodes, so without two it can be read but not copied.

@@ -93,14 +93,18 @@ class TidewaterFileSystem(AbstractFileSystem):
         return self._client.without_links_in_last(depth_below_target(path))
 
     @contextmanager
-    def _up_to_date(self, path: Any) -> Iterator[None]:
-        """For a write at `path` that goes by what it reads: this region's past must not decide."""
+    def _up_to_date(self, path: Any) -> Iterator[bool]:
+        """For a write at `path` that goes by what it reads: this region's past must not decide.
+
+        Gives whether it had to catch up, so that earlier reads may be out of date.
+        """
+        has_moved_on = False
         if _caught_up.get() is not self._client and path != []:
             first = path[0] if isinstance(path, list) else path
-            self._client.catch_up(self._strip_protocol(first))
+            has_moved_on = self._client.catch_up(self._strip_protocol(first))
         before = _caught_up.set(self._client)
         try:
-            yield
+            yield has_moved_on
         finally:
             _caught_up.reset(before)
 
@@ -467,23 +471,30 @@ class TidewaterFileSystem(AbstractFileSystem):
         if not exist_ok:
             return self.mkdir(path)
         # Libraries call this before each file. A read is cheaper than a mkdir that says "exists".
-        with self._up_to_date(path), before_write():
-            if not self.isdir(path):
+        with before_write():
+            if not self._is_made(path):
                 name = self._strip_protocol(path)
                 self._writer_of(name).make_dir_all(name, _masked(0o777))
 
-    def _make_parents(self, path: Path) -> None:
-        parent = self._parent(path)
+    def _is_made(self, path: Path) -> bool:
+        """Whether a directory is there. A no is for the primary to confirm, by making it."""
         try:
-            self.makedirs(parent, exist_ok=True)
-        except FileExistsError:
-            # A file is in the way. The call that follows says so, with the right errno.
-            pass
+            if not self.isdir(path):
+                return False
+            with self._up_to_date(path) as has_moved_on:
+                return not has_moved_on or self.isdir(path)
+        except PermissionError:
+            return False
         except OSError as error:
-            # A file may be opened in an outage that is over by its close.
-            with before_write():
-                if error.errno != errno.EROFS or not self.isdir(parent):
-                    raise
+            # Readers call `makedirs` too, and they go on in a cut.
+            if error.errno != errno.EROFS:
+                raise
+            return True
+
+    def _make_parents(self, path: Path) -> None:
+        # If a file is in the way, the call that follows says so, with the right errno.
+        with suppress(FileExistsError):
+            self.makedirs(self._parent(path), exist_ok=True)
 
     def rmdir(self, path: Path) -> None:
         name = self._strip_protocol(path)
