@@ -9,3 +9,6 @@
 **Test.** `exit-69-after-changes-were-applied.py`, `test_a_call_that_has_changed_something_never_says_that_it_has_not`.
 
 **Cost.** A refused command can take one timeout longer.
+
+**A hole.** Python did not count the directories that it made, so `put` and `copy` of a tree, and `pipe_file` with new parents, gave `EROFS` and left them:
+`test_a_directory_that_a_call_has_made_counts_as_a_change`. The parents that `open` makes are not counted for its `close`, which is another call.

@@ -97,6 +97,20 @@ def test_a_call_that_has_changed_something_never_says_that_it_has_not(cluster, h
     assert number == errno.ETIMEDOUT or until_served(lambda: hasty.cat(f"{home}/short")) == b""
 
 
+@pytest.mark.parametrize("how", ["pipe_file", "put_file", "put"])
+def test_a_directory_that_a_call_has_made_counts_as_a_change(cluster, hasty, home, tmp_path, how):
+    (local := tmp_path / "long").write_bytes(data := bytes(100_000))
+    call = {
+        "pipe_file": lambda: hasty.pipe_file(f"{home}/new/long", data),
+        "put_file": lambda: hasty.put_file(local, f"{home}/new/long"),
+        "put": lambda: hasty.put(str(tmp_path), f"{home}/new", recursive=True),
+    }[how]
+    until_served(lambda: hasty.ls(home))
+    with cluster.paused("storage"):
+        number = errno_of(call)
+    assert number == errno.ETIMEDOUT or until_served(lambda: hasty.ls(home)) == []
+
+
 def test_an_outage_never_looks_like_a_missing_file(cluster, hasty, home, path):
     until_served(lambda: hasty.touch(path))
     calls = [
@@ -134,8 +148,7 @@ def test_a_directory_that_is_there_need_not_be_made_in_a_cut(cluster, home):
     until_served(west.sync)
     cluster.dev("cut", "west")
     try:
-        until_served(lambda: west.ls(home))
-        west.makedirs(home, exist_ok=True)
+        until_served(lambda: west.makedirs(home, exist_ok=True))
         refused = errno_of(lambda: west.makedirs(f"{home}/new", exist_ok=True))
         assert refused in (errno.ETIMEDOUT, errno.EROFS)
     finally:

@@ -317,16 +317,19 @@ class TidewaterFileSystem(AbstractFileSystem):
             self._make_parents(path)
         return FileWriter(self, path, mode, autocommit, source_mode)
 
+    @in_steps
     def touch(self, path: Path, truncate: bool = True, **options: Any) -> None:
         with self._up_to_date(path), before_write():
             super().touch(path, truncate, **options)
 
+    @in_steps
     def pipe_file(
         self, path: Path, value: "ReadableBuffer", mode: str = "overwrite", **_: Any
     ) -> None:
         with self._create(path, mode) as file:
             file.write(value)
 
+    @in_steps
     def put_file(
         self,
         lpath: Path,
@@ -348,6 +351,7 @@ class TidewaterFileSystem(AbstractFileSystem):
                 while piece := source.read(self.blocksize):
                     callback.relative_update(target.write(piece))
 
+    @in_steps
     def cp_file(self, path1: Path, path2: Path, **_: Any) -> None:
         try:
             source = self.open(path1)
@@ -363,6 +367,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         self._make_parents(name)
         # Its owner has yet to fill it.
         self._writer_of(name).make_dir_all(name, _masked(source_mode) | 0o700)
+        note_change()
         # A link may lead out of the target. This region shows it by now, since the write has met it.
         with before_write():
             if depth_below_target(name) and self._type(name, follow=False) == "link":
@@ -455,6 +460,7 @@ class TidewaterFileSystem(AbstractFileSystem):
 
     # Changing the tree.
 
+    @in_steps
     def mkdir(
         self, path: Path, create_parents: bool = True, mode: int | None = None, **_: Any
     ) -> None:
@@ -475,6 +481,7 @@ class TidewaterFileSystem(AbstractFileSystem):
             if not self._is_made(path):
                 name = self._strip_protocol(path)
                 self._writer_of(name).make_dir_all(name, _masked(0o777))
+                note_change()
 
     def _is_made(self, path: Path) -> bool:
         """Whether a directory is there. A no is for the primary to confirm, by making it."""
