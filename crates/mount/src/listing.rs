@@ -1,15 +1,17 @@
 //! An open directory: a snapshot that is read a page at a time, with the reader's own new files among it.
 //!
 //! If the snapshot is pruned while the directory is open, the listing goes on after its last name in a
-//! new one. POSIX allows that: each entry that is there throughout is listed once.
+//! new one. POSIX allows that: each entry that is there throughout is listed once. But a position counts
+//! entries, so a `seekdir` back fails if the new snapshot has other names on the way.
 
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use tidewater_client::{Client, DirId, Listing, Name, No, Stat, Time};
 
 use crate::draft::Draft;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::inodes::stat_of;
 
 /// What a name in a listing leads to.
@@ -25,6 +27,8 @@ pub struct Cursor {
     /// The drafts that there were when the snapshot was taken.
     drafts: BTreeMap<Name, Arc<Draft>>,
     page: Option<Page>,
+    /// The pages that have been read, by their start: the time of each, and a hash of its names.
+    read: BTreeMap<u64, (Time, u64)>,
 }
 
 struct Page {
@@ -36,7 +40,7 @@ struct Page {
 
 impl Cursor {
     pub fn new(client: Client, dir: DirId) -> Cursor {
-        Cursor { client, dir, drafts: BTreeMap::new(), page: None }
+        Cursor { client, dir, drafts: BTreeMap::new(), page: None, read: BTreeMap::new() }
     }
 
     pub fn is_begun(&self) -> bool {
@@ -48,7 +52,8 @@ impl Cursor {
         self.drafts = drafts;
         let listing = self.client.list_page(self.dir, None).await?;
         let time = listing.time;
-        self.page = Some(self.page(0, None, listing));
+        self.read.clear();
+        self.turn_to(self.page(0, None, listing))?;
         Ok(time)
     }
 
@@ -65,10 +70,22 @@ impl Cursor {
             } else {
                 break;
             };
-            self.page = Some(next);
+            self.turn_to(next)?;
         }
         let page = self.page.as_ref();
         Ok(page.and_then(|it| it.items.get((position - it.start) as usize..)).unwrap_or_default())
+    }
+
+    fn turn_to(&mut self, page: Page) -> Result<()> {
+        let mut hasher = DefaultHasher::new();
+        page.items.iter().for_each(|(name, _)| name.hash(&mut hasher));
+        let (time, names) = (page.listing.time, hasher.finish());
+        let before = *self.read.entry(page.start).or_insert((time, names));
+        if before.0 != time && before.1 != names {
+            return Err(Error(libc::ESTALE));
+        }
+        self.page = Some(page);
+        Ok(())
     }
 
     /// A page of the same snapshot as `other`, or of a new one if that has been pruned.
