@@ -13,6 +13,7 @@ which fails `getcwd` inside it and detaches what is mounted there. A read-only d
 **Test.** `mounts-write-in-another-region-is-answered-from-its-past.py`. `mounts-write-is-told-no-by-a-lagging-lookup.py` compares about 50 cases with a local disk, and tries a cut.
 
 **Cost.** On a writable mount outside the primary, each lookup reads `/proc` once more. A write that fails waits as `sync` does, once or twice; `mkdir -p` does for each directory that exists.
+The kernel keeps the parent directory locked during such a wait, as it does during a write.
 So does one that goes through if its last name is also earlier in its path, or is a link that it opens. `mkdir("d/d")` can give `ESTALE` if the first `d` has just been replaced.
 
 **Limit.** See 952. A program that decides by a read of its own, as `rm` without `-f` does by `stat`, still sees the past.
