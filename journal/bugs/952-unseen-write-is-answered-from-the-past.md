@@ -1,6 +1,7 @@
 # 952: a write that the mount cannot see is told no by its region's past (open)
 
 **Shows.** As 934, where the mount may not trace the caller, has `--no-prefetch`, or is called through an `io_uring` or by a 32-bit program. And in a cut, `mkdir` of a directory that the region shows says `EEXIST`. The audit also saw a `rename` onto one say `EISDIR`, when its source had been moved away.
+A create through a link can also be told `ENOENT`, if the link's target has a name that the region lacks and that is the new name too: the mount takes that miss for the end of the path.
 
 **Cause.** FUSE sends the same lookup for `stat` as for `unlink`. Only the caller's system call tells them apart.
 
