@@ -14,3 +14,6 @@
 
 **A hole.** An open file description's `fcntl` lock outlives the process that took it. Its close by another process saved nothing first. It now does, as for `flock`.
 Test: `the_close_of_a_lock_that_has_outlived_its_taker_saves_first`.
+
+**Another.** So does such a lock whose taker lives, but has closed its own descriptor: the next holder read old bytes. The taker's close now marks the lock as the open file's.
+Test: `the_close_of_a_lock_that_its_living_taker_has_handed_on_saves_first`.

@@ -224,12 +224,15 @@ impl FileSystem {
         let is_held_here = |held: &Lock| held.is_exclusive && held.handle == handle;
         let held_here: Vec<_> = locks.table.lock().all().filter(is_held_here).collect();
         let closer = held_here.first().and_then(|_| self.desk.processes.thread(thread));
+        if let Some(closer) = &closer {
+            locks.table.lock().note_close_by(closer.process, handle, Owner::Record(owner));
+        }
         let may_end_with_handle = |held: &Lock, process| match held.owner {
             Owner::Flock(_) => true,
-            // One that has outlived the process that took it belongs to the open file.
+            // One that has outlived the process that took it, or its close, belongs to the open file.
             Owner::Record(other) => {
-                other != owner
-                    && (held.process == process || self.desk.processes.has_ended(held.process))
+                let is_left = held.outlives_close || self.desk.processes.has_ended(held.process);
+                other != owner && (held.process == process || is_left)
             }
         };
         if let Some(closer) = &closer

@@ -29,6 +29,8 @@ pub struct Lock {
     pub ino: Ino,
     pub opener: Pid,
     pub is_closed: bool,
+    /// Whether it is an `fcntl` lock that its taker's close has left, and so is the open file's and not the process's.
+    pub outlives_close: bool,
     pub process: Pid,
     pub thread: Pid,
     pub first: u64,
@@ -60,6 +62,7 @@ impl Lock {
             ino,
             opener,
             is_closed,
+            outlives_close: false,
             process,
             thread,
             first,
@@ -120,6 +123,12 @@ impl Table {
     /// The locks that were taken through `handle` are about to end, and are nobody's any more.
     pub fn note_closed(&mut self, handle: Handle) {
         self.0.iter_mut().for_each(|held| held.is_closed |= held.handle == handle);
+    }
+
+    /// The `process` closes `handle`, which ends the locks of `owner`. Any other that it took there is the open file's.
+    pub fn note_close_by(&mut self, process: Pid, handle: Handle, owner: Owner) {
+        let stays = |it: &Lock| (it.process, it.handle) == (process, handle) && it.owner != owner;
+        self.0.iter_mut().for_each(|held| held.outlives_close |= stays(held));
     }
 
     /// The lock of an open file outlives the processes that have `ended`, whose ids may then go to strangers.

@@ -378,6 +378,23 @@ fn the_close_of_a_lock_that_has_outlived_its_taker_saves_first() {
 }
 
 #[test]
+fn the_close_of_a_lock_that_its_living_taker_has_handed_on_saves_first() {
+    Machine::new().python(
+        r#"
+        import struct
+        take = lambda fd: fcntl.fcntl(fd, fcntl.F_OFD_SETLKW, struct.pack("hhqqi", fcntl.F_WRLCK, 0, 0, 0, 0))
+        write("a/lock", b"")
+        lock = os.open("a/lock", os.O_RDWR)
+        take(lock)
+        child = Process()
+        os.close(lock), child(f"os.write(create('a/data'), b'1'); os.close({lock})")
+        take(os.open("b/lock", os.O_RDWR))
+        assert holds("b/data", b"1")
+        "#,
+    );
+}
+
+#[test]
 fn what_an_unlock_failed_to_save_does_not_overwrite_the_next_holders_work() {
     Machine::up("--regions 2 --storage-nodes 0 --shards 8", &["a", "b --region west"]).python(
         r#"

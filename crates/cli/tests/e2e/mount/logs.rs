@@ -234,7 +234,6 @@ fn a_reader_gets_every_append_whatever_becomes_of_the_name() {
 
 const TWO_REGIONS: &str = "--regions 2 --storage-nodes 3 --shards 8";
 
-/// All have the log open before the cut, and share one draft.
 #[test]
 fn a_reader_beside_a_writer_follows_appends_by_any_call_and_after_a_move() {
     Machine::new().python(
@@ -292,6 +291,7 @@ fn a_reader_beside_a_writer_waits_for_the_length_and_learns_of_a_rewrite() {
     );
 }
 
+/// All have the log open before the cut, and share one draft.
 #[test]
 fn what_becomes_of_a_line_in_a_cut_depends_on_whether_its_writer_was_told() {
     Machine::up(TWO_REGIONS, &["a", "b --region west"]).python(
