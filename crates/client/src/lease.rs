@@ -8,7 +8,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_net::Task;
 use tidewater_protocol::block::WriteKey;
-use tidewater_protocol::lease::{LIST_CLAIM_AFTER, Lease, Leased, LockRequest, Ranges, TERM};
+use tidewater_protocol::lease::{
+    IsLocked, LIST_CLAIM_AFTER, Lease, Leased, LockRequest, Ranges, TERM,
+};
 use tidewater_protocol::write::{NewContents, NewFile, Op};
 use tidewater_protocol::{DirId, FileId, Inode, LeaseId, Name, No, Time, Version};
 use tokio::time::{Instant, sleep};
@@ -90,6 +92,11 @@ impl Client {
             (request.id, request.turn) = (own.held.lease.id, u64::MAX);
         }
         self.mutate_lease(Op::Lock(request)).await.map(drop)
+    }
+
+    /// Whether an exclusive lock covers any of those bytes. A credential that can only read may ask this.
+    pub async fn is_locked(&self, inode: Inode, ranges: Ranges) -> Result<bool> {
+        Ok(self.call_leader(inode.home().into(), &IsLocked { inode, ranges }).await?.value)
     }
 
     fn lock_request(&self, inode: Inode, wanted: Wanted<'_>) -> LockRequest {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
+use tidewater_protocol::lease::IsLocked;
 use tidewater_protocol::read::{
     Answer, GetExtents, GetLayout, GetTailAt, List, Lookup, StatDir, When,
 };
@@ -48,7 +49,8 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         .on(node, Node::locate)
         .on(node, Node::get_layout)
         .on(node, Node::get_extents)
-        .on(node, Node::get_tail_at);
+        .on(node, Node::get_tail_at)
+        .on(node, Node::is_locked);
 }
 
 impl Node {
@@ -180,6 +182,32 @@ impl Node {
             });
         // A key opens nothing that was appended later.
         Ok(earlier.await?.map(|it| it.map(|it| if it.len < tail.len { it } else { tail })))
+    }
+
+    /// Unlike other reads this goes to the primary, since a lock that has yet to reach this region is held all the same.
+    async fn is_locked(
+        self: Arc<Self>,
+        _: Context,
+        call: IsLocked,
+    ) -> Result<Timed<bool>, Failure> {
+        let home = call.inode.home();
+        if !self.shards.contains(home) {
+            return Err(Failure::Malformed("no such shard".into()));
+        }
+        if !self.is_primary() {
+            let from_afar = async {
+                let answer = self.call_leader(home.into(), &call).await?;
+                self.until_visible(answer.time).await.map(|_| answer)
+            };
+            return self.with_primary(from_afar).await;
+        }
+        self.host.confirm(home.into()).await?;
+        let now = self.now();
+        let answer = self.read(home, |shard, _, time| {
+            Ok(Timed { time, value: shard.is_locked(&call, now.max(time)) })
+        })?;
+        self.seals.want(answer.time);
+        Ok(answer)
     }
 
     /// Reads a row that was written by the time `seen`. It never changes, so only its absence needs

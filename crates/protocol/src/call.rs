@@ -118,6 +118,7 @@ methods! {
     115 GetTailAt: Reader,
     116 Pin: Reader,
     192 NameOpenFiles: Reader,
+    201 IsLocked: Reader,
 
     // Between metadata nodes.
     20 Steps: Meta,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DirId, File, Inode, LeaseId, Name, ShardCount, ShardId, Time};
+use crate::{DirId, File, Inode, LeaseId, Name, ShardCount, ShardId, Time, Timed, call};
 
 /// Others may take a lease that has not been renewed for this long. Until one does, its holder keeps
 /// it. A guess: long enough to sit out a failover many times over, short enough to wait for.
@@ -130,6 +130,17 @@ impl LockRequest {
         }
     }
 }
+
+/// Asks the primary whether a file's exclusive lock covers some bytes, for a credential that cannot take a shared one.
+/// Once it is answered, the caller's region shows all that earlier holders saved.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IsLocked {
+    /// The file. Only those who may open it know this.
+    pub inode: Inode,
+    /// The bytes.
+    pub ranges: Ranges,
+}
+call!(IsLocked => Timed<bool>);
 
 /// Stretches of a file, each as its first and last byte.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -44,7 +44,7 @@ impl FileLocks {
         if self.is_covered(wanted.is_exclusive, &ranges) {
             return Ok(Answer::Granted);
         }
-        answer(self.cover(wanted.is_exclusive, ranges).await, wanted)
+        answer(self.cover(wanted.is_exclusive, ranges).await, client, file, wanted).await
     }
 
     /// Asks whether the primary would grant `wanted`.
@@ -57,7 +57,7 @@ impl FileLocks {
                 Err(error) if error.is(No::Outdated) => self.lose_share(),
                 // Another mount has taken it.
                 Err(error) if error.is(No::LeaseLost) => return Ok(Answer::Taken),
-                outcome => return answer(outcome, wanted),
+                outcome => return answer(outcome, client, file, wanted).await,
             }
         }
     }
@@ -140,8 +140,16 @@ impl FileLocks {
     }
 }
 
-fn answer(outcome: Result<()>, wanted: &Lock) -> Result<Answer> {
+async fn answer(
+    outcome: Result<()>,
+    client: &Client,
+    file: Inode,
+    wanted: &Lock,
+) -> Result<Answer> {
+    // A credential that can only read gets no lease, but can wait for a writer that came first.
+    let has_writer = || client.is_locked(file, Ranges::new([wanted.range_in_primary()]));
     match outcome {
+        Err(Error::Forbidden) if matches!(has_writer().await, Ok(true)) => Ok(Answer::Taken),
         Ok(()) => Ok(Answer::Granted),
         Err(error) if error.is(No::Locked) => Ok(Answer::Taken),
         Err(error) if cannot_ask(&error) && !wanted.is_exclusive => Ok(Answer::Unasked),

@@ -53,6 +53,11 @@ impl Leases {
         Some(Fact::Leased(on, grant))
     }
 
+    pub fn is_locked(&self, inode: Inode, ranges: &Ranges, now: Time) -> bool {
+        let writer = self.grants.get(&Leased::File(inode));
+        writer.is_some_and(|it| it.excludes_at(now) && it.ranges.overlaps(ranges))
+    }
+
     /// A shared lock that has not outlasted its term.
     pub fn share(&self, inode: Inode, id: LeaseId, now: Time) -> Option<Fact> {
         let on = Leased::Share(inode, id);

@@ -27,6 +27,7 @@ mod youngest;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::lease::IsLocked;
 use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::write::{Mutate, Outcome, Removed, RequestId};
@@ -220,6 +221,11 @@ impl Shard {
     /// How many locks and claims a user has here.
     pub fn leases_of(&self, uid: u32) -> usize {
         self.leases.count_of(uid)
+    }
+
+    /// Whether an exclusive lock that has not outlasted its term covers any of those bytes.
+    pub fn is_locked(&self, IsLocked { inode, ranges }: &IsLocked, now: Time) -> bool {
+        self.leases.is_locked(*inode, ranges, now)
     }
 
     /// The term of the last [`Command::LeapReported`], or zero.
