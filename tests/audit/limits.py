@@ -124,7 +124,7 @@ def fill_a_cluster(record):
         c.kill(victim["name"]), shutil.rmtree(victim["data_dir"]), c.start(victim["name"])
         rebuilt = c.attempt("admin", "wait-healthy", "--timeout", f"{PATIENCE}s")
         record.saw("repair-sticks-in-a-full-cluster", "O8", value=rebuilt.returncode, due=0, said=rebuilt.stderr.decode()[-300:])
-        stopped = [node["name"] for node in others[: 1 if rebuilt.returncode else 2]]  # P1 allows two failures, and an unmended one counts
+        stopped = [node["name"] for node in others[:2]]
         c.kill(*stopped)
         compare()
         c.start(*stopped)

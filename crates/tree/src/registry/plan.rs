@@ -60,6 +60,7 @@ impl Survey<'_> {
             plan.rebuild(pool);
             plan.separate(pool);
             plan.place_missing(pool);
+            plan.reserve(pool);
             plan.shed(pool);
             if pool.is_nearly_whole {
                 Geometry::ALL.into_iter().for_each(|geometry| plan.rebalance(pool, geometry));
@@ -234,6 +235,33 @@ impl<'a> Plan<'a> {
         }
     }
 
+    /// Where disks are crowded, keeps the emptiest disk that could stand in for a missing one free of
+    /// moves that can wait. Those would spread its room over all disks, and a large volume might then fit
+    /// on none. A disk that replaces a dead one is there before the grace period ends, so this begins early.
+    fn reserve(&self, pool: &mut Pool) {
+        let Survey { catalog, census, .. } = self.survey;
+        if !pool.members.iter().any(|member| member.fullness > CROWDED) {
+            return;
+        }
+        let region = pool.region;
+        let mut emptiest_first: Vec<_> = pool.members.iter_mut().collect();
+        emptiest_first.sort_by(|a, b| a.fullness.total_cmp(&b.fullness));
+        let is_missing =
+            |&at: &DiskAt| census.heard(at).is_silent() || !census.is_in_last_heartbeat(at);
+        for missing in catalog.disks_in(region).map(|disk| disk.at).filter(is_missing) {
+            let volumes = catalog.load_of(missing.disk).volumes.iter();
+            for site in volumes.filter_map(|&id| catalog.site(id, region)) {
+                let Some(index) = site.disks.iter().position(|&at| at == missing) else { continue };
+                let could_succeed = |at| {
+                    fits(site, index, at) || site.successor(index).is_some_and(|next| next.at == at)
+                };
+                if let Some(member) = emptiest_first.iter_mut().find(|it| could_succeed(it.at)) {
+                    member.is_reserved = true;
+                }
+            }
+        }
+    }
+
     /// Moves volumes off draining disks, and off those that are much fuller than others.
     fn shed(&mut self, pool: &mut Pool) {
         let catalog = self.survey.catalog;
@@ -243,8 +271,12 @@ impl<'a> Plan<'a> {
         // What a crowded disk sheds shows in its use only later, so it sheds one volume at a time.
         let crowded = crowded.map(|member| (member.at, member.fullness - CROWDED_MARGIN, 1));
         for (from, emptier_than, at_once) in draining.chain(crowded).collect::<Vec<_>>() {
+            let can_wait = catalog.disk(from.disk).is_some_and(|disk| !disk.draining);
             let takes = |new: &Member| {
-                new.has_room && new.incoming < MAX_INCOMING && new.fullness < emptier_than
+                new.has_room
+                    && new.incoming < MAX_INCOMING
+                    && new.fullness < emptier_than
+                    && !(can_wait && new.is_reserved)
             };
             if !pool.members.iter().any(takes) {
                 continue;
@@ -271,7 +303,7 @@ impl<'a> Plan<'a> {
         let is_short = pool.is_short(geometry);
         for position in 0..pool.members.len() {
             let to = pool.members[position];
-            let short = is_short(&to) && !to.is_stalled;
+            let short = is_short(&to) && !to.is_stalled && !to.is_reserved;
             if !short || to.fullness > CROWDED - CROWDED_MARGIN || to.incoming >= MAX_INCOMING {
                 continue;
             }

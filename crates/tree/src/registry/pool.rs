@@ -33,6 +33,8 @@ pub(super) struct Member {
     /// Whether repair can.
     pub has_slack: bool,
     pub is_stalled: bool,
+    /// Whether its room is kept for repair, so that it takes no move that can wait.
+    pub is_reserved: bool,
     /// This and `incoming` are as in its [`Load`](super::catalog::Load), plus what the plan adds.
     pub places: [u32; Geometry::ALL.len()],
     pub incoming: u32,
@@ -76,6 +78,7 @@ impl Pool {
                     has_room,
                     has_slack: survey.has_slack(disk.at),
                     is_stalled: report.is_stalled,
+                    is_reserved: false,
                     places: load.places,
                     incoming: load.incoming,
                 }

@@ -597,6 +597,68 @@ fn a_crowded_disk_sheds_one_volume_at_a_time() {
     assert_eq!(world.successors(EAST).len(), 1);
 }
 
+/// Successors here need room for their volume, and one that finds none is stalled after 30 s.
+#[test]
+fn a_disk_that_replaces_a_dead_one_in_a_full_region_keeps_its_room_for_the_repair() {
+    let share = |id: VolumeId| if id.0.is_multiple_of(16) { 10 << 20 } else { 1 << 19 };
+    let used = |world: &World, disk: DiskId| -> u64 {
+        let lists = |site: &Site| site.disks.iter().any(|at| at.disk == disk);
+        world.sites(EAST).filter(|(_, site)| lists(site)).map(|(id, _)| share(id)).sum()
+    };
+    for seed in 0..10 {
+        let mut world = World::new(&[8], 1);
+        world.random = seed;
+        world.run(3);
+        let size =
+            |(&node, disks): (_, &Vec<DiskReport>)| (node, used(&world, disks[0].id) / 95 * 100);
+        let sizes: BTreeMap<NodeId, u64> = world.nodes.iter().map(size).collect();
+        world.fit_new_disks(NodeId(1), 1);
+        let mut failures: BTreeMap<NodeId, u32> = BTreeMap::new();
+        for _ in 0..120 {
+            for (&node, &size) in &sizes {
+                let used = used(&world, world.nodes[&node][0].id);
+                let disk = &mut world.nodes.get_mut(&node).unwrap()[0];
+                (disk.capacity_bytes, disk.used_bytes) = (size, used);
+                disk.room_bytes = (size / 100 * 95).saturating_sub(used);
+                disk.is_stalled = failures.get(&node) >= Some(&30);
+            }
+            world.wait(1);
+            world.apply(Amendment::AcceptDisks(AcceptDisks(world.unaccepted())));
+            let mut failing = BTreeSet::new();
+            for call in world.successors(EAST) {
+                let node = world.catalog.disk(call.disk).unwrap().at.node;
+                if used(&world, call.disk) + share(call.volume) <= sizes[&node] {
+                    world.apply(Amendment::Succeed(call));
+                } else {
+                    failing.insert(node);
+                }
+            }
+            failing.into_iter().for_each(|node| *failures.entry(node).or_default() += 1);
+        }
+        assert_eq!(world.health(EAST).degraded_volumes, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn crowded_disks_shed_to_a_new_one_only_once_the_repair_is_over() {
+    let mut world = World::started(&[8]);
+    world.nodes.values_mut().flatten().for_each(|disk| fill(disk, 95));
+    world.map.care.repair_grace = Duration::from_secs(60);
+    world.silence([1]);
+    world.wait(3);
+    let new = world.add_node(EAST, 1);
+    let is_moving_in = |world: &World| {
+        let mut successors = world.sites(EAST).flat_map(|(_, site)| &site.successors);
+        successors.any(|next| next.at.node == new && !next.rebuilds)
+    };
+    for _ in 0..70 {
+        world.wait(1);
+        assert!(!is_moving_in(&world));
+    }
+    world.run(1);
+    assert!(world.health(EAST).degraded_volumes == 0 && is_moving_in(&world));
+}
+
 #[test]
 fn absurd_sizes_of_disks_do_not_overflow() {
     let mut world = World::started(&[8]);
