@@ -104,7 +104,8 @@ pub fn widens(old: Access, new: Access) -> bool {
     (old.uid, old.gid) != (new.uid, new.gid) || new.mode & !old.mode & !OWNER_BITS != 0
 }
 
-fn without_privileges(mode: u16) -> u16 {
+/// `mode` without the bits that let a program run as its owner or its group.
+pub fn without_privileges(mode: u16) -> u16 {
     mode & !(if mode & GROUP_RUNS == 0 { SET_UID } else { SET_UID | SET_GID })
 }
 

@@ -6,7 +6,7 @@
 //! The save then leaves alone whatever another has set in the meantime.
 
 use tidewater_client::{Change, InodeNumber, No, Opened, Time, XattrChange, Xattrs};
-use tidewater_protocol::permissions::{changed_access, widens};
+use tidewater_protocol::permissions::{changed_access, widens, without_privileges};
 use tidewater_protocol::{Access, Entry, File};
 
 use super::outline::opened;
@@ -54,6 +54,26 @@ impl Draft {
             self.writers.lock().deferred_by(caller.thread);
         }
         Ok(())
+    }
+
+    /// Comes before `caller` changes its bytes. Root's save would keep the set-id bits, which another user's write clears.
+    pub async fn drop_privileges_for(&self, caller: &Caller) -> Result<()> {
+        let change = || {
+            let Outline { stat, client, .. } = &*self.outline.lock();
+            let mode = without_privileges(stat.access.mode);
+            let is_due = client.user().is_root() && mode != stat.access.mode;
+            is_due.then_some(Change { mode: Some(mode), ..Change::default() })
+        };
+        if caller.is_trusted() || change().is_none() {
+            return Ok(());
+        }
+        // The other bits must be the newest.
+        let work = self.work.lock().await;
+        self.saved_access().await?;
+        drop(work);
+        let Some(change) = change() else { return Ok(()) };
+        let opener = self.outline.lock().client.clone();
+        self.change(&Caller::new(caller.thread, &self.desk, opener, None), &change).await
     }
 
     /// If `change` would open bytes that the draft replaces to more users, the part of it that need not wait for the save.

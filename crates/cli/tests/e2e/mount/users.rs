@@ -349,3 +349,42 @@ fn a_call_that_is_denied_publishes_no_half_of_anothers_file() {
         "#,
     );
 }
+
+#[test]
+fn another_users_write_to_a_file_that_root_has_open_clears_its_set_id_bits() {
+    if !is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        def mode_after(path, flags, change):
+            fd = os.open(path, os.O_WRONLY | flags, 0o6777)
+            os.write(fd, b"root's")
+            if (child := os.fork()) == 0:
+                try:
+                    os.setuid(1003), change(fd, path), os._exit(0)
+                finally:
+                    os._exit(1)
+            assert os.waitpid(child, 0)[1] == 0
+            os.close(fd)
+            return os.stat("b" + path[1:]).st_mode & 0o7777
+
+        os.umask(0)
+        changes = [
+            (0o777, lambda fd, _: os.write(fd, b"eve's")),
+            (0o777, lambda fd, _: os.ftruncate(fd, 1)),
+            (0o777, lambda fd, _: os.posix_fallocate(fd, 0, 99)),
+            (0o777, lambda _, path: os.truncate(path, 1)),
+            (0o777, lambda _, path: os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))),
+            (0o777, lambda _, path: os.write(os.open(path, os.O_WRONLY), b"eve's")),
+            (0o6777, lambda _, path: read(path)),
+        ]
+        for n, (mode, change) in enumerate(changes):
+            for flags in 0, os.O_TRUNC, os.O_APPEND, os.O_CREAT, os.O_CREAT | os.O_EXCL:
+                path = f"a/{n}-{flags}"
+                if not flags & os.O_CREAT:
+                    write(path, b"old"), os.chmod(path, 0o6777)
+                assert mode_after(path, flags, change) == mode, path
+        "#,
+    );
+}
