@@ -5,11 +5,14 @@ import contextlib
 import errno
 import functools
 import gc
+import gzip
 import io
 import os
 import signal
 import sys
+import tarfile
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import numpy as np
@@ -386,3 +389,23 @@ def test_a_transaction_that_loses_a_race_saves_none_of_its_files(fs, path):
         commit = transaction.files[0].commit
         transaction.files[0].commit = lambda: (commit(), fs.mkdir(f"{path}.taken"))
     assert fs.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("compression", ["gzip", "bz2"])
+def test_threads_that_write_one_compressed_file_wait_for_one_another(fs, path, compression):
+    pieces = [os.urandom(50_000) for _ in range(40)]
+    with fs.open(path, "wb", compression=compression) as file, ThreadPoolExecutor(4) as threads:
+        list(threads.map(file.write, pieces))
+    with fs.open(path, compression=compression) as file:
+        assert sorted(iter(lambda: file.read(50_000), b"")) == sorted(pieces)
+
+
+def test_a_compressed_file_in_a_cache_knows_its_position(fs, path, tmp_path):
+    cached = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path))
+    with cached.open(path, "w", compression="gzip", encoding="utf-16") as file:
+        file.write("new")
+    assert gzip.decompress(fs.cat(path)) == "new".encode("utf-16")
+    with cached.open(path, "wb", compression="gzip") as file:
+        with tarfile.open(fileobj=file, mode="w") as archive:
+            archive.addfile(tarfile.TarInfo("member"))
+    assert tarfile.open(fileobj=io.BytesIO(fs.cat(path))).getnames() == ["member"]

@@ -2,6 +2,7 @@
 
 import errno
 import io
+import os
 import sys
 import threading
 import warnings
@@ -264,34 +265,53 @@ class Compressing(io.BufferedIOBase):
 
     def __init__(self, file: FileWriter | CachedWriter, compress: Callable[[], BinaryIO]) -> None:
         self._file = file
+        self._turn, self._process = threading.RLock(), os.getpid()
         self._is_in_call = self._is_cut_short = False
         self._compressor = compress()
 
     def writable(self) -> bool:
         return True
 
+    def seekable(self) -> bool:
+        """Text in UTF-16 gets its byte order mark only if this is so."""
+        return bool(self._file.seekable() and self._compressor.seekable())
+
+    def tell(self) -> int:
+        return self._compressor.tell()
+
     def write(self, data: Any) -> int:
-        self._check_idle()
-        if self.closed:
-            raise ValueError("I/O operation on closed file")
-        memoryview(data).release()  # A wrong type spoils nothing.
-        try:
-            self._is_in_call = True
-            return self._compressor.write(data)
-        except BaseException:
-            self._is_cut_short = True
-            raise
-        finally:
-            self._is_in_call = False
+        with self._own_turn():
+            self._check_idle()
+            if self.closed:
+                raise ValueError("I/O operation on closed file")
+            memoryview(data).release()  # A wrong type spoils nothing.
+            try:
+                self._is_in_call = True
+                return self._compressor.write(data)
+            except BaseException:
+                self._is_cut_short = True
+                raise
+            finally:
+                self._is_in_call = False
 
     def close(self) -> None:
-        self._check_idle()
+        with self._own_turn():
+            self._check_idle()
+            self._close()
+
+    def _close(self) -> None:
         with self._file:
             super().close()
             self._compressor.close()
             if self._is_cut_short:
                 frame = unwinding_frame()
                 raise object_to_silence(exception_in(frame) if frame else None, self._file.path)
+
+    def _own_turn(self) -> "threading.RLock":
+        """Threads wait for one another, but not for one that a fork has left behind."""
+        if self._process != os.getpid():
+            self._turn, self._process = threading.RLock(), os.getpid()
+        return self._turn
 
     def _check_idle(self) -> None:
         """In the middle of a write, the compressor has bytes that the file has not."""
