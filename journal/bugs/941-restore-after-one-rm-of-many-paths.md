@@ -15,4 +15,6 @@
 
 **Another.** The paths were compared as they were spelt, so `d/a` was not below `/d`, nor in Python `/d/./a`. Both now are, with a case in each of those tests.
 
-**Limit.** A path that comes to the directory by a link or by `..` still counts as a removal of its own. `restore` of that path brings it back.
+**A third.** A path that came to the directory by a link or by `..` counted as a removal of its own, and once the directory had been made anew no `restore` of that path found it either.
+Now the ids of the directories above it are compared too: `test_one_rm_is_one_removal_whatever_way_its_paths_take`, and a case of that script.
+A recursive `rm` of paths in several directories takes one more read for each path, and for each directory above them.

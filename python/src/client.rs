@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidewater_client::{Client as Connected, ClusterFile, Error, RegionId, Result};
+use tidewater_client::{Client as Connected, ClusterFile, Error, Id, RegionId, Result};
 
 use crate::errors::{about, value_or_error};
 use crate::info::{self, Info};
@@ -53,6 +53,12 @@ impl Client {
             false => call(py, &path, client.lstat(path.as_bytes())),
         };
         info::of_stat(py, &path, stat?)
+    }
+
+    /// What tells the directory at `path` from others. Nothing if that is a link, or a file.
+    fn dir_number(&self, py: Python<'_>, path: OsString) -> PyResult<Option<u64>> {
+        let stat = call(py, &path, self.reading(py, &path)?.lstat(path.as_bytes()))?;
+        Ok(if let Id::Directory(dir) = stat.id { Some(dir.number()) } else { None })
     }
 
     fn list_dir<'py>(&self, py: Python<'py>, path: OsString) -> PyResult<Vec<Info<'py>>> {

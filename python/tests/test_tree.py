@@ -134,6 +134,17 @@ def test_one_rm_of_a_directory_and_its_entries_is_one_removal_to_restore(fs, clu
     assert fs.find(f"{tree}/dir", withdirs=True, follow_links=False) == listed
 
 
+@pytest.mark.parametrize("top", ["d", "up/d"])
+def test_one_rm_is_one_removal_whatever_way_its_paths_take(fs, cluster, home, top):
+    files = {f"{home}/d/{it}": b"bytes" for it in ("a/1", "a/2", "a/3", "b")}
+    fs.pipe(files)
+    fs.symlink("d/a", f"{home}/z"), fs.symlink(".", f"{home}/up")
+    fs.rm([f"{home}/{it}" for it in (top, "z/1", "d/a/../b", "up/d/a/2")], recursive=True)
+    assert below(home, fs.ls(home, detail=False)) == ["up", "z"]
+    cluster.run("restore", f"{home}/d")
+    assert fs.cat(list(files)) == files
+
+
 def test_one_rm_of_a_directory_and_something_deep_in_it_is_one_removal(fs, cluster, home):
     files = {f"{home}/d/a/b/1": b"1", f"{home}/d/a/b/2": b"2"}
     fs.pipe(files | {f"{home}/outside": b""})

@@ -520,7 +520,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         with self._up_to_date(path), before_write():
             paths = self.expand_path(path, False, maxdepth, follow_links=False) if path != [] else []
             if recursive and maxdepth is None:
-                paths = self._tops(paths)
+                paths = self._tops_by_id(self._tops(paths))
         named = self._strip_protocol(path if isinstance(path, list) else [path])
         with copying([_before_pattern(each) for each in named]):
             for each in reversed(paths):
@@ -545,6 +545,33 @@ class TidewaterFileSystem(AbstractFileSystem):
             return False
 
         return [each for each in paths if not goes_along(each)]
+
+    def _tops_by_id(self, paths: list[str]) -> list[str]:
+        """Like `_tops`, for paths that meet only by a link or by `..`. This takes a request for each."""
+        if len(set(map(posixpath.dirname, paths))) < 2:
+            return paths
+        removable = [it for it in paths if posixpath.basename(it) not in ("", ".", "..")]
+        tops = set(map(self._dir_number, removable)) - {None}
+
+        @cache
+        def is_within(directory: str) -> bool:
+            path, below = posixpath.join(directory, "."), None
+            # The root is its own parent.
+            while (number := self._dir_number(path)) not in (None, below):
+                if number in tops:
+                    return True
+                path, below = f"{path}/..", number
+            return False
+
+        inner = {it for it in removable if tops and is_within(posixpath.dirname(it))}
+        return [each for each in paths if each not in inner]
+
+    def _dir_number(self, path: str) -> int | None:
+        try:
+            return self._client.dir_number(path)
+        except OSError as error:
+            raise_unless_absent(error)
+            return None
 
     def _remove_tree(self, top: str, maxdepth: int | None) -> None:
         if maxdepth is None:

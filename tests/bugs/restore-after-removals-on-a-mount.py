@@ -47,6 +47,9 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 8) as c:
     check("deep", "`tidewater rm -r` of some entries and then a directory far above them")
     make("spelt", FILES), c.run("rm", "-r", "spelt/z/1", "./spelt/a", "/spelt")
     check("spelt", "`tidewater rm -r` of paths that are spelt in several ways")
+    make("linked", FILES), shell("ln -s linked/a link")
+    c.run("rm", "-r", "/link/b/c", "/linked/z/../2", "/link/../z", "/linked")
+    check("linked", "`tidewater rm -r` of paths that come by a link or by `..`")
 
     time.sleep(max(0, interrupted + 32 - time.monotonic()))  # The pause is what is tested.
     shell("rm -r twice"), check("twice", "two runs of `rm -r`")

@@ -112,20 +112,57 @@ impl Rm {
     pub async fn run(self, options: &Options) -> Result<()> {
         let from_root = |path: &Path| Path::new("/").join(path);
         let named: HashSet<_> = self.paths.iter().map(|path| from_root(path)).collect();
-        for_each(options, &self.paths, async |client, path| {
-            // If a directory above it goes too, a restore of that must bring it back.
-            let whole = from_root(path);
-            let below = whole.ancestors().take_while(|it| it.file_name().is_some());
-            let mut above = below.filter_map(|it| it.parent());
-            let bulk = above.any(|it| named.contains(it)).then_some(Bulk::Surely);
-            let removed = match self.recursive {
-                true => client.in_bulk(bulk).remove_all(path).await,
-                false => client.remove(path).await,
+        let command = async |client: &Client| {
+            let parents = named.iter().filter_map(|it| it.parent()).collect::<HashSet<_>>();
+            let inner = match self.recursive && parents.len() > 1 {
+                true => within(client, &named, parents).await?,
+                false => HashSet::new(),
             };
-            unless(self.force.then_some(No::NotFound), removed)
-        })
-        .await
+            paths::for_each(&self.paths, async |path| {
+                // If a directory above it goes too, a restore of that must bring it back.
+                let whole = from_root(path);
+                let below = whole.ancestors().take_while(|it| it.file_name().is_some());
+                let mut above = below.filter_map(|it| it.parent());
+                let is_inner = whole.parent().is_some_and(|it| inner.contains(it));
+                let bulk = (is_inner || above.any(|it| named.contains(it))).then_some(Bulk::Surely);
+                let removed = match self.recursive {
+                    true => client.in_bulk(bulk).remove_all(path).await,
+                    false => client.remove(path).await,
+                };
+                unless(self.force.then_some(No::NotFound), removed)
+            })
+            .await
+        };
+        options.write(command).await
     }
+}
+
+/// Those of `dirs` that lead to one of `tops` or below it, by whatever links.
+async fn within<'a>(
+    client: &Client,
+    tops: &HashSet<PathBuf>,
+    dirs: HashSet<&'a Path>,
+) -> Result<HashSet<&'a Path>> {
+    let id_of = async |path: &Path| match client.lstat(path).await {
+        Err(Error::No(..)) => Ok(None),
+        stat => stat.map(|it| Some(it.id)).map_err(Error::before_write),
+    };
+    let (mut top_ids, mut inner) = (HashSet::new(), HashSet::new());
+    for top in tops {
+        top_ids.extend(id_of(top).await?);
+    }
+    for dir in dirs {
+        let (mut path, mut below) = (dir.join("."), None);
+        // The root is its own parent.
+        while let Some(id) = id_of(&path).await?.filter(|&id| below != Some(id)) {
+            if top_ids.contains(&id) {
+                inner.insert(dir);
+                break;
+            }
+            (path, below) = (path.join(".."), Some(id));
+        }
+    }
+    Ok(inner)
 }
 
 /// Remove empty directories
