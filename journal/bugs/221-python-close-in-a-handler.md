@@ -12,3 +12,4 @@
 
 **A hole.** A handler that closed or wrote a compressed file while its compressor was at work had a garbled file saved. That raises too now, and so does the close after any write that was cut short:
 `test_a_handler_that_interrupts_a_compressor_garbles_no_file`.
+That at first refused another thread's write too, which `bz2` and `xz` had allowed. Threads now wait for one another: `test_threads_that_write_one_compressed_file_wait_for_one_another`.

@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Limit.** `filecache` uploads each file at its close although its transaction fails later, above any file system.
+**A regression.** A compressed file in a cache no longer told its position. So `tarfile` failed on it, and text in UTF-16 lost its byte order mark: `test_a_compressed_file_in_a_cache_knows_its_position`.
+
+For transactions see [964](964-python-transactions-of-caches.md).

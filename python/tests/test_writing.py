@@ -409,3 +409,47 @@ def test_a_compressed_file_in_a_cache_knows_its_position(fs, path, tmp_path):
         with tarfile.open(fileobj=file, mode="w") as archive:
             archive.addfile(tarfile.TarInfo("member"))
     assert tarfile.open(fileobj=io.BytesIO(fs.cat(path))).getnames() == ["member"]
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize("mode, compression", [("wb", None), ("w", None), ("w", "gzip")])
+@pytest.mark.parametrize("how", ["fails", "file fails", "left open"])
+def test_the_transaction_of_a_cache_saves_only_what_is_meant(
+    fs, path, tmp_path, cache, mode, compression, how
+):
+    cached = fsspec.filesystem(cache, fs=fs, cache_storage=str(tmp_path))
+    ending = {"fails": pytest.raises(KeyError), "left open": pytest.raises(ValueError)}
+    with ending.get(how, contextlib.nullcontext()), cached.transaction:
+        cached.pipe_file(f"{path}.other", b"whole")
+        write_new(file := cached.open(path, mode, compression=compression))
+        if how == "fails":
+            file.close()
+            raise KeyError
+        if how == "file fails":
+            with contextlib.suppress(KeyError), file:
+                raise KeyError
+    if how == "left open":
+        with pytest.raises((OSError, ValueError)):
+            file.close()
+    assert fs.cat(path) == cached.cat(path) == b"old"
+    assert fs.exists(f"{path}.other") == (how == "file fails")
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_an_archive_is_saved_by_the_transaction_of_a_cache(fs, path, tmp_path, cache):
+    cached = fsspec.filesystem(cache, fs=fs, cache_storage=str(tmp_path))
+    with cached.transaction:
+        archive = fsspec.filesystem("zip", fo=fsspec.core.OpenFile(cached, path, "wb"), mode="w")
+        archive.pipe_file("member", b"new"), archive.close()
+    with fs.open(path) as file:
+        assert fsspec.filesystem("zip", fo=file).cat("member") == b"new"
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_file_that_a_cache_has_dropped_does_not_warn_when_it_is_collected(fs, path, tmp_path):
+    cached = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path))
+    transaction = cached.transaction
+    transaction.start()
+    file = cached.open(path, "w")
+    transaction.complete(commit=False)
+    del file

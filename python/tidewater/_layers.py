@@ -6,16 +6,23 @@ gets past them. So those methods are replaced. Above any other file system they 
 
 from collections.abc import Callable
 from contextlib import suppress
-from functools import wraps
+from functools import partialmethod, wraps
 from typing import Any
 
-from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
+from fsspec.implementations.cached import (
+    CachingFileSystem,
+    LocalTempFile,
+    WholeFileCacheFileSystem,
+    WriteCachedTransaction,
+)
 from fsspec.mapping import FSMap
+from fsspec.transaction import Transaction
 
 from ._errors import raise_unless_absent
 from ._writing import CachedWriter
 
 _cached_cat = WholeFileCacheFileSystem.cat
+_cached_open = WholeFileCacheFileSystem._open
 
 
 def let_outages_through(ours: type) -> None:
@@ -41,6 +48,29 @@ def guard_cached_writes(ours: type) -> None:
         return object.__new__(CachedWriter if _rests_on(fs, ours) else kind)
 
     setattr(LocalTempFile, "__new__", new)
+    setattr(WholeFileCacheFileSystem, "_open", _open)
+    for kind in Transaction, WriteCachedTransaction:
+        setattr(kind, "complete", partialmethod(_complete, kind.complete))
+
+
+def _open(fs: Any, path: str, mode: str = "rb", **options: Any) -> Any:
+    """`filecache` puts a file into its transaction, but would upload it at its close all the same."""
+    file = _cached_open(fs, path, mode, **options)
+    if isinstance(file, CachedWriter) and fs._intrans and "r" not in mode:
+        file.autocommit = options.get("autocommit", True)
+    return file
+
+
+def _complete(transaction: Any, original: Callable[..., None], commit: bool = True) -> None:
+    """A cache would upload files that are still open, and go on serving those that it drops."""
+    files = [it for it in transaction.files if isinstance(it, CachedWriter)]
+    unclosed = [it.path for it in files if not it.closed]
+    if unclosed or not commit:
+        for file in files:
+            file.discard()
+    original(transaction, commit and not unclosed)
+    if commit and unclosed:
+        raise ValueError(f"{unclosed[0]} is still open at the end of its transaction")
 
 
 def _rests_on(fs: Any, ours: type) -> bool:

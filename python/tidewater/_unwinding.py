@@ -88,6 +88,7 @@ def cause_of_cached_close() -> BaseException | None:
     is_upload = False
     for frame in callers():
         module = frame.f_globals.get("__name__", "")
+        is_upload |= frame.f_code.co_qualname == "CachedWriter.close"
         if module == "fsspec.implementations.cached":
             is_upload |= frame.f_code.co_name in ("close", "commit_many")
         elif module.partition(".")[0] not in ("tidewater", "fsspec", "pandas", "contextlib"):

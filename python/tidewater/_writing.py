@@ -8,6 +8,7 @@ import threading
 import warnings
 import weakref
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, BinaryIO, TypeVar
 
@@ -19,6 +20,7 @@ from . import _native
 from ._errors import note_change, os_error
 from ._unwinding import (
     callers,
+    cause_of_cached_close,
     exception_in,
     is_finalizer,
     is_in_arrow_destructor,
@@ -90,8 +92,7 @@ class FileWriter(AbstractBufferedFile):
     def flush(self, force: bool = False) -> None:
         """Saves nothing: no part of a file is durable or visible before the whole is."""
         self._check_open()
-        # The close of fsspec's zip file system ends with this flush, and leaves its file open.
-        if any(it.f_code.co_qualname == "ZipFileSystem.close" for it in callers()):
+        if _is_end_of_archive():
             self.close()
 
     def close(self) -> None:
@@ -234,7 +235,7 @@ class CachedWriter(LocalTempFile):
     A `__del__` of another kind still saves it: that is how fsspec writes an archive through a cache.
     """
 
-    _is_left_open = False
+    _is_left_open = _is_cancelled = False
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
@@ -243,9 +244,28 @@ class CachedWriter(LocalTempFile):
 
     def close(self) -> None:
         is_collected = self._dying_wrapper() is not None or is_in_arrow_destructor()
-        self._is_left_open = is_collected and not self.closed
-        if not is_collected:
-            super().close()
+        self._is_left_open = is_collected and not (self.closed or self._is_cancelled)
+        if is_collected:
+            return
+        if self._is_cancelled:
+            raise os_error(errno.ECANCELED, self.path, "it has been discarded")
+        if not (self.closed or self.autocommit) and cause_of_cached_close():
+            # The upload is refused only here, where the stack shows that a block has raised.
+            with suppress(ValueError):
+                self.fs.transaction.files.remove(self)
+            self.autocommit = True
+        super().close()
+
+    def flush(self) -> None:
+        self.fh.flush()
+        if not self.autocommit and _is_end_of_archive():
+            self.close()
+
+    def discard(self) -> None:
+        """If its writer has yet to close it, that close fails."""
+        self._is_cancelled = not self.closed
+        with suppress(FileNotFoundError):
+            super().discard()
 
     def __del__(self) -> None:
         if self._is_left_open:
@@ -254,6 +274,11 @@ class CachedWriter(LocalTempFile):
 
     def _dealloc_warn(self, source: object) -> None:
         self._dying_wrapper = weakref.ref(source)
+
+
+def _is_end_of_archive() -> bool:
+    """The close of fsspec's zip file system ends with a flush, and leaves its file open."""
+    return any(it.f_code.co_qualname == "ZipFileSystem.close" for it in callers())
 
 
 def _warn_unsaved(path: str) -> None:
