@@ -239,3 +239,20 @@ fn cut_salvage_short(harm: impl Fn(&Ward, &Path)) {
         }
     }
 }
+
+/// A store is set aside and replaced by renames, so a model that could drop both names would lose it by chance.
+#[test]
+fn a_cut_leaves_what_is_renamed_under_one_name_at_least() {
+    for seed in 0..200 {
+        let supply = Supply::new(seed);
+        let sync = || File::open(supply.path()).unwrap().sync_all().unwrap();
+        std::fs::create_dir(supply.path().join("old")).unwrap();
+        sync();
+        supply.confirm(0);
+        std::fs::rename(supply.path().join("old"), supply.path().join("new")).unwrap();
+        sync();
+        for Cut { remains, .. } in supply.confirm(0) {
+            assert!(remains.path().read_dir().unwrap().next().is_some(), "seed {seed}");
+        }
+    }
+}

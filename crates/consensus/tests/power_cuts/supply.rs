@@ -3,6 +3,7 @@
 //! This program has its own `fsync` and `fdatasync`, which the linker prefers to the C library's. They
 //! note what has become durable. Just before each, the directory is copied as a cut could leave it:
 //! every name and every sector that has changed since its last sync is either old or new, by chance.
+//! A rename within a directory is atomic, though, so it never leaves a file with neither name.
 //!
 //! A sync can also fail. As on Linux, later syncs then pass over what it should have written, until
 //! that is written again. To see that, the program has its own `pwrite64` too.
@@ -214,9 +215,16 @@ impl Disk {
         }
         fs::create_dir_all(to).unwrap();
         let (old, new) = (names.clone(), self.names_now(number));
+        let mut unnamed: BTreeSet<_> = old.values().collect();
         for name in old.keys().chain(new.keys()).collect::<BTreeSet<_>>() {
             let names = if self.rng.random_bool(chance) { &new } else { &old };
-            names.get(name).inspect(|&&number| self.copy(number, &to.join(name), chance));
+            if let Some(number) = names.get(name) {
+                unnamed.remove(number);
+                self.copy(*number, &to.join(name), chance);
+            }
+        }
+        for (name, &number) in new.iter().filter(|(_, number)| unnamed.contains(number)) {
+            self.copy(number, &to.join(name), chance);
         }
     }
 }
