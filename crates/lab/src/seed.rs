@@ -62,6 +62,12 @@ pub const FIRST_SERVICE: u64 = 6_000_000_000;
 /// From this seed on, that node's trouble is that it has lost its route to the clients.
 pub const FIRST_WITHOUT_CLIENTS: u64 = 7_000_000_000;
 
+/// From this seed on, its trouble is that its connections break.
+pub const FIRST_RESETTING: u64 = 8_000_000_000;
+
+/// From this seed on, its trouble is that its disks are slow.
+pub const FIRST_SLOW_DISK: u64 = 9_000_000_000;
+
 /// How long such a call may take, with all of its requests.
 const SERVED_WITHIN: Duration = Duration::from_secs(10);
 
@@ -115,6 +121,8 @@ async fn run_service(world: World) -> Result<(), Violation> {
         load.mix.sizes = Data::MIN_SIZE..=3 * MAX_INLINE_BYTES as u64;
     }
     let kind = match world.seed() {
+        FIRST_SLOW_DISK.. => Lone::SlowDisk,
+        FIRST_RESETTING.. => Lone::Resetting,
         FIRST_WITHOUT_CLIENTS.. => Lone::WithoutClients,
         _ => world.pick(&Lone::ALL),
     };

@@ -202,7 +202,7 @@ impl Peer {
 
     /// Sends a message that gets no answer. Those that arrive on one connection do so in order.
     ///
-    /// Returns false if it was dropped because the server is down or the queue is full.
+    /// Returns false if it was dropped because the server is down, the queue is full or connections keep breaking.
     pub fn notify<C: Call>(&self, notice: &C) -> bool {
         self.notify_with(notice, Bytes::new())
     }

@@ -144,7 +144,8 @@ impl<M: Machine> Node<M> {
         self.cx.pulse += 1;
         self.cx.wall = wall;
         self.cx.links.handle_pulse(&self.cx.shared.clock);
-        self.schedule.handle_pulse();
+        let batch_began = self.replicas.values().filter_map(|replica| replica.applying_since).min();
+        self.schedule.handle_pulse(batch_began.map_or(0, |began| self.cx.pulse - began));
         self.cx.is_disk_stalled = self.schedule.is_stalled(&self.cx);
         if std::mem::take(&mut self.cx.members_changed) {
             self.find_partners();

@@ -199,7 +199,7 @@ impl<M: Machine> Replica<M> {
     /// The checkpoint of a whole snapshot, once the old state is at rest, unless that has overtaken it.
     pub(super) fn begin_install(&mut self, cx: &mut Context<M>) -> Option<Checkpoint> {
         let applied = self.applied_index();
-        let is_due = self.awaits_install() && !self.is_applying;
+        let is_due = self.awaits_install() && self.applying_since.is_none();
         let download = self.download.as_mut().filter(|_| is_due)?;
         if (1..=applied).contains(&download.checkpoint.applied.position.index) {
             self.abandon_download(cx);

@@ -48,12 +48,15 @@ impl<M: Machine> Replica<M> {
         let is_free =
             (cx.pulse >= reign.settled_at && !self.should_stay(cx)) || cx.must_hand_over();
         // A change made before the term has committed anything could undo an earlier leader's.
-        if !self.is_open() || !self.is_established() || self.raft.has_pending_conf() {
+        let may_change = self.is_established() && !self.raft.has_pending_conf();
+        // A leader that cannot apply would never get that far, so it hands over as it is.
+        if !self.is_open() || !(may_change || cx.is_disk_stalled) {
             return;
         }
         let is_ready = |node| node == cx.me || self.is_ready(cx, node);
         let toward_wanted = || self.members().step_toward(self.wanted(cx), cx.me, is_ready);
-        if let Some(next) = self.suspension_step(cx, is_ready).or_else(toward_wanted) {
+        if may_change && let Some(next) = self.suspension_step(cx, is_ready).or_else(toward_wanted)
+        {
             self.raft.pending_conf_index = self.append(&Payload::Members(next));
         } else if is_free && let Some(to) = self.successor(cx) {
             let hand_over = HandOver { to, started_at: cx.pulse, is_sent: false };

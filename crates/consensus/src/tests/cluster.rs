@@ -110,6 +110,8 @@ pub struct Server {
     pub is_log_stuck: bool,
     /// The same for the flushes to its store.
     pub is_store_stuck: bool,
+    /// The same for its batches, as when they wait for a read of the store.
+    pub are_reads_stuck: bool,
     /// What stopped its last process.
     pub fault: Option<Fault>,
 }
@@ -282,7 +284,7 @@ impl Server {
         for (_, job) in jobs.extract_if(.., |(due_ms, job)| *due_ms <= now_ms && !is_stuck(job)) {
             node.handle_done(job.run(disks)?)?;
         }
-        for batch in batches.drain(..) {
+        for batch in batches.extract_if(.., |_| !self.are_reads_stuck) {
             // A flush or a snapshot may find the state ahead of its replica.
             applied.push((now_ms + now_ms % 5 + self.batch_delay_ms, batch.run()));
         }

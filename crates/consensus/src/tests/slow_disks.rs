@@ -1,6 +1,6 @@
 //! One disk that is slower than the others, or that fails.
 
-use tidewater_protocol::Failure;
+use tidewater_protocol::{Failure, NodeId};
 
 use super::cluster::{Cluster, TINY, placement};
 use super::script::FIRST;
@@ -78,5 +78,32 @@ fn a_node_whose_log_or_store_hangs_leads_nothing_and_says_so_until_its_disk_is_b
         cluster.write("b");
         cluster.expect(sick, &["a", "b"]);
         assert!(!cluster.status(sick).is_disk_hung);
+    }
+}
+
+#[test]
+fn so_does_one_whose_store_hangs_on_a_read_even_if_it_was_elected_so() {
+    for was_leading in [true, false] {
+        // With these limits every batch goes to another thread. A driver that hangs simply falls silent.
+        let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 1, TINY);
+        let [first, _, heir] = cluster.cast();
+        let sick = if was_leading { first } else { heir };
+        cluster.server(sick).are_reads_stuck = true;
+        if was_leading {
+            drop(cluster.propose(first, FIRST, "a"));
+        } else {
+            cluster.write("a");
+            cluster.kill(first);
+            cluster.wait(|cluster| cluster.status(sick).seat.leader == Some(NodeId(sick)));
+            cluster.start(first);
+        }
+        cluster.run(12_000);
+        assert!(cluster.leader_of(FIRST).is_some_and(|leader| leader != sick));
+        assert!(cluster.status(sick).is_disk_hung);
+        cluster.write("b");
+
+        cluster.server(sick).are_reads_stuck = false;
+        cluster.expect(sick, &["a", "b"]);
+        cluster.wait(|cluster| !cluster.status(sick).is_disk_hung);
     }
 }

@@ -6,10 +6,13 @@ use tidewater_protocol::NodeKind;
 use tokio::time::sleep;
 
 use super::{Nemesis, Struck};
-use crate::sim::{Death, Machine, Side, Trouble};
+use crate::sim::{Death, Machine, Route, Side, Trouble};
 
 /// How long each lasts. It is over twice what a call is given, so none can simply wait it out.
 const LASTS: Duration = Duration::from_secs(22);
+
+/// Just short of what counts as a stall.
+const SLOW_SYNC_MS: u64 = 900;
 
 /// What can be wrong with one node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,10 +33,14 @@ pub enum Lone {
     WithoutAbroad,
     /// It has lost its route to the clients.
     WithoutClients,
+    /// Each of its connections breaks as soon as it is used.
+    Resetting,
+    /// Its disks take most of a second for each sync.
+    SlowDisk,
 }
 
 impl Lone {
-    /// Every kind but [`Lone::WithoutClients`], which has seeds of its own.
+    /// Every kind but the last three, which have seeds of their own.
     pub const ALL: [Lone; 8] = [
         Lone::Dead(Death::Kill),
         Lone::Dead(Death::PowerCut),
@@ -71,6 +78,17 @@ impl Nemesis<'_> {
                 machine.set_disk_latency(self.cluster.shape.disk_latency_ms.clone());
                 // What began in the last moment hangs for as long again.
                 sleep(LASTS).await;
+            }
+            Lone::SlowDisk => {
+                machine.set_disk_latency(SLOW_SYNC_MS..=SLOW_SYNC_MS);
+                sleep(LASTS).await;
+                machine.set_disk_latency(self.cluster.shape.disk_latency_ms.clone());
+            }
+            Lone::Resetting => {
+                let route = Route::around(Side::of([machine]));
+                let resets = self.world.afflict(route, Trouble::Reset(1.0));
+                sleep(LASTS).await;
+                self.world.mend(resets);
             }
             Lone::Isolated => self.cut_from(machine, vec![Side::Rest]).await,
             Lone::WithoutClients => self.cut_from(machine, vec![Side::Clients]).await,

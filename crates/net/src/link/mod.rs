@@ -38,6 +38,10 @@ pub const MAX_OPEN_CALLS: usize = 16_384;
 const MAX_QUEUED_FRAMES: usize = 2 * MAX_OPEN_CALLS;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
+/// After this many connections in a row have broken without a sign of life, notices are dropped until
+/// there is one. A guess: one or two break so whenever a server restarts.
+const MAX_BARREN_CONNECTIONS: u32 = 3;
+
 /// The frame that answers a call, or why none will come.
 pub type Answer = Result<Frame, Failure>;
 
@@ -88,6 +92,8 @@ struct State {
     silent_since: Option<Instant>,
     /// Counts signs of life.
     heard: u64,
+    /// How many connections have broken since the last of them.
+    barren_connections: u32,
     flow: Flow,
     lag: Lag,
     /// Whether it measures lag. Far away, a long round trip is only distance.
@@ -135,9 +141,21 @@ impl Link {
         Ok((id, answer))
     }
 
-    /// Queues a notice, unless the link is down or backed up.
+    /// Queues a notice, unless the link is down, is backed up or keeps breaking.
     pub fn notify(&self, frame: Frame) -> bool {
-        !self.is_backed_up() && self.queue(&mut self.state.lock(), frame).is_ok()
+        if self.is_backed_up() {
+            return false;
+        }
+        let mut state = self.state.lock();
+        // Notices may get through where no call can be answered. The node at the other end would then
+        // pass for healthy, and go on leading. So a ping goes instead, and its answer ends this.
+        if state.barren_connections >= MAX_BARREN_CONNECTIONS {
+            if !state.is_waiting() || state.down.is_some() {
+                self.ping(&mut state, Instant::now());
+            }
+            return false;
+        }
+        self.queue(&mut state, frame).is_ok()
     }
 
     /// Frees the slot of a call that nobody waits for any more.
@@ -244,6 +262,10 @@ impl Link {
                 Some(Failure::Unreachable)
             }
         };
+        if down.is_none() {
+            let count = &mut self.state.lock().barren_connections;
+            *count = count.saturating_add(1);
+        }
         self.fail_calls(down);
     }
 
@@ -276,7 +298,7 @@ impl End for &Link {
         }
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.silent_since = None;
-        state.heard += 1;
+        (state.heard, state.barren_connections) = (state.heard + 1, 0);
         state.flow.handle(&frames, now);
         for pong in frames.iter().filter(|frame| frame.kind == FrameKind::Pong) {
             state.lag.handle_pong(pong.id, now);
