@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Left.** A later map that only storage nodes and clients still have is not brought back, since their word does not count. They keep it until they restart or its version is passed. The runbook says to restart them.
+We looked at this again, and left it. Taking a map from them would let a storage node change the map (X4), and `vouch` gives up the writes that the restored logs lack, a change of the map among them.
+So the runbook also says to repeat the commands, since a lost `revoke` lets its credential in again.
