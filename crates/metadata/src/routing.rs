@@ -33,6 +33,16 @@ impl Node {
     ) -> Result<C::Reply, Failure> {
         let mut target = self.likely_leader(group);
         for _ in 0..MAX_TRIES {
+            // The call would be given up before it had left, and yet count as one that may have been applied.
+            if !self.is_primary()
+                && self
+                    .peer(target)
+                    .is_ok_and(|it| it.is_connected() && it.silence() >= MAX_SILENCE)
+                && let Some(voter) = self.any_voter_in_touch(group)
+            {
+                self.leaders.0.lock().insert(group, voter);
+                break;
+            }
             let failure = match self.call_node(target, call).await {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,

@@ -6,7 +6,7 @@ use tidewater_lab::cluster::Shape;
 use tidewater_lab::history::Outcome;
 use tidewater_lab::sim::{Death, Route, Side, Trouble};
 use tidewater_protocol::node::SetMap;
-use tidewater_protocol::{GroupId, NodeKind, Role, ShardId};
+use tidewater_protocol::{DirId, GroupId, NodeKind, Role, ShardId};
 use tokio::time::sleep;
 
 use crate::{ALICE, EAST, WEST, check};
@@ -58,6 +58,23 @@ fn asking_the_other_learners_leaves_no_outcome_unknown_in_a_cut() {
             assert!(write.outcome == Outcome::Refused, "{write}");
         }
         paused.set_paused(false);
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_does_a_write_that_comes_when_its_leader_alone_is_already_silent() {
+    check(0..8, two_regions(), async |cluster| {
+        let west = cluster.caller(WEST).await?;
+        west.must("mkdir /before").await?;
+        let leader = cluster.leader(cluster.map().shards.of(DirId::ROOT).into()).await?;
+        let route = Route::between(Side::of([&leader.machine]), Side::Region(WEST));
+        let cut = cluster.world.afflict(route, Trouble::Cut);
+        // It is too soon for the connections to be given up.
+        sleep(Duration::from_millis(900)).await;
+        let write = west.call_as(ALICE, "put /refused 1".into(), Duration::from_millis(600)).await;
+        assert!(write.outcome == Outcome::Refused, "{write}");
         cluster.world.mend(cut);
         Ok(())
     });
