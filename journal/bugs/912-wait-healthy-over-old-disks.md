@@ -9,3 +9,4 @@
 **Test.** `wait-healthy-returns-before-a-region-is-refilled.py`.
 
 **Cost.** A region that has lost more than 4,096 spans for good keeps suspect volumes, so the command does not succeed until those files are purged.
+It says so. Nothing records whether the spans that are not listed could be fetched, so success would be a guess.

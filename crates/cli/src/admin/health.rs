@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use tidewater_client::ClusterStatus;
+use tidewater_protocol::losses::Losses;
 use tidewater_protocol::registry::Heartbeat;
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
@@ -116,6 +117,13 @@ fn region_trouble(status: &ClusterStatus, id: RegionId, down: &[NodeId]) -> Opti
     let Some(health) = status.storage.get(usize::from(id.0)) else {
         return Some("has not said how its storage is".into());
     };
+    if health.suspect_volumes > 0 && health.lost_spans as usize >= Losses::MAX_SPANS {
+        return Some(format!(
+            "has more lost spans than the {} that it can list. This lasts until they are back, or their \
+             files are removed and purged",
+            Losses::MAX_SPANS
+        ));
+    }
     let counts = [
         (health.degraded_volumes, "degraded volumes"),
         (health.suspect_volumes, "volumes that may lack files, and are still being checked"),
