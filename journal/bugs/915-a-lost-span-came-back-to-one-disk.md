@@ -11,4 +11,9 @@ returned, while the region had one copy of each, until the next scrub.
 
 **Cost.** The registry has a new table, and its log a new field. While the list is not empty, a silent node of the region cannot be removed, as with lost spans.
 
-**Left.** The list holds 4,096 spans. Beyond those, and for a disk that goes out of reach in the seconds between its own check and the audit of a suspect volume, the missing blocks wait for the scrub or a reader.
+**Two holes, since mended.** The list holds 4,096 spans, and what the audit of a suspect volume fetched while disks were away was never put on it. Now a volume is audited again once one of its spans
+comes off the list, so one span can stand for all of its volume. The audit lists one, and a full list still takes one of each volume. That costs one more reading of the records, during which
+the volume stays degraded and `sync --contents` waits. See `disks_that_were_out_of_reach_during_an_audit_are_given_what_it_fetched` and `a_full_list_of_incomplete_spans_takes_one_more_for_each_other_volume`.
+
+**Left.** The audit after a mere restart ([122](122-disks-rolled-back-a-moment.md)) lists nothing, or every power cut that left a node down would be followed by an audit of all records.
+If it fetches a span of the last moment while a disk that has been checked is out of reach, that disk's block waits for the scrub or a reader.

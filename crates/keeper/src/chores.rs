@@ -27,6 +27,10 @@ const MAX_UNDER_WAY: usize = 2048;
 /// How many spans of one file may be under way. They are spread over the region's couriers.
 const SPANS_AT_ONCE: usize = 32;
 
+/// After a copy that took longer, the disks are asked for every span once more. They may have lost the first
+/// spans meanwhile, and no audit looks for a file whose chore is queued. A disk takes longer to restart.
+const LONG_COPY: Duration = Duration::from_secs(1);
+
 /// The most chores read from one shard in one call.
 const PAGE: u32 = 256;
 
@@ -191,8 +195,16 @@ impl Keeper {
             }
         }
         let copy = |span| async move { self.send_for(span, origin).await.err().map(|_| span) };
-        let failures = stream::iter(spans).map(copy).buffer_unordered(SPANS_AT_ONCE);
-        match failures.fold(None, async |first, failed| first.or(failed)).await {
+        let copy_all = || {
+            let failures = stream::iter(spans.clone()).map(copy).buffer_unordered(SPANS_AT_ONCE);
+            failures.fold(None, async |first, failed| first.or(failed))
+        };
+        let began = Instant::now();
+        let mut failed = copy_all().await;
+        if failed.is_none() && spans.len() > 1 && began.elapsed() > LONG_COPY {
+            failed = copy_all().await;
+        }
+        match failed {
             None => Ending::Done,
             Some(span) if chore.kind == ChoreKind::Copy && self.is_lost(span, origin).await => {
                 Ending::Lost

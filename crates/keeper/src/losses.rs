@@ -30,6 +30,8 @@ const SPANS_AT_ONCE: usize = 64;
 /// What an audit finds of one span.
 enum Found {
     NoLoss,
+    /// It can be read, but a disk that is away may lack it.
+    Incomplete,
     /// It cannot be read without disks that do not answer.
     TooFewAnswers,
     Lost,
@@ -57,7 +59,7 @@ impl Keeper {
             let mut rest_per_work = REST_PER_WORK;
             if live.max_by_key(|&node| claim(node, 0)) == Some(self.node) {
                 match self.pass_over_losses().await {
-                    // Volumes that were reported during the audit must not wait for long.
+                    // What was reported during the pass, or by it, must not wait for long.
                     Ok(true) => rest_per_work = 0,
                     Ok(false) => {}
                     Err(setback) => tracing::debug!(%setback, "losses were not followed up"),
@@ -68,20 +70,14 @@ impl Keeper {
         }
     }
 
-    /// Returns whether it audited any volumes, and left nothing wrong with them.
+    /// Returns whether it has cleared anything, and found nothing that will have to be looked for again.
     async fn pass_over_losses(&self) -> Result<bool, Setback> {
         let Timed { time, value: Losses { spans, mut suspect, lost_everywhere, incomplete } } =
             self.client.call_replica(GroupId::Registry, &ListLosses(self.region)).await?;
         let mut report = ReportLosses::new(self.region);
         let retry = |span| async move { (span, self.recover(span).await) };
-        let may_be_completed = |span: &SpanId| {
-            let site = self.mirror.site(span.volume, self.region);
-            site.is_ok_and(|(_, site)| {
-                site.holders().all(|(_, at)| !self.mirror.is_silent(at.node))
-            })
-        };
         let mut due = spans.clone();
-        due.extend(incomplete.iter().copied().filter(may_be_completed));
+        due.extend(incomplete.iter().copied().filter(|&span| self.are_all_heard(span)));
         let mut retries = stream::iter(due).map(retry).buffer_unordered(SPANS_AT_ONCE);
         let mut beyond_repair = BTreeSet::new();
         while let Some((span, outcome)) = retries.next().await {
@@ -100,6 +96,8 @@ impl Keeper {
                 Err(_) => {}
             }
         }
+        // Each may stand for other spans of its volume that the same disks lack.
+        report.restarted.extend(report.cleared.incomplete.iter().map(|it| (it.volume, Time::ZERO)));
         report.lost_everywhere = Some(beyond_repair).filter(|it| *it != lost_everywhere);
         // Other regions find this out too, but only when they next try to copy the files.
         _ = self.report_found(report.cleared.spans.iter().map(|span| span.file).collect()).await;
@@ -111,15 +109,21 @@ impl Keeper {
             site.is_ok_and(|(_, site)| site.epoch >= epoch && site.successors.is_empty())
         });
         if suspect.is_empty() {
-            return Ok(false);
+            return Ok(report.cleared != Losses::default());
         }
         let mut report = ReportLosses::new(self.region);
         for shard in self.client.map().shards.all() {
             self.audit_shard(shard, time, &suspect, &mut report).await?;
         }
-        let is_clean = report.is_empty();
+        let is_clean = report.lost.is_empty() && report.restarted.is_empty();
         report.cleared.suspect = suspect;
         self.report_losses(&report).await.map(|()| is_clean)
+    }
+
+    /// Whether the registry hears the nodes of all of a span's disks in this region.
+    fn are_all_heard(&self, span: SpanId) -> bool {
+        let site = self.mirror.site(span.volume, self.region);
+        site.is_ok_and(|(_, site)| site.holders().all(|(_, at)| !self.mirror.is_silent(at.node)))
     }
 
     /// Succeeds if the span can be read here and every disk that answers now holds a sound block of it, or
@@ -179,9 +183,14 @@ impl Keeper {
         loop {
             let page = self.client.call_replica(shard.into(), &call).await?;
             let mut spans = Vec::new();
-            for (file, layout) in page.files {
+            let held =
+                page.files.into_iter().map(|(file, layout)| (Some(file.born()), file, layout));
+            // A report of their copies may be on its way. They are looked for only where disks are known to
+            // have lost blocks: after a mere restart, the whole backlog would be waited for or called lost.
+            let queued = page.queued.into_iter().map(|(file, layout)| (None, file, layout));
+            for (born, file, layout) in held.chain(queued) {
                 let all = layout.spans.into_iter().enumerate();
-                let covers = |it: &Suspicion| it.born_from <= Some(file.born());
+                let covers = |it: &Suspicion| it.born_from <= born;
                 for (number, span) in all.filter(|it| suspect.get(&it.1.volume).is_some_and(covers))
                 {
                     let (geometry, _) = self.mirror.site(span.volume, self.region)?;
@@ -193,6 +202,13 @@ impl Keeper {
             while let Some((span, found)) = looks.next().await {
                 match (found?, suspect[&span.volume].born_from) {
                     (Found::NoLoss, _) => {}
+                    // One span is enough to have the whole volume audited again.
+                    (Found::Incomplete, None | Some(Time::ZERO)) => {
+                        if report.incomplete.iter().all(|it| it.volume != span.volume) {
+                            report.incomplete.insert(span);
+                        }
+                    }
+                    (Found::Incomplete, Some(_)) => {}
                     // After a power cut, disks come back one by one.
                     (Found::TooFewAnswers, Some(born_from)) => {
                         report.restarted.insert(span.volume, born_from);
@@ -211,8 +227,11 @@ impl Keeper {
             return Ok(Found::NoLoss);
         }
         let holding = self.holding(span, self.region).await;
+        if holding.is_readable(span) {
+            return Ok(if self.are_all_heard(span) { Found::NoLoss } else { Found::Incomplete });
+        }
         // Its file may have been purged since the page was read.
-        if holding.is_readable(span) || self.origin_if_saved(span).await?.is_none() {
+        if self.origin_if_saved(span).await?.is_none() {
             return Ok(Found::NoLoss);
         }
         Ok(if holding.may_be_readable(span) { Found::TooFewAnswers } else { Found::Lost })

@@ -27,6 +27,7 @@ pub struct Losses {
     pub lost_everywhere: BTreeSet<SpanId>,
     /// Spans that came back while some of their disks were away. A disk that was only out of reach does not
     /// look for what it lacks when it returns, so their volumes are degraded until every disk has been given them.
+    /// The volume is then audited, so one span can stand for all of it. Beyond [`Losses::MAX_SPANS`] one does.
     pub incomplete: BTreeSet<SpanId>,
 }
 
@@ -149,6 +150,8 @@ call!(ListRecords => RecordPage);
 pub struct RecordPage {
     /// The files that the answering node's region should hold: those that it wrote, or has copied.
     pub files: Vec<(FileId, Layout)>,
+    /// The files that it has yet to report as copied. It may have copied them, and be about to say so.
+    pub queued: Vec<(FileId, Layout)>,
     /// Where the next page begins, if there is one.
     pub next: Option<FileId>,
 }

@@ -1,8 +1,10 @@
 //! Disks that come back with their own ids, but older than they were, or in other machines.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use tidewater_lab::cluster::Node;
+use futures::future::try_join_all;
+use tidewater_lab::cluster::{Node, PATIENCE, Shape};
 use tidewater_lab::sim::{Death, Files, Route, Side, Trouble};
 use tidewater_protocol::volume::RegionHealth;
 use tidewater_protocol::{Method, NodeKind, RegionId};
@@ -19,6 +21,11 @@ fn snapshot(shelf: &Shelf, nodes: &[Node]) -> Vec<Files> {
 fn reboot(nodes: &[Node]) {
     nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
     nodes.iter().for_each(Node::start);
+}
+
+fn without_scrub(mut shape: Shape) -> Shape {
+    shape.care.scrub_period = Duration::from_secs(14 * 24 * 60 * 60);
+    shape
 }
 
 fn is_sound(health: &RegionHealth) -> bool {
@@ -144,10 +151,102 @@ fn so_is_a_copy_that_they_lost_before_it_could_be_reported() {
 }
 
 #[test]
+fn and_so_is_the_part_of_a_file_that_they_lost_while_the_rest_was_being_copied() {
+    check(0..6, without_scrub(shape(2, 8)), async |shelf| {
+        let nodes = shelf.nodes(WEST);
+        let older = snapshot(shelf, &nodes);
+        let abroad = Route::one_way(Side::Region(EAST), Side::Region(WEST));
+        let narrow = shelf.world.afflict(abroad, Trouble::Narrow { bytes_per_s: 50_000 });
+        shelf.client(EAST).put("/long", vec![7; (16 << 20) + 3000]).await.map_err(violation)?;
+        shelf.until("its short span is copied", || shelf.blocks(WEST).len() >= 3).await?;
+        // Without the pause, the disks seem only to have been restarted.
+        pass_s(shelf.world.seed() % 2 * 3).await;
+        let (holders, older): (Vec<_>, Vec<_>) = nodes
+            .into_iter()
+            .zip(older)
+            .filter(|it| !shelf.disk(&it.0).blocks().is_empty())
+            .unzip();
+        swap_disks(shelf, &holders, &older);
+        pass_s(20).await;
+        shelf.world.mend(narrow);
+        // Blocks that have set out still take 84 s, and those for a courier that was restarted come twice.
+        shelf.client(WEST).with_timeout(3 * PATIENCE).sync_contents().await.map_err(violation)?;
+        assert_eq!(shelf.blocks(WEST).len(), shelf.blocks(EAST).len());
+        Ok(())
+    });
+}
+
+/// Has three disks of the west go back to before some copies, which the fourth node is slow to report.
+async fn lose_copies_during_their_report(shelf: &Shelf<'_>, is_last_moment: bool) -> Outcome {
+    let (west, voters) = (shelf.nodes(WEST), shelf.cluster.nodes(EAST, NodeKind::Meta));
+    let (nodes, spared) = west.split_at(3);
+    let mut older = snapshot(shelf, nodes);
+    let side = |nodes: &[Node]| Side::of(nodes.iter().map(|node| &node.machine));
+    let lag = Trouble::Lag(shelf.world.draw_ms(1500..2800));
+    let lag = shelf.world.afflict(Route::one_way(side(spared), side(&voters)), lag);
+    // A long report is followed by a long pause, for which the next files have to wait.
+    for _ in 0..4 {
+        try_join_all((0..100).map(|_| shelf.add(EAST, 1))).await?;
+        tokio::time::sleep(shelf.world.draw_ms(500..1500)).await;
+    }
+    if is_last_moment {
+        let is_copied = || shelf.blocks(WEST).len() == shelf.blocks(EAST).len();
+        try_join_all((0..40).map(|_| shelf.add(EAST, 1))).await?;
+        older = snapshot(shelf, nodes);
+        shelf.until("all is copied", is_copied).await?;
+    }
+    swap_disks(shelf, nodes, &older);
+    pass_s(20).await;
+    shelf.world.mend(lag);
+    shelf.client(WEST).with_timeout(PATIENCE).sync_contents().await.map_err(violation)?;
+    assert_eq!(shelf.blocks(WEST).len(), shelf.blocks(EAST).len(), "copies are missing");
+    Ok(())
+}
+
+#[test]
+fn and_so_is_one_whose_report_was_on_its_way() {
+    check(0..24, without_scrub(shape(2, 4)), async |shelf| {
+        lose_copies_during_their_report(shelf, false).await
+    });
+}
+
+// Bug 916 is open.
+#[test]
+#[should_panic(expected = "copies are missing")]
+fn even_if_the_disks_lack_only_their_last_moment() {
+    check(0..24, without_scrub(shape(2, 4)), async |shelf| {
+        lose_copies_during_their_report(shelf, true).await
+    });
+}
+
+#[test]
+fn disks_that_were_out_of_reach_during_an_audit_are_given_what_it_fetched() {
+    check(0..2, without_scrub(shape(2, 3)), async |shelf| {
+        let west = shelf.nodes(WEST);
+        let older = snapshot(shelf, &west);
+        shelf.add(EAST, 12).await?;
+        shelf.client(WEST).sync_contents().await.map_err(violation)?;
+        pass_s(2).await;
+        let whole = shelf.blocks(WEST);
+        let no_audit = Trouble::Censorship(Method::ListRecords);
+        let no_audit = shelf.world.afflict(Route::everywhere(), no_audit);
+        swap_disks(shelf, &west, &older);
+        until_health(shelf, WEST, |it| it.degraded_volumes == 0 && it.suspect_volumes > 0).await?;
+
+        let away = Side::of(west[..2].iter().map(|node| &node.machine));
+        let cut = shelf.world.afflict(Route::around(away), Trouble::Cut);
+        shelf.world.mend(no_audit);
+        until_health(shelf, WEST, is_without_losses).await?;
+        shelf.world.mend(cut);
+        until_health(shelf, WEST, is_sound).await?;
+        assert_eq!(shelf.blocks(WEST), whole);
+        Ok(())
+    });
+}
+
+#[test]
 fn disks_that_were_out_of_reach_when_a_lost_span_came_back_are_given_it_too() {
-    let mut shape = shape(2, 3);
-    shape.care.scrub_period = std::time::Duration::from_secs(14 * 24 * 60 * 60);
-    check(0..2, shape, async |shelf| {
+    check(0..2, without_scrub(shape(2, 3)), async |shelf| {
         let (east, west) = (shelf.nodes(EAST), shelf.nodes(WEST));
         let older = snapshot(shelf, &west);
         shelf.add(EAST, 6).await?;

@@ -70,9 +70,12 @@ impl LossTable {
         let losses = self.0.entry(region).or_default();
         if !(incomplete.is_empty() && cleared.incomplete.is_empty()) {
             losses.incomplete.retain(|span| !cleared.incomplete.contains(span));
-            // Any more are left to the scrub.
-            let room = Losses::MAX_SPANS - losses.incomplete.len();
-            losses.incomplete.extend(incomplete.into_iter().take(room));
+            let mut named: BTreeSet<_> = losses.incomplete.iter().map(|it| it.volume).collect();
+            for span in incomplete {
+                if named.insert(span.volume) || losses.incomplete.len() < Losses::MAX_SPANS {
+                    losses.incomplete.insert(span);
+                }
+            }
             INCOMPLETE.put(state, &region, &losses.incomplete);
         }
         if !(lost.is_empty() && cleared.spans.is_empty()) {

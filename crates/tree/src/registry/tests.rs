@@ -355,6 +355,20 @@ fn a_volume_stays_suspect_if_it_is_reported_again_or_has_more_lost_spans_than_fi
 }
 
 #[test]
+fn a_full_list_of_incomplete_spans_takes_one_more_for_each_other_volume() {
+    let mut world = World::started(&[8]);
+    for (volume, count) in [(0, Losses::MAX_SPANS + 1), (1, 2), (1, 3)] {
+        let span = Span { volume: VolumeId(volume), len: 1, crc: 0, digest: Default::default() };
+        let span = |number| SpanId::new(FileId([1; 16]), number, span, Geometry::Copies);
+        let incomplete = (0..count).map(span).collect();
+        let report = ReportLosses { incomplete, ..ReportLosses::new(EAST) };
+        world.apply(Amendment::ReportLosses(report));
+    }
+    assert_eq!(world.survey().losses(EAST).incomplete.len(), Losses::MAX_SPANS + 1);
+    assert_eq!(world.health(EAST).degraded_volumes, 2);
+}
+
+#[test]
 fn an_audit_does_not_clear_a_volume_that_was_reported_again_in_the_same_epoch() {
     let mut world = World::started(&[8]);
     let report = ReportLosses { suspect: [VolumeId(0)].into(), ..ReportLosses::new(EAST) };

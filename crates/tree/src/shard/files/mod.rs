@@ -98,8 +98,8 @@ impl Files {
         Ok(RECORDS.get(state, &file)?.map(|record| record.layout))
     }
 
-    /// The records from `from` on of the files that `region` should hold. The page ends once those that
-    /// were looked at have `max_spans` spans.
+    /// The records from `from` on, by whether `region` should hold their files yet. The page ends once
+    /// they have `max_spans` spans.
     pub fn record_page(
         &self,
         state: &dyn State,
@@ -115,8 +115,9 @@ impl Files {
                 break;
             }
             spans += record.layout.spans.len().max(1);
-            if !chores::is_queued(state, region, record.chore)? {
-                page.files.push((file, record.layout));
+            match chores::is_queued(state, region, record.chore)? {
+                true => page.queued.push((file, record.layout)),
+                false => page.files.push((file, record.layout)),
             }
         }
         Ok(page)
