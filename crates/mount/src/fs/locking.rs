@@ -115,6 +115,7 @@ impl FileSystem {
         if let Some(file) = file {
             match locks.widen(caller.client(), file, &wanted).await {
                 Ok(Answer::Granted) => {}
+                Ok(Answer::Unleased) => wanted.is_exposed = true,
                 Ok(Answer::Unasked) if is_for_reading(open, &wanted) => {
                     (wanted.is_exposed, unasked) = (true, Some(file));
                 }
@@ -129,7 +130,10 @@ impl FileSystem {
         // Its lookups may have waited for the end of the outage. Then there is no cut, and the primary has the answer.
         if let (Ok(Attempt::Granted), Some(file)) = (&prepared, unasked)
             && !self.client.suspects_outage().await
-            && !matches!(locks.widen(caller.client(), file, &wanted).await, Ok(Answer::Unasked))
+            && !matches!(
+                locks.widen(caller.client(), file, &wanted).await,
+                Ok(Answer::Unasked | Answer::Unleased)
+            )
         {
             prepared = Ok(Attempt::Taken);
         }

@@ -27,6 +27,8 @@ pub enum Answer {
     Taken,
     /// It is a shared lock, and the primary cannot be asked. Reads must go on, so a reader's is granted all the same.
     Unasked,
+    /// It is a shared lock that no writer is in the way of, but this credential can have no lease for it.
+    Unleased,
 }
 
 impl Leases {
@@ -147,9 +149,14 @@ async fn answer(
     wanted: &Lock,
 ) -> Result<Answer> {
     // A credential that can only read gets no lease, but can wait for a writer that came first.
-    let has_writer = || client.is_locked(file, Ranges::new([wanted.range_in_primary()]));
+    if matches!(outcome, Err(Error::Forbidden)) {
+        match client.is_locked(file, Ranges::new([wanted.range_in_primary()])).await {
+            Ok(true) => return Ok(Answer::Taken),
+            Ok(false) if !wanted.is_exclusive => return Ok(Answer::Unleased),
+            _ => {}
+        }
+    }
     match outcome {
-        Err(Error::Forbidden) if matches!(has_writer().await, Ok(true)) => Ok(Answer::Taken),
         Ok(()) => Ok(Answer::Granted),
         Err(error) if error.is(No::Locked) => Ok(Answer::Taken),
         Err(error) if cannot_ask(&error) && !wanted.is_exclusive => Ok(Answer::Unasked),
