@@ -6,7 +6,7 @@
 
 **Fix.** A node also hands over, and does not offer to lead, while its last three writes have each taken half a second. One faster write ends that, and so do 10 s without any.
 
-**Why it is safe.** As in [510](510-a-leader-whose-store-hung.md). If all disks are slow, no voter offers to lead, and the leaders stay.
+**Why it is safe.** As in [510](510-a-leader-whose-store-hung.md). If other disks are slow too, the leaders stay, since [875](875-leadership-went-round-when-all-disks-were-slow.md).
 
 **Test.** `and_while_one_node_has_a_slow_disk`. 200 fresh seeds of that kind pass. It was not tried on real processes.
 

@@ -12,4 +12,4 @@ The two conditions are there for changes of members, and still hold for those.
 
 **Test.** `so_does_one_whose_store_hangs_on_a_read_even_if_it_was_elected_so`. With this fix and the two before it, 1,165 fresh seeds of the older kinds pass, each kind from its 720,000th. It was not tried on real processes.
 
-**Cost.** None that we saw.
+**Cost.** Leadership went round where all batches were slow, until [875](875-leadership-went-round-when-all-disks-were-slow.md).

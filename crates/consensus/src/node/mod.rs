@@ -146,15 +146,17 @@ impl<M: Machine> Node<M> {
         self.cx.links.handle_pulse(&self.cx.shared.clock);
         let batch_began = self.replicas.values().filter_map(|replica| replica.applying_since).min();
         self.schedule.handle_pulse(batch_began.map_or(0, |began| self.cx.pulse - began));
-        self.cx.is_disk_stalled = self.schedule.is_stalled(&self.cx);
+        self.cx.is_disk_stalled = self.schedule.is_stalled(&self.cx, &self.voters);
         if std::mem::take(&mut self.cx.members_changed) {
             self.find_partners();
         }
         self.missed_learners = self.cx.links.count_missed(&self.learners);
         let is_outreached = self.cx.links.is_outreached(&self.voters, &self.learners);
         self.cx.outreached_pulses = if is_outreached { self.cx.outreached_pulses + 1 } else { 0 };
-        self.cx.willing =
-            !self.cx.must_hand_over() && !is_outreached && self.cx.pulse >= self.cx.lagging_until;
+        self.cx.willing = !self.cx.must_hand_over()
+            && !is_outreached
+            && !self.schedule.is_slowing()
+            && self.cx.pulse >= self.cx.lagging_until;
         self.drive_clock(wall);
         self.has_diverged = self.replicas.values().any(|replica| replica.has_diverged());
         let diverged = self.cx.links.diverged();

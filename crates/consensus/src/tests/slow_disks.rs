@@ -1,8 +1,10 @@
 //! One disk that is slower than the others, or that fails.
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tidewater_protocol::{Failure, NodeId};
 
-use super::cluster::{Cluster, TINY, placement};
+use super::cluster::{Cluster, Server, TINY, placement};
 use super::script::FIRST;
 
 /// Less than it takes for a node to hand its groups over.
@@ -105,5 +107,35 @@ fn so_does_one_whose_store_hangs_on_a_read_even_if_it_was_elected_so() {
         cluster.server(sick).are_reads_stuck = false;
         cluster.expect(sick, &["a", "b"]);
         cluster.wait(|cluster| !cluster.status(sick).is_disk_hung);
+    }
+}
+
+/// Keeps a group busy for three minutes while `slow_down` sets every server's delays, and counts its elections.
+fn elections_while(slow_down: impl Fn(&mut Server, &mut StdRng)) -> u64 {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 1, TINY);
+    let ([first], mut rng) = (cluster.cast(), StdRng::seed_from_u64(0));
+    let term = cluster.status(first).seat.term;
+    for round in 0..1800 {
+        for id in cluster.ids() {
+            slow_down(cluster.server(id), &mut rng);
+        }
+        if let Some(leader) = cluster.leader_of(FIRST) {
+            drop(cluster.propose(leader, FIRST, &format!("line {round}")));
+        }
+        cluster.run(100);
+    }
+    cluster.status(first).seat.term - term
+}
+
+#[test]
+fn the_leader_stays_if_every_log_is_slow_now_and_then() {
+    assert_eq!(elections_while(|server, rng| server.disk_delay_ms = rng.random_range(50..800)), 0);
+}
+
+#[test]
+fn leadership_does_not_go_round_if_every_batch_takes_seconds() {
+    for delay_ms in [4_000, 12_000] {
+        // The first slow batch may find the others still willing.
+        assert!(elections_while(|server, _| server.batch_delay_ms = delay_ms) <= 1);
     }
 }
