@@ -11,7 +11,8 @@ the registry takes two seconds to miss one. `sync --contents` without a path wai
 **Test.** The script, and `lab/tests/keeper/stale_answers.rs`.
 
 **Cost.** `sync --contents` takes up to one heartbeat, half a second, longer. Without a path it fails while any volume of the region is unreadable, even an empty one.
-There is a new call, and a new field in `AreReplicated`.
+There is a new call, and a new field in `AreReplicated`. A replica gives up on a confirmed read after 0.8 s, and may need two round trips for it. So in a region 450 ms or more from the primary,
+`sync --contents` always says "retry". At 400 ms it took 4 s. Writes and a plain `sync` still worked at 800 ms.
 
 **Left.** Blocks that rot or vanish on disks that go on answering are found only by the scrub, a reader or `check`.
 
