@@ -35,10 +35,10 @@ def settle(n, *regions):
         n.cluster.run("sync", "--contents", "--timeout", f"{PATIENCE}s", region=region)
 
 
-def survives(n, promise, tag, region, path, due):
+def survives(n, promise, tag, region, path, due, patience=PATIENCE):
     """Records the first answer for `path` that is not "retry"."""
     tries = []
-    within(PATIENCE, lambda: tries.append(n.cluster.attempt("cat", path, region=region)) or tries[-1].returncode != 75)
+    within(patience, lambda: tries.append(n.cluster.attempt("cat", path, region=region)) or tries[-1].returncode != 75)
     value = pieces.decode(tries[-1].stdout) if tries[-1].returncode == 0 else tries[-1].stderr.decode()[-200:]
     n.record.add("survivor", promise=promise, tag=tag, region=region, path=path, due=due, value=value, t1=now())
     return value == due

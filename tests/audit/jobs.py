@@ -174,6 +174,18 @@ def overtaken(r):
 
 
 @story
+def unseen(r):
+    """As `overtaken`, on a mount that does not look at its callers' system calls."""
+    mover, client = r.set_up(files=["taken"]), r.process(r.world.unseeing_mount)
+    arrived(client, "taken")
+    client.marks.update(overtaken=True, unseen=True)
+    pairs = [(lambda: mover.remove("taken"), lambda: client.mkdir("taken")), (lambda: mover.rename("taken", "new"), lambda: client.remove("new"))]
+    change, write = r.random.choice(pairs)
+    need(change()), write()
+    r.commands("east")[0].tree()
+
+
+@story
 def local(r):
     """On mounts with `--locks local`, one mount's processes take turns under a lock, or two mounts open one name with O_EXCL before either closes."""
     if r.random.random() < 0.5:

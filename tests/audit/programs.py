@@ -2,8 +2,9 @@
 import os, time
 from datetime import datetime, timezone
 
+import pieces
 from clients import Python
-from rounds import need, story
+from rounds import arrived, need, story
 
 DATABASE, READY = "pad/db", "pad/db-is-ready"
 ROWS = "select (select n from counter), (select group_concat(id) from (select id from rows order by n))"
@@ -126,3 +127,21 @@ def private(r):
     pry("f")
     for date in dates:
         intruders[-1].read("f", "--at", date)
+
+
+@story
+def write_only(r):
+    """A user who may write another's file, but not read it, overwrites its beginning or cuts off its end. She learns none of its bytes."""
+    maker, (first, second) = r.set_up(), (r.piece(60_000), r.piece(60_000))
+    need(maker.replace("f", first)), need(maker.append("f", second))
+    maker.sys("chmod", maker.local("f"), 0o622)
+    mount, truncates = r.mounts[0], r.random.random() < 0.5
+    need(r.commands(mount.region)[0].sync())
+    arrived(r.process(mount), "f", [first, second])
+    writer, left = r.process(mount).become(INTRUDER, 0o666), [first] if truncates else [f"p{next(r.record.numbers)}:{pieces.size(first)}", second]
+    with writer.call("update", "f", follows=[first, second], pieces=left, write_only=True):
+        fd = writer.open("f", os.O_WRONLY)
+        writer.sys("ftruncate", fd, pieces.size(first)) if truncates else writer.put(fd, left[:1])
+        writer.sys("close", fd)
+    writer.read("f", intruder=True, may_be_denied=True)
+    maker.read("f")

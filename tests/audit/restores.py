@@ -1,0 +1,78 @@
+"""Backups that take a part of a cluster back in time. That is beyond P1, so each has a small cluster of its own."""
+import contextlib, itertools, subprocess, time, types
+
+import pieces
+from clients import now
+from faults import Nemesis
+from finales import saved, settle, survives
+from rig import Cluster, given
+
+
+@contextlib.contextmanager
+def small_cluster(world, *flags):
+    with Cluster(*flags) as cluster:
+        yield Nemesis(types.SimpleNamespace(cluster=cluster, record=world.record, seed=world.seed, replicas=3, spawn=world.spawn))
+
+
+def restored_set(world):
+    """One of two replica sets is restored, to before files were saved and moved. A file that is still listed outlives the search for garbage."""
+    t0, directories = now(), [f"/d{number}" for number in range(8)]
+    with small_cluster(world, "--regions", 1, "--meta-nodes", 6, "--storage-nodes", 3, "--shards", 8) as n:
+        voters, files = n.random.choice(n.sets["east"]), {}
+        n.cluster.run("mkdir", *directories)
+        n.back_up(*voters)
+        for number, (source, target) in enumerate(itertools.permutations(directories, 2)):
+            files[f"{target}/f{number}"] = saved(n, f"{source}/f{number}", size=20_000)
+            n.cluster.run("mv", f"{source}/f{number}", f"{target}/f{number}")
+        n.kill(*voters)
+        for name in voters:
+            n.roll_back(name)
+        n.start(*voters)
+        n.admin("vouch", *voters)
+        saved(n, "/after")
+        listed = [entry["path"] for entry in n.cluster.json("ls", "-R", "/") if entry["path"] in files]
+        given(listed, "the other replica set lists no file")
+        n.cluster.run("admin", "set", "--abandon-after", "5s", "--scrub-period", "5s")
+        time.sleep(30)
+        all(survives(n, "P3", "listed-file-erased-after-a-restore", "east", path, files[path], patience=30) for path in listed)
+    world.record.add("fault", name="restored-set", t0=t0, t1=now())
+
+
+def put_tree(n, count):
+    """Saves that many files in each of eight new directories, by one command."""
+    top = f"/tree-{next(n.record.numbers)}"
+    files = {f"{top}/d{directory}/f{number}": [f"p{next(n.record.numbers)}:2000"] for directory in range(8) for number in range(count)}
+    for path, (piece,) in files.items():
+        local = n.cluster.root / path[1:]
+        local.parent.mkdir(parents=True, exist_ok=True), local.write_bytes(pieces.encode(piece))
+    n.cluster.run("put", "-r", n.cluster.root / top[1:], top)
+    return files
+
+
+def lost_copies(world):
+    """Most of a region's disks go back to the moment before they took some copies, which a node is slow to report. `sync --contents` makes them again."""
+    t0 = now()
+    with small_cluster(world, "--regions", 2, "--storage-nodes", 4, "--shards", 8, "--rtt", 20) as n:
+        origin = n.named(role="storage", region="east")
+        for _ in range(3):
+            spared, *victims = n.random.sample(n.named(role="storage", region="west"), 4)
+            put_tree(n, 100)  # a long report is followed by a long pause
+            n.wait(0.3, 0.8)
+            with n.paused(*victims):
+                time.sleep(0.2)
+                for name in victims:
+                    subprocess.run(["cp", "-a", n.data(name), n.cluster.root / f"backup-{name}"], check=True)
+            files = put_tree(n, 8)
+            n.wait(0.2, 0.4)
+            with n.paused(spared) if n.random.random() < 0.5 else contextlib.nullcontext():
+                n.kill(*victims)
+                for name in victims:
+                    n.roll_back(name)
+                n.start(*victims)
+                time.sleep(4)
+            settle(n, "west")
+            n.kill(*origin)
+            if not all(survives(n, "S2", "copy-lost-in-its-last-moment-counts", "west", path, due, patience=30) for path, due in files.items()):
+                break
+            n.start(*origin)
+    world.record.add("fault", name="lost-copies", t0=t0, t1=now())
