@@ -6,8 +6,8 @@
 
 **Fix.** `fdinfo` is no longer read. The link in `/proc/PID/fd` gives the mode, and `statx` without a sync gives the device. At most 1,024 descriptors are looked at, and beyond that a close saves.
 
-Recent kernels take `exec`'s lock to follow such a link, and some may hold it while `exec` closes descriptors. Linux 7.3 did not wait in our test. A process in `exec` is looked at from another thread all the
-same, and if that ever takes five seconds such closes save from then on. That path has not been seen to run.
+Recent kernels take `exec`'s lock to follow such a link, and some may hold it while `exec` closes descriptors. Linux 7.3 did not wait in our test. Linux 6.18.44 does:
+see [1037](1037-exec-saves-an-empty-file.md).
 
 **Test.** The script, and `exec_saves_a_truncation_only_if_it_closes_the_last_descriptor`.
 

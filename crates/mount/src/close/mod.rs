@@ -24,7 +24,7 @@ use filter::Filter;
 use job::Job;
 
 use crate::error::{Error, Result};
-use crate::procfs::{Fate, Life, Mode, Numbers, Pid, Processes, Thread, WRITING};
+use crate::procfs::{Fate, Life, Mode, Numbers, Pid, Processes, Thread, WRITING, unless_in_exec};
 
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
 pub const MAX_ANCESTORS: usize = 64;
@@ -400,7 +400,7 @@ impl Writers {
         // The kernel tells late that an open has ended, so `/proc` must show it too.
         let counts_on_it = |(&process, it): (&Pid, &Writer)| {
             (process != closer && it.has_unsaved_writes)
-                || (other_opens && self.may_still_write(process))
+                || (other_opens && self.other_may_still_write(process))
         };
         if is_log || self.by_process.iter().any(counts_on_it) {
             return Some(Remains::GoWithOthers);
@@ -413,6 +413,13 @@ impl Writers {
         self.processes.has_open(thread, self.file, &WRITING) != Some(false)
     }
 
+    /// The same for a process that is not waiting for an answer, and so may enter `exec` meanwhile.
+    fn other_may_still_write(&self, process: Pid) -> bool {
+        let (processes, file) = (self.processes.clone(), self.file);
+        let look = move || processes.has_open(process, file, &WRITING);
+        unless_in_exec(&*self.processes, process, look) != Some(Some(false))
+    }
+
     /// Whether the thread's process is known to have such a descriptor.
     pub fn can_surely_write(&self, thread: Pid) -> bool {
         self.processes.has_open(thread, self.file, &WRITING) == Some(true)
@@ -421,7 +428,9 @@ impl Writers {
     /// The writers that may still have the draft open, and have nothing unsaved in it.
     pub fn idle(&self) -> Vec<Pid> {
         let saved = self.by_process.iter().filter(|(_, it)| !it.has_unsaved_writes).map(|it| *it.0);
-        saved.filter(|&it| !self.processes.has_ended(it) && self.may_still_write(it)).collect()
+        saved
+            .filter(|&it| !self.processes.has_ended(it) && self.other_may_still_write(it))
+            .collect()
     }
 
     /// Whether an unlock has to save the draft for the process. A lock does not stand for a file that was left
@@ -505,8 +514,12 @@ impl Writers {
         // A process that closes the file and ends later sends no flush, and its id may be used again.
         by_process.retain(|&process, _| !processes.has_ended(process));
         let may_look = |process| processes.thread(process).is_some_and(|it| !it.is_in_exec);
-        self.is_log = self.is_log
-            || by_process.keys().any(|&it| may_look(it) && processes.is_stderr(it, *file));
+        let is_stderr = |process| {
+            let (own, file) = (processes.clone(), *file);
+            unless_in_exec(&**processes, process, move || own.is_stderr(process, file))
+                == Some(true)
+        };
+        self.is_log = self.is_log || by_process.keys().any(|&it| may_look(it) && is_stderr(it));
         self.is_log
     }
 

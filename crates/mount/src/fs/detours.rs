@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::draft::{Draft, Hold};
 use crate::error::Error;
-use crate::procfs::{Pid, Processes};
+use crate::procfs::{Pid, Processes, Window, unless_in_exec};
 use crate::steps::Steps;
 
 pub struct Detours {
@@ -72,7 +72,10 @@ impl Detours {
 
     /// However long an open is paused, it keeps its detour.
     pub fn drop_old(&self, processes: &dyn Processes) {
-        let is_opening = |thread| processes.window(thread).is_some_and(|it| it.may_be_opening());
+        let is_opening = |thread| {
+            let look = |it: Window| unless_in_exec(processes, thread, move || it.may_be_opening());
+            processes.window(thread).and_then(look) == Some(true)
+        };
         let mut detours = self.by_thread.lock();
         detours.retain(|&thread, it| it.began.elapsed() < self.lifetime || is_opening(thread));
     }

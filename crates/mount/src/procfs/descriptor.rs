@@ -28,16 +28,15 @@ impl Descriptor {
 
     /// Its file's `st_ino`, if it writes to `device` with one of the `modes`. An error if that cannot be seen.
     pub fn writes_to(&self, device: &str, modes: &[Mode]) -> Result<Option<u64>, Errno> {
-        let look = || {
-            // The link's permissions are those of the open.
-            let rights = lstat(&self.0)?.st_mode;
-            let mode = if rights & libc::S_IRUSR == 0 { libc::O_WRONLY } else { libc::O_RDWR };
-            if rights & libc::S_IWUSR == 0 || !modes.contains(&mode) {
-                return Ok(None);
-            }
-            self.number_on(device)
-        };
+        let look = || if self.writes_with(modes)? { self.number_on(device) } else { Ok(None) };
         look().or_else(|error| if error == Errno::NOENT { Ok(None) } else { Err(error) })
+    }
+
+    /// Whether it writes with one of the `modes`. This does not follow the link, whose permissions are those of the open.
+    pub fn writes_with(&self, modes: &[Mode]) -> Result<bool, Errno> {
+        let rights = lstat(&self.0)?.st_mode;
+        let mode = if rights & libc::S_IRUSR == 0 { libc::O_WRONLY } else { libc::O_RDWR };
+        Ok(rights & libc::S_IWUSR != 0 && modes.contains(&mode))
     }
 
     /// Whether it is seen to be of the inode with that node id on `device`.

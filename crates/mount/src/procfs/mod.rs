@@ -6,6 +6,7 @@
 //! this trait, so their tests need no real processes.
 
 mod descriptor;
+mod exec;
 mod lineage;
 mod pidfd;
 mod real;
@@ -15,6 +16,7 @@ mod writing_call;
 
 use std::time::Duration;
 
+pub use exec::unless_in_exec;
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
 pub use system_call::{Grip, SystemCall, Window};

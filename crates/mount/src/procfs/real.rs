@@ -2,17 +2,19 @@
 //!
 //! The process that is looked at may be waiting for this mount's answer, so nothing here may wait for it.
 //! That rules out whatever calls into the mount, and whatever takes the lock that some kernels hold while
-//! `exec` closes descriptors: `maps`, the `stat` of a process that is not exiting, and on some the links in `fd`.
+//! `exec` closes descriptors: `maps`, the `stat` of a process that is not exiting, and on some `wchan` and the links.
+//! [`super::exec`] has the ways round.
 
 use std::fs::{DirEntry, File, read_dir, read_link};
 use std::io::{self, Read};
 use std::path::Path;
 use std::str::FromStr;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 
 use super::descriptor::Descriptor;
+use super::exec::{FdInfo, unless_in_exec};
 use super::pidfd::Pidfd;
 use super::{
     Activity, Fate, Life, Mode, Numbers, Pid, Processes, Thread, Traffic, WRITING, Window,
@@ -29,10 +31,7 @@ const PF_SIGNALED: u32 = 0x400;
 
 /// How many of a process's descriptors are looked at, so that nobody can keep the mount busy with a million.
 /// It is the usual limit of a process. Of one that has more, the mount may not be able to tell.
-const MAX_DESCRIPTORS: usize = 1024;
-
-/// After this long, a look at a process in `exec` is taken to be waiting for it. A guess, far above a look's time.
-const EXEC_PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const MAX_DESCRIPTORS: usize = 1024;
 
 /// Only its name tells a shell from a program that checks its close.
 const SHELLS: [&str; 16] = [
@@ -50,8 +49,7 @@ pub struct Procfs {
     pub device: OnceLock<String>,
     /// Whether the kernel says which thread has caused a release. Older ones give 0 for all.
     pub are_releases_named: AtomicBool,
-    /// Whether a look at the descriptors of a process in `exec` has been seen to wait for that.
-    does_exec_block: AtomicBool,
+    fdinfo: FdInfo,
     /// Whether the kernel has been seen to say where a thread sleeps.
     shows_sleep: AtomicBool,
 }
@@ -81,33 +79,32 @@ impl Processes for Procfs {
     }
 
     fn can_trace(&self, thread: Pid) -> bool {
-        let refusal = read_link(format!("/proc/{thread}/exe")).err();
-        refusal.is_none_or(|error| error.kind() != io::ErrorKind::PermissionDenied)
+        can_trace(thread)
     }
 
     fn has_open(&self, thread: Pid, file: Numbers, modes: &[Mode]) -> Option<bool> {
-        let (device, modes) = (self.device.get()?.clone(), modes.to_vec());
-        let look = move || has_open(thread, (&device, file[0]), &modes);
+        let device = self.device.get()?;
         if !self.thread(thread)?.is_in_exec {
-            return look();
+            return has_open(thread, (device, file[0]), modes);
         }
-        if self.does_exec_block.load(Relaxed) {
-            return None;
-        }
-        let (tell, told) = mpsc::channel();
-        std::thread::Builder::new().spawn(move || tell.send(look())).ok()?;
-        told.recv_timeout(EXEC_PATIENCE)
-            .inspect_err(|_| self.does_exec_block.store(true, Relaxed))
-            .ok()?
+        let (own_device, own_modes) = (device.clone(), modes.to_vec());
+        unless_in_exec(self, thread, move || has_open(thread, (&own_device, file[0]), &own_modes))
+            .unwrap_or_else(|| self.fdinfo.has_open(thread, (device.clone(), file), modes.to_vec()))
     }
 
     fn descriptors_of(&self, process: Pid, node: u64) -> Vec<u32> {
         let may_look = self.thread(process).is_some_and(|it| !it.is_in_exec);
-        let Some(device) = self.device.get().filter(|_| may_look) else { return Vec::new() };
-        let entries = read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
-        let numbers = entries.filter_map(|it| it.file_name().to_str()?.parse().ok());
-        let is_of_node = |&number: &u32| Descriptor::of(process, number).leads_to(device, node);
-        numbers.take(MAX_DESCRIPTORS).filter(is_of_node).collect()
+        let Some(device) = self.device.get().filter(|_| may_look).cloned() else {
+            return Vec::new();
+        };
+        let look = move || {
+            let entries = read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
+            let numbers = entries.filter_map(|it| it.file_name().to_str()?.parse().ok());
+            let is_of_node =
+                |&number: &u32| Descriptor::of(process, number).leads_to(&device, node);
+            numbers.take(MAX_DESCRIPTORS).filter(is_of_node).collect()
+        };
+        unless_in_exec(self, process, look).unwrap_or_default()
     }
 
     fn bypass_cache(&self, process: Pid, node: u64) {
@@ -128,7 +125,7 @@ impl Processes for Procfs {
         // This names the kernel's function in which it sleeps, or is 0. The one that waits for a mount is
         // `request_wait_answer`, unless the compiler has put that inside one of FUSE's others.
         // In `fuse_get_req` it waits for room for a request that it has not sent yet.
-        read_text(&format!("/proc/{thread}/wchan")).is_ok_and(|name| {
+        self.wchan(thread).is_some_and(|name| {
             name.starts_with(|it: char| it.is_ascii_alphabetic() || it == '_')
                 && (name == "fuse_get_req"
                     || !["request", "fuse"].iter().any(|it| name.contains(it)))
@@ -136,9 +133,10 @@ impl Processes for Procfs {
     }
 
     fn activity(&self, process: Pid) -> Option<Activity> {
-        self.thread(process).filter(|it| !it.has_siblings && self.can_trace(process))?;
+        self.thread(process).filter(|it| !it.has_siblings)?;
+        unless_in_exec(self, process, move || can_trace(process))?.then_some(())?;
         // Unlike its state, this shows a function only once the process has left its core.
-        let is_asleep = read_text(&format!("/proc/{process}/wchan")).ok()? != "0";
+        let is_asleep = self.wchan(process)? != "0";
         if !is_asleep && !self.shows_sleep() {
             return None;
         }
@@ -199,6 +197,10 @@ impl Processes for Procfs {
 }
 
 impl Procfs {
+    fn wchan(&self, thread: Pid) -> Option<String> {
+        unless_in_exec(self, thread, move || read_text(&format!("/proc/{thread}/wchan")))?.ok()
+    }
+
     /// Some kernels show 0 in every `wchan`. Some of the mount's own threads are asleep at any time.
     fn shows_sleep(&self) -> bool {
         let sleeps =
@@ -242,6 +244,11 @@ impl Procfs {
     }
 }
 
+fn can_trace(thread: Pid) -> bool {
+    let refusal = read_link(format!("/proc/{thread}/exe")).err();
+    refusal.is_none_or(|error| error.kind() != io::ErrorKind::PermissionDenied)
+}
+
 /// [`Processes::has_open`], for the inode with that node id on `device`.
 fn has_open(thread: Pid, (device, node): (&str, u64), modes: &[Mode]) -> Option<bool> {
     let mut entries = read_dir(format!("/proc/{thread}/fd")).ok()?;
@@ -261,17 +268,17 @@ fn has_open(thread: Pid, (device, node): (&str, u64), modes: &[Mode]) -> Option<
 }
 
 /// A process may give itself a name that is not UTF-8.
-fn read_text(path: &str) -> io::Result<String> {
+pub(super) fn read_text(path: &str) -> io::Result<String> {
     let mut bytes = Vec::with_capacity(4096);
     // Going through `take` saves asking for a size, which files in `/proc` do not have.
     File::open(path)?.take(u64::MAX).read_to_end(&mut bytes)?;
     Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
-fn field<'a>(text: &'a str, label: &str) -> Option<&'a str> {
+pub(super) fn field<'a>(text: &'a str, label: &str) -> Option<&'a str> {
     text.lines().find_map(|line| line.strip_prefix(label)).map(str::trim)
 }
 
-fn number<T: FromStr>(text: &str, label: &str) -> Option<T> {
+pub(super) fn number<T: FromStr>(text: &str, label: &str) -> Option<T> {
     field(text, label)?.parse().ok()
 }

@@ -687,6 +687,23 @@ fn exec_saves_a_truncation_only_if_it_closes_the_last_descriptor() {
     );
 }
 
+#[test]
+fn exec_counts_only_descriptors_of_the_same_file() {
+    Machine::new().python(
+        r#"
+        for other, left in ("a/f", b"old"), ("a/g", b""), ("local", b""):
+            for mode in os.O_WRONLY, os.O_RDWR:
+                def run():
+                    fd = os.open("a/f", mode | os.O_TRUNC)
+                    os.dup2(fd if other == "a/f" else os.open(other, mode | os.O_CREAT), 1)
+                    os.execvp("sh", ["sh", "-c", "kill -9 $$"])
+                write("a/f", b"old")
+                join(fork(run), -signal.SIGKILL)
+                assert read("b/f") == left, (other, mode)
+        "#,
+    );
+}
+
 /// Such a mount is shown no exit status of another user's process, and none of its descriptors.
 #[test]
 fn a_mount_that_may_not_trace_a_writer_tells_its_exit_from_its_death_or_refuses_it() {

@@ -1,0 +1,91 @@
+//! Looks at a process that is in `exec`, or may enter it at any moment.
+//!
+//! Some kernels, such as Linux 6.18.44, keep its links and its `wchan` locked while `exec` closes descriptors. It may be
+//! waiting for this mount's answer to that, so whoever waits for the lock may wait for ever.
+
+use std::collections::HashSet;
+use std::fs::read_dir;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::descriptor::Descriptor;
+use super::real::{MAX_DESCRIPTORS, field, number, read_text};
+use super::{Mode, Numbers, Pid, Processes};
+
+/// How often a look that has not returned is suspected of waiting for an `exec`. Far above a look's time.
+const SUSPECT_AFTER: Duration = Duration::from_millis(20);
+
+/// After this long, a read of `fdinfo` is taken to be held up on purpose. A guess.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Nothing if the look at `id` is held up by its `exec`.
+pub fn unless_in_exec<T: Send + 'static>(
+    processes: &dyn Processes,
+    id: Pid,
+    look: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let told = start(look)?;
+    loop {
+        match told.recv_timeout(SUSPECT_AFTER) {
+            Err(RecvTimeoutError::Timeout)
+                if processes.thread(id).is_none_or(|it| !it.is_in_exec) => {}
+            outcome => return outcome.ok(),
+        }
+    }
+}
+
+fn start<T: Send + 'static>(look: impl FnOnce() -> T + Send + 'static) -> Option<Receiver<T>> {
+    let (tell, told) = mpsc::channel();
+    std::thread::Builder::new().spawn(move || drop(tell.send(look()))).ok()?;
+    Some(told)
+}
+
+/// Reads `fdinfo`, which `exec` does not lock. But a descriptor's owner can hold that up, so each user may do so only once.
+#[derive(Default)]
+pub struct FdInfo {
+    obstructive_users: Mutex<HashSet<u32>>,
+}
+
+impl FdInfo {
+    /// [`Processes::has_open`], for a file on a device. It shows either of the file's numbers.
+    pub fn has_open(&self, thread: Pid, file: (String, Numbers), modes: Vec<Mode>) -> Option<bool> {
+        let status = read_text(&format!("/proc/{thread}/status")).ok()?;
+        let user = field(&status, "Uid:")?.split_ascii_whitespace().next()?.parse().ok()?;
+        if self.obstructive_users.lock().contains(&user) {
+            return None;
+        }
+        let answer = start(move || has_open(thread, file, &modes))?.recv_timeout(PATIENCE);
+        if answer.is_err() {
+            self.obstructive_users.lock().insert(user);
+        }
+        answer.ok()?
+    }
+}
+
+fn has_open(thread: Pid, (device, file): (String, Numbers), modes: &[Mode]) -> Option<bool> {
+    let mounts = read_text(&format!("/proc/{thread}/mountinfo")).ok()?;
+    let device_of = |mount: String| {
+        mounts
+            .lines()
+            .map(|it| it.split(' '))
+            .find_map(|mut it| (it.next()? == mount).then(|| it.nth(1))?)
+    };
+    let mut entries = read_dir(format!("/proc/{thread}/fd")).ok()?;
+    let mut is_certain = true;
+    for entry in entries.by_ref().take(MAX_DESCRIPTORS) {
+        let descriptor = entry.ok()?.file_name().to_str()?.parse().ok()?;
+        if !Descriptor::of(thread, descriptor).writes_with(modes).ok()? {
+            continue;
+        }
+        let info = read_text(&format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
+        if file.contains(&number(&info, "ino:")?) {
+            match device_of(field(&info, "mnt_id:")?.to_owned()) {
+                Some(found) if found == device => return Some(true),
+                found => is_certain &= found.is_some(),
+            }
+        }
+    }
+    (is_certain && entries.next().is_none()).then_some(false)
+}
