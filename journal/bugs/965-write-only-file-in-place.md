@@ -1,12 +1,12 @@
-# 965: a file that may be written but not read cannot be updated in place
+# 965: with one user's credential, a file that may be written but not read cannot be updated in place
 
-**Open.**
+**Open.** It is what the fix of [1013](1013-write-only-file-on-roots-mount.md) leaves.
 
-**Shows.** Another user's file of mode 622. A write before its end gives `EIO`, and a truncation to any length but 0 gives `EACCES` at the close. The file stays as it was. Appending and `O_TRUNC` work. This breaks D2.
+**Shows.** Another user's file of mode 622, on a mount with a `user` credential. A write before its end gives `EIO`, and a truncation to any length but 0 gives `EACCES` at the close. The file stays as it was. Appending and `O_TRUNC` work. This breaks D2.
+On root's mount it is left for a descriptor that was opened for another file, as by a create that lost a race.
 
-**Cause.** The client makes the new version of the old one's bytes, and reads them with the opener's rights.
+**Cause.** The client makes the new version of the old one's bytes.
 
-**Considered, and not built.** With one user's credential no client can mend it: the bytes must not reach that machine (X5), so the cluster would have to make the version, which is a new feature.
-Root's mount could read them with its own rights. But a draft's base may be a file that another created after the open was checked, and its writer can read the spool through a descriptor that is open both ways. That would trade a refusal for a leak.
+**No client can mend it.** X2 and X5 forbid those bytes, and the id that opens them, to reach that machine, and nobody let in comes before service. The cluster would have to make the version, which is a new feature.
 
-**Test.** `write-only-file-cannot-be-updated-in-place.py` is expected to fail.
+**Test.** `write-only-file-on-a-users-mount.py` is expected to fail.

@@ -6,7 +6,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use tidewater_client::{Client, FileId, Found, No, Pin, Reader, Time, Timed, Version};
+use tidewater_client::{Client, FileId, Found, No, Pin, Reader, Time, Timed, User, Version};
 use tidewater_protocol::{Access, Entry};
 use tokio::sync::OnceCell;
 
@@ -32,6 +32,8 @@ pub struct Base {
 pub struct Body {
     /// Has the opener's rights. The base may be a file that another created after the open was checked.
     client: Client,
+    /// Reads the present base instead: see [`Body::read_base_as`].
+    proxy: Option<Client>,
     room: Arc<Room>,
     base: Option<Arc<Base>>,
     /// How many of the base's bytes are in use. The spool has all the others.
@@ -67,7 +69,7 @@ impl Fetch {
 impl Body {
     pub fn new(client: Client, room: Arc<Room>) -> Body {
         let spool = Spool::new(room.clone());
-        Body { client, room, base: None, kept: 0, spool, is_updated_in_place: false }
+        Body { client, proxy: None, room, base: None, kept: 0, spool, is_updated_in_place: false }
     }
 
     /// Makes it the whole of `base`, or empty.
@@ -76,6 +78,20 @@ impl Body {
         (self.kept, self.is_updated_in_place) =
             (base.as_ref().map_or(0, |it| it.version.size), false);
         (self.base, self.spool) = (base.map(Arc::new), Spool::new(self.room.clone()));
+        self.proxy = None;
+    }
+
+    /// Has its present base read with the rights of `proxy`.
+    pub fn read_base_as(&mut self, proxy: &Client) {
+        if let Some(base) = self.base.as_mut().filter(|_| self.proxy.is_none()) {
+            // The entry that the opener was given is veiled.
+            *base = Base::saved(base.version, base.place.clone(), base.time).into();
+            self.proxy = Some(proxy.clone());
+        }
+    }
+
+    fn base_client(&self) -> Client {
+        self.proxy.as_ref().unwrap_or(&self.client).clone()
     }
 
     /// Reads exactly `len` bytes.
@@ -89,7 +105,7 @@ impl Body {
         let spooled_from = (offset + saved_len).saturating_sub(self.kept);
         let spooled = self.spool.read(spooled_from, (len - saved_len) as usize).await?;
         Ok(Fetch {
-            client: self.client.clone(),
+            client: self.base_client(),
             base: self.base.clone(),
             offset,
             saved_len,
@@ -107,7 +123,7 @@ impl Body {
     /// nothing leads there.
     pub fn find_base(&self) -> Option<impl Future<Output = ()> + use<>> {
         let base = self.base.clone().filter(|it| self.kept > 0 && !it.found.initialized())?;
-        let client = self.client.clone();
+        let client = self.base_client();
         Some(async move { _ = base.entry(&client).await })
     }
 
@@ -129,6 +145,11 @@ impl Body {
         self.kept = self.kept.min(size);
         Ok(self.spool.resize(size - self.kept).await?)
     }
+}
+
+/// An owner could change the permissions.
+pub fn may_read(user: &User, access: Access) -> bool {
+    access.is_owned_by(user) || access.allows(user, Access::READ)
 }
 
 impl Base {
@@ -186,7 +207,7 @@ impl Base {
         let (found, user) = (self.entry(client).await?, client.user());
         match &found.value.entry {
             Entry::File(file) if file.size() >= self.version.size => {
-                if !file.access.is_owned_by(user) && !file.access.allows(user, Access::READ) {
+                if !may_read(user, file.access) {
                     return Err(No::AccessDenied.into());
                 }
                 Ok(client.open_found(found.clone()).await?)

@@ -305,6 +305,7 @@ impl Draft {
         let written = async {
             require_seen(thread).and(admitted)?;
             if offset < work.body.kept {
+                self.prepare_rewrite(&mut work.body);
                 work.body = self.copy_in_time(thread, &work.body).await?;
             }
             work.body.write(offset, bytes).await
@@ -331,6 +332,15 @@ impl Draft {
         upload.follow(self, body, offset, len).await;
         self.long_writes.pause(long, len);
         Ok(())
+    }
+
+    /// A rewrite is made of the old version's bytes, which its writer may have no right to read. Root's mount then reads
+    /// them itself. They are saved only as that version's successor, and no descriptor reads them unless the file's own
+    /// permissions allowed its open. That would not hold of a draft that began as a new file, or as another one.
+    fn prepare_rewrite(&self, body: &mut Body) {
+        if self.outline.lock().is_write_only {
+            body.read_base_as(&self.desk.client);
+        }
     }
 
     /// Unlike a read, a write gives up after the timeout. The kernel keeps its inode locked, and a rename of the
@@ -371,6 +381,9 @@ impl Draft {
         }
         if size != old {
             self.guard_change(&mut work, thread);
+            if size < work.body.kept {
+                self.prepare_rewrite(&mut work.body);
+            }
             work.body.resize(size).await?;
             work.upload.touch(size);
             work.lines.forget();

@@ -12,7 +12,7 @@ use tidewater_client::{
 use tidewater_protocol::permissions::{after_write, changed_access, changed_times};
 use tidewater_protocol::{Access, File, ShardId, Times};
 
-use super::Base;
+use super::body::{Base, may_read};
 use crate::caller::Caller;
 use crate::error::Result;
 use crate::inodes::Place;
@@ -101,6 +101,9 @@ pub struct Outline {
     pub opened: Opened,
     /// When the cluster had the permissions in `stat`. Nothing once a save has gone into a file that was never seen.
     pub access_as_of: Option<Time>,
+    /// Whether it began as a draft of a saved file that its opener may not read, and has never followed another. Each
+    /// of its opens has then been checked against that file's permissions.
+    pub is_write_only: bool,
     /// Gives a new file its inode number.
     pub key: WriteKey,
 }
@@ -124,7 +127,7 @@ impl Outline {
     pub fn of_saved_file(caller: &Caller, place: Place, stat: Stat, file: &File) -> Outline {
         let mut outline = Outline::new(caller, place, stat);
         outline.move_to(stat, file);
-        outline
+        Outline { is_write_only: !may_read(caller.user(), file.access), ..outline }
     }
 
     fn new(caller: &Caller, place: Place, stat: Stat) -> Outline {
@@ -155,6 +158,7 @@ impl Outline {
             client: caller.client().clone(),
             opened: opened(&stat),
             access_as_of: Some(stat.as_of),
+            is_write_only: false,
             key: caller.client().new_key(),
         }
     }
@@ -191,7 +195,10 @@ impl Outline {
     }
 
     pub fn follow(&mut self, origin: Origin) {
+        let file = |it: &Outline| it.version().map(|version| version.inode.number());
+        let before = file(self);
         (self.origin, self.longer) = (origin, None);
+        self.is_write_only &= file(self) == before;
         self.seen = self.version();
         if let Some(version) = self.version() {
             (self.stat.id, self.stat.inherited) =
