@@ -7,7 +7,7 @@
 **Fix.** The mount keeps one child, a shell, which writes to the connection's `abort` file when the thread that started it dies (`mount/guard/`).
 We did not build the other way, a table of descriptors of its own for the thread that waits. It must still hold the connection, so a reader that asks again would hang it anew.
 
-**Not covered.** A kill of both processes at once, and a mount that is not root's where `/sys/fs/fuse/connections` is not mounted, before Linux 6.9 ([986](986-killed-mount-without-fusectl.md)). `umount -f` frees those callers.
+**Not covered.** A kill of both processes at once. `umount -f` frees those callers. For a mount that cannot reach `fusectl` see [986](986-killed-mount-without-fusectl.md).
 
 **Test.** `killed-mount-leaves-its-callers-hanging.py`.
 

@@ -1,11 +1,14 @@
-# 975: before Linux 6.9, a killed mount that cannot reach `fusectl` can leave a reader hanging
+# 975: before Linux 6.9, a killed mount that could not reach `fusectl` left a reader hanging
 
-**Open.** It is what the fix of [986](986-killed-mount-without-fusectl.md) leaves. No data is lost.
+**Showed.** `killed-mount-on-an-old-kernel-leaves-its-callers-hanging.py`. It runs [986](986-killed-mount-without-fusectl.md)'s script where a seccomp filter refuses `PIDFD_THREAD`, as such a kernel does. We have not run a real one.
 
-**Showed.** `killed-mount-on-an-old-kernel-leaves-its-callers-hanging.py`. It runs 986's script where a seccomp filter refuses `PIDFD_THREAD`, as such a kernel does. We have not run a real one.
+**Cause.** The guard could fail only the requests whose ids it knew, and these kernels cannot resend those that the mount had taken. So the mount started no guard.
 
-**Cause.** The guard can fail only the requests whose ids it knows, and these kernels cannot resend those that the mount had taken. So the mount starts no guard.
+**Fix.** The kernel numbers requests in order, and ignores an answer to one that it does not have. So there the mount shares the id of its last read with the guard, which answers all ids around that, ever further out, until the mount has ended.
+A table of the reads under way would miss one that a thread took as it died. The guard now learns of the death by a signal and a pipe, which need no new kernel.
 
-**Left to try.** A guard that shares with the mount a table of the reads that are under way. Nothing has been built.
+**Not covered.** A kill of both processes at once.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script.
+
+**Cost.** One sleeping process there too. The reader waits longer the more requests came after its own: 1.6 s after 300,000.

@@ -6,7 +6,7 @@
 
 **Fix.** There the guard is a fork that keeps the connection (`mount/guard/stand_in.rs`). Once the mount is killed it has the kernel resend the open requests, and fails them and all later ones until the mount's last thread has ended.
 
-**Not covered.** Kernels before Linux 6.9, which cannot resend ([975](975-killed-mount-on-an-old-kernel.md)), and a kill of both processes at once.
+**Not covered.** A kill of both processes at once. Kernels before Linux 6.9 cannot resend: see [975](975-killed-mount-on-an-old-kernel.md).
 
 **Test.** The script.
 

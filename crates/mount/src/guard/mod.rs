@@ -11,9 +11,10 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use rustix::process::{Signal, set_parent_process_death_signal};
+pub use stand_in::LastRead;
 
 use crate::fusectl;
 
@@ -24,10 +25,14 @@ pub struct Guard {
 
 impl Guard {
     /// Guards the mount of `device`, which is `major:minor`.
-    pub fn start(device: &str, connection: BorrowedFd) -> io::Result<Guard> {
+    pub fn start(
+        device: &str,
+        connection: BorrowedFd,
+        last_read: Arc<LastRead>,
+    ) -> io::Result<Guard> {
         let (abort, connection) =
             (fusectl::open(device, "abort"), connection.try_clone_to_owned()?);
-        let spawn = move || abort.map_or_else(|_| stand_in::spawn(connection), spawn);
+        let spawn = move || abort.map_or_else(|_| stand_in::spawn(connection, &last_read), spawn);
         let (_stop, stopped) = mpsc::channel();
         // The child learns it when the thread that started it ends, even if other threads cannot.
         std::thread::Builder::new().name("guard".into()).spawn(move || match spawn() {
