@@ -16,4 +16,4 @@ which fails `getcwd` inside it and detaches what is mounted there. A read-only d
 The kernel keeps the parent directory locked during such a wait, as it does during a write.
 So does one that goes through if its last name is also earlier in its path, or is a link that it opens. `mkdir("d/d")` can give `ESTALE` if the first `d` has just been replaced.
 
-**Limit.** See 952. A program that decides by a read of its own, as `rm` without `-f` does by `stat`, still sees the past.
+**Limit.** See 952 and 1010 to 1012. A program that decides by a read of its own, as `rm` without `-f` does by `stat`, still sees the past.

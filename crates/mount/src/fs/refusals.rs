@@ -4,8 +4,13 @@
 //! the name is missing, is taken, or is of the wrong kind. A lookup does not say which call it is for, so the mount
 //! looks at its thread. If that is in a write which the answer may end, the region catches up with the primary, and
 //! the name is looked up again. Reads, and writes that go through, wait for nothing.
+//!
+//! If the call or its paths cannot be seen, any lookup may be such a write's. The region then catches up before each.
 
-use tidewater_client::{Kind, Name, No};
+use std::os::unix::ffi::OsStrExt;
+use std::time::{Duration, Instant};
+
+use tidewater_client::{DirId, Kind, Name, No, Passed};
 use tidewater_protocol::Access;
 
 use super::FileSystem;
@@ -14,22 +19,76 @@ use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Place};
-use crate::procfs::{Action, Finding, WritingCall};
+use crate::procfs::{Action, Finding, Purpose, WritingCall};
+use crate::scout::Trail;
 use crate::steps::{Step, trace};
 use crate::walks::Round;
 
 /// The errors of a lookup that say what the tree is like.
 const DEFINITE: [i32; 2] = [libc::ENOENT, libc::EACCES];
 
+/// For how long unseen calls do not wait for the primary after one has in vain, so that a path waits once and not for each
+/// of its names. A guess.
+const GIVE_UP_FOR: Duration = Duration::from_millis(500);
+
 impl FileSystem {
-    /// The answer to a lookup that has `found` this at `place` in the region.
-    pub(super) async fn confirm_refusal(
+    /// Finds what is at `place`, as recently as the caller's system call needs.
+    pub(super) async fn find_for_call(
         &self,
         caller: &Caller,
+        trail: Option<Trail>,
+        (parent, place): (Ino, &Place),
+    ) -> Result<Attributes> {
+        let purpose = match self.writes_from_afar {
+            true => self.scout.purpose_of(caller).await,
+            false => Purpose::Read,
+        };
+        match purpose {
+            Purpose::Read => self.find(caller, trail, parent, place.clone()).await,
+            Purpose::Write(call) => {
+                let found = self.find(caller, trail, parent, place.clone()).await;
+                self.confirm_refusal(caller, &call, (parent, place), found).await
+            }
+            Purpose::Unseen(action) => {
+                let is_current = self.try_to_catch_up(place.dir).await;
+                let found = self.find(caller, None, parent, place.clone()).await;
+                if is_current || !action.is_some_and(|it| ends_at(it, &found)) {
+                    return found;
+                }
+                found.into_iter().for_each(|it| self.desk.inodes.lock().forget(it.ino, 1));
+                Err(Error(libc::EROFS))
+            }
+        }
+    }
+
+    /// For a call that may be a read, and so goes on in an outage.
+    async fn try_to_catch_up(&self, dir: DirId) -> bool {
+        if self.gave_up_at.lock().is_some_and(|at| at.elapsed() < GIVE_UP_FOR) {
+            return false;
+        }
+        let outcome = self.desk.unless_out_of_reach(dir, self.client.catch_up()).await;
+        if outcome.is_none() {
+            *self.gave_up_at.lock() = Some(Instant::now());
+        }
+        outcome == Some(Ok(()))
+    }
+
+    /// The answer to a lookup of `call` that has `found` this at `place` in the region.
+    async fn confirm_refusal(
+        &self,
+        caller: &Caller,
+        call: &WritingCall,
         (parent, place): (Ino, &Place),
         found: Result<Attributes>,
     ) -> Result<Attributes> {
-        let Some(call) = self.failing_call(caller, place, &found).await else { return found };
+        let may_fail = self.may_fail(caller, call, (parent, place), &found);
+        // The kernel says yes by itself to a rename of an entry onto itself.
+        let is_onto_itself = found.is_ok()
+            && call.keeps_name(place.name.as_bytes())
+            && self.walks.is_doubled(caller.thread);
+        if !may_fail && !is_onto_itself {
+            return found;
+        }
         let round = self.walks.note_possible_end(caller.thread);
         if round == Round::Second {
             return found;
@@ -41,12 +100,19 @@ impl FileSystem {
             },
             false => self.client.catch_up().await,
         };
+        // That yes is right whatever the name holds by now. Another kind of entry would make it a no.
+        if !may_fail
+            && caught_up.is_ok()
+            && self.is_still_taken(caller, call, (parent, place)).await
+        {
+            return found;
+        }
         if let Ok(found) = found {
             self.desk.inodes.lock().forget(found.ino, 1);
         }
         self.scout.take(caller.thread);
         caught_up?;
-        if round == Round::Unknown || self.path_holds(caller, &call, (parent, place)).await? {
+        if round == Round::Unknown || self.path_holds(caller, call, (parent, place)).await? {
             return self.find(caller, None, parent, place.clone()).await;
         }
         match call.action {
@@ -62,23 +128,28 @@ impl FileSystem {
         Err(Error::WALK_AGAIN)
     }
 
-    /// The caller's system call, if that is a write which may fail for what was `found`.
-    async fn failing_call(
+    async fn is_still_taken(&self, caller: &Caller, call: &WritingCall, at: (Ino, &Place)) -> bool {
+        self.path_holds(caller, call, at).await == Ok(true)
+            && caller.client().lookup(at.1).await.is_ok()
+    }
+
+    /// Whether `call` may fail for what was `found`.
+    fn may_fail(
         &self,
         caller: &Caller,
-        place: &Place,
+        call: &WritingCall,
+        (parent, place): (Ino, &Place),
         found: &Result<Attributes>,
-    ) -> Option<WritingCall> {
-        if !self.writes_from_afar || found.is_err_and(|error| !DEFINITE.contains(&error.0)) {
-            return None;
+    ) -> bool {
+        if found.is_err_and(|error| !DEFINITE.contains(&error.0)) {
+            return false;
         }
-        let call = self.scout.writing_call_of(caller).await?;
         let is_second_walk = |(meant, _)| {
             !call.action.is_exclusive()
                 && matches!(call.action, Action::Open(flags) if are_alike(meant, flags))
         };
         if found.is_ok() && self.detours.of(caller.thread).is_some_and(is_second_walk) {
-            return None;
+            return false;
         }
         let finding = found.ok().map(|Attributes { stat, .. }| Finding {
             kind: stat.kind,
@@ -86,9 +157,27 @@ impl FileSystem {
         });
         let source = self.walks.source(caller.thread).and_then(|it| Some((it.place, it.seen?)));
         let source = source.as_ref().map(|(at, seen)| (at.name.as_bytes(), seen.is_directory));
-        let may_fail = matches!(found, Err(Error(libc::EACCES)))
-            || call.may_fail_at(place.name.as_bytes(), finding, source);
-        may_fail.then_some(call)
+        matches!(found, Err(Error(libc::EACCES)))
+            || call.may_fail_at(place.name.as_bytes(), finding, source)
+            || (found.is_err() && !self.is_surely_end(caller, call, (parent, place)))
+    }
+
+    /// Whether the lookups up to `place` spell out the call's path. Otherwise a link, which may be outside the mount,
+    /// can have put the path's last name in the middle of the walk.
+    fn is_surely_end(
+        &self,
+        caller: &Caller,
+        call: &WritingCall,
+        (parent, place): (Ino, &Place),
+    ) -> bool {
+        let (steps, starts) = trace(&self.walks.so_far(caller.thread).steps, (parent, place.dir));
+        let names = steps.iter().map(|it| &it.hop.name).chain([&place.name]);
+        let top = starts
+            .iter()
+            .any(|it| it.1 == DirId::ROOT)
+            .then(|| self.directory.as_os_str().as_bytes());
+        steps.iter().all(|it| matches!(it.hop.to, Passed::Directory(_)))
+            && call.has_walked(top, &names.map(Name::as_bytes).collect::<Vec<_>>())
     }
 
     /// Whether the lookups of `call` that have led to `place`, or to a rename's source, still find the same.
@@ -113,6 +202,17 @@ impl FileSystem {
             }
         }
         Ok(true)
+    }
+}
+
+/// Whether a write can only fail, or be refused in an outage, once one of its lookups has `found` this.
+fn ends_at(action: Action, found: &Result<Attributes>) -> bool {
+    let may_create = matches!(action, Action::Open(flags) if flags & libc::O_CREAT != 0);
+    match found {
+        Ok(found) => {
+            action.is_exclusive() && !matches!(found.stat.kind, Kind::Directory | Kind::Symlink)
+        }
+        Err(error) => DEFINITE.contains(&error.0) && !may_create && !action.may_only_read(),
     }
 }
 

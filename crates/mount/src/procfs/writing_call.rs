@@ -19,6 +19,14 @@ pub enum Action {
     Open(i32),
 }
 
+/// What a lookup is for.
+pub enum Purpose {
+    Read,
+    Write(WritingCall),
+    /// The call may write. Its paths cannot be seen, but what it does at their end may be.
+    Unseen(Option<Action>),
+}
+
 pub struct WritingCall {
     pub action: Action,
     pub paths: Vec<Vec<u8>>,
@@ -91,6 +99,19 @@ impl WritingCall {
             }
             Action::Truncate | Action::Open(_) => is_dir || is_link || !is_writable,
         }
+    }
+
+    /// Whether it is a rename whose paths both end in `name`.
+    pub fn keeps_name(&self, name: &[u8]) -> bool {
+        self.paths.iter().map(|path| names(path).next_back()).eq([Some(name); 2])
+    }
+
+    /// Whether its last path has just the names that were `walked`, from `top` or else from a directory that it holds.
+    pub fn has_walked(&self, top: Option<&[u8]>, walked: &[&[u8]]) -> bool {
+        let all = top.into_iter().flat_map(names).chain(walked.iter().copied());
+        let is_like =
+            |path: &Vec<u8>| path.starts_with(b"/") == top.is_some() && names(path).eq(all);
+        self.paths.last().is_some_and(is_like)
     }
 
     /// The name that its walk ends at, unless that is a link.

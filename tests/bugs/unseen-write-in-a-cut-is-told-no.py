@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""P5: in a cut a write in the west is refused, with EROFS. Run as root.
+
+Instead the region's past answers it, if the mount may not trace the caller or the name is a directory's there.
+"""
+import errno
+from rig import *
+
+UNTRACED = ["setpriv", "--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace"]
+if sys.argv[1:] != ["untraced"]:
+    given(os.getuid() == 0, "run it as root")
+    os.execvp(UNTRACED[0], [*UNTRACED, sys.executable, "-B", __file__, "untraced"])
+
+
+def outcome(user, call):
+    program = f"import os, sys\nos.setuid({user})\ntry: {call}\nexcept OSError as error: sys.exit(error.errno)"
+    return errno.errorcode.get(subprocess.run([sys.executable, "-c", program], cwd=west).returncode, "done")
+
+
+with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
+    east, west = c.mount("east"), c.mount("west")
+    east.chmod(0o777), (east / "d").mkdir(), c.run("sync", region="west")
+    c.dev("cut", "west")
+    given(within(30, lambda: c.attempt("--timeout", "2s", "mkdir", "/d", region="west").returncode == 69), "the cut did not begin")
+    (east / "f").touch(), (east / "d").rmdir()
+    got = outcome(1000, "os.unlink('f')"), outcome(0, "os.mkdir('d')")
+    promise(got == ("EROFS", "EROFS"), f"unlink and mkdir gave {got}")
+    print("held")
