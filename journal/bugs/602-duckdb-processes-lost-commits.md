@@ -12,3 +12,6 @@ a conflicting lock, as it would have a moment earlier.
 **Cost.** Such a call is refused although the lock is free, even if the writer in between took no lock. The model allows that case.
 
 **Failed attempts.** A memory of five seconds did not outlast a stall between the read and the lock. With only the fixes of 309 to 313, 35 and 37 of the 41 were there.
+
+**Other programs.** One that reads before it locks by other calls, or waits for its lock, is not refused. It loses updates on a local disk too: 48 of 200 in one run, against 100 on two mounts.
+DuckDB kept all 47 commits of three processes with `ATTACH`, with four threads, and with a write-ahead log left behind.

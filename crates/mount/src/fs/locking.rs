@@ -291,7 +291,7 @@ impl FileSystem {
     }
 
     /// The file as other mounts know it, unless they have no part in its locks, and the locks on it here.
-    async fn locks_of<'a>(
+    pub(super) async fn locks_of<'a>(
         &self,
         caller: &Caller,
         open: &'a Open,

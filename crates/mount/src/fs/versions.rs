@@ -15,7 +15,7 @@ use tidewater_client::{
 use tidewater_protocol::{Entry, File};
 use tokio::sync::OwnedMutexGuard;
 
-use super::files::Open;
+use super::files::{Open, are_sqlites};
 use super::names::unpack;
 use super::{FileSystem, OpenFile};
 use crate::attributes::Attributes;
@@ -87,8 +87,7 @@ impl FileSystem {
             let Inode { tenant, stat, .. } = inodes.get(ino)?;
             let is_database = tenant.is_some()
                 || reading.has_database_header()
-                || (stat.size == 0
-                    && flags & (libc::O_NOFOLLOW | libc::O_NONBLOCK) == libc::O_NOFOLLOW);
+                || (stat.size == 0 && are_sqlites(flags));
             if stat.access.mode & ANY_WRITE == 0 || !is_database {
                 return Ok(true);
             }

@@ -115,6 +115,33 @@ fn sqlite_loses_no_row() {
 }
 
 #[test]
+fn sqlite_that_locks_by_a_directory_sees_and_keeps_every_commit() {
+    Machine::new().python(
+        r#"
+        import sqlite3
+        for n, (mount, synchronous) in enumerate([("a", "full"), ("b", "full"), ("b", "off")]):
+            one, two, reader = Process(), Process(), Process()
+            for who, at, mode in (one, "a", "rwc"), (two, mount, "rwc"), (reader, "b", "ro"):
+                url = f"file:{at}/{n}.db?vfs=unix-dotfile&mode={mode}"
+                who(f"db = __import__('sqlite3').connect('{url}', uri=True, isolation_level=None)")
+                who(f"db.execute('pragma synchronous = {synchronous}').fetchall()")
+            one("db.execute('create table t (n)').fetchall()")
+            for count, writer in enumerate([two, one, one, two], 1):
+                writer("db.execute('insert into t values (0)').fetchall()")
+                for who in one, two, reader:
+                    assert who("db.execute('select count(*) from t').fetchall()") == [(count,)], (n, count)
+            assert sqlite3.connect(f"b/{n}.db").execute("select count(*) from t").fetchall() == [(4,)]
+
+        # Any other reader keeps its version.
+        write("a/f", b"old")
+        fd = os.open("a/f", os.O_RDONLY)
+        write("b/f", b"new"), os.mkdir("a/f.lock")
+        assert os.read(fd, 9) == b"old"
+        "#,
+    );
+}
+
+#[test]
 fn shared_locks_and_ranges_hold_within_a_mount() {
     Machine::new().python(
         r#"

@@ -1,0 +1,62 @@
+//! SQLite's `unix-dotfile` locks: it holds the database `db` while it has made the directory `db.lock`.
+//!
+//! That excludes by itself, but must also carry the data from one holder to the next, as `handover` has other locks do.
+//! A connection that stayed on its old version would fail to commit, and leave a journal whose rollback undoes the others' commits.
+
+use std::sync::Arc;
+
+use super::FileSystem;
+use super::files::Open;
+use crate::caller::Caller;
+use crate::error::{Error, Result};
+use crate::inodes::Place;
+use crate::locks::{END, Lock, Owner};
+
+impl FileSystem {
+    /// The caller has made the directory at `place`. If that is a lock, its descriptors move to the newest version.
+    pub(super) async fn follow_dot_lock(&self, caller: &Caller, place: &Place) -> Result<()> {
+        let Some(open) = self.locked_by(caller, place).pop() else { return Ok(()) };
+        let follow = async {
+            let (_, locks) = self.locks_of(caller, &open).await?;
+            let _turn = locks.turn.lock().await;
+            let newest = self.newest(&open).await?.map(|it| it.found);
+            let lock = Lock::new(Owner::Record(0), 0, (0, END), false);
+            let lock = Lock { process: open.process, thread: caller.thread, ..lock };
+            self.refresh((&open, locks), &lock, newest.as_ref()).await
+        };
+        if let Ok(true) = Box::pin(follow).await {
+            return Ok(());
+        }
+        // The caller must not read on. SQLite takes this error for a lock that is busy.
+        let _ = caller.on_path().remove_dir(place).await;
+        Err(Error(libc::ETIMEDOUT))
+    }
+
+    /// Comes before the caller removes the directory at `place`. With `synchronous=off` nothing else saves a commit.
+    pub(super) async fn save_for_dot_lock(&self, caller: &Caller, place: &Place) -> Result<()> {
+        for open in self.locked_by(caller, place) {
+            if let Some(draft) = open.draft().filter(|it| it.is_changed_by(caller.thread)) {
+                Box::pin(draft.sync(caller.thread)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The caller's open files that a directory at `place` stands for. Those that `fcntl` has locked need no other lock.
+    fn locked_by(&self, caller: &Caller, place: &Place) -> Vec<Arc<Open>> {
+        let Some(name) = place.name.as_bytes().strip_suffix(b".lock") else { return Vec::new() };
+        let Some(thread) = self.desk.processes.thread(caller.thread) else { return Vec::new() };
+        let place_of = |open: &Open| match open.draft() {
+            Some(draft) => draft.place(),
+            None => self.inode(open.ino).ok()?.place,
+        };
+        let mut files = self.files.all();
+        files.retain(|it| {
+            it.may_be_database
+                && it.process == thread.process
+                && !it.has_taken_record_locks()
+                && place_of(it).is_some_and(|it| it.dir == place.dir && it.name.as_bytes() == name)
+        });
+        files
+    }
+}
