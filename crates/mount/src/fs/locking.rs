@@ -130,10 +130,7 @@ impl FileSystem {
         // Its lookups may have waited for the end of the outage. Then there is no cut, and the primary has the answer.
         if let (Ok(Attempt::Granted), Some(file)) = (&prepared, unasked)
             && !self.client.suspects_outage().await
-            && !matches!(
-                locks.widen(caller.client(), file, &wanted).await,
-                Ok(Answer::Unasked | Answer::Unleased)
-            )
+            && !matches!(locks.widen(caller.client(), file, &wanted).await, Ok(Answer::Unasked))
         {
             prepared = Ok(Attempt::Taken);
         }
