@@ -61,6 +61,12 @@ impl Client {
         Ok(if let Id::Directory(dir) = stat.id { Some(dir.number()) } else { None })
     }
 
+    /// The same for the directory that `path` leads to, and for all those above it but the root.
+    fn dir_numbers_to(&self, py: Python<'_>, path: OsString) -> PyResult<Vec<u64>> {
+        let dirs = call(py, &path, self.reading(py, &path)?.directories_to(path.as_bytes()))?;
+        Ok(dirs.into_iter().map(|dir| dir.number()).collect())
+    }
+
     fn list_dir<'py>(&self, py: Python<'py>, path: OsString) -> PyResult<Vec<Info<'py>>> {
         let listing = call(py, &path, self.reading(py, &path)?.list(path.as_bytes()))?;
         let entries = listing.entries.into_iter();

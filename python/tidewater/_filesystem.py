@@ -555,13 +555,11 @@ class TidewaterFileSystem(AbstractFileSystem):
 
         @cache
         def is_within(directory: str) -> bool:
-            path, below = posixpath.join(directory, "."), None
-            # The root is its own parent.
-            while (number := self._dir_number(path)) not in (None, below):
-                if number in tops:
-                    return True
-                path, below = f"{path}/..", number
-            return False
+            try:
+                return not tops.isdisjoint(self._client.dir_numbers_to(directory))
+            except OSError as error:
+                raise_unless_absent(error)
+                return False
 
         inner = {it for it in removable if tops and is_within(posixpath.dirname(it))}
         return [each for each in paths if each not in inner]

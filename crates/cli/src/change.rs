@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use tidewater_client::{Bulk, Change, Client, Error, No, SetTime, umask};
+use tidewater_client::{Bulk, Change, Client, Error, Id, No, SetTime, umask};
 
 use crate::options::Options;
 use crate::paths::{self, Refusals, destination, destinations, sources_and_target};
@@ -120,11 +120,8 @@ impl Rm {
             };
             paths::for_each(&self.paths, async |path| {
                 // If a directory above it goes too, a restore of that must bring it back.
-                let whole = from_root(path);
-                let below = whole.ancestors().take_while(|it| it.file_name().is_some());
-                let mut above = below.filter_map(|it| it.parent());
-                let is_inner = whole.parent().is_some_and(|it| inner.contains(it));
-                let bulk = (is_inner || above.any(|it| named.contains(it))).then_some(Bulk::Surely);
+                let is_inner = from_root(path).parent().is_some_and(|it| inner.contains(it));
+                let bulk = is_inner.then_some(Bulk::Surely);
                 let removed = match self.recursive {
                     true => client.in_bulk(bulk).remove_all(path).await,
                     false => client.remove(path).await,
@@ -143,23 +140,22 @@ async fn within<'a>(
     tops: &HashSet<PathBuf>,
     dirs: HashSet<&'a Path>,
 ) -> Result<HashSet<&'a Path>> {
-    let id_of = async |path: &Path| match client.lstat(path).await {
-        Err(Error::No(..)) => Ok(None),
-        stat => stat.map(|it| Some(it.id)).map_err(Error::before_write),
-    };
+    fn if_there<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
+        match answer {
+            Err(Error::No(..)) => Ok(None),
+            answer => answer.map(Some).map_err(Error::before_write),
+        }
+    }
+    // The removals go where the paths lead in the primary.
+    client.catch_up().await?;
     let (mut top_ids, mut inner) = (HashSet::new(), HashSet::new());
     for top in tops {
-        top_ids.extend(id_of(top).await?);
+        top_ids.extend(if_there(client.lstat(top).await)?.map(|it| it.id));
     }
     for dir in dirs {
-        let (mut path, mut below) = (dir.join("."), None);
-        // The root is its own parent.
-        while let Some(id) = id_of(&path).await?.filter(|&id| below != Some(id)) {
-            if top_ids.contains(&id) {
-                inner.insert(dir);
-                break;
-            }
-            (path, below) = (path.join(".."), Some(id));
+        let above = if_there(client.directories_to(dir).await)?.unwrap_or_default();
+        if above.into_iter().any(|it| top_ids.contains(&Id::Directory(it))) {
+            inner.insert(dir);
         }
     }
     Ok(inner)

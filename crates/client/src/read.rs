@@ -118,6 +118,18 @@ impl Client {
         }
     }
 
+    /// The directory that `path` leads to, by whatever links, after all those above it but the root.
+    pub async fn directories_to(&self, path: impl AsPath) -> Result<Vec<DirId>> {
+        let path = Path::new(path)?;
+        let mut walk = Walk::new(self, &path, Purpose::Read);
+        loop {
+            let directories = walk.directories().await;
+            if walk.stands(&directories).await? {
+                return directories;
+            }
+        }
+    }
+
     async fn stat_with(&self, path: &Path, last_link: LastLink) -> Result<Stat> {
         let mut walk = Walk::new(self, path, Purpose::Read);
         loop {
@@ -191,6 +203,13 @@ impl Walk<'_> {
                 let Timed { time, value } = self.stat_dir(dir).await?;
                 Ok(Timed { time, value: Found { since: value.changed, ctime: value.ctime, entry } })
             }
+        }
+    }
+
+    async fn directories(&mut self) -> Result<Vec<DirId>> {
+        match self.reach_into(LastLink::Follow).await? {
+            Reached::Directory(dir) => self.stat_dir(dir.clone()).await.map(|_| dir.via),
+            Reached::Entry(_, found) => Err(Error::No(No::NotDirectory, found.time)),
         }
     }
 
