@@ -445,6 +445,68 @@ def test_an_archive_is_saved_by_the_transaction_of_a_cache(fs, path, tmp_path, c
         assert fsspec.filesystem("zip", fo=file).cat("member") == b"new"
 
 
+@pytest.fixture(params=["simplecache", "filecache"])
+def cached(request, fs, tmp_path):
+    return fsspec.filesystem(request.param, fs=fs, cache_storage=str(tmp_path))
+
+
+def save(fs, path, data, mode="wb"):
+    with fs.open(path, mode) as file:
+        file.write(data)
+
+
+def test_a_cache_saves_again_after_an_upload_has_failed_its_transaction(fs, cached, path):
+    with pytest.raises(NotADirectoryError), cached.transaction:
+        save(cached, f"{path}/below", b""), save(cached, path, b"dropped")
+    assert fs.cat(path) == cached.cat(path) == b"old"
+    save(cached, path, b"new")
+    assert fs.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("mode", ["r+b", "ab"])
+def test_an_update_through_a_cache_belongs_to_its_transaction(fs, cached, path, mode):
+    with pytest.raises(KeyError), cached.transaction:
+        save(cached, path, b"bad", mode)
+        raise KeyError
+    assert fs.cat(path) == cached.cat(path) == b"old"
+    with cached.transaction:
+        save(cached, path, b"new", mode)
+    assert fs.cat(path) == (b"oldnew" if mode == "ab" else b"new")
+
+
+def test_the_transaction_of_a_cache_takes_no_file_of_a_forked_child(fs, cached, path):
+    with cached.transaction:
+        if (child := os.fork()) == 0:
+            try:
+                save(cached, path, b"new"), os._exit(0)
+            finally:
+                os._exit(1)
+        assert os.waitpid(child, 0)[1] == 0
+    assert fs.cat(path) == b"new"
+
+
+def test_the_transaction_of_a_cache_ends_as_our_own_does(fs, cached, home):
+    with pytest.raises(SystemExit), cached.transaction:
+        save(cached, f"{home}/outer", b"")
+        with cached.transaction:
+            save(cached, f"{home}/inner", b"")
+        with contextlib.suppress(KeyError), cached.transaction:
+            save(cached, f"{home}/failed", b"")
+            raise KeyError
+        cached.open(f"{home}/discarded", "wb").discard()
+        assert fs.ls(home) == []
+        sys.exit(0)
+    assert fs.ls(home, detail=False) == [f"{home}/inner", f"{home}/outer"]
+
+
+def test_mode_x_only_creates_through_a_cache_too(fs, cached, path):
+    with pytest.raises(FileExistsError):
+        save(cached, path, b"new", "xb")
+    assert fs.cat(path) == cached.cat(path) == b"old"
+    save(cached, f"{path}.free", b"new", "xb")
+    assert fs.cat(f"{path}.free") == b"new"
+
+
 @pytest.mark.filterwarnings("error")
 def test_a_file_that_a_cache_has_dropped_does_not_warn_when_it_is_collected(fs, path, tmp_path):
     cached = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path))

@@ -6,23 +6,22 @@ gets past them. So those methods are replaced. Above any other file system they 
 
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partialmethod, wraps
+from functools import partial, wraps
 from typing import Any
 
 from fsspec.implementations.cached import (
     CachingFileSystem,
     LocalTempFile,
+    SimpleCacheFileSystem,
     WholeFileCacheFileSystem,
-    WriteCachedTransaction,
 )
 from fsspec.mapping import FSMap
-from fsspec.transaction import Transaction
 
 from ._errors import raise_unless_absent
+from ._transaction import CacheTransaction
 from ._writing import CachedWriter
 
 _cached_cat = WholeFileCacheFileSystem.cat
-_cached_open = WholeFileCacheFileSystem._open
 
 
 def let_outages_through(ours: type) -> None:
@@ -47,30 +46,28 @@ def guard_cached_writes(ours: type) -> None:
     def new(kind: type, fs: Any = None, *_: Any, **__: Any) -> Any:
         return object.__new__(CachedWriter if _rests_on(fs, ours) else kind)
 
+    def transaction(original: type, fs: Any) -> Any:
+        return (CacheTransaction if _rests_on(fs, ours) else original)(fs)
+
     setattr(LocalTempFile, "__new__", new)
-    setattr(WholeFileCacheFileSystem, "_open", _open)
-    for kind in Transaction, WriteCachedTransaction:
-        setattr(kind, "complete", partialmethod(_complete, kind.complete))
+    for cache in WholeFileCacheFileSystem, SimpleCacheFileSystem:
+        setattr(cache, "_open", _joining_transactions(cache._open))
+        setattr(cache, "transaction_type", staticmethod(partial(transaction, cache.transaction_type)))
 
 
-def _open(fs: Any, path: str, mode: str = "rb", **options: Any) -> Any:
-    """`filecache` puts a file into its transaction, but would upload it at its close all the same."""
-    file = _cached_open(fs, path, mode, **options)
-    if isinstance(file, CachedWriter) and fs._intrans and "r" not in mode:
-        file.autocommit = options.get("autocommit", True)
-    return file
+def _joining_transactions(original: Callable[..., Any]) -> Callable[..., Any]:
+    """Left alone, `filecache` uploads a transaction's file at its close, and `simplecache` never if its mode is `r+`."""
 
+    @wraps(original)
+    def _open(fs: Any, path: str, mode: str = "rb", **options: Any) -> Any:
+        file = original(fs, path, mode, **options)
+        if isinstance(file, CachedWriter) and fs._intrans:
+            file.autocommit = options.get("autocommit", False) or not fs.transaction.is_own()
+            if "r" in mode:
+                fs.transaction.files.append(file)
+        return file
 
-def _complete(transaction: Any, original: Callable[..., None], commit: bool = True) -> None:
-    """A cache would upload files that are still open, and go on serving those that it drops."""
-    files = [it for it in transaction.files if isinstance(it, CachedWriter)]
-    unclosed = [it.path for it in files if not it.closed]
-    if unclosed or not commit:
-        for file in files:
-            file.discard()
-    original(transaction, commit and not unclosed)
-    if commit and unclosed:
-        raise ValueError(f"{unclosed[0]} is still open at the end of its transaction")
+    return _open
 
 
 def _rests_on(fs: Any, ours: type) -> bool:

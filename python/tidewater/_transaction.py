@@ -6,8 +6,9 @@ Here a transaction takes only the files of the thread or task that began it, and
 
 import errno
 import os
+from collections import deque
 from contextvars import ContextVar
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from fsspec.transaction import Transaction
 
@@ -20,16 +21,13 @@ if TYPE_CHECKING:
 _begun: ContextVar[tuple["OwnTransaction", ...]] = ContextVar("transactions", default=())
 
 
-class OwnTransaction(Transaction):
-    def __init__(self, fs: "TidewaterFileSystem") -> None:
+class Blocks(Transaction):
+    """A transaction of `with` blocks, which may lie within one another."""
+
+    def __init__(self, fs: Any) -> None:
         super().__init__(fs)
-        self._process: int | None = None
         # For each block that has begun and not ended, how many files there were before it.
         self._blocks: list[int] = []
-
-    @staticmethod
-    def current(fs: "TidewaterFileSystem") -> "OwnTransaction | None":
-        return next((it for it in _under_way() if it.fs is fs), None)
 
     def __exit__(self, _: object, cause: BaseException | None, *__: object) -> None:
         is_success = cause is None or is_own_exit(cause)
@@ -37,6 +35,14 @@ class OwnTransaction(Transaction):
         self.complete(commit=is_success)
         if paths and not is_success:
             object_to_silence(cause, paths[-1])
+
+
+class OwnTransaction(Blocks):
+    _process: int | None = None
+
+    @staticmethod
+    def current(fs: "TidewaterFileSystem") -> "OwnTransaction | None":
+        return next((it for it in _under_way() if it.fs is fs), None)
 
     def start(self) -> None:
         """A block within another is a part of the same transaction."""
@@ -77,6 +83,43 @@ class OwnTransaction(Transaction):
                     raise os_error(errno.EEXIST, file.path)
                 may_replace.setdefault(file.path, file.mode == "wb")
         self.fs._client.check_saves(list(may_replace.items()))
+
+
+class CacheTransaction(Blocks):
+    """That of a cache above our file system. Threads share it, but a forked child could never end it."""
+
+    def __init__(self, fs: Any) -> None:
+        super().__init__(fs)
+        self._process = os.getpid()
+
+    def is_own(self) -> bool:
+        return self._process == os.getpid()
+
+    def start(self) -> None:
+        if not (self._blocks and self.is_own()):
+            self._process, self._blocks, self.files = os.getpid(), [], deque()
+        self._blocks.append(len(self.files))
+        self.fs._intrans = True
+
+    @in_steps
+    def complete(self, commit: bool = True) -> None:
+        """Copies that are not uploaded leave the cache, which would go on serving them."""
+        first = self._blocks.pop() if self._blocks else 0
+        if commit and self._blocks:
+            return
+        if not self._blocks:
+            self.fs._intrans, self.fs._transaction = False, None
+        files = deque(it for it in list(self.files)[first:] if it.is_waiting() and self.is_own())
+        while len(self.files) > first:
+            self.files.pop()
+        try:
+            if commit and (unclosed := [it.path for it in files if not it.closed]):
+                raise ValueError(f"{unclosed[0]} is still open at the end of its transaction")
+            while commit and files:
+                files.popleft().commit()
+        finally:
+            for file in files:
+                file.discard()
 
 
 def _under_way() -> tuple[OwnTransaction, ...]:

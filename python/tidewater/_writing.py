@@ -235,7 +235,7 @@ class CachedWriter(LocalTempFile):
     A `__del__` of another kind still saves it: that is how fsspec writes an archive through a cache.
     """
 
-    _is_left_open = _is_cancelled = False
+    _is_left_open = _is_discarded = _is_cancelled = False
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
@@ -251,8 +251,6 @@ class CachedWriter(LocalTempFile):
             raise os_error(errno.ECANCELED, self.path, "it has been discarded")
         if not (self.closed or self.autocommit) and cause_of_cached_close():
             # The upload is refused only here, where the stack shows that a block has raised.
-            with suppress(ValueError):
-                self.fs.transaction.files.remove(self)
             self.autocommit = True
         super().close()
 
@@ -261,9 +259,22 @@ class CachedWriter(LocalTempFile):
         if not self.autocommit and _is_end_of_archive():
             self.close()
 
+    def is_waiting(self) -> bool:
+        """Whether the end of its transaction has to upload it."""
+        return not (self.autocommit or self._is_discarded)
+
+    def commit(self) -> None:
+        if "x" in self.mode:
+            self.kwargs["mode"] = "create"
+        try:
+            super().commit()
+        except BaseException:
+            self.discard()
+            raise
+
     def discard(self) -> None:
         """If its writer has yet to close it, that close fails."""
-        self._is_cancelled = not self.closed
+        self._is_discarded, self._is_cancelled = True, not self.closed
         with suppress(FileNotFoundError):
             super().discard()
 
