@@ -18,3 +18,6 @@ only by a round trip for each write, the documents promise `ESTALE` to writers a
 **Test.** `truncating-writer-is-refused-after-an-update.py`, which is expected to fail.
 
 **Cost.** The refused writer's bytes are only in the spool, and a shell does not report a failed close.
+
+**A log can be refused too.** Seed 1800070 of the mount's model showed it on an overloaded machine: another wrote to the file after the log's open, a third moved a file onto the name, and the log's first save gave `ESTALE`.
+It takes a race, and happened in 3 of 8 tries there. By reading, the periodic save gives up the truncation for an append to the updated file, and the move replaces that file before the append arrives.
