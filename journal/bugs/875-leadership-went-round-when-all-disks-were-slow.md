@@ -13,4 +13,4 @@ A write that takes a second, and a store that takes no writes, still make it han
 
 **Tests.** `the_leader_stays_if_every_log_is_slow_now_and_then` and `leadership_does_not_go_round_if_every_batch_takes_seconds`. It was not tried on real processes.
 
-**Cost.** A leader that is slow, or hangs on a read, keeps its shards while another voter is unwilling too, as it did before 873 and 874.
+**Cost.** A leader that is slow, or hangs on a read, keeps its shards while another voter is unwilling too, as it did before 873 and 874. Since [1015](1015-a-hung-leader-beside-an-unwilling-voter.md), a hang of 10 s ends that.

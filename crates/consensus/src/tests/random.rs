@@ -8,7 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tidewater_protocol::{GroupId, Time};
 
 use super::cluster::{Cluster, TINY, placement};
-use super::script::{Pending, Written, poll, seeds};
+use super::script::{FIRST, Pending, Written, poll, seeds};
 use crate::memory::Image;
 use crate::node::Request;
 use crate::{Limits, Placement};
@@ -52,6 +52,33 @@ fn nor_when_machines_keep_rebooting() {
     }
 }
 
+/// Leaders then hand over before they have applied their own entries, or a change of members.
+#[test]
+fn nor_when_disks_are_slow_or_hang() {
+    for seed in seeds("CONSENSUS_SEEDS", 0..20) {
+        println!("seed {seed}");
+        let mut run = Run::new(seed);
+        (run.inject, run.faulty_ms) = (Run::inject_slowness, 3 * FAULTY_MS);
+        run.finish();
+    }
+}
+
+/// Whatever the journals of the stores lose, the logs still have, unless a snapshot has only just brought it.
+#[test]
+fn nor_when_stores_lose_their_journals() {
+    for seed in seeds("CONSENSUS_SEEDS", 0..20) {
+        println!("seed {seed}");
+        let mut run = Run::new(seed);
+        run.inject = Run::inject_lost_journals;
+        run.faulty_ms = 4 * FAULTY_MS;
+        for id in 1..=NODES {
+            run.cluster.server(id).disks.set_log_bytes(2048);
+            run.cluster.server(id).disks.keep_journal();
+        }
+        run.finish();
+    }
+}
+
 #[test]
 fn a_seed_repeats_itself() {
     assert_eq!(Run::new(1).finish(), Run::new(1).finish());
@@ -60,6 +87,7 @@ fn a_seed_repeats_itself() {
 struct Run {
     cluster: Cluster,
     inject: fn(&mut Run),
+    faulty_ms: u64,
     wanted: Placement,
     /// Earlier contents of each node's disk, and the one node that has yet to recover from such.
     images: BTreeMap<u32, Vec<Image>>,
@@ -85,13 +113,13 @@ impl Run {
         let shown = cluster.groups.iter().map(|&group| (group, 0)).collect();
         let images = (1..=NODES).map(|id| (id, vec![Image::default()])).collect();
         let (writes, reads, refused) = Default::default();
-        let inject = Run::inject_fault;
-        Run { cluster, inject, wanted, images, harmed: None, writes, reads, shown, refused }
+        let (inject, faulty_ms, harmed) = (Run::inject_fault, FAULTY_MS, None);
+        Run { cluster, inject, faulty_ms, wanted, images, harmed, writes, reads, shown, refused }
     }
 
     /// Returns a summary of what happened.
     fn finish(mut self) -> (u64, BTreeMap<GroupId, usize>) {
-        while self.cluster.now_ms < FAULTY_MS {
+        while self.cluster.now_ms < self.faulty_ms {
             if self.cluster.rng.random_ratio(1, 150) {
                 (self.inject)(&mut self);
             }
@@ -204,6 +232,46 @@ impl Run {
         }
     }
 
+    fn inject_slowness(&mut self) {
+        let cluster = &mut self.cluster;
+        let anyone = cluster.rng.random_range(1..=NODES);
+        let id = cluster.leader_of(FIRST).filter(|_| cluster.rng.random()).unwrap_or(anyone);
+        match cluster.rng.random_range(0..80) {
+            0..3 => cluster.server(id).are_reads_stuck = true,
+            3 => cluster.server(id).is_log_stuck = true,
+            4 => cluster.server(id).is_store_stuck = true,
+            5 => cluster.server(id).batch_delay_ms = cluster.rng.random_range(0..6000),
+            6 | 7 => cluster.server(id).disk_delay_ms = cluster.rng.random_range(400..1200),
+            8..11 => self.change_members(),
+            11 => cluster.isolate(&[id]),
+            12 => self.start(id),
+            13..15 => self.heal(),
+            _ => {}
+        }
+    }
+
+    fn inject_lost_journals(&mut self) {
+        let id = self.cluster.rng.random_range(1..=NODES);
+        match self.cluster.rng.random_range(0..24) {
+            0 => self.cluster.kill(id),
+            1 => self.cluster.isolate(&[id]),
+            2 => self.change_members(),
+            3 => self.start(id),
+            4 => {
+                self.heal();
+                self.check_recovery();
+                self.cluster.run(3000);
+                self.check_answers();
+                for id in 1..=NODES {
+                    self.cluster.server(id).disks.lose_journal();
+                    self.start(id);
+                }
+            }
+            5..8 => self.heal(),
+            _ => {}
+        }
+    }
+
     fn start(&mut self, id: u32) {
         self.cluster.start(id);
         self.cluster.place(&self.wanted);
@@ -258,6 +326,8 @@ impl Run {
             let server = self.cluster.server(id);
             assert!(server.fault.is_none(), "{:?}", server.fault);
             (server.is_paused, server.disk_delay_ms, server.distance_ms) = (false, 0, 0);
+            (server.are_reads_stuck, server.batch_delay_ms) = (false, 0);
+            (server.is_log_stuck, server.is_store_stuck) = (false, false);
             if server.process.is_none() {
                 self.start(id);
             }

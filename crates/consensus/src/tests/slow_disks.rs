@@ -139,3 +139,23 @@ fn leadership_does_not_go_round_if_every_batch_takes_seconds() {
         assert!(elections_while(|server, _| server.batch_delay_ms = delay_ms) <= 1);
     }
 }
+
+/// The third voter is unwilling for as long as it has no route to the learner, or a slow disk.
+#[test]
+fn a_leader_that_hangs_on_a_read_hands_over_though_only_one_voter_is_willing() {
+    for has_slow_disk in [false, true] {
+        let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4]), 1, TINY);
+        let [sick, unwilling, heir] = cluster.cast();
+        match has_slow_disk {
+            true => cluster.server(unwilling).is_log_stuck = true,
+            false => cluster.cuts.extend([(unwilling, 4), (4, unwilling)]),
+        }
+        cluster.write("a");
+        cluster.run(3000);
+        cluster.server(sick).are_reads_stuck = true;
+        drop(cluster.propose(sick, FIRST, "b"));
+        cluster.run(12_000);
+        assert_eq!(cluster.leader_of(FIRST), Some(heir));
+        cluster.write("c");
+    }
+}
