@@ -42,10 +42,17 @@ impl Node {
     async fn give_back_map(&self) {
         let map = self.map();
         let leads = self.host.seats().borrow().get(&GroupId::Registry).is_some_and(|it| it.leading);
+        let if_older = |own: &ClusterMap| (own.version < map.version).then(|| own.revoked.clone());
         if leads
-            && self.read(TheRegistry, |it, _, _| Ok(it.map().version < map.version)) == Ok(true)
+            && let Ok(Some(revoked)) = self.read(TheRegistry, |it, _, _| Ok(if_older(it.map())))
         {
-            let command = registry::Command::SetMap((*map).clone());
+            let mut map = (*map).clone();
+            // These were revoked after the restore, and the registry takes no map without them.
+            if !map.revoked.is_superset(&revoked) {
+                map.revoked.extend(revoked);
+                map.version += 1;
+            }
+            let command = registry::Command::SetMap(map);
             drop(timeout(POLL_PERIOD, self.propose(TheRegistry, &command)).await);
         }
     }

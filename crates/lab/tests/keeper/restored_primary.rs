@@ -6,9 +6,10 @@ use tidewater_consensus::memory::Image;
 use tidewater_lab::cluster::{Cluster, Node, Shape};
 use tidewater_lab::sim::Death;
 use tidewater_protocol::node::{BadMap, SetMap, Vouch};
-use tidewater_protocol::{ClusterMap, GroupId, NodeKind, ShardId};
+use tidewater_protocol::{ClusterMap, GroupId, NodeKind, Serial, ShardId};
 
 use crate::appending::append;
+use crate::copying::cut_off;
 use crate::shelf::Shelf;
 use crate::{EAST, Outcome, WEST, check, pass_s, shape};
 
@@ -81,6 +82,48 @@ fn the_registry_gets_back_the_map_that_the_nodes_go_by() {
         assert_eq!(offer(map.version + 1).await, Ok(()));
         Ok(())
     });
+}
+
+/// The west is away while the primary is restored and its map is changed, and returns with two changes that were lost.
+fn check_change_after_restore(change: fn(&mut ClusterMap)) {
+    check(0..2, shape(2, 3), async |shelf| {
+        let (cluster, mut changed) = (shelf.cluster, shelf.cluster.map());
+        let backup = back_up(cluster, cluster.nodes(EAST, NodeKind::Meta));
+        for hours in [48, 49] {
+            let retention = Duration::from_hours(hours);
+            cluster.set_map(ClusterMap { retention, ..cluster.map() }).await?;
+        }
+        pass_s(3).await;
+        let cut = cut_off(shelf, WEST);
+        restore(cluster, backup).await;
+        let admin = cluster.operator().await?;
+        let offer = async |map| admin.call_leader(GroupId::Registry, &SetMap(map)).await.unwrap();
+        change(&mut changed);
+        changed.version += 1;
+        assert_eq!(offer(changed.clone()).await, Ok(()));
+        shelf.world.mend(cut);
+        pass_s(20).await;
+        rebuild_the_west(cluster).await?;
+        admin.refresh_map().await.unwrap();
+        let map = (*admin.map()).clone();
+        assert_eq!(offer(ClusterMap { version: map.version + 1, ..map.clone() }).await, Ok(()));
+        let mut again = map.clone();
+        change(&mut again);
+        assert!(again == map, "the change was undone");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_revocation_after_a_restore_outlasts_a_lost_map() {
+    check_change_after_restore(|map| _ = map.revoked.insert(Serial(7)));
+}
+
+// Bug 1017 is open.
+#[test]
+#[should_panic(expected = "the change was undone")]
+fn a_longer_retention_after_a_restore_outlasts_a_lost_map() {
+    check_change_after_restore(|map| map.retention = Duration::from_hours(1000));
 }
 
 /// The file was moved, so its extents are in one set and its length in the other.
