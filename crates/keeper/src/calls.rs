@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_blocks::Block;
-use tidewater_client::contents::BlockError;
+use tidewater_client::contents::{BlockError, BlockIo};
 use tidewater_net::Peer;
 use tidewater_protocol::block::{BlockId, Refusal};
 use tidewater_protocol::volume::{DiskAt, Epoch};
@@ -65,9 +65,22 @@ impl Keeper {
         block: BlockId,
         lane: Lane,
     ) -> Result<Block, Setback> {
-        let io = if lane == Lane::Urgent { &self.urgent } else { &self.background };
+        self.read_through(self.io(lane), at, block).await
+    }
+
+    /// The same, through `io`.
+    pub async fn read_through(
+        &self,
+        io: &BlockIo,
+        at: DiskAt,
+        block: BlockId,
+    ) -> Result<Block, Setback> {
         let map = self.client.map();
         self.patiently(at, || io.read_block(&map, at, block)).await
+    }
+
+    pub fn io(&self, lane: Lane) -> &BlockIo {
+        if lane == Lane::Urgent { &self.urgent } else { &self.background }
     }
 
     /// Reads a block that is to be relied on without the rest of its span. A forgery counts as damage.

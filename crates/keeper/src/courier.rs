@@ -19,6 +19,7 @@ use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::calls::Lane;
+use crate::gather::DISK_PATIENCE;
 use crate::holding::Holding;
 use crate::keeper::{Keeper, Setback};
 use crate::kept::{Kept, Limits};
@@ -41,9 +42,6 @@ const KEPT_SPANS: Limits = Limits { age: Duration::from_secs(5), bytes: 192 << 2
 /// How long a caller waits for a trip before it is told to ask again.
 const READER_PATIENCE: Duration = Duration::from_secs(1);
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
-
-/// How long a reader is held up by a local disk that hangs, before its span is read without that. A guess.
-const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A trip that has queued for longer asks the disks again. Another node may have brought its span.
 const HOLDING_AGES: Duration = Duration::from_millis(100);
@@ -110,7 +108,7 @@ impl Courier {
     /// Waits for room in memory. A trip that a reader joins leaves the backlog's queue for theirs.
     async fn turn(&self, id: SpanId, trip: &Trip) -> Option<SemaphorePermit<'_>> {
         let urgently = async {
-            _ = trip.subscribe().wait_for(|progress| progress.urgent).await;
+            until_urgent(trip).await;
             self.urgent_bytes.acquire_many(id.len).await
         };
         tokio::select! {
@@ -209,7 +207,7 @@ impl Keeper {
         let is_wanted = |holding: &Holding| trip.borrow().urgent || holding.is_worth_filling(id);
         let look = || {
             self.holding_until(id, self.region, async {
-                _ = trip.subscribe().wait_for(|progress| progress.urgent).await;
+                until_urgent(trip).await;
                 sleep(DISK_PATIENCE).await;
             })
         };
@@ -257,31 +255,32 @@ impl Keeper {
         if !trip.borrow().urgent {
             let avoided = silent_holders();
             let reader_is_held_up = async {
-                _ = trip.subscribe().wait_for(|progress| progress.urgent).await;
+                until_urgent(trip).await;
                 while silent_holders().is_subset(&avoided) {
                     sleep(POLL_PERIOD).await;
                 }
             };
             tokio::select! {
                 biased;
-                span = self.read_sources(id, &sources, Lane::Background) => return span,
+                span = self.read_sources(trip, id, &sources, Lane::Background) => return span,
                 () = reader_is_held_up => {}
             }
         }
-        self.read_sources(id, &sources, Lane::Urgent).await
+        self.read_sources(trip, id, &sources, Lane::Urgent).await
     }
 
     /// Reads a span from the first of `sources` that has it. The fault may be this node's own if disks
     /// did not answer.
     async fn read_sources(
         &self,
+        trip: &Trip,
         id: SpanId,
         sources: &[RegionId],
         lane: Lane,
     ) -> Result<CodedSpan, Refusal> {
         let mut refusal = Refusal::Missing;
         for &region in sources {
-            match self.gather(id, region, lane).await {
+            match self.gather_for(id, region, lane, until_urgent(trip)).await {
                 Ok(span) => return Ok(span),
                 Err(Setback::TooFewBlocks)
                     if self.heard_holders(id, region) >= id.geometry.data() =>
@@ -293,6 +292,11 @@ impl Keeper {
         }
         Err(refusal)
     }
+}
+
+/// Waits until a reader has joined the trip.
+async fn until_urgent(trip: &Trip) {
+    _ = trip.subscribe().wait_for(|progress| progress.urgent).await;
 }
 
 /// Waits a little for a trip's span.

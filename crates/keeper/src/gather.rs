@@ -1,18 +1,25 @@
 //! Reading a whole span from the disks of one region.
 //!
-//! A user's reader asks for more blocks when one is slow. This never does: across a long link all are
-//! slow, and each further block is paid for. It also reads from successors, which readers leave alone.
+//! A user's reader asks for more blocks when one is slow. This does so only if a reader waits and no
+//! bytes move: across a long link all are slow, and each further block is paid for.
+//! It also reads from successors, which readers leave alone.
+
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, pending};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tidewater_blocks::{CodedSpan, rebuild};
 use tidewater_protocol::RegionId;
 use tidewater_protocol::block::{Refusal, ReportDamage, SpanId};
+use tokio::time::Instant;
 
 use crate::calls::Lane;
 use crate::keeper::{Keeper, Setback};
+
+/// How long a reader is held up by a disk that hangs, before its span is read without that. A guess.
+pub const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Keeper {
     /// Reads as few blocks of a span as give all of them, data before parity, and checks the span.
@@ -22,33 +29,57 @@ impl Keeper {
         from: RegionId,
         lane: Lane,
     ) -> Result<CodedSpan, Setback> {
+        self.gather_for(id, from, lane, pending()).await
+    }
+
+    /// The same, but once `reader_waits`, another block is asked for whenever the reads stand still.
+    pub async fn gather_for(
+        &self,
+        id: SpanId,
+        from: RegionId,
+        lane: Lane,
+        reader_waits: impl Future<Output = ()>,
+    ) -> Result<CodedSpan, Setback> {
         let (geometry, site) = self.mirror.site(id.volume, from)?;
         if geometry != id.geometry {
             return Err(Refusal::Invalid.into());
         }
+        let ((io, progress), reader_waits) = (&self.io(lane).watched(), reader_waits.shared());
         let read = |(index, at)| async move {
-            (index, at, self.read_block(at, id.block(index), lane).await)
+            (index, at, self.read_through(io, at, id.block(index)).await)
+        };
+        let standstill = || async {
+            reader_waits.clone().await;
+            progress.wait(Instant::now() + DISK_PATIENCE, DISK_PATIENCE, pending::<()>()).await
         };
         let mut untried = site.holders();
         let mut reads: FuturesUnordered<_> =
             untried.by_ref().take(geometry.data()).map(read).collect();
         let (mut known, mut faulty) = (vec![None; geometry.width()], Vec::new());
         let mut has_heard_all = true;
-        while let Some((index, at, result)) = reads.next().await {
-            match result {
-                Ok(block) if known[index].is_none() => {
+        while !reads.is_empty() && known.iter().flatten().count() < geometry.data() {
+            let answer = tokio::select! {
+                biased;
+                answer = reads.next() => answer,
+                _ = standstill() => None,
+            };
+            match answer {
+                Some((index, _, Ok(block))) if known[index].is_none() => {
                     known[index] = Some(block.data().clone());
                     continue;
                 }
-                Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)) => faulty.push((index, at)),
-                Err(setback) => {
+                Some((index, at, Err(Setback::Disk(Refusal::Missing | Refusal::Damaged)))) => {
+                    faulty.push((index, at))
+                }
+                Some((index, _, Err(setback))) => {
                     tracing::debug!(?id, index, %setback, "a block is out of reach");
                     has_heard_all = false;
                 }
-                Ok(_) => {}
+                Some((_, _, Ok(_))) | None => {}
             }
             reads.extend(untried.find(|&(index, _)| known[index].is_none()).map(read));
         }
+        drop(reads);
         if has_heard_all && known.iter().flatten().count() < geometry.data() {
             return Err(Setback::BeyondRepair);
         }

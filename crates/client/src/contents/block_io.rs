@@ -129,7 +129,7 @@ impl BlockIo {
     }
 
     /// The same, and the progress of the calls that are made through it.
-    pub(super) fn watched(&self) -> (BlockIo, Progress) {
+    pub fn watched(&self) -> (BlockIo, Progress) {
         let (mut io, progress) = (self.clone(), Progress::default());
         io.watchers.push(progress.clone());
         (io, progress)

@@ -28,6 +28,7 @@ use tokio::sync::Semaphore;
 
 pub use block_io::{BlockError, BlockIo};
 pub(crate) use body::Body;
+pub use progress::Progress;
 pub use span_read::Unreadable;
 pub use span_write::Unwritten;
 pub(crate) use stretches::append;

@@ -12,10 +12,10 @@ use tokio::time::{Instant, timeout_at};
 
 /// When some piece of work last got further. Clones share that.
 #[derive(Clone, Default)]
-pub(super) struct Progress(Arc<Mutex<Option<Instant>>>);
+pub struct Progress(Arc<Mutex<Option<Instant>>>);
 
 impl Progress {
-    pub fn note(&self, moved: Instant) {
+    pub(super) fn note(&self, moved: Instant) {
         let mut last = self.0.lock();
         *last = Some(moved).max(*last);
     }

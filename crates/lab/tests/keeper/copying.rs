@@ -265,3 +265,31 @@ fn a_reader_gets_files_from_abroad_while_a_disk_of_its_region_hangs() {
         Ok(())
     });
 }
+
+/// The reader either sets the courier going, or joins a copy that is already waiting for the disk.
+#[test]
+fn and_while_a_disk_of_their_origin_hangs() {
+    for (storage_nodes, is_copying) in [(3, false), (3, true), (6, false), (6, true)] {
+        check(0..3, shape(2, storage_nodes), async |shelf| {
+            let hold = hold_copying(shelf).await;
+            shelf.add(EAST, 9).await?;
+            shelf.client(WEST).sync().await.map_err(violation)?;
+            let machine = shelf.world.pick(&shelf.nodes(EAST)).machine;
+            machine.set_disk_latency(60_000..=60_000);
+            if is_copying {
+                shelf.world.mend(hold);
+                pass_s(7).await;
+            }
+            let paths = shelf.files.borrow().clone().into_values();
+            let reads = paths.map(async |path| shelf.read(WEST, &path).await);
+            let began = shelf.world.now();
+            try_join_all(reads).await.map_err(violation)?;
+            let took = shelf.world.now() - began;
+            assert!(took < Duration::from_secs(6), "the reads took {took:?}");
+            machine.set_disk_latency(shelf.cluster.shape.disk_latency_ms.clone());
+            shelf.world.mend(hold);
+            pass_s(60).await;
+            Ok(())
+        });
+    }
+}
