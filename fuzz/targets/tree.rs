@@ -161,14 +161,14 @@ impl Groups {
             }
             Event::Read(read) => self.read(read)?,
             Event::Registry(command) => {
-                self.registry()?.apply(&mut self.registry, command);
+                self.registry()?.apply(&mut self.registry, self.coordinator.1.now, command);
             }
             Event::Hear(heartbeat) => self.census.hear(&self.map, &heartbeat),
             Event::Plan(random) => {
                 let mut registry = self.registry()?;
                 registry.tick(&mut self.census);
                 let plan = registry::Command::Amend(registry.survey(&self.census).plan(random));
-                registry.apply(&mut self.registry, plan);
+                registry.apply(&mut self.registry, self.coordinator.1.now, plan);
             }
         }
         Ok(())

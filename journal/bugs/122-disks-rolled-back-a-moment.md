@@ -15,3 +15,5 @@ and `sync --contents` waits. That has not been timed on a large cluster. There i
 
 **A hole, since mended.** A span that vanished from all of its running disks left the scrub nothing to find, so `status` said OK even after a read had failed. A reader now tells those in its region,
 which fetch the span from another region or report it as lost, unless their region has yet to copy it. See `a_span_that_has_vanished_from_all_its_disks_is_lost_once_a_reader_has_missed_it`, and the test after it.
+
+The audit also missed copies that were being reported ([916](916-a-copy-lost-in-its-last-moment.md)), and new blocks of old files ([1005](1005-new-blocks-of-old-files.md)).

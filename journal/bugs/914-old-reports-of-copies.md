@@ -16,6 +16,6 @@ and then asks the disks about those files once more before it reports them.
 **Since.** A report that a file is lost names its file too. `new_files_are_not_taken_for_copied` goes through the runbook's restore, after which a real cluster had called 20 new files copied that the west had no block of.
 
 **Two holes, since mended.** Disks that were rolled back during a long copy lost the file's first spans, and the copy was reported when the last had arrived. So was a copy whose report was waiting or on its way
-during the audit. The audit of a volume whose disks have lost blocks now looks for queued files too, and after a copy of several spans that took over a second, the disks are asked for each once more.
-See `and_so_is_the_part_of_a_file_that_they_lost_while_the_rest_was_being_copied` and the test after it. `RecordPage` has a new field. Such an audit now waits for the volume's backlog, and counts
-as lost what it cannot fetch of that, until the origin is back. [916](916-a-copy-lost-in-its-last-moment.md) is what is left.
+during the audit. The first fix had the audit of such a volume look for queued files too, and a long copy confirmed again.
+See `and_so_is_the_part_of_a_file_that_they_lost_while_the_rest_was_being_copied` and the test after it. That audit called lost what it could not fetch of the backlog, and left a hole.
+The fix of [916](916-a-copy-lost-in-its-last-moment.md) has replaced both.

@@ -15,5 +15,4 @@ returned, while the region had one copy of each, until the next scrub.
 comes off the list, so one span can stand for all of its volume. The audit lists one, and a full list still takes one of each volume. That costs one more reading of the records, during which
 the volume stays degraded and `sync --contents` waits. See `disks_that_were_out_of_reach_during_an_audit_are_given_what_it_fetched` and `a_full_list_of_incomplete_spans_takes_one_more_for_each_other_volume`.
 
-**Left.** The audit after a mere restart ([122](122-disks-rolled-back-a-moment.md)) lists nothing, or every power cut that left a node down would be followed by an audit of all records.
-If it fetches a span of the last moment while a disk that has been checked is out of reach, that disk's block waits for the scrub or a reader.
+Two more holes in that are [1006](1006-a-disk-that-missed-an-audit.md).

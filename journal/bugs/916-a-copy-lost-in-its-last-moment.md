@@ -1,14 +1,20 @@
-# 916: a copy that its disks lose in their last moment can count (open)
+# 916: a copy that its disks lost in their last moment counted as made
 
-**Shows.** In the simulator, all three disks of a volume come back from snapshots that lack their last half second, in which they took some copies. The node that has those chores keeps running, and its report
-takes some seconds to be logged. `sync --contents` then returns 0 and `status` says OK, though the region has no block of those files. The origin still has them. A reader or `check` in the region finds the gap.
+**Showed.** In the simulator, all three disks of a volume came back from snapshots that lacked their last half second, in which they had taken some copies. The node that had those chores kept running, and its report
+took some seconds to be logged. `sync --contents` then returned 0 and `status` said OK, though the region had no block of those files.
 
-**Cause.** Such disks look as if they had only been restarted ([122](122-disks-rolled-back-a-moment.md)). The audit after a restart skips files whose chores are queued, and here it ends before the report is logged.
+**Cause.** Such disks look as if they had only been restarted ([122](122-disks-rolled-back-a-moment.md)). The audit skips files whose chores are queued, and here it ended before the report was logged.
 
-**Tried.** [914](914-old-reports-of-copies.md) has the audit look for queued files where disks are known to have lost blocks, and has a long copy confirmed again. That leaves this case, in which the disks must restart
-and be audited within the six seconds or so that a report can wait and travel.
+**Fix.** A fencing token. The registry notes when each volume was reported as suspect. Before an audit reads a shard's records, it has the shard log the latest such time (`Task::Suspect`). Chores are read together with that time,
+a report names it, and the shard ignores a report that names another. So a copy is either logged before the audit, which then looks for it, or its disks are asked again after they lost it. No clock or timeout is involved.
 
-**Not tried.** The same audit after every restart would keep a region that returns from a power cut degraded until its whole backlog was copied, and would call the backlog lost if the origin were away.
-A sound fix has the report carry the time at which the disks were asked, has the shard refuse an old one, and delays the audit by as long. That changes the log, and slows every restart of a region.
+This replaces the two partial fixes of [914](914-old-reports-of-copies.md). One of them had the audit call a backlog lost while its origin was away. The time also replaces a count that began again at zero,
+with which an audit that had stalled could clear a later report of the same volume.
 
-**Test.** `even_if_the_disks_lack_only_their_last_moment`, which is expected to fail.
+**Not chosen.** Refusing reports by their age, and delaying the audit by as long, would slow every restart, and a slow link would get no report through. Auditing the queued files would keep a region degraded until its backlog was copied.
+
+**Test.** `even_if_the_disks_lack_only_their_last_moment` and the two after it, `a_backlog_that_cannot_be_copied_is_not_called_lost_when_disks_go_back`, `a_report_counts_only_under_the_latest_suspicion_of_its_region`
+and `a_late_audit_does_not_clear_a_volume_that_was_cleared_and_reported_anew`.
+
+**Cost.** Each pass of an audit logs one entry on each shard, and cannot begin while the primary is out of reach. It could not end then before either. After a volume is reported, the region confirms again
+every copy that it had not yet reported, of any volume. `Task`, the reply to `Chores`, `ListRecords`, `Suspicion` and a shard's row for each region have changed. None of this has been timed.

@@ -13,8 +13,8 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::fetch::claim;
-use tidewater_protocol::upkeep::{Chore, ChoreKind, Chores, Task, Upkeep};
-use tidewater_protocol::{FileId, NodeId, NodeKind, ShardId, Span};
+use tidewater_protocol::upkeep::{Chore, ChoreKind, ChorePage, Chores, Finished, Task, Upkeep};
+use tidewater_protocol::{FileId, NodeId, NodeKind, ShardId, Span, Time};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -26,10 +26,6 @@ const MAX_UNDER_WAY: usize = 2048;
 
 /// How many spans of one file may be under way. They are spread over the region's couriers.
 const SPANS_AT_ONCE: usize = 32;
-
-/// After a copy that took longer, the disks are asked for every span once more. They may have lost the first
-/// spans meanwhile, and no audit looks for a file whose chore is queued. A disk takes longer to restart.
-const LONG_COPY: Duration = Duration::from_secs(1);
 
 /// The most chores read from one shard in one call.
 const PAGE: u32 = 256;
@@ -89,14 +85,24 @@ struct Queue {
     under_way: BTreeMap<u64, FileId>,
     /// Those that are done, until the shard has logged that.
     unreported: BTreeSet<(u64, FileId)>,
-    /// Whether the last report has failed. The disks may lose a copy before the shard is reached again, and no
-    /// audit looks for a file whose chore is still queued. So those chores are then done again, and not reported.
+    /// The [`ChorePage::suspected`] under which all of those were read.
+    suspected: Time,
+    /// Whether the last report has failed. The shard may come back from a backup, and have forgotten that the
+    /// disks lost those copies. So the chores are then done again, and not reported.
     is_cut_off: bool,
     /// Copies whose files were found to be lost, until the shard has been told.
     lost: BTreeSet<(u64, FileId)>,
 }
 
 impl Queue {
+    /// The shard ignores the report of a chore that was read under another time, so all are done again.
+    fn handle_suspicion(&mut self, suspected: Time) {
+        if std::mem::replace(&mut self.suspected, suspected) != suspected {
+            self.unreported.clear();
+            self.fail(0);
+        }
+    }
+
     /// Marks a chore as under way, unless it is so already, is done, or has to wait.
     fn begin(&mut self, chore: &Chore) -> bool {
         let is_done = self.unreported.contains(&(chore.number, chore.file));
@@ -114,17 +120,19 @@ impl Queue {
     }
 
     /// The chores to report next, if a report is due. One of none finds out whether the shard can be reached.
-    fn next_report(&self) -> Option<Vec<(u64, FileId)>> {
+    fn next_report(&self, late_after: Duration) -> Option<Finished> {
         let most = if self.is_cut_off { 0 } else { MAX_REPORTED };
-        (!self.unreported.is_empty()).then(|| self.unreported.iter().copied().take(most).collect())
+        let chores = self.unreported.iter().copied().take(most).collect();
+        let report = Finished { chores, suspected: self.suspected, late_after };
+        (!self.unreported.is_empty()).then_some(report)
     }
 
-    fn handle_report(&mut self, chores: &[(u64, FileId)], is_logged: bool) {
+    fn handle_report(&mut self, report: &Finished, is_logged: bool) {
         if is_logged && self.is_cut_off {
             self.unreported.clear();
             self.fail(0);
-        } else if is_logged {
-            chores.iter().for_each(|chore| _ = self.unreported.remove(chore));
+        } else if is_logged && report.suspected == self.suspected {
+            report.chores.iter().for_each(|chore| _ = self.unreported.remove(chore));
         }
         self.is_cut_off = !is_logged;
     }
@@ -195,16 +203,8 @@ impl Keeper {
             }
         }
         let copy = |span| async move { self.send_for(span, origin).await.err().map(|_| span) };
-        let copy_all = || {
-            let failures = stream::iter(spans.clone()).map(copy).buffer_unordered(SPANS_AT_ONCE);
-            failures.fold(None, async |first, failed| first.or(failed))
-        };
-        let began = Instant::now();
-        let mut failed = copy_all().await;
-        if failed.is_none() && spans.len() > 1 && began.elapsed() > LONG_COPY {
-            failed = copy_all().await;
-        }
-        match failed {
+        let failures = stream::iter(spans).map(copy).buffer_unordered(SPANS_AT_ONCE);
+        match failures.fold(None, async |first, failed| first.or(failed)).await {
             None => Ending::Done,
             Some(span) if chore.kind == ChoreKind::Copy && self.is_lost(span, origin).await => {
                 Ending::Lost
@@ -249,17 +249,17 @@ impl Follower {
                 sleep(CLAIM_PERIOD).await;
                 continue;
             };
-            let pause = READ_PAUSE.after(pages.iter().map(|(.., chores)| chores.len()).sum());
-            let has_more = pages.iter().any(|(.., chores)| chores.len() == PAGE as usize);
-            for (shard, from, chores) in pages {
+            let pause = READ_PAUSE.after(pages.iter().map(|(.., page)| page.chores.len()).sum());
+            let has_more = pages.iter().any(|(.., page)| page.chores.len() == PAGE as usize);
+            for (shard, from, page) in pages {
                 // The shard may have been lost and claimed again meanwhile, and must then start over.
                 if let (Some(queue), Some(last)) =
-                    (self.queues.lock().get_mut(&shard), chores.last())
+                    (self.queues.lock().get_mut(&shard), page.chores.last())
                     && queue.next == from
                 {
                     queue.next = last.number + 1;
                 }
-                self.start(shard, chores, &self.allowances.new).await;
+                self.start(shard, page, &self.allowances.new).await;
             }
             if !has_more {
                 sleep(pause).await;
@@ -280,12 +280,12 @@ impl Follower {
                     break;
                 };
                 cursors.clear();
-                for (shard, _, mut chores) in pages {
+                for (shard, _, mut page) in pages {
                     let seen = self.queues.lock().get(&shard).map_or(0, |queue| queue.next);
-                    chores.retain(|chore| chore.number < seen);
-                    let next = chores.last().map(|last| last.number + 1);
+                    page.chores.retain(|chore| chore.number < seen);
+                    let next = page.chores.last().map(|last| last.number + 1);
                     cursors.extend(next.filter(|&next| next < seen).map(|next| (shard, next)));
-                    self.start(shard, chores, &self.allowances.failed).await;
+                    self.start(shard, page, &self.allowances.failed).await;
                 }
             }
             sleep((RETRY_PAUSE + began.elapsed()).min(MAX_RETRY_PAUSE)).await;
@@ -302,7 +302,7 @@ impl Follower {
     }
 
     /// A page of each shard's chores, with the number that it was read from.
-    async fn read(&self, from: Vec<(ShardId, u64)>) -> Option<Vec<(ShardId, u64, Vec<Chore>)>> {
+    async fn read(&self, from: Vec<(ShardId, u64)>) -> Option<Vec<(ShardId, u64, ChorePage)>> {
         let group = from.first()?.0.into();
         let (mut call, mut pages) = (Chores { from, limit: PAGE }, Vec::new());
         while !call.from.is_empty() {
@@ -317,11 +317,14 @@ impl Follower {
     async fn start(
         self: &Arc<Self>,
         shard: ShardId,
-        mut chores: Vec<Chore>,
+        ChorePage { suspected, mut chores }: ChorePage,
         allowance: &Arc<Semaphore>,
     ) {
         match self.queues.lock().get_mut(&shard) {
-            Some(queue) => chores.retain(|chore| queue.begin(chore)),
+            Some(queue) => {
+                queue.handle_suspicion(suspected);
+                chores.retain(|chore| queue.begin(chore));
+            }
             None => return,
         }
         let (copies, erasures): (Vec<_>, Vec<_>) =
@@ -333,7 +336,8 @@ impl Follower {
             env.spawn(async move {
                 let done = follower.keeper.erase_purged(&erasures).await;
                 for (chore, done) in erasures.iter().zip(done) {
-                    follower.finish(shard, chore, if done { Ending::Done } else { Ending::Failed });
+                    let ending = if done { Ending::Done } else { Ending::Failed };
+                    follower.finish(shard, suspected, chore, ending);
                 }
                 drop(turn);
             });
@@ -341,19 +345,21 @@ impl Follower {
         for chore in copies {
             let (follower, turn) = (self.clone(), allowance.clone().acquire_owned().await);
             env.spawn(async move {
-                follower.finish(shard, &chore, follower.keeper.copy(&chore).await);
+                follower.finish(shard, suspected, &chore, follower.keeper.copy(&chore).await);
                 drop(turn);
             });
         }
     }
 
-    fn finish(&self, shard: ShardId, &Chore { number, file, .. }: &Chore, ending: Ending) {
+    fn finish(&self, shard: ShardId, suspected: Time, chore: &Chore, ending: Ending) {
+        let &Chore { number, file, .. } = chore;
         if let Some(queue) = self.queues.lock().get_mut(&shard) {
             queue.under_way.remove(&number);
             if ending == Ending::Lost && queue.lost.len() < MAX_REPORTED {
                 queue.lost.insert((number, file));
             }
-            if ending == Ending::Done && queue.unreported.len() < MAX_UNREPORTED {
+            let counts = ending == Ending::Done && suspected == queue.suspected;
+            if counts && queue.unreported.len() < MAX_UNREPORTED {
                 queue.unreported.insert((number, file));
             } else {
                 queue.fail(number);
@@ -382,15 +388,17 @@ impl Follower {
     async fn report(&self) {
         let Keeper { client, region, .. } = &*self.keeper;
         loop {
-            let due = |(&shard, queue): (&ShardId, &Queue)| Some((shard, queue.next_report()?));
+            let late_after = self.keeper.longest_open();
+            let due =
+                |(&shard, queue): (&ShardId, &Queue)| Some((shard, queue.next_report(late_after)?));
             let done: Vec<_> = self.queues.lock().iter().filter_map(due).collect();
-            let is_behind = done.iter().any(|(_, chores)| chores.len() == MAX_REPORTED);
-            let count = done.iter().map(|(_, chores)| chores.len()).sum();
-            let log = |(shard, chores): (ShardId, Vec<_>)| async move {
-                let call = Upkeep { shard, task: Task::Done(*region, chores.clone()) };
+            let is_behind = done.iter().any(|(_, report)| report.chores.len() == MAX_REPORTED);
+            let count = done.iter().map(|(_, report)| report.chores.len()).sum();
+            let log = |(shard, report): (ShardId, Finished)| async move {
+                let call = Upkeep { shard, task: Task::Done(*region, report.clone()) };
                 let is_logged = client.call_leader(shard.into(), &call).await.is_ok();
                 if let Some(queue) = self.queues.lock().get_mut(&shard) {
-                    queue.handle_report(&chores, is_logged);
+                    queue.handle_report(&report, is_logged);
                 }
             };
             join_all(done.into_iter().map(log)).await;

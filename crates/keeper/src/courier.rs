@@ -143,16 +143,21 @@ impl Keeper {
         call: CopySpan,
     ) -> Result<Result<(), Refusal>, Failure> {
         let mut trip = self.join(call.span, call.origin, false)?;
-        let over =
-            timeout(BACKLOG_PATIENCE, trip.wait_for(|progress| progress.whole.is_some())).await;
-        Ok(match over {
+        let over = timeout(BACKLOG_PATIENCE, trip.wait_for(|progress| progress.whole.is_some()));
+        let outcome = match over.await {
             Ok(Ok(progress)) if progress.whole == Some(true) => Ok(()),
             Ok(Ok(progress)) if matches!(progress.span, Some(Err(Refusal::OutOfReach))) => {
                 Err(Refusal::OutOfReach)
             }
             Ok(_) => Err(Refusal::Missing),
             Err(_) => Err(Refusal::Pending),
-        })
+        };
+        // The trip may have heard from some disks long ago. If those have lost their blocks since, they compared
+        // themselves with the others before these had any, and so noticed nothing.
+        if outcome.is_ok() && !self.holding(call.span, self.region).await.is_whole() {
+            return Ok(Err(Refusal::Missing));
+        }
+        Ok(outcome)
     }
 
     /// Answers [`FetchBlock`].

@@ -12,8 +12,9 @@ use futures::{StreamExt, stream};
 use tidewater_protocol::block::{Refusal, SpanId};
 use tidewater_protocol::fetch::claim;
 use tidewater_protocol::losses::{ListLosses, ListRecords, Losses, ReportLosses, Suspicion};
+use tidewater_protocol::upkeep::{Task, Upkeep};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{FileId, GroupId, NodeKind, RegionId, ShardId, Time, Timed, VolumeId};
+use tidewater_protocol::{FileId, GroupId, NodeKind, RegionId, ShardId, Timed, VolumeId};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Lane;
@@ -27,10 +28,13 @@ const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// How many spans are asked about at once. Those that are read whole also wait for memory.
 const SPANS_AT_ONCE: usize = 64;
 
+/// How many shards are told of an audit at once. A guess: each takes a round trip to the primary.
+const SHARDS_AT_ONCE: usize = 64;
+
 /// What an audit finds of one span.
 enum Found {
     NoLoss,
-    /// It can be read, but a disk that is away may lack it.
+    /// It can be read, but a disk lacks its block, or does not answer.
     Incomplete,
     /// It cannot be read without disks that do not answer.
     TooFewAnswers,
@@ -96,8 +100,10 @@ impl Keeper {
                 Err(_) => {}
             }
         }
-        // Each may stand for other spans of its volume that the same disks lack.
-        report.restarted.extend(report.cleared.incomplete.iter().map(|it| (it.volume, Time::ZERO)));
+        // Each may stand for younger spans of its volume that the same disks lack. They sort by age.
+        for span in &report.cleared.incomplete {
+            report.restarted.entry(span.volume).or_insert(span.file.born());
+        }
         report.lost_everywhere = Some(beyond_repair).filter(|it| *it != lost_everywhere);
         // Other regions find this out too, but only when they next try to copy the files.
         _ = self.report_found(report.cleared.spans.iter().map(|span| span.file).collect()).await;
@@ -108,15 +114,24 @@ impl Keeper {
             let site = self.mirror.site(volume, self.region);
             site.is_ok_and(|(_, site)| site.epoch >= epoch && site.successors.is_empty())
         });
-        if suspect.is_empty() {
+        let Some(suspected) = suspect.values().map(|it| it.reported).max() else {
             return Ok(report.cleared != Losses::default());
-        }
+        };
+        // A shard lists no records until it has logged this, so a failure shows there.
+        let shards = self.client.map().shards;
+        let tell = async |shard: ShardId| {
+            let call = Upkeep { shard, task: Task::Suspect(self.region, suspected) };
+            _ = self.client.call_leader(shard.into(), &call).await;
+        };
+        stream::iter(shards.all()).for_each_concurrent(SHARDS_AT_ONCE, tell).await;
+
         let mut report = ReportLosses::new(self.region);
-        for shard in self.client.map().shards.all() {
-            self.audit_shard(shard, time, &suspect, &mut report).await?;
+        report.cleared.suspect = suspect.clone();
+        for shard in shards.all() {
+            let call = ListRecords { shard, seen: time, suspected, from: None };
+            self.audit_shard(call, &suspect, &mut report).await?;
         }
-        let is_clean = report.lost.is_empty() && report.restarted.is_empty();
-        report.cleared.suspect = suspect;
+        let is_clean = report.lost.is_empty() && report.cleared.suspect == suspect;
         self.report_losses(&report).await.map(|()| is_clean)
     }
 
@@ -162,35 +177,32 @@ impl Keeper {
             let held = join_all(site.holders().map(restore)).await.into_iter();
             let held: Vec<_> = held.collect::<Result<_, _>>()?;
             match BTreeSet::from_iter(held.iter().flatten()).len() >= id.geometry.data() {
-                true => Ok(!held.contains(&None)),
+                // The first disks may have lost their blocks again while the last were given theirs.
+                true => Ok(!held.contains(&None) && self.holding(id, self.region).await.is_whole()),
                 false => Err(Setback::TooFewDisks),
             }
         };
         self.pace.at_once(id, work).await
     }
 
-    /// Looks for every span that one shard's files have in the `suspect` volumes, as of `seen`.
+    /// Looks for every span that the files of the `call`'s shard have in the `suspect` volumes.
     async fn audit_shard(
         &self,
-        shard: ShardId,
-        seen: Time,
+        mut call: ListRecords,
         suspect: &BTreeMap<VolumeId, Suspicion>,
         report: &mut ReportLosses,
     ) -> Result<(), Setback> {
+        let shard = call.shard.into();
+        let copied_late = self.client.call_replica(shard, &call).await?.copied_late;
         let born_from = suspect.values().map(|it| it.born_from).min().flatten();
-        let from = born_from.map(|born| FileId::new(ShardId(0), born, 0));
-        let mut call = ListRecords { shard, seen, from };
+        let born_from = born_from.filter(|&born| born > copied_late);
+        call.from = born_from.map(|born| FileId::new(ShardId(0), born, 0));
         loop {
-            let page = self.client.call_replica(shard.into(), &call).await?;
+            let page = self.client.call_replica(shard, &call).await?;
             let mut spans = Vec::new();
-            let held =
-                page.files.into_iter().map(|(file, layout)| (Some(file.born()), file, layout));
-            // A report of their copies may be on its way. They are looked for only where disks are known to
-            // have lost blocks: after a mere restart, the whole backlog would be waited for or called lost.
-            let queued = page.queued.into_iter().map(|(file, layout)| (None, file, layout));
-            for (born, file, layout) in held.chain(queued) {
+            for (file, layout) in page.files {
                 let all = layout.spans.into_iter().enumerate();
-                let covers = |it: &Suspicion| it.born_from <= born;
+                let covers = |it: &Suspicion| it.born_from <= Some(file.born().max(copied_late));
                 for (number, span) in all.filter(|it| suspect.get(&it.1.volume).is_some_and(covers))
                 {
                     let (geometry, _) = self.mirror.site(span.volume, self.region)?;
@@ -202,16 +214,16 @@ impl Keeper {
             while let Some((span, found)) = looks.next().await {
                 match (found?, suspect[&span.volume].born_from) {
                     (Found::NoLoss, _) => {}
-                    // One span is enough to have the whole volume audited again.
-                    (Found::Incomplete, None | Some(Time::ZERO)) => {
-                        if report.incomplete.iter().all(|it| it.volume != span.volume) {
-                            report.incomplete.insert(span);
-                        }
+                    // The oldest span is enough to have the others looked for again.
+                    (Found::Incomplete, _) => {
+                        let listed = report.incomplete.iter().find(|it| it.volume == span.volume);
+                        let listed = listed.copied().unwrap_or(span);
+                        report.incomplete.remove(&listed);
+                        report.incomplete.insert(span.min(listed));
                     }
-                    (Found::Incomplete, Some(_)) => {}
                     // After a power cut, disks come back one by one.
-                    (Found::TooFewAnswers, Some(born_from)) => {
-                        report.restarted.insert(span.volume, born_from);
+                    (Found::TooFewAnswers, Some(_)) => {
+                        report.cleared.suspect.remove(&span.volume);
                     }
                     (Found::TooFewAnswers | Found::Lost, _) => report.add_lost(span),
                 }
@@ -223,16 +235,17 @@ impl Keeper {
 
     /// Has the span made whole if it can be, and says whether it can then be read.
     async fn look_for(&self, span: SpanId, origin: RegionId) -> Result<Found, Setback> {
-        if self.send_for(span, origin).await.is_ok() {
+        let is_whole = self.holding(span, self.region).await.is_whole();
+        if is_whole || self.send_for(span, origin).await.is_ok() {
             return Ok(Found::NoLoss);
         }
         let holding = self.holding(span, self.region).await;
-        if holding.is_readable(span) {
-            return Ok(if self.are_all_heard(span) { Found::NoLoss } else { Found::Incomplete });
-        }
         // Its file may have been purged since the page was read.
-        if self.origin_if_saved(span).await?.is_none() {
+        if holding.is_whole() || self.origin_if_saved(span).await?.is_none() {
             return Ok(Found::NoLoss);
+        }
+        if holding.is_readable(span) {
+            return Ok(Found::Incomplete);
         }
         Ok(if holding.may_be_readable(span) { Found::TooFewAnswers } else { Found::Lost })
     }

@@ -25,7 +25,8 @@ impl Keeper {
 
     /// Whether this region's copy of a saved file has been logged as done.
     pub async fn was_copied(&self, file: FileId) -> Result<bool, Setback> {
-        let call = ListRecords { shard: file.home(), seen: Time::ZERO, from: Some(file) };
+        let (seen, suspected) = (Time::ZERO, Time::ZERO);
+        let call = ListRecords { shard: file.home(), seen, suspected, from: Some(file) };
         let page = self.client.call_replica(file.home().into(), &call).await?;
         Ok(page.files.first().is_some_and(|&(first, _)| first == file))
     }

@@ -4,8 +4,11 @@
 //! [generation](tidewater_protocol::generation) shows. One peer that kept running is enough to tell: the disk
 //! is compared with it. Without one, only the records of files can. The blocks that may be missing were written
 //! after all that the disk has, and a file can be open only for so long, so old records need not be read.
+//! That holds for writers. So shards note when an old file was last copied, and the registry when a volume last
+//! got back what it had lost, and soon after either all records are read.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::join_all;
 use tidewater_protocol::DiskId;
@@ -16,13 +19,18 @@ use tidewater_protocol::volume::DiskAt;
 use crate::keeper::{Keeper, Setback};
 
 impl Keeper {
+    /// How old a file can be when its writer stores a block.
+    pub fn longest_open(&self) -> Duration {
+        self.client.map().care.abandon_after + self.sweep_period()
+    }
+
     /// Reports the volumes of a disk that has been restarted in which no disk is checked.
     ///
     /// The disk counts as checked only after this. So of a volume's disks, the first to be checked has reported it.
     pub async fn report_restart(&self, disk: DiskId) -> Result<(), Setback> {
-        let open_for = self.client.map().care.abandon_after + self.sweep_period();
         // A writer may claim any birth.
-        let born_from = self.storage.latest_birth_at_start(disk).min(self.client.now()) - open_for;
+        let latest_birth = self.storage.latest_birth_at_start(disk).min(self.client.now());
+        let born_from = latest_birth - self.longest_open();
         let mut report = ReportLosses::new(self.region);
         let mut answers = BTreeMap::new();
         for (place, volume) in self.mirror.places() {

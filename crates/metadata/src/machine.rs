@@ -47,7 +47,9 @@ impl tidewater_consensus::Machine for Machine {
                 let (offset, command) = decode(command)?;
                 it.apply(state, index, now, offset, command).map(Output::Coordinator)
             }
-            Machine::Registry(it) => Ok(Output::Registry(it.apply(state, decode(command)?.1))),
+            Machine::Registry(it) => {
+                Ok(Output::Registry(it.apply(state, *now, decode(command)?.1)))
+            }
         }
     }
 }

@@ -3,7 +3,8 @@
 //! Repair does not wait for a span that it cannot rebuild. It reports the span as *lost*, and goes on. A
 //! volume is reported as *suspect* if more of its disks than it has parity were lost or rolled back: a
 //! span that was only on those disks has left no trace on the others, and only the records of files can
-//! tell. If all of its disks were merely restarted, only the records of young files are looked at.
+//! tell. If all of its disks were merely restarted, only the records of young files are looked at, unless old
+//! ones were copied or got back lately.
 //!
 //! A lost span is not given up. It is tried again until it is back, or its file is purged.
 
@@ -27,7 +28,8 @@ pub struct Losses {
     pub lost_everywhere: BTreeSet<SpanId>,
     /// Spans that came back while some of their disks were away. A disk that was only out of reach does not
     /// look for what it lacks when it returns, so their volumes are degraded until every disk has been given them.
-    /// The volume is then audited, so one span can stand for all of it. Beyond [`Losses::MAX_SPANS`] one does.
+    /// The volume is then audited from the span's file on, so one span can stand for all younger ones of its
+    /// volume. Beyond [`Losses::MAX_SPANS`] one does.
     pub incomplete: BTreeSet<SpanId>,
 }
 
@@ -36,8 +38,8 @@ pub struct Losses {
 pub struct Suspicion {
     /// The epoch of the volume's site at the time.
     pub epoch: Epoch,
-    /// How many reports came before it. Disks can be rolled back twice in one epoch.
-    pub repeats: u32,
+    /// When it was logged. Disks can be rolled back twice in one epoch.
+    pub reported: Time,
     /// If the volume's disks were only restarted, the earliest birth of a file that they may have lost.
     pub born_from: Option<Time>,
 }
@@ -140,6 +142,8 @@ pub struct ListRecords {
     pub shard: ShardId,
     /// A time that the replica must have reached.
     pub seen: Time,
+    /// The time of a [`Task::Suspect`](crate::upkeep::Task::Suspect) that the replica must have applied, or zero.
+    pub suspected: Time,
     /// The [`RecordPage::next`] of the previous page.
     pub from: Option<FileId>,
 }
@@ -150,8 +154,9 @@ call!(ListRecords => RecordPage);
 pub struct RecordPage {
     /// The files that the answering node's region should hold: those that it wrote, or has copied.
     pub files: Vec<(FileId, Layout)>,
-    /// The files that it has yet to report as copied. It may have copied them, and be about to say so.
-    pub queued: Vec<(FileId, Layout)>,
+    /// When it last reported the copy of a file that was too old to be open, or zero. The audit after a restart
+    /// would skip that file, though its blocks were new.
+    pub copied_late: Time,
     /// Where the next page begins, if there is one.
     pub next: Option<FileId>,
 }

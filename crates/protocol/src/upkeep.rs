@@ -3,6 +3,10 @@
 //! When a shard saves or purges a file it leaves a chore for each region in the same write. A chore
 //! stays until that region says that it is done, so the queue is also the list of what to retry.
 //! Only an erasure that has waited very long is dropped undone: see [`ErasuresDropped`].
+//!
+//! Disks can lose a copy before its report is logged, and the audit of their volume skips files whose chores are
+//! queued. So an audit begins with a [`Task::Suspect`]. Its time is a fencing token: a report is ignored unless its
+//! chores were read, and so the disks asked, under the shard's latest.
 
 use std::time::Duration;
 
@@ -50,7 +54,16 @@ pub struct Chores {
     /// The most chores wanted from each.
     pub limit: u32,
 }
-call!(Chores => Vec<Vec<Chore>>);
+call!(Chores => Vec<ChorePage>);
+
+/// Some of one shard's chores.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChorePage {
+    /// The time of the region's latest [`Task::Suspect`] on this shard, or zero.
+    pub suspected: Time,
+    /// The chores, in order.
+    pub chores: Vec<Chore>,
+}
 
 /// Asks when the shards of the answering node last dropped erasures that its region had not done.
 /// The region must then find those blocks by sweeping its disks. Zero means never.
@@ -72,9 +85,8 @@ call!(Upkeep => Vec<FileId>);
 /// A change to a shard that no user sees.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Task {
-    /// A region has done these chores. Each comes with its file, since a shard that is restored from a backup
-    /// gives out the same numbers again.
-    Done(RegionId, Vec<(u64, FileId)>),
+    /// A region has done some chores.
+    Done(RegionId, Finished),
     /// Makes sure that those of these files that have no record never get one. Their blocks may then
     /// be erased.
     Fence(Vec<FileId>),
@@ -86,6 +98,20 @@ pub enum Task {
     Found(Vec<FileId>),
     /// These files are open. The purge of each is put off, but for no longer than this.
     Pin(Vec<FileId>, std::time::Duration),
+    /// A region may have lost blocks by this time. The chores that it has read so far must be done again.
+    Suspect(RegionId, Time),
+}
+
+/// A report of chores that are done.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finished {
+    /// Their numbers. Each comes with its file, since a shard that is restored from a backup gives out the same
+    /// numbers again.
+    pub chores: Vec<(u64, FileId)>,
+    /// The [`ChorePage::suspected`] under which they were read.
+    pub suspected: Time,
+    /// The copy of a file that is older than this is [late](crate::losses::RecordPage::copied_late).
+    pub late_after: Duration,
 }
 
 impl Task {
@@ -95,9 +121,10 @@ impl Task {
     /// How many chores or files it names.
     pub fn items(&self) -> usize {
         match self {
-            Task::Done(_, chores) | Task::Lost(_, chores) => chores.len(),
+            Task::Done(_, Finished { chores, .. }) | Task::Lost(_, chores) => chores.len(),
             Task::Fence(files) | Task::Purge(files) | Task::Found(files) => files.len(),
             Task::Pin(files, _) => files.len(),
+            Task::Suspect(..) => 0,
         }
     }
 }

@@ -10,7 +10,7 @@ use tidewater_protocol::volume::RegionHealth;
 use tidewater_protocol::{Method, NodeKind, RegionId};
 
 use crate::last_copies::{is_without_losses, swap_disks, until_health};
-use crate::shelf::{Shelf, violation};
+use crate::shelf::{Shelf, contents, violation};
 use crate::{EAST, Outcome, WEST, check, pass_s, shape};
 
 /// Copies the disks of running nodes, as a snapshot of a virtual machine does.
@@ -23,8 +23,18 @@ fn reboot(nodes: &[Node]) {
     nodes.iter().for_each(Node::start);
 }
 
+fn side(nodes: &[Node]) -> Side {
+    Side::of(nodes.iter().map(|node| &node.machine))
+}
+
 fn without_scrub(mut shape: Shape) -> Shape {
     shape.care.scrub_period = Duration::from_secs(14 * 24 * 60 * 60);
+    shape
+}
+
+/// Files can be open only for seconds, so the audit after a restart skips all but the youngest.
+fn impatient(mut shape: Shape) -> Shape {
+    shape.care.abandon_after = Duration::from_secs(12);
     shape
 }
 
@@ -181,7 +191,6 @@ async fn lose_copies_during_their_report(shelf: &Shelf<'_>, is_last_moment: bool
     let (west, voters) = (shelf.nodes(WEST), shelf.cluster.nodes(EAST, NodeKind::Meta));
     let (nodes, spared) = west.split_at(3);
     let mut older = snapshot(shelf, nodes);
-    let side = |nodes: &[Node]| Side::of(nodes.iter().map(|node| &node.machine));
     let lag = Trouble::Lag(shelf.world.draw_ms(1500..2800));
     let lag = shelf.world.afflict(Route::one_way(side(spared), side(&voters)), lag);
     // A long report is followed by a long pause, for which the next files have to wait.
@@ -210,12 +219,204 @@ fn and_so_is_one_whose_report_was_on_its_way() {
     });
 }
 
-// Bug 916 is open.
 #[test]
-#[should_panic(expected = "copies are missing")]
 fn even_if_the_disks_lack_only_their_last_moment() {
     check(0..24, without_scrub(shape(2, 4)), async |shelf| {
         lose_copies_during_their_report(shelf, true).await
+    });
+}
+
+/// Checks that the west has every block as soon as it says so.
+async fn sync_the_west(shelf: &Shelf<'_>) -> Outcome {
+    shelf.client(WEST).with_timeout(PATIENCE).sync_contents().await.map_err(violation)?;
+    let (mut missing, west) = (shelf.blocks(EAST), shelf.blocks(WEST));
+    missing.retain(|block| !west.contains(block));
+    assert_eq!(missing.len(), 0, "copies are missing");
+    Ok(())
+}
+
+/// Has `nodes` lose what they are given during `events`. Their generations stand still meanwhile, so that
+/// it is all one last moment, and they seem only to have been restarted.
+async fn lose_unnoticed(
+    shelf: &Shelf<'_>,
+    nodes: &[Node],
+    events: impl Future<Output = Outcome>,
+) -> Outcome {
+    let standstill = Trouble::Censorship(Method::ListGenerations);
+    let standstill = shelf.world.afflict(Route::everywhere(), standstill);
+    pass_s(2).await;
+    let older = snapshot(shelf, nodes);
+    events.await?;
+    swap_disks(shelf, nodes, &older);
+    shelf.world.mend(standstill);
+    Ok(())
+}
+
+#[test]
+fn and_if_that_happens_twice() {
+    check(24..32, without_scrub(shape(2, 4)), async |shelf| {
+        lose_copies_during_their_report(shelf, true).await?;
+        lose_copies_during_their_report(shelf, true).await
+    });
+}
+
+#[test]
+fn and_if_that_moment_had_the_first_spans_of_a_file_that_is_still_being_copied() {
+    check(0..6, without_scrub(shape(2, 8)), async |shelf| {
+        let abroad = Route::one_way(Side::Region(EAST), Side::Region(WEST));
+        let narrow = shelf.world.afflict(abroad, Trouble::Narrow { bytes_per_s: 50_000 });
+        let nodes = shelf.nodes(WEST);
+        let spared = shelf.world.seed() as usize;
+        let copying = async {
+            let long = vec![7; (16 << 20) + 3000];
+            shelf.client(EAST).put("/long", long).await.map_err(violation)?;
+            shelf.until("its short span is copied", || shelf.blocks(WEST).len() >= 3).await
+        };
+        lose_unnoticed(shelf, &[&nodes[..spared], &nodes[spared + 2..]].concat(), copying).await?;
+        pass_s(20).await;
+        shelf.world.mend(narrow);
+        pass_s(200).await;
+        sync_the_west(shelf).await
+    });
+}
+
+#[test]
+fn and_if_the_files_are_older_than_any_that_can_be_open() {
+    check(0..3, impatient(without_scrub(shape(2, 3))), async |shelf| {
+        let hold = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::Chores));
+        pass_s(2).await;
+        shelf.add(EAST, 12).await?;
+        pass_s(60).await;
+        shelf.add(WEST, 12).await?;
+        pass_s(2).await;
+        let copying = async {
+            shelf.world.mend(hold);
+            shelf.until_copied(WEST).await
+        };
+        lose_unnoticed(shelf, &shelf.nodes(WEST), copying).await?;
+        pass_s(10).await;
+        sync_the_west(shelf).await
+    });
+}
+
+#[test]
+fn and_if_the_other_disks_get_their_blocks_only_afterwards() {
+    check(0..12, without_scrub(shape(2, 8)), async |shelf| {
+        let west = shelf.nodes(WEST);
+        let (fast, slow) = west.split_at(4);
+        let route = Route::one_way(side(&west), side(slow));
+        let delay = shelf.world.afflict(route, Trouble::Narrow { bytes_per_s: 30_000 });
+        let any_has_blocks = || fast.iter().any(|node| !shelf.disk(node).blocks().is_empty());
+        let copying = async {
+            // Files of one shard share their courier, and it must be one that holds no block.
+            for dir in 0..8 {
+                let (east, path) = (shelf.client(EAST), format!("/coded-{dir}"));
+                east.make_dir(path.as_str(), 0o777).await.map_err(violation)?;
+                east.put(format!("{path}/f").as_str(), contents(2)).await.map_err(violation)?;
+            }
+            shelf.until("some blocks have arrived", any_has_blocks).await?;
+            pass_s(1).await;
+            Ok(())
+        };
+        lose_unnoticed(shelf, fast, copying).await?;
+        pass_s(20).await;
+        shelf.world.mend(delay);
+        sync_the_west(shelf).await
+    });
+}
+
+#[test]
+fn a_backlog_that_cannot_be_copied_is_not_called_lost_when_disks_go_back() {
+    check(0..2, without_scrub(shape(2, 3)), async |shelf| {
+        let (east, west) = (shelf.nodes(EAST), shelf.nodes(WEST));
+        let older = snapshot(shelf, &west);
+        reboot(&west);
+        pass_s(10).await;
+        let hold = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::Chores));
+        pass_s(2).await;
+        shelf.add(EAST, 6).await?;
+        east.iter().for_each(|node| node.machine.stop(Death::Kill));
+        shelf.world.mend(hold);
+        swap_disks(shelf, &west, &older);
+        watch(shelf, WEST, 20, |health| health.lost_spans == 0).await?;
+        until_health(shelf, WEST, is_sound).await
+    });
+}
+
+#[test]
+fn old_files_that_an_audit_fetched_in_the_last_moment_are_fetched_again() {
+    check(0..4, impatient(without_scrub(shape(2, 3))), async |shelf| {
+        let (east, west) = (shelf.nodes(EAST), shelf.nodes(WEST));
+        let older = snapshot(shelf, &west);
+        shelf.add(EAST, 12).await?;
+        shelf.until_copied(WEST).await?;
+        pass_s(60).await;
+        // The spans come back by the audit itself, or after it has called them lost.
+        let hindrance = match shelf.world.seed() % 2 {
+            0 => (Route::everywhere(), Trouble::Censorship(Method::ListRecords)),
+            _ => (Route::one_way(side(&west), side(&east)), Trouble::Cut),
+        };
+        let hindrance = shelf.world.afflict(hindrance.0, hindrance.1);
+        swap_disks(shelf, &west, &older);
+        pass_s(200).await;
+        shelf.add(WEST, 1).await?;
+        pass_s(2).await;
+        let fetching = async {
+            shelf.world.mend(hindrance);
+            until_health(shelf, WEST, is_sound).await
+        };
+        lose_unnoticed(shelf, &west, fetching).await?;
+        pass_s(10).await;
+        sync_the_west(shelf).await
+    });
+}
+
+/// Has the west's disks lose some copies, and lets the audit run while `route` is cut.
+async fn audit_during(shelf: &Shelf<'_>, is_noticed: bool, route: Route) -> Outcome {
+    let west = shelf.nodes(WEST);
+    // The audit after a restart then begins later than the cluster did.
+    pass_s(30).await;
+    shelf.add(WEST, 1).await?;
+    pass_s(2).await;
+    let no_audit = Trouble::Censorship(Method::ListRecords);
+    let no_audit = shelf.world.afflict(Route::everywhere(), no_audit);
+    let copying = async {
+        shelf.add(EAST, 12).await?;
+        shelf.until_copied(WEST).await
+    };
+    if is_noticed {
+        let older = snapshot(shelf, &west);
+        copying.await?;
+        pass_s(2).await;
+        swap_disks(shelf, &west, &older);
+    } else {
+        lose_unnoticed(shelf, &west, copying).await?;
+    }
+    pass_s(15).await;
+
+    let cut = shelf.world.afflict(route, Trouble::Cut);
+    pass_s(30).await;
+    shelf.world.mend(no_audit);
+    pass_s(300).await;
+    shelf.world.mend(cut);
+    until_health(shelf, WEST, is_sound).await?;
+    assert_eq!(shelf.blocks(WEST).len(), shelf.blocks(EAST).len(), "blocks are missing");
+    Ok(())
+}
+
+#[test]
+fn disks_that_miss_the_audit_after_a_restart_are_given_what_it_fetched() {
+    check(0..3, impatient(without_scrub(shape(2, 3))), async |shelf| {
+        audit_during(shelf, false, Route::around(side(&shelf.nodes(WEST)[..1]))).await
+    });
+}
+
+#[test]
+fn disks_that_miss_an_audit_though_the_registry_hears_them_are_given_what_it_fetched() {
+    check(0..4, impatient(without_scrub(shape(2, 3))), async |shelf| {
+        let west = shelf.nodes(WEST);
+        let route = Route::one_way(side(&west[1..]), side(&west[..1]));
+        audit_during(shelf, shelf.world.seed() % 2 == 0, route).await
     });
 }
 

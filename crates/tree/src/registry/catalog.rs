@@ -7,7 +7,7 @@ use tidewater_protocol::generation::Generation;
 use tidewater_protocol::losses::{Losses, ReportLosses};
 use tidewater_protocol::registry::{AcceptDisks, ConfirmSite, Drain, PassEpoch, Succeed};
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Successor, Volume};
-use tidewater_protocol::{DiskId, NodeId, RegionId, VolumeId};
+use tidewater_protocol::{DiskId, NodeId, RegionId, Time, VolumeId};
 use tidewater_store::{Fault, State};
 
 use super::losses::LossTable;
@@ -137,7 +137,7 @@ impl Catalog {
     }
 
     /// Applies one amendment, here and in `state`.
-    pub fn apply(&mut self, state: &mut dyn State, amendment: Amendment) -> Amended {
+    pub fn apply(&mut self, state: &mut dyn State, now: Time, amendment: Amendment) -> Amended {
         let result = match amendment {
             Amendment::Enrol { at, region, capacity_bytes, on_probation } => {
                 self.enrol(state, Disk::new(at, region, capacity_bytes, on_probation))
@@ -179,7 +179,7 @@ impl Catalog {
                 let (volumes, region) = (&self.volumes, report.region);
                 let epoch_of =
                     |id: VolumeId| Some(volumes.get(id.0 as usize)?.1.sites.get(&region)?.epoch);
-                self.losses.apply(state, report, epoch_of);
+                self.losses.apply(state, now, report, epoch_of);
                 Ok(())
             }
         };

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::losses::{Losses, ReportLosses, Suspicion};
 use tidewater_protocol::volume::Epoch;
-use tidewater_protocol::{RegionId, VolumeId};
+use tidewater_protocol::{RegionId, Time, VolumeId};
 use tidewater_store::{Fault, State};
 
 use crate::table::Table;
@@ -14,10 +14,16 @@ const LOST: Table<RegionId, BTreeSet<SpanId>> = Table::new(b'l');
 const LOST_EVERYWHERE: Table<RegionId, BTreeSet<SpanId>> = Table::new(b'e');
 const INCOMPLETE: Table<RegionId, BTreeSet<SpanId>> = Table::new(b'i');
 const SUSPECT: Table<(RegionId, VolumeId), Suspicion> = Table::new(b's');
+const REFILLED: Table<(RegionId, VolumeId), Time> = Table::new(b'r');
 
-/// The losses of every region that has any.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub(super) struct LossTable(BTreeMap<RegionId, Losses>);
+pub(super) struct LossTable {
+    /// The losses of every region that has any.
+    regions: BTreeMap<RegionId, Losses>,
+    /// When each volume was last said to have got back what it had lost. Those blocks were new, but their files
+    /// of any age. So if the audit after a restart reaches back to that time, it must look at all files.
+    refilled: BTreeMap<(RegionId, VolumeId), Time>,
+}
 
 impl LossTable {
     pub fn load(state: &dyn State) -> Result<LossTable, Fault> {
@@ -38,7 +44,7 @@ impl LossTable {
             let ((region, volume), suspicion) = row?;
             regions.entry(region).or_default().suspect.insert(volume, suspicion);
         }
-        Ok(LossTable(regions))
+        Ok(LossTable { regions, refilled: REFILLED.all(state).collect::<Result<_, _>>()? })
     }
 
     pub fn of(&self, region: RegionId) -> &Losses {
@@ -48,13 +54,14 @@ impl LossTable {
             lost_everywhere: BTreeSet::new(),
             incomplete: BTreeSet::new(),
         };
-        self.0.get(&region).unwrap_or(&NONE)
+        self.regions.get(&region).unwrap_or(&NONE)
     }
 
     /// Takes in a report. `epoch_of` gives the epoch of a volume's site in the report's region.
     pub fn apply(
         &mut self,
         state: &mut dyn State,
+        now: Time,
         report: ReportLosses,
         epoch_of: impl Fn(VolumeId) -> Option<Epoch>,
     ) {
@@ -67,15 +74,10 @@ impl LossTable {
             lost_everywhere,
             incomplete,
         } = report;
-        let losses = self.0.entry(region).or_default();
+        let losses = self.regions.entry(region).or_default();
         if !(incomplete.is_empty() && cleared.incomplete.is_empty()) {
             losses.incomplete.retain(|span| !cleared.incomplete.contains(span));
-            let mut named: BTreeSet<_> = losses.incomplete.iter().map(|it| it.volume).collect();
-            for span in incomplete {
-                if named.insert(span.volume) || losses.incomplete.len() < Losses::MAX_SPANS {
-                    losses.incomplete.insert(span);
-                }
-            }
+            add_incomplete(&mut losses.incomplete, incomplete);
             INCOMPLETE.put(state, &region, &losses.incomplete);
         }
         if !(lost.is_empty() && cleared.spans.is_empty()) {
@@ -95,6 +97,14 @@ impl LossTable {
             LOST_EVERYWHERE.put(state, &region, &everywhere);
             losses.lost_everywhere = everywhere;
         }
+        let audited_whole = cleared.suspect.iter().filter(|(_, it)| it.born_from.is_none());
+        let refilled =
+            cleared.spans.iter().map(|it| it.volume).chain(audited_whole.map(|it| *it.0));
+        for volume in refilled.filter(|&it| epoch_of(it).is_some()) {
+            if self.refilled.insert((region, volume), now) != Some(now) {
+                REFILLED.put(state, &(region, volume), &now);
+            }
+        }
         for (volume, audited) in cleared.suspect {
             // A volume that was reported again meanwhile may have lost what the audit had just seen.
             if losses.suspect.get(&volume) == Some(&audited) {
@@ -102,20 +112,23 @@ impl LossTable {
                 SUSPECT.delete(state, &(region, volume));
             }
         }
-        let restarted = restarted.into_iter().map(|(volume, born_from)| (volume, Some(born_from)));
+        let restarted = restarted.into_iter().map(|(volume, born_from)| {
+            let is_refilled = self.refilled.get(&(region, volume)) >= Some(&born_from);
+            (volume, Some(if is_refilled { Time::ZERO } else { born_from }))
+        });
         for (volume, born_from) in suspect.into_iter().map(|id| (id, None)).chain(restarted) {
             let Some(epoch) = epoch_of(volume) else { continue };
             let earlier = losses.suspect.get(&volume);
             let suspicion = Suspicion {
                 epoch,
-                repeats: earlier.map_or(0, |it| it.repeats.wrapping_add(1)),
+                reported: now,
                 born_from: earlier.map_or(born_from, |it| it.born_from.min(born_from)),
             };
             losses.suspect.insert(volume, suspicion);
             SUSPECT.put(state, &(region, volume), &suspicion);
         }
         if *losses == Losses::default() {
-            self.0.remove(&region);
+            self.regions.remove(&region);
             LOST.delete(state, &region);
             LOST_EVERYWHERE.delete(state, &region);
             INCOMPLETE.delete(state, &region);
@@ -123,4 +136,20 @@ impl LossTable {
     }
 }
 
-pin_tables!(LOST, SUSPECT, LOST_EVERYWHERE, INCOMPLETE);
+/// A list that is full keeps the oldest span of each volume, which stands for the rest.
+fn add_incomplete(list: &mut BTreeSet<SpanId>, spans: BTreeSet<SpanId>) {
+    // Spans sort by their volume, and then by their file's birth.
+    let mut oldest: BTreeMap<_, _> = list.iter().rev().map(|&it| (it.volume, it)).collect();
+    for span in spans {
+        let listed = oldest.entry(span.volume).or_insert(span);
+        if list.len() < Losses::MAX_SPANS {
+            list.insert(span);
+        } else if span <= *listed {
+            list.remove(listed);
+            list.insert(span);
+        }
+        *listed = span.min(*listed);
+    }
+}
+
+pin_tables!(LOST, SUSPECT, LOST_EVERYWHERE, INCOMPLETE, REFILLED);

@@ -16,10 +16,10 @@ mod survey;
 mod tests;
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::ClusterMap;
 use tidewater_protocol::RegionState;
 use tidewater_protocol::calendar::{Calendar, Era};
 use tidewater_protocol::node::BadMap;
+use tidewater_protocol::{ClusterMap, Time};
 use tidewater_store::{Fault, State};
 
 use self::catalog::Catalog;
@@ -69,11 +69,11 @@ impl Registry {
     }
 
     /// Applies the next entry of the log.
-    pub fn apply(&mut self, state: &mut dyn State, command: Command) -> Output {
+    pub fn apply(&mut self, state: &mut dyn State, now: Time, command: Command) -> Output {
         match command {
             Command::SetMap(map) => Output::MapSet(self.set_map(state, map)),
             Command::Amend(amendments) => Output::Amended(
-                amendments.into_iter().map(|each| self.catalog.apply(state, each)).collect(),
+                amendments.into_iter().map(|each| self.catalog.apply(state, now, each)).collect(),
             ),
             Command::BeginEra(era) => {
                 self.calendar.begin(era);

@@ -14,7 +14,8 @@ use tidewater_protocol::volume::{
     DiskAt, Geometry, OpenVolumes, Opening, Probe, RegionHealth, Site,
 };
 use tidewater_protocol::{
-    ClusterId, ClusterMap, DiskId, FileId, Node, NodeId, NodeKind, Region, RegionId, Span, VolumeId,
+    ClusterId, ClusterMap, DiskId, FileId, Node, NodeId, NodeKind, Region, RegionId, ShardId, Span,
+    Time, VolumeId,
 };
 use tidewater_store::MemoryState;
 
@@ -33,6 +34,7 @@ struct World {
     nodes: BTreeMap<NodeId, Vec<DiskReport>>,
     unheard: BTreeSet<NodeId>,
     random: u64,
+    now: Time,
 }
 
 impl World {
@@ -49,8 +51,8 @@ impl World {
             nodes: BTreeMap::new(),
             revoked: Default::default(),
         };
-        let (state, catalog, census, nodes, unheard) = Default::default();
-        let mut world = World { map, state, catalog, census, nodes, unheard, random: 7 };
+        let (state, catalog, census, nodes, unheard, now) = Default::default();
+        let mut world = World { map, state, catalog, census, nodes, unheard, random: 7, now };
         for (region, &count) in world.map.region_ids().zip(machines) {
             (0..count).for_each(|_| _ = world.add_node(region, disks_each));
         }
@@ -90,7 +92,8 @@ impl World {
     }
 
     fn apply(&mut self, amendment: Amendment) -> Amended {
-        self.catalog.apply(&mut self.state, amendment)
+        self.now = self.now.next();
+        self.catalog.apply(&mut self.state, self.now, amendment)
     }
 
     /// One tick, and plans until there is nothing to do. Returns how many amendments they held.
@@ -366,6 +369,35 @@ fn a_full_list_of_incomplete_spans_takes_one_more_for_each_other_volume() {
     }
     assert_eq!(world.survey().losses(EAST).incomplete.len(), Losses::MAX_SPANS + 1);
     assert_eq!(world.health(EAST).degraded_volumes, 2);
+}
+
+#[test]
+fn a_full_list_of_incomplete_spans_keeps_the_oldest_of_each_volume() {
+    let mut world = World::started(&[8]);
+    let span = Span { volume: VolumeId(0), len: 1, crc: 0, digest: Default::default() };
+    let span = |born| {
+        let file = FileId::new(ShardId(born as u16 % 3), Time(born << 30), 0);
+        SpanId::new(file, 0, span, Geometry::Copies)
+    };
+    for births in [10..10 + Losses::MAX_SPANS as u64, 5..8, 7..9] {
+        let incomplete = births.map(span).collect();
+        let report = ReportLosses { incomplete, ..ReportLosses::new(EAST) };
+        world.apply(Amendment::ReportLosses(report));
+    }
+    let incomplete = world.survey().losses(EAST).incomplete;
+    assert_eq!((incomplete.len(), incomplete.first()), (Losses::MAX_SPANS, Some(&span(5))));
+}
+
+#[test]
+fn a_late_audit_does_not_clear_a_volume_that_was_cleared_and_reported_anew() {
+    let mut world = World::started(&[8]);
+    let report = ReportLosses { suspect: [VolumeId(0)].into(), ..ReportLosses::new(EAST) };
+    world.apply(Amendment::ReportLosses(report.clone()));
+    let clearing = ReportLosses { cleared: world.survey().losses(EAST), ..ReportLosses::new(EAST) };
+    for report in [clearing.clone(), report, clearing] {
+        world.apply(Amendment::ReportLosses(report));
+    }
+    assert_eq!(world.health(EAST).suspect_volumes, 1);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::upkeep::{ChoreKind, Task};
+use tidewater_protocol::upkeep::{ChoreKind, Finished, Task};
 use tidewater_protocol::write::{Op, Removed};
 use tidewater_protocol::{DirId, FileId, No, RegionId, Time};
 use tidewater_tree::shard::{Command, Output};
@@ -74,6 +74,23 @@ fn a_save_into_another_shard_cannot_be_fenced_once_it_is_prepared() {
     assert!(is_kept(&world, file(1)) && world.ls(B) == "f");
 }
 
+fn done(chores: Vec<(u64, FileId)>, suspected: Time) -> Command {
+    Command::Upkeep(Task::Done(WEST, Finished { chores, suspected, ..Finished::default() }))
+}
+
+#[test]
+fn a_report_counts_only_under_the_latest_suspicion_of_its_region() {
+    let mut world = World::new();
+    world.run(save(at(A, "f"), file(1))).unwrap();
+    for (region, time) in [(WEST, 2), (WEST, 1), (RegionId::PRIMARY, 3), (RegionId(200), 3)] {
+        world.on_shard(0, Command::Upkeep(Task::Suspect(region, Time(time))));
+    }
+    for (suspected, backlog_bytes) in [(0, 5000), (1, 5000), (3, 5000), (2, 0)] {
+        world.on_shard(0, done(vec![(0, file(1))], Time(suspected)));
+        assert_eq!(world.shard(0).files().backlog_bytes(), [0, backlog_bytes]);
+    }
+}
+
 #[test]
 fn a_move_leaves_nothing_to_purge_and_a_replace_does() {
     let mut world = World::new();
@@ -88,10 +105,9 @@ fn a_move_leaves_nothing_to_purge_and_a_replace_does() {
     assert_eq!([is_kept(&world, file(1)), is_kept(&world, file(2))], [true, false]);
     assert_eq!(chores(&world, RegionId::PRIMARY), [(ChoreKind::Erase, file(2))]);
     assert_eq!(chores(&world, WEST), [(ChoreKind::Copy, file(1)), (ChoreKind::Erase, file(2))]);
-    world.on_shard(0, Command::Upkeep(Task::Done(WEST, vec![(0, file(2))])));
+    world.on_shard(0, done(vec![(0, file(2))], Time::ZERO));
     assert_eq!(world.shard(0).files().backlog_bytes(), [0, 5000], "that is another file's number");
-    let done = vec![(0, file(1)), (0, file(1)), (1, file(2))];
-    world.on_shard(0, Command::Upkeep(Task::Done(WEST, done)));
+    world.on_shard(0, done(vec![(0, file(1)), (0, file(1)), (1, file(2))], Time::ZERO));
     assert_eq!(world.shard(0).files().backlog_bytes(), [0, 0]);
 }
 
@@ -146,7 +162,7 @@ fn the_queue_of_a_region_that_is_away_shrinks_to_one_copy_for_each_file() {
 
     world.on_shard(0, Command::RetireRegion(WEST));
     world.run(save(at(A, "f"), file(601))).unwrap();
-    world.on_shard(0, Command::Upkeep(Task::Done(WEST, vec![(0, file(0))])));
+    world.on_shard(0, done(vec![(0, file(0))], Time::ZERO));
     world.on_shard(0, Command::ExpireChores(Time::ZERO));
     assert_eq!(chores(&world, WEST), []);
     assert_eq!(world.shard(0).files().backlog_bytes(), [0, 0]);

@@ -9,7 +9,7 @@ use tidewater_protocol::node::{SetMap, Vouch};
 use tidewater_protocol::read::{Lookup, Scope, When};
 use tidewater_protocol::registry::{AcceptDisks, ConfirmSite, Succeed};
 use tidewater_protocol::txn::Wave;
-use tidewater_protocol::upkeep::{Task, Upkeep};
+use tidewater_protocol::upkeep::{Finished, Task, Upkeep};
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{Failure, RegionId};
 
@@ -33,6 +33,7 @@ fn a_storage_node_touches_neither_the_tree_nor_another_regions_blocks() {
         let scope = Scope { user: User::ROOT, when: When::Latest { seen: Time::ZERO }, dir };
         let remove = request(admin.now(), User::ROOT, Op::Remove { at: place(DirId::ROOT, "f") });
         let upkeep = |task| Upkeep { shard: file.home(), task };
+        let finished = Finished { chores: vec![(0, file)], ..Finished::default() };
         let refusals = cluster.block_on(async {
             [
                 meta.call(&Lookup { scope, name }).await.err(),
@@ -41,7 +42,8 @@ fn a_storage_node_touches_neither_the_tree_nor_another_regions_blocks() {
                 meta.call(&SetMap((*admin.map()).clone())).await.err(),
                 meta.call(&Vouch).await.err(),
                 meta.call(&upkeep(Task::Purge(vec![file]))).await.err(),
-                meta.call(&upkeep(Task::Done(region, vec![(0, file)]))).await.err(),
+                meta.call(&upkeep(Task::Done(region, finished))).await.err(),
+                meta.call(&upkeep(Task::Suspect(region, file.born()))).await.err(),
                 meta.call(&ConfirmSite { volume, region, epoch: Epoch(1) }).await.err(),
                 meta.call(&ReportLosses::new(region)).await.err(),
                 meta.call(&AcceptDisks(vec![DiskAt { node, disk }])).await.err(),

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::upkeep::{Chore, ChoreKind};
+use tidewater_protocol::upkeep::{Chore, ChoreKind, Finished};
 use tidewater_protocol::{FileId, Layout, RegionId, Time};
 use tidewater_store::{Fault, State};
 
@@ -43,6 +43,10 @@ struct Stored {
     /// How many chores are [`ChoreKind::CopyLost`].
     lost_files: u64,
     is_retired: bool,
+    /// The latest time of a [`Task::Suspect`](tidewater_protocol::upkeep::Task::Suspect).
+    suspected: Time,
+    /// As in [`RecordPage`](tidewater_protocol::losses::RecordPage).
+    copied_late: Time,
 }
 
 pub fn load_queues(state: &dyn State, regions: usize) -> Result<Vec<Queue>, Fault> {
@@ -86,6 +90,15 @@ impl Files {
     /// When erasures that `region` had not done last expired, or zero.
     pub fn erasures_dropped(&self, region: RegionId) -> Time {
         self.queue(region).stored.erasures_dropped
+    }
+
+    /// The time that a report of `region` must name to count.
+    pub fn suspected(&self, region: RegionId) -> Time {
+        self.queue(region).stored.suspected
+    }
+
+    pub(super) fn copied_late(&self, region: RegionId) -> Time {
+        self.queue(region).stored.copied_late
     }
 
     /// The numbers from the first chore that `region` may still have to copy, up to the next chore.
@@ -204,22 +217,51 @@ impl Files {
         number
     }
 
+    pub(super) fn note_suspicion(&mut self, state: &mut dyn State, region: RegionId, time: Time) {
+        if !self.is_retired(region) && time > self.suspected(region) {
+            self.change_queue(state, region, |queue| queue.suspected = time);
+        }
+    }
+
+    /// Drops the chores of a report, unless their region may have lost blocks since it read them.
+    pub(super) fn finish_chores(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        region: RegionId,
+        Finished { chores, suspected, late_after }: Finished,
+    ) -> Result<(), Fault> {
+        if self.is_retired(region) || suspected != self.suspected(region) {
+            return Ok(());
+        }
+        let mut any_late = false;
+        for (number, file) in chores {
+            let is_copy = |kind| kind != ChoreKind::Erase;
+            let dropped = self.drop_chore(state, region, number, file)?;
+            any_late |= dropped.is_some_and(is_copy) && now.since(file.born()) > late_after;
+        }
+        if any_late {
+            self.change_queue(state, region, |queue| queue.copied_late = now);
+        }
+        Ok(())
+    }
+
+    /// Returns the chore's kind, if there was such a chore.
     pub(super) fn drop_chore(
         &mut self,
         state: &mut dyn State,
         region: RegionId,
         number: u64,
         file: FileId,
-    ) -> Result<(), Fault> {
+    ) -> Result<Option<ChoreKind>, Fault> {
         let chore = self.counted_chore(state, region, number)?;
-        if let Some(chore) = chore.filter(|chore| chore.file == file) {
-            CHORES.delete(state, &(region, number));
-            self.leave_backlog(state, region, &chore);
-            if chore.kind == ChoreKind::CopyLost {
-                self.change_queue(state, region, |queue| queue.lost_files -= 1);
-            }
+        let Some(chore) = chore.filter(|chore| chore.file == file) else { return Ok(None) };
+        CHORES.delete(state, &(region, number));
+        self.leave_backlog(state, region, &chore);
+        if chore.kind == ChoreKind::CopyLost {
+            self.change_queue(state, region, |queue| queue.lost_files -= 1);
         }
-        Ok(())
+        Ok(Some(chore.kind))
     }
 
     pub(super) fn note_lost(

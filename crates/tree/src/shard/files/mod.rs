@@ -98,8 +98,8 @@ impl Files {
         Ok(RECORDS.get(state, &file)?.map(|record| record.layout))
     }
 
-    /// The records from `from` on, by whether `region` should hold their files yet. The page ends once
-    /// they have `max_spans` spans.
+    /// The records from `from` on of the files that `region` should hold. The page ends once those that
+    /// were looked at have `max_spans` spans.
     pub fn record_page(
         &self,
         state: &dyn State,
@@ -108,6 +108,7 @@ impl Files {
         max_spans: usize,
     ) -> Result<RecordPage, Fault> {
         let (mut page, mut spans) = (RecordPage::default(), 0);
+        page.copied_late = self.copied_late(region);
         for row in RECORDS.scan(state, &(), &from.unwrap_or(FileId([0; 16]))) {
             let (file, record) = row?;
             if spans >= max_spans {
@@ -115,9 +116,8 @@ impl Files {
                 break;
             }
             spans += record.layout.spans.len().max(1);
-            match chores::is_queued(state, region, record.chore)? {
-                true => page.queued.push((file, record.layout)),
-                false => page.files.push((file, record.layout)),
+            if !chores::is_queued(state, region, record.chore)? {
+                page.files.push((file, record.layout));
             }
         }
         Ok(page)
@@ -257,11 +257,8 @@ impl Files {
         locks: &Locks,
     ) -> Result<Vec<FileId>, Fault> {
         match task {
-            Task::Done(region, chores) => {
-                for (number, file) in chores {
-                    self.drop_chore(state, region, number, file)?;
-                }
-            }
+            Task::Done(region, finished) => self.finish_chores(state, now, region, finished)?,
+            Task::Suspect(region, time) => self.note_suspicion(state, region, time),
             Task::Purge(files) => {
                 files.into_iter().try_for_each(|file| self.purge(state, now, file))?
             }
