@@ -129,7 +129,7 @@ impl Keeper {
         report.cleared.suspect = suspect.clone();
         for shard in shards.all() {
             let call = ListRecords { shard, seen: time, suspected, from: None };
-            self.audit_shard(call, &suspect, &mut report).await?;
+            self.audit_shard(call, &suspect, &spans, &mut report).await?;
         }
         let is_clean = report.lost.is_empty() && report.cleared.suspect == suspect;
         self.report_losses(&report).await.map(|()| is_clean)
@@ -190,6 +190,7 @@ impl Keeper {
         &self,
         mut call: ListRecords,
         suspect: &BTreeMap<VolumeId, Suspicion>,
+        lost: &BTreeSet<SpanId>,
         report: &mut ReportLosses,
     ) -> Result<(), Setback> {
         let shard = call.shard.into();
@@ -214,6 +215,8 @@ impl Keeper {
             while let Some((span, found)) = looks.next().await {
                 match (found?, suspect[&span.volume].born_from) {
                     (Found::NoLoss, _) => {}
+                    // It is tried again as a lost span. If it is beyond repair, listing it would lead to audits without end.
+                    (Found::Incomplete, _) if lost.contains(&span) => {}
                     // The oldest span is enough to have the others looked for again.
                     (Found::Incomplete, _) => {
                         let listed = report.incomplete.iter().find(|it| it.volume == span.volume);
