@@ -17,6 +17,10 @@ pub trait Machine: Send + Sync + Sized + 'static {
         now: &mut Time,
         command: &[u8],
     ) -> Result<Self::Output, Fault>;
+
+    /// The log leaps after the entry that was applied last, at `time`. So the group may once have had
+    /// other entries from here on, and have lost them.
+    fn handle_leap(&mut self, _state: &mut dyn State, _time: Time) {}
 }
 
 /// Makes a group's machine from its state, at start and after a snapshot.

@@ -15,7 +15,7 @@
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
 //! 5. In the background: `pruning`, which waits for `replication`, the `upkeep` of blocks, the
-//!    `registry` and its `map` and `stored_map`, `dates`, `founding`, `witnesses` and `divergence`.
+//!    `registry` and its `map` and `stored_map`, `dates`, `founding`, `witnesses`, `divergence` and `reconcile`.
 //! 6. For operators: `status`, `data_disk`, `vitals` and `inspect`.
 
 mod ancestry;
@@ -38,6 +38,7 @@ mod present;
 mod primary;
 mod pruning;
 mod reads;
+mod reconcile;
 mod registry;
 mod replication;
 mod routing;
@@ -148,6 +149,7 @@ impl MetadataServer {
         if node.is_primary() {
             seals::routes(&node, &mut router);
             leaps::routes(&node, &mut router);
+            reconcile::routes(&node, &mut router);
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
             tasks.push(env.spawn_owned(node.clone().hear_witnesses()));
             tasks.push(env.spawn_owned(node.clone().inform_witnesses()));
@@ -156,6 +158,8 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().ask_for_seals()));
             tasks.push(env.spawn_owned(node.clone().coordinate()));
             tasks.push(env.spawn_owned(node.clone().report_leaps()));
+            tasks.push(env.spawn_owned(node.clone().ask_for_passes()));
+            tasks.push(env.spawn_owned(node.clone().run_passes()));
             tasks.push(env.spawn_owned(node.clone().count_uptime()));
             tasks.push(env.spawn_owned(node.clone().prune()));
             tasks.push(env.spawn_owned(node.clone().plan_volumes()));

@@ -52,6 +52,12 @@ impl tidewater_consensus::Machine for Machine {
             }
         }
     }
+
+    fn handle_leap(&mut self, state: &mut dyn State, time: Time) {
+        if let Machine::Shard(it) = self {
+            it.handle_leap(state, time);
+        }
+    }
 }
 
 /// A command is logged with the offset that dates it.

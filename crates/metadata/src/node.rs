@@ -63,6 +63,8 @@ pub struct Node {
     pub floors: Floors,
     pub witnesses: Witnesses,
     pub followed_leaps: FollowedLeaps,
+    /// Changes when a shard asks this node to reconcile the records.
+    pub wants_pass: watch::Sender<()>,
     pub requests: Requests,
     pub reads: ShardCounts,
     /// What it has found out about the cluster's past, for as long as it holds none itself.
@@ -116,6 +118,7 @@ impl Node {
             floors: Floors::default(),
             witnesses,
             followed_leaps,
+            wants_pass: watch::Sender::default(),
             requests: Requests::default(),
             reads: ShardCounts::new(map.shards),
             may_bootstrap: watch::Sender::new(false),

@@ -133,6 +133,9 @@ methods! {
     39 ConfirmMap: Meta,
     147 FindBlocks: Meta,
     191 ReportLeap: Meta,
+    227 WantPass: Meta,
+    228 Reconcile: Meta,
+    229 ListSuspects: Meta,
 
     // The time, from any metadata node.
     28 ReadClock: Reader | Storage,

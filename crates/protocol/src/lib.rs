@@ -40,6 +40,7 @@ pub mod node;
 pub mod permissions;
 pub mod planted;
 pub mod read;
+pub mod reconcile;
 pub mod registry;
 mod role;
 mod time;

@@ -14,6 +14,8 @@ pub(crate) enum Body {
     Inline(Bytes),
     /// With the time at which its file was found.
     Stored(Download, Time),
+    /// Its home had no record of it at that time.
+    Unrecorded(Time),
 }
 
 impl Body {
@@ -43,6 +45,8 @@ impl Body {
                     return Err(unless_purged(download, *seen, error).await);
                 }
             }
+            Body::Unrecorded(_) if range.is_empty() => {}
+            Body::Unrecorded(seen) => return Err(Error::No(No::NotFound, *seen)),
         }
         Ok(())
     }
@@ -55,6 +59,7 @@ impl Body {
                 Err(error) => Err(unless_purged(download, *seen, error).await),
                 chunk => chunk,
             },
+            Body::Unrecorded(seen) => Err(Error::No(No::NotFound, *seen)),
         }
     }
 }

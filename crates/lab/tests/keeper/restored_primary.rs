@@ -10,30 +10,33 @@ use tidewater_protocol::{ClusterMap, GroupId, NodeKind, Serial, ShardId};
 
 use crate::appending::append;
 use crate::copying::cut_off;
-use crate::shelf::Shelf;
 use crate::{EAST, Outcome, WEST, check, pass_s, shape};
 
-type Backup = Vec<(Node, Image)>;
+pub type Backup = Vec<(Node, Image)>;
 
-fn back_up(cluster: &Cluster, nodes: Vec<Node>) -> Backup {
+pub fn back_up(cluster: &Cluster, nodes: Vec<Node>) -> Backup {
     nodes.into_iter().map(|node| (node.clone(), cluster.meta_disks(node.id).image())).collect()
 }
 
-async fn restore(cluster: &Cluster, backup: Backup) {
+pub async fn restore(cluster: &Cluster, backup: Backup) {
     let nodes: Vec<_> = backup.iter().map(|(node, _)| node.clone()).collect();
     for (node, image) in backup {
         node.machine.stop(Death::PowerCut);
         cluster.meta_disks(node.id).restore(image);
     }
     nodes.iter().for_each(Node::start);
+    vouch(cluster, &nodes).await;
+    pass_s(6).await;
+}
+
+pub async fn vouch(cluster: &Cluster, nodes: &[Node]) {
     pass_s(6).await;
     for node in nodes {
         cluster.observer.call(node.machine.name(), &Vouch).await.unwrap();
     }
-    pass_s(6).await;
 }
 
-async fn rebuild_the_west(cluster: &Cluster) -> Outcome {
+pub async fn rebuild_the_west(cluster: &Cluster) -> Outcome {
     let learners = cluster.nodes(WEST, NodeKind::Meta);
     learners.iter().for_each(|node| node.machine.stop(Death::PowerCut));
     learners.iter().for_each(|node| cluster.meta_disks(node.id).restore(Image::default()));
@@ -151,55 +154,5 @@ fn appends_take_the_place_of_those_that_were_lost() {
             assert_eq!(client.get("/away/log").await.unwrap(), expected);
         }
         Ok(())
-    });
-}
-
-/// Saves a file in one set, moves it to the other, and takes the first back to before the save. So the file
-/// is listed and has no record. Blocks are taken for abandoned after a minute.
-fn with_a_lost_record(then: impl AsyncFn(&Shelf, Vec<u8>) + Sync) {
-    let mut shape = Shape { sets: 2, ..shape(1, 3) };
-    shape.care.abandon_after = Duration::from_mins(1);
-    check(0..1, shape, async |shelf| {
-        let (cluster, client) = (shelf.cluster, shelf.client(EAST));
-        let caller = cluster.caller(EAST).await?;
-        caller.mkdir_on("/home", ShardId(0)).await?;
-        caller.mkdir_on("/away", ShardId(1)).await?;
-        cluster.until_at_rest().await?;
-        pass_s(1).await;
-        let backup = back_up(cluster, cluster.voters(ShardId(0).into()));
-        let bytes = vec![7; 100_000];
-        client.put("/home/log", bytes.clone()).await.unwrap();
-        client.rename("/home/log", "/away/log").await.unwrap();
-        cluster.until_at_rest().await?;
-        restore(cluster, backup).await;
-        assert!(client.get("/away/log").await.unwrap() == bytes);
-        then(shelf, bytes).await;
-        client.remove("/away/log").await.unwrap();
-        Ok(())
-    });
-}
-
-async fn is_kept(shelf: &Shelf<'_>, expected: &[u8]) {
-    pass_s(120).await;
-    let reader = shelf.cluster.caller(EAST).await.unwrap().client;
-    let read = reader.get("/away/log").await.expect("the listed file was erased");
-    assert!(read == expected);
-}
-
-// Bug 827 is open.
-#[test]
-#[should_panic(expected = "the listed file was erased")]
-fn a_moved_file_outlives_the_restore_of_its_home() {
-    with_a_lost_record(async |shelf, bytes| is_kept(shelf, &bytes).await);
-}
-
-// Bug 827 is open.
-#[test]
-#[should_panic(expected = "the listed file was erased")]
-fn an_append_to_a_file_that_has_lost_its_record_is_kept() {
-    with_a_lost_record(async |shelf, mut bytes| {
-        append(shelf, EAST, "/away/log", b"confirmed").await;
-        bytes.extend(b"confirmed");
-        is_kept(shelf, &bytes).await;
     });
 }

@@ -313,6 +313,11 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
     DIRS.inspect(state, page, |id, Live { version, .. }| {
         Ok(Some(Row::Dir { id, access: version.value.access, since: version.time, until }))
     })?;
+    inspect_entries(state, page)
+}
+
+pub fn inspect_entries(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
+    let until = Time::MAX;
     ENTRIES
         .inspect(state, page, |(dir, name), found| Ok(Some(Row::Entry { dir, name, found, until })))
 }

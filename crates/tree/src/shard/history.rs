@@ -402,9 +402,22 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
             Ok(Some(Row::Dir { id, access: version.value.access, since: version.time, until }))
         },
     )?;
-    PAST_ENTRIES.inspect(state, page, |(dir, InnerName(name), until), past| {
-        Ok(Some(Row::Entry { dir, name, found: past.found, until }))
-    })
+    inspect_entries(state, page, |_, _| true)
+}
+
+/// Adds the versions of entries that are wanted, by when and how they ended.
+pub fn inspect_entries(
+    state: &dyn State,
+    page: &mut Inspection,
+    is_wanted: impl Fn(Time, &Ending) -> bool,
+) -> Result<(), Fault> {
+    PAST_ENTRIES.inspect(
+        state,
+        page,
+        |(dir, InnerName(name), until), Past { found, ending, .. }| {
+            Ok(is_wanted(until, &ending).then_some(Row::Entry { dir, name, found, until }))
+        },
+    )
 }
 
 pin_tables!(PAST_ENTRIES, BY_TIME, PAST_DIRS, PAST_PARENTS, REMOVED_DIRS, EMPTIED, ENDED, PRUNED);

@@ -5,7 +5,8 @@
 //! finds. What it holds is in `dirs` (the present), `history` (the past), `held` (what outlives its
 //! retention), `files` (records and chores), `tails` (what was appended), `leases` (locks and
 //! claims), `intents` (transactions under way) and `breaks` (which cached paths are stale).
-//! `position` says where a directory was, and `uptime` how old the history is.
+//! `position` says where a directory was, and `uptime` how old the history is. `reconcile` gets
+//! back the records that were lost in a restore.
 
 mod breaks;
 mod dirs;
@@ -19,6 +20,7 @@ mod locating;
 mod position;
 mod queries;
 mod read;
+mod reconcile;
 mod tails;
 mod uptime;
 mod write;
@@ -28,6 +30,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::lease::IsLocked;
+use tidewater_protocol::reconcile::{Progress, Step};
 use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::write::{Mutate, Outcome, Removed, RequestId};
@@ -85,6 +88,8 @@ pub enum Command {
     },
     /// The coordinator has been told that writes from before this term may have been lost.
     LeapReported(u64),
+    /// A step of the pass that writes lost records again.
+    Reconcile(Step),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -98,6 +103,8 @@ pub enum Output {
     Votes(Vec<Vote>),
     /// The reply to upkeep.
     Fenced(Vec<FileId>),
+    /// The reply to a step of reconciling.
+    Progress(Progress),
     /// There is nothing to say.
     Done,
 }
@@ -166,10 +173,12 @@ impl Shard {
                 REPORTED_LEAP.put(state, &(), &term);
                 Output::Done
             }
+            Command::Reconcile(step) => Output::Progress(self.reconcile(state, *now, step)?),
             Command::Relayed(files) => {
                 files.iter().for_each(|file| self.files.relayed(state, file));
                 Output::Done
             }
+            Command::Release(_) if self.files.is_reconciling() => Output::Done,
             Command::Release(versions) => {
                 self.release(state, *now, versions).map(|()| Output::Done)?
             }
@@ -295,8 +304,11 @@ impl Shard {
 
     /// How far the history may be pruned. Not past the safe time, since a settle may yet add to
     /// what follows that, and not as far as a removed version that a transaction is about to
-    /// restore.
+    /// restore. And not at all while a pass reads it.
     fn prunable(&self, now: Time, until: Time) -> Time {
+        if self.files.is_reconciling() {
+            return Time::ZERO;
+        }
         let wanted = self.intents.locks().earliest_removed().unwrap_or(Time::MAX);
         until.min(self.safe_time(now)).min(Time(wanted.0.saturating_sub(1)))
     }

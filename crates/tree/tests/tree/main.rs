@@ -5,5 +5,6 @@ mod history;
 mod leases;
 mod lost_writes;
 mod reaping;
+mod reconciling;
 mod transactions;
 mod world;

@@ -1,7 +1,8 @@
 //! The records of the files whose home this shard is, and the decisions that let blocks be erased.
 //!
 //! There are two such decisions, and each is final: a file with a record is *purged*, and an id
-//! without one is *fenced*, so that its writer can never save it.
+//! without one is *fenced*, so that its writer can never save it. Nothing is fenced while records may
+//! be missing: see `reconcile`.
 
 mod chores;
 mod pins;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::losses::RecordPage;
+use tidewater_protocol::reconcile::{ListedFile, Progress};
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::upkeep::{ChoreKind, Task};
 use tidewater_protocol::{Extent, File, FileId, Layout, MAX_SPANS, RegionId, ShardId, Tail, Time};
@@ -29,6 +31,11 @@ const FENCE_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 const RECORDS: Table<FileId, Record> = Table::new(b'r');
 const FENCES: Table<FileId, ()> = Table::new(b'f');
 const COUNTS: Cell<Counts> = Table::new(b'C');
+const PROGRESS: Cell<Progress> = Table::new(b'K');
+
+/// Files that are listed, and whose lost records could not be written again. They are not fenced
+/// until they have been purged.
+const SPARED: Table<FileId, ()> = Table::new(b'k');
 
 /// Stands for the fences that were dropped: no id up to this one can be saved. Going by an id's age
 /// instead would fail every file that is open when the cluster's clocks jump ahead.
@@ -42,7 +49,8 @@ const FENCED_UP_TO: Cell<Option<FileId>> = Table::new(b'F');
 const UNRELAYED: Table<(u64, FileId), ()> = Table::in_runs(b'u');
 const ONE_RUN: u64 = 0;
 
-/// Files of this home whose purge has been put off, because the command had done enough.
+/// Files of this home whose purge has been put off, because the command had done enough, or a pass
+/// of `reconcile` would have taken their records for lost.
 const DEFERRED: Table<(u64, FileId), ()> = Table::in_runs(b'v');
 
 /// A command stops at about this many spans, which is one file of the greatest size. Counting files
@@ -72,6 +80,7 @@ struct Counts {
 pub struct Files {
     shard: ShardId,
     counts: Counts,
+    progress: Progress,
     youngest: Youngest,
     /// One for each region.
     queues: Vec<Queue>,
@@ -88,6 +97,7 @@ impl Files {
             shard,
             youngest: Youngest::above(counts.last_recorded),
             counts,
+            progress: PROGRESS.load(state)?,
             queues,
             spans_purged: 0,
         })
@@ -206,6 +216,41 @@ impl Files {
         Ok(())
     }
 
+    /// Whether records may be missing, and whether a pass is looking for them.
+    pub fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    pub(super) fn is_reconciling(&self) -> bool {
+        self.progress.began.is_some()
+    }
+
+    pub(super) fn set_progress(&mut self, state: &mut dyn State, progress: Progress) {
+        self.progress = progress;
+        PROGRESS.put(state, &(), &progress);
+    }
+
+    /// Makes sure that the blocks of a file which some shard lists are not taken for abandoned.
+    pub(super) fn keep_listed(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        (file, layout): ListedFile,
+        locks: &Locks,
+    ) -> Result<(), Fault> {
+        let is_decided =
+            RECORDS.get(state, &file)?.is_some() || FENCES.get(state, &file)?.is_some();
+        if file.home() != self.shard || is_decided {
+            return Ok(());
+        }
+        // An intent may be about to write the record, and a second one would queue its copies twice.
+        match layout.filter(|_| locks.on(&Lock::Record(file)).is_none()) {
+            Some(layout) => self.record(state, now, file, layout)?,
+            None => SPARED.put(state, &file, &()),
+        }
+        Ok(())
+    }
+
     /// Purges a file that nothing owns any more, or notes that its home must.
     pub(super) fn let_go(
         &mut self,
@@ -227,7 +272,7 @@ impl Files {
     }
 
     pub(super) fn any_deferred(&self, state: &dyn State) -> Result<bool, Fault> {
-        Ok(batch_of(&DEFERRED, state).next().transpose()?.is_some())
+        Ok(!self.is_reconciling() && batch_of(&DEFERRED, state).next().transpose()?.is_some())
     }
 
     /// Goes on with the purges that were put off.
@@ -300,10 +345,16 @@ impl Files {
         locks: &Locks,
     ) -> Result<Vec<FileId>, Fault> {
         let mut fenced = Vec::new();
+        if self.progress.lost_after.is_some() {
+            return Ok(fenced);
+        }
         for file in files {
             // Only the home knows that there is no record, and an intent may be about to write one.
             let is_ours = file.home() == self.shard && locks.on(&Lock::Record(file)).is_none();
-            if is_ours && RECORDS.get(state, &file)?.is_none() {
+            if is_ours
+                && RECORDS.get(state, &file)?.is_none()
+                && SPARED.get(state, &file)?.is_none()
+            {
                 FENCES.put(state, &file, &());
                 self.counts.last_fenced = self.counts.last_fenced.max(Some(file));
                 COUNTS.put(state, &(), &self.counts);
@@ -315,7 +366,7 @@ impl Files {
 
     /// Purges the record or the tail that has this id.
     fn purge(&mut self, state: &mut dyn State, now: Time, file: FileId) -> Result<(), Fault> {
-        if self.spans_purged >= SPANS_PER_COMMAND {
+        if self.spans_purged >= SPANS_PER_COMMAND || self.is_reconciling() {
             DEFERRED.put(state, &(ONE_RUN, file), &());
             return Ok(());
         }
@@ -323,6 +374,9 @@ impl Files {
             return Ok(());
         }
         self.counts.last_purge = now;
+        if SPARED.get(state, &file)?.is_some() {
+            SPARED.delete(state, &file);
+        }
         let Some(record) = RECORDS.get(state, &file)? else {
             COUNTS.put(state, &(), &self.counts);
             return tails::purge(state, file);
@@ -366,4 +420,4 @@ pub fn inspect(
     })
 }
 
-pin_tables!(RECORDS, FENCES, COUNTS, FENCED_UP_TO, UNRELAYED, DEFERRED);
+pin_tables!(RECORDS, FENCES, COUNTS, PROGRESS, SPARED, FENCED_UP_TO, UNRELAYED, DEFERRED);

@@ -1,0 +1,74 @@
+//! Reconciling the shards' records with their entries, after a shard may have lost writes.
+//!
+//! A file's record stays at its home, wherever its entry is moved. So a home that comes back from a
+//! backup can lack the record of a file that another shard lists. `tree/shard/reconcile.rs` has the rules.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{FileId, Layout, ShardId, Time, call};
+
+/// A file with blocks, and its layout if its entry repeats that.
+pub type ListedFile = (FileId, Option<Layout>);
+
+/// Logs a step on a shard's leader. The reply is the shard's state after it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reconcile {
+    /// The shard.
+    pub shard: ShardId,
+    /// The step.
+    pub step: Step,
+}
+call!(Reconcile => Progress);
+
+/// A step of a pass. One with a time does nothing unless the shard's present pass began then.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// Begins a pass, in place of any other.
+    Begin,
+    /// These files of this home are listed.
+    Keep(Time, Vec<ListedFile>),
+    /// Every shard has been read.
+    End(Time),
+}
+
+/// How far a shard is with reconciling.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Records of files that were saved after this time may be missing.
+    pub lost_after: Option<Time>,
+    /// The log time at which the pass that is under way began here.
+    pub began: Option<Time>,
+}
+
+/// Reads a page of the files that a shard listed or could restore at some time, and whose records
+/// may be missing. The reply is `None` if the pass is no longer under way there.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListSuspects {
+    /// The shard.
+    pub shard: ShardId,
+    /// When the pass began there.
+    pub began: Time,
+    /// The time, by which the pass had begun on every shard.
+    pub at: Time,
+    /// The homes that may have lost records, each with its [`Progress::lost_after`].
+    pub homes: BTreeMap<ShardId, Time>,
+    /// The `next` of the previous page, or nothing.
+    pub from: Bytes,
+    /// The `time` of the previous page, or `at`. The replica's log time must be at least this.
+    pub seen: Time,
+}
+call!(ListSuspects => Option<Suspects>);
+
+/// The reply to [`ListSuspects`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspects {
+    /// The replica's log time.
+    pub time: Time,
+    /// The files.
+    pub files: Vec<ListedFile>,
+    /// Where the next page begins, if there is one.
+    pub next: Option<Bytes>,
+}

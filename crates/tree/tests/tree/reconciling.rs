@@ -1,0 +1,138 @@
+//! Writing lost records again, against everything that can happen during a pass.
+
+use std::collections::BTreeMap;
+
+use tidewater_protocol::reconcile::{ListSuspects, ListedFile, Progress, Step};
+use tidewater_protocol::upkeep::Task;
+use tidewater_protocol::write::{Op, Removed};
+use tidewater_protocol::{FileId, ShardId, Time};
+use tidewater_tree::shard::{Command, Output};
+
+use crate::world::*;
+
+fn leap(world: &mut World, shard: usize) {
+    let mut machine = world.shard(shard);
+    let Replica { state, now } = &mut world.shards[shard];
+    machine.handle_leap(state, *now);
+}
+
+/// Shard 1 lists file 1 as `/b/f`, and shard 0 has lost its record.
+fn with_a_lost_record() -> World {
+    let mut world = World::new();
+    let (state, now) = (world.shards[0].state.clone(), world.shards[0].now);
+    world.run(save(at(A, "f"), file(1))).unwrap();
+    world.run(mv(at(A, "f"), at(B, "f"))).unwrap();
+    world.shards[0] = Replica { state, now };
+    leap(&mut world, 0);
+    world.leap();
+    world.finish();
+    world
+}
+
+fn step(world: &mut World, shard: usize, step: Step) -> Progress {
+    let Output::Progress(progress) = world.on_shard(shard, Command::Reconcile(step)) else {
+        unreachable!()
+    };
+    progress
+}
+
+fn begin(world: &mut World) -> [Time; 2] {
+    let began = [0, 1].map(|shard| step(world, shard, Step::Begin).began.unwrap());
+    world.shards.iter_mut().for_each(|it| it.now = began[0].max(began[1]));
+    began
+}
+
+fn suspects(world: &World, shard: usize, began: [Time; 2]) -> Option<Vec<ListedFile>> {
+    let lost_after = world.shard(0).files().progress().lost_after.unwrap();
+    let (at, homes) = (began[0].max(began[1]), BTreeMap::from([(ShardId(0), lost_after)]));
+    let (id, from) = (ShardId(shard as u16), Default::default());
+    let call = ListSuspects { shard: id, began: began[shard], at, homes, from, seen: at };
+    let Replica { state, now } = &world.shards[shard];
+    world.shard(shard).suspects(state, *now, &call).unwrap().map(|page| page.files)
+}
+
+fn has_record(world: &World, file: FileId) -> bool {
+    world.shard(0).files().layout(&world.shards[0].state, file).unwrap().is_some()
+}
+
+fn fence(world: &mut World, file: FileId) -> bool {
+    world.on_shard(0, Command::Upkeep(Task::Fence(vec![file]))) == Output::Fenced(vec![file])
+}
+
+#[test]
+fn nothing_is_fenced_from_a_leap_to_the_end_of_a_pass_that_began_after_it() {
+    let mut world = with_a_lost_record();
+    let first = begin(&mut world);
+    let lost_after = world.shard(0).files().progress().lost_after;
+    leap(&mut world, 0);
+    assert_eq!(step(&mut world, 0, Step::End(first[0])), Progress { lost_after, began: None });
+    assert_eq!(suspects(&world, 0, first), None);
+
+    let second = begin(&mut world);
+    step(&mut world, 0, Step::End(first[0]));
+    assert!(!fence(&mut world, file(1)) && !fence(&mut world, file(2)));
+    let files = suspects(&world, 1, second).unwrap();
+    step(&mut world, 0, Step::Keep(second[0], files));
+    step(&mut world, 0, Step::End(second[0]));
+    assert!(has_record(&world, file(1)) && fence(&mut world, file(2)));
+}
+
+#[test]
+fn a_file_that_leaves_for_a_shard_that_has_been_read_is_found_in_the_history() {
+    for is_removed in [false, true] {
+        let mut world = with_a_lost_record();
+        let removal = is_removed.then(|| world.run(Op::Remove { at: at(B, "f") }).unwrap());
+        let began = begin(&mut world);
+        assert_eq!(suspects(&world, 0, began).unwrap(), []);
+        let leave = removal.map_or(mv(at(B, "f"), at(A, "f")), |until| {
+            let from = Removed { dir: B, name: name("f"), until };
+            Op::Restore { from, to: at(A, "f"), replace: false, last_as_of: None }
+        });
+        world.run(leave).unwrap();
+        world.on_shard(1, Command::Prune(Time::MAX));
+        assert_eq!(suspects(&world, 1, began).unwrap().len(), 1);
+    }
+}
+
+#[test]
+fn a_purged_file_gets_no_record_again() {
+    let mut world = World::new();
+    leap(&mut world, 0);
+    world.run(save(at(A, "f"), file(1))).unwrap();
+    let began = begin(&mut world);
+    let keep = Step::Keep(began[0], suspects(&world, 0, began).unwrap());
+    world.on_shard(0, Command::Upkeep(Task::Purge(vec![file(1)])));
+    step(&mut world, 0, keep.clone());
+    step(&mut world, 0, Step::End(began[0]));
+    world.on_shard(0, Command::Prune(Time::ZERO));
+    step(&mut world, 0, keep);
+    assert!(!has_record(&world, file(1)));
+}
+
+#[test]
+fn nor_does_one_that_only_the_history_of_a_move_remembers() {
+    let mut world = with_a_lost_record();
+    world.run(mv(at(B, "f"), at(A, "f"))).unwrap();
+    world.run(Op::Remove { at: at(A, "f") }).unwrap();
+    world.on_shard(0, Command::Prune(Time::MAX));
+    let began = begin(&mut world);
+    assert!([0, 1].iter().all(|&shard| suspects(&world, shard, began).unwrap().is_empty()));
+}
+
+#[test]
+fn a_settle_that_was_lost_counts_though_its_time_is_before_the_end_of_the_backup() {
+    let mut world = World::new();
+    let request = world.request(save(at(B, "f"), file(1)));
+    world.begin(&request);
+    world.gather_votes();
+    world.shards[0].now = world.shards[0].now + std::time::Duration::from_secs(60);
+    let (state, now) = (world.shards[0].state.clone(), world.shards[0].now);
+    world.finish();
+    world.shards[0] = Replica { state, now };
+    leap(&mut world, 0);
+    world.leap();
+    world.finish();
+    assert!(!has_record(&world, file(1)));
+    let began = begin(&mut world);
+    assert_eq!(suspects(&world, 1, began).unwrap().len(), 1);
+}
