@@ -124,6 +124,7 @@ fn a_settle_that_was_lost_counts_though_its_time_is_before_the_end_of_the_backup
     let mut world = World::new();
     let request = world.request(save(at(B, "f"), file(1)));
     world.begin(&request);
+    world.steps();
     world.gather_votes();
     world.shards[0].now = world.shards[0].now + std::time::Duration::from_secs(60);
     let (state, now) = (world.shards[0].state.clone(), world.shards[0].now);
