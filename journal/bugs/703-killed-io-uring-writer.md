@@ -7,8 +7,14 @@
 **Fix.** The release of a close comes from the thread that closed, and that of a ring's end from one of the kernel's. Only then does the mount ask how the writer has ended, by a pidfd
 that it took when one of the ring's workers opened or wrote. If a signal killed it, nothing is saved.
 
+Linux 6.18 sends 0 for the thread in every `RELEASE`, and both scripts failed there. On such a kernel the mount puts a fanotify mark on the draft's inode before it answers a ring's worker
+(`procfs/closers.rs`). The close event names the process that dropped the file, and is queued before the `RELEASE`. Events do not say which open they are of, so the draft is given up only if
+all its closers were the kernel's and all its ring users were killed. At first that verdict also cancelled a living writer's later close. Now such a close lifts it.
+
 **Failed attempt.** Going by the writer's life alone, or by the delay of the release, would lose the file of a writer that closes and is then killed.
+Not built: keeping a copy of the ring until the writer has ended. The requests of a ring that its program has closed would go on running.
 
-**Test.** The script, and `io-uring-writer-is-saved-unless-it-is-killed-first.py`.
+**Test.** The script, `io-uring-writer-is-saved-unless-it-is-killed-first.py` and `io-uring-close-and-death-are-told-apart-in-a-crowd.py`.
 
-**Cost.** A descriptor for each such writer, and an `unsafe` call. A kernel that does not name the thread, or gives no exit code by a pidfd, saves as before. We tried only Linux 7.3.
+**Cost.** A descriptor for each such writer, and an `unsafe` call. Where releases name no thread: three more `unsafe` calls, and for each draft of a ring a short-lived thread and two requests
+of the mount to itself. A kernel that gives no exit code by a pidfd saves as before. We tried Linux 7.3 and 6.18. What remains is [1036](1036-io-uring-deaths-that-remain.md).

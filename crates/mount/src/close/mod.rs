@@ -22,9 +22,12 @@ use std::time::Instant;
 
 use filter::Filter;
 use job::Job;
+use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
-use crate::procfs::{Fate, Life, Mode, Numbers, Pid, Processes, Thread, WRITING, unless_in_exec};
+use crate::procfs::{
+    Closers, Fate, Life, Mode, Numbers, Pid, Processes, Thread, WRITING, unless_in_exec,
+};
 
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
 pub const MAX_ANCESTORS: usize = 64;
@@ -88,6 +91,10 @@ pub struct Writers {
     sleeping_jobs: HashMap<Pid, Job>,
     /// The processes that have made unsaved changes through an `io_uring`. They may die without a flush.
     ring_users: HashMap<Pid, Box<dyn Fate>>,
+    /// Whether one of them has come since [`Writers::wants_closers`] was last asked.
+    has_new_ring_user: bool,
+    /// Who has closed the draft since the first of them came, on a kernel whose releases do not say.
+    pub closers: Option<Arc<Mutex<Closers>>>,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -137,6 +144,8 @@ impl Writers {
             was_opened: false,
             sleeping_jobs: HashMap::new(),
             ring_users: HashMap::new(),
+            has_new_ring_user: false,
+            closers: None,
         }
     }
 
@@ -209,7 +218,16 @@ impl Writers {
             && let Some(fate) = self.processes.fate(thread.process)
         {
             self.ring_users.insert(thread.process, fate);
+            self.has_new_ring_user = true;
         }
+    }
+
+    /// Whether to try for [`Writers::closers`] before the answer to an open or a write. A log is saved whoever closes it.
+    pub fn wants_closers(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_ring_user)
+            && self.closers.is_none()
+            && !self.is_log
+            && self.processes.can_watch_closes()
     }
 
     /// The job that would answer for the thread, if that only inherited the file and has no unsaved writes yet.
@@ -442,10 +460,24 @@ impl Writers {
     }
 
     /// Notes the release of an open file. A thread that closes a direct descriptor releases it itself, and may have been
-    /// killed since. The kernel's own threads release those that are left when a ring goes.
-    pub fn released_by(&mut self, thread: Pid) {
-        if self.ring_users.values().any(|it| it.was_killed()) && self.processes.is_kernels(thread) {
+    /// killed since. The kernel's own threads release those that are left when a ring goes. The file `has_changes`
+    /// if no flush has followed its last write.
+    pub fn released_by(&mut self, thread: Pid, has_changes: bool) {
+        let mut deaths = self.ring_users.values().map(|it| it.was_killed());
+        let went_with_killed = match &self.closers {
+            None => deaths.any(|it| it) && self.processes.is_kernels(thread),
+            // They do not say which open each has closed, so any doubt saves the draft.
+            Some(closers) => {
+                self.processes.note_closes();
+                let Closers { include_kernel, include_process } = *closers.lock();
+                include_kernel && !include_process && deaths.len() > 0 && deaths.all(|it| it)
+            }
+        };
+        if went_with_killed {
             self.unfinished = Some(Unfinished::ForGood);
+        } else if has_changes && !self.ring_users.is_empty() && self.closers.is_some() {
+            // A writer has closed it, and what the killed have left goes with that writer's bytes.
+            self.unfinished = None;
         }
     }
 

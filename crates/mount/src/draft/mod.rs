@@ -256,6 +256,7 @@ impl Draft {
             self.see_newest().await?;
         }
         self.writers.lock().opened_by(thread, flags)?;
+        self.watch_closes().await;
         self.guard_open(&mut work, thread, flags);
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);
@@ -267,6 +268,16 @@ impl Draft {
             work.upload.restart(0);
         }
         Ok(())
+    }
+
+    /// Prepares to tell the close of an `io_uring`'s direct descriptor from its writer's death.
+    async fn watch_closes(&self) {
+        if self.writers.lock().wants_closers() {
+            let (processes, ino) = (self.desk.processes.clone(), self.ino);
+            let watching = self.desk.client.env().blocking(move || processes.watch_closes(ino));
+            let closers = watching.await;
+            self.writers.lock().closers = closers;
+        }
     }
 
     fn leave_table(&self) {
@@ -300,6 +311,7 @@ impl Draft {
         self.writers.lock().note_message(thread, len);
         self.guard_write(&mut work, thread).await?;
         let admitted = self.writers.lock().written_by(thread, appends);
+        self.watch_closes().await;
         let is_log = || self.writers.lock().is_log();
         let offset = offset.map_or(size, |it| self.outline.lock().locate(it, len, is_log));
         let written = async {
@@ -378,6 +390,7 @@ impl Draft {
         // The size that it asks for may be another's unsaved change, which its close must then save.
         if size != old || self.is_dirty() {
             self.writers.lock().written_by(thread, false)?;
+            self.watch_closes().await;
         }
         if size != old {
             self.guard_change(&mut work, thread);

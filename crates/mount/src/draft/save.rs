@@ -127,7 +127,7 @@ impl Draft {
     /// unless it went with the `io_uring` of a process that was killed. Nobody is told of a failure.
     pub async fn close_unflushed(&self, thread: Pid, handle: Handle, has_changes: bool) {
         let mut work = self.work.lock().await;
-        self.writers.lock().released_by(thread);
+        self.writers.lock().released_by(thread, has_changes);
         if has_changes && work.last_failure.is_none() {
             let _ = self.sync_with(0, &mut work).await;
         }

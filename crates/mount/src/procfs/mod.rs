@@ -5,6 +5,7 @@
 //! that has made a request, and its ancestors, are ever looked at. The rules in `close` see nothing but
 //! this trait, so their tests need no real processes.
 
+mod closers;
 mod descriptor;
 mod exec;
 mod lineage;
@@ -14,8 +15,12 @@ mod system_call;
 mod uncached;
 mod writing_call;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
+pub use closers::{CloseEvents, Closers};
 pub use exec::unless_in_exec;
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
@@ -128,6 +133,19 @@ pub trait Processes: Send + Sync {
 
     /// Whether the thread behind a release is seen to be one of the kernel's own.
     fn is_kernels(&self, thread: Pid) -> bool;
+
+    /// Whether [`Processes::watch_closes`] is needed, since releases name no thread, and is possible.
+    fn can_watch_closes(&self) -> bool {
+        false
+    }
+
+    /// Begins to record who closes the inode with that node id. This waits for the mount.
+    fn watch_closes(&self, _node: u64) -> Option<Arc<Mutex<Closers>>> {
+        None
+    }
+
+    /// Brings those records up to date with the releases that have come.
+    fn note_closes(&self) {}
 
     /// Whether the thread runs a program of that name.
     fn is_named(&self, _thread: Pid, _name: &str) -> bool {

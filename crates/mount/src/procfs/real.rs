@@ -9,15 +9,18 @@ use std::fs::{DirEntry, File, read_dir, read_link};
 use std::io::{self, Read};
 use std::path::Path;
 use std::str::FromStr;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 use super::descriptor::Descriptor;
 use super::exec::{FdInfo, unless_in_exec};
 use super::pidfd::Pidfd;
 use super::{
-    Activity, Fate, Life, Mode, Numbers, Pid, Processes, Thread, Traffic, WRITING, Window,
+    Activity, CloseEvents, Closers, Fate, Life, Mode, Numbers, Pid, Processes, Thread, Traffic,
+    WRITING, Window,
 };
 
 /// The bits of a wait status that hold the fatal signal.
@@ -49,9 +52,22 @@ pub struct Procfs {
     pub device: OnceLock<String>,
     /// Whether the kernel says which thread has caused a release. Older ones give 0 for all.
     pub are_releases_named: AtomicBool,
+    /// Set where it does not, if fanotify can say so instead.
+    pub close_events: OnceLock<CloseEvents>,
     fdinfo: FdInfo,
     /// Whether the kernel has been seen to say where a thread sleeps.
     shows_sleep: AtomicBool,
+}
+
+impl Procfs {
+    /// Whether the thread is the mount's own, and is in [`Processes::watch_closes`].
+    pub fn is_marker(&self, thread: Pid) -> bool {
+        self.close_events.get().is_some_and(|it| it.is_marker(thread))
+    }
+}
+
+pub(super) fn is_kernel_thread(thread: Pid) -> bool {
+    read_text(&format!("/proc/{thread}/status")).is_ok_and(|it| field(&it, "Kthread:") == Some("1"))
 }
 
 impl Processes for Procfs {
@@ -170,8 +186,20 @@ impl Processes for Procfs {
         if thread == 0 {
             return self.are_releases_named.load(Relaxed);
         }
-        read_text(&format!("/proc/{thread}/status"))
-            .is_ok_and(|it| field(&it, "Kthread:") == Some("1"))
+        is_kernel_thread(thread)
+    }
+
+    fn can_watch_closes(&self) -> bool {
+        self.close_events.get().is_some()
+    }
+
+    fn watch_closes(&self, node: u64) -> Option<Arc<Mutex<Closers>>> {
+        let watch = self.close_events.get()?.watch(self.device.get()?, node);
+        watch.inspect_err(|error| tracing::debug!(node, %error, "closes are not watched")).ok()
+    }
+
+    fn note_closes(&self) {
+        self.close_events.get().inspect(|it| it.catch_up());
     }
 
     fn is_named(&self, thread: Pid, name: &str) -> bool {

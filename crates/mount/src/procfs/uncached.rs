@@ -15,8 +15,7 @@ use super::descriptor::Descriptor;
 /// Does that for those of `numbers` that still lead to the inode with that node id on `device`. It waits for the
 /// mount's answers to the closes of what it has borrowed.
 pub fn bypass_cache(process: Pid, numbers: &[u32], (device, node): (&str, u64)) -> io::Result<()> {
-    let borrow = || {
-        leave_descriptor_table()?;
+    with_own_descriptor_table(|| {
         let own = nix::unistd::gettid().as_raw().cast_unsigned();
         let process = rustix::process::Pid::from_raw(process.cast_signed());
         let process = pidfd_open(process.ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
@@ -30,9 +29,14 @@ pub fn bypass_cache(process: Pid, numbers: &[u32], (device, node): (&str, u64)) 
             }
         }
         Ok(())
-    };
+    })
+}
+
+/// Runs `work`, which may send requests to the mount, on a thread that has none of the mount's descriptors.
+pub fn with_own_descriptor_table(work: impl FnOnce() -> io::Result<()> + Send) -> io::Result<()> {
+    let apart = || leave_descriptor_table().and_then(|()| work());
     std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().spawn_scoped(scope, borrow)?;
+        let thread = std::thread::Builder::new().spawn_scoped(scope, apart)?;
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }
