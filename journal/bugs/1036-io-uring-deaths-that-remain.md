@@ -6,7 +6,4 @@
 - The mount is not root's. It can neither open an inode by its handle nor learn who closed it.
 - A process has closed another open of the draft to write since the mark. Close events do not say which open they are of, and a doubt must save.
 
-Where there is no mark, as on Linux 7.3, a living writer's close of a direct descriptor saves nothing once another writer has been killed: `io-uring-close-is-lost-to-another-writers-death.py`.
-The release is judged as a close by a process that has written nothing.
-
-**Left to try.** For the first, a mark on the directory. For the last, `released_by` could lift the verdict without a mark too.
+**Left to try.** For the first, a mark on the directory.

@@ -475,7 +475,7 @@ impl Writers {
         };
         if went_with_killed {
             self.unfinished = Some(Unfinished::ForGood);
-        } else if has_changes && !self.ring_users.is_empty() && self.closers.is_some() {
+        } else if has_changes && !self.ring_users.is_empty() {
             // A writer has closed it, and what the killed have left goes with that writer's bytes.
             self.unfinished = None;
         }
