@@ -141,18 +141,20 @@ impl Processes for Procfs {
         // This names the kernel's function in which it sleeps, or is 0. The one that waits for a mount is
         // `request_wait_answer`, unless the compiler has put that inside one of FUSE's others.
         // In `fuse_get_req` it waits for room for a request that it has not sent yet.
-        self.wchan(thread).is_some_and(|name| {
-            name.starts_with(|it: char| it.is_ascii_alphabetic() || it == '_')
-                && (name == "fuse_get_req"
-                    || !["request", "fuse"].iter().any(|it| name.contains(it)))
-        })
+        let may_look = self.thread(thread).is_some_and(|it| !it.is_in_exec);
+        may_look
+            && wchan(thread).is_some_and(|name| {
+                name.starts_with(|it: char| it.is_ascii_alphabetic() || it == '_')
+                    && (name == "fuse_get_req"
+                        || !["request", "fuse"].iter().any(|it| name.contains(it)))
+            })
     }
 
     fn activity(&self, process: Pid) -> Option<Activity> {
         self.thread(process).filter(|it| !it.has_siblings)?;
-        unless_in_exec(self, process, move || can_trace(process))?.then_some(())?;
+        let look = move || wchan(process).filter(|_| can_trace(process));
         // Unlike its state, this shows a function only once the process has left its core.
-        let is_asleep = self.wchan(process)? != "0";
+        let is_asleep = unless_in_exec(self, process, look)?? != "0";
         if !is_asleep && !self.shows_sleep() {
             return None;
         }
@@ -225,10 +227,6 @@ impl Processes for Procfs {
 }
 
 impl Procfs {
-    fn wchan(&self, thread: Pid) -> Option<String> {
-        unless_in_exec(self, thread, move || read_text(&format!("/proc/{thread}/wchan")))?.ok()
-    }
-
     /// Some kernels show 0 in every `wchan`. Some of the mount's own threads are asleep at any time.
     fn shows_sleep(&self) -> bool {
         let sleeps =
@@ -270,6 +268,10 @@ impl Procfs {
         };
         Some((life, (!is_hidden).then_some(code)))
     }
+}
+
+fn wchan(thread: Pid) -> Option<String> {
+    read_text(&format!("/proc/{thread}/wchan")).ok()
 }
 
 fn can_trace(thread: Pid) -> bool {
