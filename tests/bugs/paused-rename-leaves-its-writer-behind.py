@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Owed (M5, P6): a writer that has renamed its open file can go on, however long the mount was paused during the rename.
 
-Instead: if the pause outlasts the retention period, the rename returns 0, but the next save goes to the old name and gives ESTALE.
+If the pause outlasted the retention period, the rename returned 0, but the next save went to the old name and gave ESTALE.
 """
 from rig import *
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Owed (P2a, D1): a listing on a mount is of one instant, so it shows a file that is being renamed exactly once, or fails.
 
-Instead: one that outlasts the retention period goes on in a new snapshot, and shows the file twice or not at all.
+One that outlasted the retention period went on in a new snapshot, and showed the file twice or not at all.
 """
 from rig import *
 

@@ -1,8 +1,8 @@
 //! An open directory: a snapshot that is read a page at a time, with the reader's own new files among it.
 //!
-//! If the snapshot is pruned while the directory is open, the listing goes on after its last name in a
-//! new one. POSIX allows that: each entry that is there throughout is listed once. But a position counts
-//! entries, so a `seekdir` back fails if the new snapshot has other names on the way.
+//! If the snapshot is pruned while the directory is open, the listing is read again from its start in a
+//! new one. It goes on only if the pages that it has read before are the same there, so that the whole is
+//! still of one instant. Otherwise it fails with `ESTALE`.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -12,7 +12,7 @@ use tidewater_client::{Client, DirId, Listing, Name, No, Stat, Time};
 
 use crate::draft::Draft;
 use crate::error::{Error, Result};
-use crate::inodes::stat_of;
+use crate::inodes::{Place, number_of, stat_of};
 
 /// What a name in a listing leads to.
 pub enum Item {
@@ -27,7 +27,7 @@ pub struct Cursor {
     /// The drafts that there were when the snapshot was taken.
     drafts: BTreeMap<Name, Arc<Draft>>,
     page: Option<Page>,
-    /// The pages that have been read, by their start: the time of each, and a hash of its names.
+    /// The pages that have been read, by their start: the time of each, and a hash of its entries.
     read: BTreeMap<u64, (Time, u64)>,
 }
 
@@ -59,16 +59,24 @@ impl Cursor {
 
     /// Some items from `position` on. None only at the end.
     pub async fn items(&mut self, position: u64) -> Result<&[(Name, Item)]> {
+        let mut is_renewed = false;
         while let Some(Page { start, items, listing }) = &self.page {
             let end = start + items.len() as u64;
-            let next = if position < *start {
-                self.page(0, None, self.list(listing, None).await?)
-            } else if position >= end
-                && let Some((last, _)) = listing.entries.last().filter(|_| listing.more)
+            let (start, after) = match listing.entries.last().filter(|_| listing.more) {
+                _ if position < *start => (0, None),
+                Some((last, _)) if position >= end => (end, Some(last)),
+                _ => break,
+            };
+            let next = match self.client.at(listing.time).list_page(self.dir, after.cloned()).await
             {
-                self.page(end, Some(last), self.list(listing, Some(last)).await?)
-            } else {
-                break;
+                Err(error) if error.is(No::Pruned) => {
+                    // If the way back here takes longer than the retention period, it would never end.
+                    if std::mem::replace(&mut is_renewed, true) {
+                        return Err(Error(libc::ESTALE));
+                    }
+                    self.first_page_of_new_snapshot().await?
+                }
+                listing => self.page(start, after, listing?),
             };
             self.turn_to(next)?;
         }
@@ -78,24 +86,26 @@ impl Cursor {
 
     fn turn_to(&mut self, page: Page) -> Result<()> {
         let mut hasher = DefaultHasher::new();
-        page.items.iter().for_each(|(name, _)| name.hash(&mut hasher));
-        let (time, names) = (page.listing.time, hasher.finish());
-        let before = *self.read.entry(page.start).or_insert((time, names));
-        if before.0 != time && before.1 != names {
+        page.listing.more.hash(&mut hasher);
+        for (name, item) in &page.items {
+            let number = if let Item::Saved(stat) = item { Some(number_of(stat)) } else { None };
+            (name, number).hash(&mut hasher);
+        }
+        let (time, entries) = (page.listing.time, hasher.finish());
+        let before = *self.read.entry(page.start).or_insert((time, entries));
+        if before.0 != time && before.1 != entries {
             return Err(Error(libc::ESTALE));
         }
         self.page = Some(page);
         Ok(())
     }
 
-    /// A page of the same snapshot as `other`, or of a new one if that has been pruned.
-    async fn list(&self, other: &Listing, after: Option<&Name>) -> Result<Listing> {
-        match self.client.at(other.time).list_page(self.dir, after.cloned()).await {
-            Err(error) if error.is(No::Pruned) => {
-                Ok(self.client.list_page(self.dir, after.cloned()).await?)
-            }
-            page => Ok(page?),
-        }
+    async fn first_page_of_new_snapshot(&mut self) -> Result<Page> {
+        // A draft that has been saved since is in the new snapshot, perhaps under another name.
+        self.drafts.retain(|name, draft| {
+            !draft.is_listed() && draft.place() == Some(Place { dir: self.dir, name: name.clone() })
+        });
+        Ok(self.page(0, None, self.client.list_page(self.dir, None).await?))
     }
 
     fn page(&self, start: u64, after: Option<&Name>, listing: Listing) -> Page {

@@ -36,7 +36,7 @@ use body::Body;
 use bytes::Bytes;
 use lines::{Lines, Waiter};
 use long_write::LongWrites;
-pub use names::Frozen;
+pub use names::{Frozen, Taken};
 pub use outline::{Origin, Outline};
 use parking_lot::Mutex;
 use reading::Readers;
@@ -75,6 +75,8 @@ struct Work {
     upload: Upload,
     claim: Option<Claim>,
     unsettled: Option<Unsettled>,
+    /// Whether this mount has moved or removed its name since its last save, without learning whether that held its file.
+    is_name_in_doubt: bool,
     lines: Lines,
     /// Set while the call that holds it saves a log.
     waiter: Option<Waiter>,
@@ -167,6 +169,7 @@ impl Draft {
             upload,
             claim,
             unsettled,
+            is_name_in_doubt: false,
             lines,
             waiter: None,
             guards: Guards::default(),

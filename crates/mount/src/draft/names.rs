@@ -8,7 +8,7 @@ use tokio::sync::MutexGuard;
 
 use super::{Draft, Outline, Work};
 use crate::caller::Caller;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::inodes::Place;
 use crate::procfs::Pid;
 
@@ -16,6 +16,14 @@ use crate::procfs::Pid;
 pub struct Frozen<'a> {
     pub draft: &'a Arc<Draft>,
     work: MutexGuard<'a, Work>,
+}
+
+/// The file that a rename or a removal took from a name.
+#[derive(Clone, Copy)]
+pub enum Taken {
+    Known(Option<InodeNumber>),
+    /// The time before the change has been pruned, or is out of reach.
+    Unknown,
 }
 
 impl Draft {
@@ -92,6 +100,18 @@ impl Draft {
         }
     }
 
+    /// A truncating save replaces whatever has its name. If that name is in doubt it must hold the draft's own file.
+    /// Any other save names the file that it follows, and the cluster checks that.
+    pub(super) async fn confirm_name(&self, work: &mut Work, place: &Place) -> Result<()> {
+        if work.is_name_in_doubt && self.outline.lock().overwrites() {
+            let found = self.look_up(place).await?.map(|found| found.value.entry);
+            if !matches!(found, Some(Entry::File(file)) if self.outline.lock().is_of(&file)) {
+                return Err(self.fail(work, Error::CONFLICT));
+            }
+        }
+        Ok(())
+    }
+
     /// Freezes several drafts. The fixed order keeps two renames from waiting for each other.
     pub async fn freeze(drafts: &mut Vec<Arc<Draft>>) -> Vec<Frozen<'_>> {
         drafts.sort_by_key(|draft| draft.ino);
@@ -118,12 +138,8 @@ impl Frozen<'_> {
         self.draft.outline.lock().version().is_some()
     }
 
-    pub fn is_of(&self, file: Option<InodeNumber>) -> bool {
+    fn is_of(&self, file: Option<InodeNumber>) -> bool {
         self.draft.outline.lock().version().is_some_and(|own| Some(own.inode.number()) == file)
-    }
-
-    pub fn is_listed_as(&self, file: Option<InodeNumber>) -> bool {
-        self.draft.is_listed() && self.is_of(file)
     }
 
     /// Saves the lines whose writers have closed it and heard of no failure.
@@ -139,8 +155,27 @@ impl Frozen<'_> {
         self.draft.sync_with(thread, &mut self.work).await
     }
 
-    pub fn move_to(&self, place: &Place) {
-        self.draft.move_to(place);
+    /// Goes along with its file. In doubt it goes too, since the old name holds no file now.
+    pub fn move_if_taken(&mut self, moved: Taken, to: &Place) {
+        match moved {
+            Taken::Known(file) if self.is_of(file) => self.draft.move_to(to),
+            Taken::Unknown if self.has_file() => {
+                self.draft.move_to(to);
+                self.work.is_name_in_doubt = true;
+            }
+            _ => {}
+        }
+    }
+
+    /// Loses its name with its file. In doubt it keeps the name: another mount may have moved the file first, and then
+    /// its writer must hear that it is not saved.
+    pub fn unlink_if_taken(&mut self, removed: Taken) {
+        match removed {
+            _ if !self.draft.is_listed() => {}
+            Taken::Known(file) if self.is_of(file) => self.unlink(),
+            Taken::Known(_) => {}
+            Taken::Unknown => self.work.is_name_in_doubt = true,
+        }
     }
 
     /// Gives up its claim, if it has one. Returns whether the claim may have been listed instead.

@@ -227,6 +227,7 @@ impl Draft {
         loop {
             let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };
             let Some(place) = self.place() else { return Ok(()) };
+            self.confirm_name(work, &place).await?;
             let streamed = work.upload.finish(self, &work.body, from).await;
             let was_streamed = streamed.is_some();
             let mut sending = match streamed {
@@ -386,6 +387,7 @@ impl Draft {
         self.desk.stats.count_save(size - from);
         self.desk.note_saved(&place, matches!(onto, Onto::Append(_)));
         self.desk.locks.note_saved(Timed { time, value: version });
+        work.is_name_in_doubt = false;
         if let Some(claim) = work.claim.take() {
             claim.saved();
         }
