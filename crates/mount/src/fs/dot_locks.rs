@@ -4,18 +4,29 @@
 //! A connection that stayed on its old version would fail to commit, and leave a journal whose rollback undoes the others' commits.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use super::FileSystem;
-use super::files::Open;
+use super::files::{Open, OpenFile};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::Place;
 use crate::locks::{END, Lock, Owner};
 
+/// The smallest page of a database. Its length is all that shows an encrypted one.
+const PAGE_BYTES: u64 = 512;
+
 impl FileSystem {
     /// The caller has made the directory at `place`. If that is a lock, its descriptors move to the newest version.
     pub(super) async fn follow_dot_lock(&self, caller: &Caller, place: &Place) -> Result<()> {
-        let Some(open) = self.locked_by(caller, place).pop() else { return Ok(()) };
+        let mut files = self.locked_by(caller, place);
+        for open in &files {
+            // SQLite writes nothing before its first lock.
+            let has_written = open.draft().is_some_and(|it| it.is_changed_by(caller.thread));
+            open.takes_dot_locks.fetch_or(!has_written, SeqCst);
+        }
+        files.retain(|it| it.takes_dot_locks.load(SeqCst));
+        let Some(open) = files.pop() else { return Ok(()) };
         let follow = async {
             let (_, locks) = self.locks_of(caller, &open).await?;
             let _turn = locks.turn.lock().await;
@@ -35,7 +46,9 @@ impl FileSystem {
     /// Comes before the caller removes the directory at `place`. With `synchronous=off` nothing else saves a commit.
     pub(super) async fn save_for_dot_lock(&self, caller: &Caller, place: &Place) -> Result<()> {
         for open in self.locked_by(caller, place) {
-            if let Some(draft) = open.draft().filter(|it| it.is_changed_by(caller.thread)) {
+            if open.takes_dot_locks.load(SeqCst)
+                && let Some(draft) = open.draft().filter(|it| it.is_changed_by(caller.thread))
+            {
                 Box::pin(draft.sync(caller.thread)).await?;
             }
         }
@@ -50,12 +63,17 @@ impl FileSystem {
             Some(draft) => draft.place(),
             None => self.inode(open.ino).ok()?.place,
         };
+        let size_of = |open: &Open| match &open.file {
+            OpenFile::Saved(reading) => reading.size(),
+            OpenFile::ReadingDraft(draft) | OpenFile::Writing(draft) => draft.size(),
+        };
         let mut files = self.files.all();
         files.retain(|it| {
             it.may_be_database
                 && it.process == thread.process
                 && !it.has_taken_record_locks()
                 && place_of(it).is_some_and(|it| it.dir == place.dir && it.name.as_bytes() == name)
+                && size_of(it).is_multiple_of(PAGE_BYTES)
         });
         files
     }

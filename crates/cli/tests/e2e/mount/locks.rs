@@ -142,6 +142,26 @@ fn sqlite_that_locks_by_a_directory_sees_and_keeps_every_commit() {
 }
 
 #[test]
+fn a_lock_directory_leaves_a_file_alone_that_is_no_database() {
+    Machine::new().python(
+        r#"
+        write("a/read", b"old")
+        fd = os.open("a/read", os.O_RDONLY | os.O_NOFOLLOW)
+        write("b/read", b"new"), os.mkdir("a/read.lock")
+        assert os.read(fd, 9) == b"old"
+
+        # Each differs from SQLite in one way: it cannot read, writes no whole page, or writes before it locks.
+        for n, (mode, before, under) in enumerate([(os.O_WRONLY, 0, 512), (os.O_RDWR, 0, 5), (os.O_RDWR, 512, 0)]):
+            write(f"a/{n}", b"")
+            fd = os.open(f"a/{n}", mode | os.O_NOFOLLOW)
+            os.write(fd, bytes(before)), os.mkdir(f"a/{n}.lock")
+            os.write(fd, bytes(under)), os.rmdir(f"a/{n}.lock")
+            assert read(f"b/{n}") == b"", n
+        "#,
+    );
+}
+
+#[test]
 fn shared_locks_and_ranges_hold_within_a_mount() {
     Machine::new().python(
         r#"
