@@ -507,6 +507,70 @@ def test_mode_x_only_creates_through_a_cache_too(fs, cached, path):
     assert fs.cat(f"{path}.free") == b"new"
 
 
+def save_many(cached, paths, data, mode="wb", then=lambda: None):
+    wanted = [fsspec.core.OpenFile(cached, path, mode) for path in paths]
+    with fsspec.core.OpenFiles(wanted, mode=mode, fs=cached) as files:
+        for file in files:
+            file.write(data)
+        then()
+
+
+def test_files_that_a_cache_opens_together_keep_to_their_mode(fs, cached, path):
+    with pytest.raises(FileExistsError):
+        save_many(cached, [path], b"new", "xb")
+    assert fs.cat(path) == b"old"
+    save_many(cached, [f"{path}.x"], b"new", "xb")
+    save_many(cached, [path, f"{path}.a"], b"new", "ab")
+    save_many(cached, [path], b"b", "r+b")
+    assert [fs.cat(path + it) for it in ("", ".x", ".a")] == [b"bldnew", b"new", b"new"]
+
+
+def test_files_that_a_cache_opens_together_are_saved_whole_or_not(fs, cached, path, monkeypatch):
+    paths = [f"{path}.free", path]
+    with pytest.raises(KeyError):
+        save_many(cached, paths, b"bad", then=lambda: {}[0])
+    with pytest.raises(KeyError), cached.transaction:
+        save_many(cached, paths, b"bad")
+        raise KeyError
+    assert fs.cat(path) == cached.cat(path) == b"old" and not fs.exists(paths[0])
+
+    saved, put = [], type(fs).put
+    monkeypatch.setattr(type(fs), "put", lambda *it: (put(*it), saved.append(fs.cat(path))))
+    save_many(cached, [path], b"new")
+    with cached.transaction:
+        save_many(cached, [path], b"newer")
+    assert saved == [b"new", b"newer"]
+
+
+def test_a_pipe_through_a_cache_only_creates_if_told_to(fs, cached, path):
+    with pytest.raises(FileExistsError):
+        cached.pipe_file(path, b"new", mode="create")
+    assert fs.cat(path) == cached.cat(path) == b"old"
+
+
+def test_a_block_keeps_the_files_of_a_transaction_that_a_cache_has_started(fs, cached, home):
+    cached.start_transaction()
+    save(cached, f"{home}/outer", b"")
+    with cached.transaction:
+        save(cached, f"{home}/inner", b"")
+    cached.end_transaction()
+    assert fs.ls(home, detail=False) == [f"{home}/inner", f"{home}/outer"]
+
+
+def test_a_block_ends_the_transaction_that_it_has_started(fs, cached, path):
+    for layer, data in (fs, b"new"), (cached, b"newer"):
+        with layer.start_transaction():
+            save(layer, path, data)
+            assert fs.cat(path) != data
+        assert fs.cat(path) == data
+
+
+def test_compressed_utf_16_has_its_byte_order_mark(fs, path):
+    with fs.open(path, "w", compression="gzip", encoding="utf-16") as file:
+        file.write("new")
+    assert gzip.decompress(fs.cat(path)) == "new".encode("utf-16")
+
+
 @pytest.mark.filterwarnings("error")
 def test_a_file_that_a_cache_has_dropped_does_not_warn_when_it_is_collected(fs, path, tmp_path):
     cached = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path))

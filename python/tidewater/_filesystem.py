@@ -20,7 +20,7 @@ from . import _native
 from ._copying import copying, depth_below_target, take_target
 from ._errors import before_write, in_steps, note_change, os_error, raise_unless_absent, unwrap
 from ._reading import FileReader
-from ._transaction import OwnTransaction
+from ._transaction import OwnTransaction, Started
 from ._unwinding import cause_of_cached_close, object_to_silence
 from ._writing import FileWriter, close_compressed_files
 
@@ -121,10 +121,10 @@ class TidewaterFileSystem(AbstractFileSystem):
         """A block at whose end the files that this thread or task opens in it are saved."""
         return OwnTransaction.current(self) or OwnTransaction(self)
 
-    def start_transaction(self) -> OwnTransaction:
+    def start_transaction(self) -> Started:
         transaction = self.transaction
         transaction.start()
-        return transaction
+        return Started(transaction)
 
     def end_transaction(self) -> None:
         if not (transaction := OwnTransaction.current(self)):

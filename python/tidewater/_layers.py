@@ -4,6 +4,7 @@ Several of their methods take any error for "not there", an outage too, and noth
 gets past them. So those methods are replaced. Above any other file system they work as they did.
 """
 
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial, wraps
@@ -22,18 +23,21 @@ from ._transaction import CacheTransaction
 from ._writing import CachedWriter
 
 _cached_cat = WholeFileCacheFileSystem.cat
+_cached_open_many = WholeFileCacheFileSystem.open_many
+
+
+def _replace(ours: type, layer: type, name: str, method: Callable[..., Any]) -> None:
+    original = getattr(layer, name)
+
+    @wraps(original)
+    def either(self: Any, *arguments: Any, **options: Any) -> Any:
+        return (method if _rests_on(self.fs, ours) else original)(self, *arguments, **options)
+
+    setattr(layer, name, either)
 
 
 def let_outages_through(ours: type) -> None:
-    def replace(layer: type, name: str, method: Callable[..., Any]) -> None:
-        original = getattr(layer, name)
-
-        @wraps(original)
-        def either(self: Any, *arguments: Any, **options: Any) -> Any:
-            return (method if _rests_on(self.fs, ours) else original)(self, *arguments, **options)
-
-        setattr(layer, name, either)
-
+    replace = partial(_replace, ours)
     replace(CachingFileSystem, "exists", lambda fs, path, **_: _type(fs, path) is not None)
     replace(CachingFileSystem, "isdir", lambda fs, path: _type(fs, path) == "directory")
     replace(CachingFileSystem, "isfile", lambda fs, path: _type(fs, path) == "file")
@@ -50,6 +54,9 @@ def guard_cached_writes(ours: type) -> None:
         return (CacheTransaction if _rests_on(fs, ours) else original)(fs)
 
     setattr(LocalTempFile, "__new__", new)
+    _replace(ours, WholeFileCacheFileSystem, "open_many", _open_many)
+    _replace(ours, WholeFileCacheFileSystem, "commit_many", _commit_many)
+    _replace(ours, SimpleCacheFileSystem, "pipe_file", _pipe_file)
     for cache in WholeFileCacheFileSystem, SimpleCacheFileSystem:
         setattr(cache, "_open", _joining_transactions(cache._open))
         setattr(cache, "transaction_type", staticmethod(partial(transaction, cache.transaction_type)))
@@ -68,6 +75,45 @@ def _joining_transactions(original: Callable[..., Any]) -> Callable[..., Any]:
         return file
 
     return _open
+
+
+def _open_many(fs: Any, wanted: Any, **options: Any) -> Any:
+    """Left alone, it ignores a transaction, appends to nothing, and never uploads a file of mode `r+`."""
+    if "r" in wanted.mode:
+        if "+" in wanted.mode:
+            return [fs._open(it.path, wanted.mode, **options) for it in wanted]
+        return _cached_open_many(fs, wanted, **options)
+    for it in wanted if "a" in wanted.mode else ():
+        with suppress(FileNotFoundError):
+            fs._open(it.path, "rb").close()
+    files = _cached_open_many(fs, wanted, **options)
+    if fs._intrans and fs.transaction.is_own():
+        for file in files:
+            file.autocommit = False
+        fs.transaction.files.extend(files)
+    return files
+
+
+def _commit_many(fs: Any, files: list[CachedWriter]) -> None:
+    """Left alone, it uploads each file before its close too: without what is buffered, and whatever its mode."""
+    fs._cache_size = None
+    try:
+        for file in files:
+            file.close()
+    finally:
+        for file in files:
+            if not file.closed:
+                file.discard()
+    for file in files:
+        if file.autocommit:
+            with suppress(FileNotFoundError):
+                os.remove(file.fn)
+
+
+def _pipe_file(fs: Any, path: str, value: Any = None, mode: str = "overwrite", **_: Any) -> None:
+    """That of `simplecache` ignores the mode."""
+    with fs.open(path, "xb" if mode == "create" else "wb") as file:
+        file.write(value)
 
 
 def _rests_on(fs: Any, ours: type) -> bool:

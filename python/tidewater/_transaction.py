@@ -85,6 +85,22 @@ class OwnTransaction(Blocks):
         self.fs._client.check_saves(list(may_replace.items()))
 
 
+class Started:
+    """A transaction whose block has begun. `with` ends that block, and begins no second one that nobody would end."""
+
+    def __init__(self, transaction: OwnTransaction) -> None:
+        self._transaction = transaction
+
+    def __enter__(self) -> OwnTransaction:
+        return self._transaction
+
+    def __exit__(self, kind: object, cause: BaseException | None, *rest: object) -> None:
+        self._transaction.__exit__(kind, cause, *rest)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._transaction, name)
+
+
 class CacheTransaction(Blocks):
     """That of a cache above our file system. Threads share it, but a forked child could never end it."""
 
@@ -96,6 +112,9 @@ class CacheTransaction(Blocks):
         return self._process == os.getpid()
 
     def start(self) -> None:
+        if self.files and self.fs._intrans and not self._blocks:
+            # `start_transaction` has begun it, which does not call this.
+            self._blocks.append(0)
         if not (self._blocks and self.is_own()):
             self._process, self._blocks, self.files = os.getpid(), [], deque()
         self._blocks.append(len(self.files))

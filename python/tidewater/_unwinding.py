@@ -90,7 +90,7 @@ def cause_of_cached_close() -> BaseException | None:
         module = frame.f_globals.get("__name__", "")
         is_upload |= frame.f_code.co_qualname == "CachedWriter.close"
         if module == "fsspec.implementations.cached":
-            is_upload |= frame.f_code.co_name in ("close", "commit_many")
+            is_upload |= frame.f_code.co_name == "close"
         elif module.partition(".")[0] not in ("tidewater", "fsspec", "pandas", "contextlib"):
             break
         if _is_leaving_with(frame):

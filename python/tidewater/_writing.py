@@ -310,7 +310,7 @@ class Compressing(io.BufferedIOBase):
 
     def seekable(self) -> bool:
         """Text in UTF-16 gets its byte order mark only if this is so."""
-        return bool(self._file.seekable() and self._compressor.seekable())
+        return bool(self._compressor.seekable())
 
     def tell(self) -> int:
         return self._compressor.tell()
