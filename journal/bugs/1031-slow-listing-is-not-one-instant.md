@@ -10,4 +10,4 @@ If all agree, the whole listing is that of the new snapshot. Otherwise `readdir`
 **Tests.** `slow-listing-shows-a-moved-file-twice.py`, and `slow-listing-goes-on-if-what-it-read-is-unchanged.py` for what must still work.
 
 **Cost.** A listing of more than 1,000 entries that outlasts the retention period fails if a name in the pages that it has begun has changed, even by its own reader, such as a loop that removes each entry.
-It also fails if reading those pages again takes a whole retention period. Fetching all pages at the start would avoid that, but needs memory without a bound.
+It also fails if reading those pages again takes a whole retention period. Since [1065](1065-slow-reader-that-removes-fails.md) both happen only where the mount could not read ahead.

@@ -8,7 +8,7 @@ from rig import *
 
 NAMES = [f"f{n:04}" for n in range(2500)]
 
-with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 1, "--retention", "1s") as c:
+with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 1) as c:
     (local := c.root / "data").mkdir()
     for name in NAMES:
         (local / name).touch()
@@ -17,6 +17,9 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 1, "--retention",
     ahead, behind = os.scandir(mount / "ahead"), os.scandir(mount / "behind")
     names = [next(ahead).name for _ in range(1100)]
     next(behind)
+    # Paused, the mount cannot read ahead.
+    c.mounts[mount].send_signal(signal.SIGSTOP)
+    c.run("admin", "set", "--retention", "1s")
 
     def is_pruned():
         c.run("touch", "/scratch"), c.run("rm", "/scratch")
@@ -26,6 +29,7 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 1, "--retention",
     then = c.json("stat", "/mark")["ctime"]
     c.run("mv", "/ahead/f2499", "/ahead/z"), c.run("mv", "/behind/f0000", "/behind/z"), c.run("touch", "/behind/f0000")
     given(within(120, is_pruned), "nothing was pruned")
+    c.mounts[mount].send_signal(signal.SIGCONT)
     names += [entry.name for entry in ahead]
     promise(names == NAMES[:-1] + ["z"], f"the listing has {len(names)} names, and ends with {names[-2:]}")
     try:

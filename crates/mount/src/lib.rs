@@ -27,6 +27,7 @@ mod locks;
 mod mount;
 mod openings;
 mod outages;
+mod pages_ahead;
 mod procfs;
 mod reading;
 mod reply;

@@ -1,8 +1,9 @@
 //! An open directory: a snapshot that is read a page at a time, with the reader's own new files among it.
 //!
-//! If the snapshot is pruned while the directory is open, the listing is read again from its start in a
-//! new one. It goes on only if the pages that it has read before are the same there, so that the whole is
-//! still of one instant. Otherwise it fails with `ESTALE`.
+//! A snapshot is pruned after the retention period, so a slow reader's remaining pages are read ahead and kept.
+//! If a page is missing even so, the listing is read again from its start in a new snapshot. It goes on only if
+//! the pages that it has read before are the same there, so that the whole is still of one instant. Otherwise it
+//! fails with `ESTALE`.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -13,6 +14,7 @@ use tidewater_client::{Client, DirId, Listing, Name, No, Stat, Time};
 use crate::draft::Draft;
 use crate::error::{Error, Result};
 use crate::inodes::{Place, number_of, stat_of};
+use crate::pages_ahead::PagesAhead;
 
 /// What a name in a listing leads to.
 pub enum Item {
@@ -27,6 +29,7 @@ pub struct Cursor {
     /// The drafts that there were when the snapshot was taken.
     drafts: BTreeMap<Name, Arc<Draft>>,
     page: Option<Page>,
+    ahead: Option<PagesAhead>,
     /// The pages that have been read, by their start: the time of each, and a hash of its entries.
     read: BTreeMap<u64, (Time, u64)>,
 }
@@ -40,7 +43,14 @@ struct Page {
 
 impl Cursor {
     pub fn new(client: Client, dir: DirId) -> Cursor {
-        Cursor { client, dir, drafts: BTreeMap::new(), page: None, read: BTreeMap::new() }
+        Cursor {
+            client,
+            dir,
+            drafts: BTreeMap::new(),
+            page: None,
+            ahead: None,
+            read: BTreeMap::new(),
+        }
     }
 
     pub fn is_begun(&self) -> bool {
@@ -67,8 +77,11 @@ impl Cursor {
                 Some((last, _)) if position >= end => (end, Some(last)),
                 _ => break,
             };
-            let next = match self.client.at(listing.time).list_page(self.dir, after.cloned()).await
-            {
+            let next = match self.ahead.as_ref().zip(after).and_then(|(it, name)| it.take(name)) {
+                Some(kept) => Ok(kept),
+                None => self.client.at(listing.time).list_page(self.dir, after.cloned()).await,
+            };
+            let next = match next {
                 Err(error) if error.is(No::Pruned) => {
                     // If the way back here takes longer than the retention period, it would never end.
                     if std::mem::replace(&mut is_renewed, true) {
@@ -95,6 +108,10 @@ impl Cursor {
         let before = *self.read.entry(page.start).or_insert((time, entries));
         if before.0 != time && before.1 != entries {
             return Err(Error(libc::ESTALE));
+        }
+        match &self.ahead {
+            Some(ahead) if page.start > 0 => ahead.reached(&page.listing),
+            _ => self.ahead = PagesAhead::after(&self.client, &page.listing),
         }
         self.page = Some(page);
         Ok(())

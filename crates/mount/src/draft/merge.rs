@@ -215,12 +215,17 @@ impl Draft {
 
     /// What has become of its file, which was listed at `place`. Nothing if that is too long ago to tell.
     pub(super) async fn find_file(&self, place: &Place) -> Result<Option<Located>> {
-        let (version, since) = {
+        let (version, since, earlier) = {
             let outline = self.outline.lock();
-            (outline.version(), outline.stat.as_of)
+            (outline.version(), outline.stat.as_of, outline.left_in_doubt.clone())
         };
         let Some(Version { inode, .. }) = version else { return Ok(None) };
-        self.desk.locate(place, since, inode).await
+        for place in std::iter::once(place).chain(&earlier) {
+            if let Some(located) = self.desk.locate(place, since, inode).await? {
+                return Ok(Some(located));
+            }
+        }
+        Ok(None)
     }
 }
 

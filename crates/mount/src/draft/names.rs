@@ -160,7 +160,9 @@ impl Frozen<'_> {
         match moved {
             Taken::Known(file) if self.is_of(file) => self.draft.move_to(to),
             Taken::Unknown if self.has_file() => {
+                let from = self.draft.place();
                 self.draft.move_to(to);
+                self.draft.outline.lock().left_in_doubt.extend(from);
                 self.work.is_name_in_doubt = true;
             }
             _ => {}

@@ -58,6 +58,8 @@ pub struct Outline {
     pub xattrs: Xattrs,
     /// Where it is saved. Nowhere, once this mount has removed or replaced it.
     pub place: Option<Place>,
+    /// The names that it has left since its last save, with renames that may have been of another file.
+    pub left_in_doubt: Vec<Place>,
     /// Whether its name has been seen to hold another file, or none.
     pub is_displaced: bool,
     pub origin: Origin,
@@ -135,6 +137,7 @@ impl Outline {
             stat,
             xattrs: Xattrs::default(),
             place: Some(place),
+            left_in_doubt: Vec::new(),
             is_displaced: false,
             origin: Origin::Free,
             seen: None,

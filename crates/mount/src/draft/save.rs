@@ -417,6 +417,7 @@ impl Draft {
             self.writers.lock().start_afresh();
         }
         outline.is_displaced = false;
+        outline.left_in_doubt.clear();
         outline.note_admitted();
         self.writers.lock().file[1] = version.inode.number().0;
     }
